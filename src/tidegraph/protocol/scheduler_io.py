@@ -1,0 +1,147 @@
+"""What goes into the scheduler's core, and what comes out.
+
+The driver calls ``SchedulerCore(settings).step(now, stimuli)`` with whatever has happened since
+the last call, which may be nothing if only the timer fired. ``now`` never decreases.
+"""
+
+from tidegraph.protocol.control import Peer, SchedulerMessage, WorkerMessage
+from tidegraph.protocol.jobs import ClientMessage, JobMessage
+from tidegraph.protocol.names import Record
+
+
+class SchedulerSettings(Record):
+    lease: float = 15.0
+    memory_budget: int = 12 << 30  # for graphs' columns; past it, large graphs queue
+    slice_size: int = 4000  # about how many tasks one step may repair, and how many assign
+    wide: int = 512  # from this many edges, one task's edges are handled by numpy
+    checkpoint_seconds: float = 1.0  # lineage worth a copy on another machine; 0 for never
+
+
+# Stimuli.
+
+
+class WorkerJoined(Record):
+    peer: Peer  # the driver counts incarnations, from 1 with no gaps
+    slots: int
+    memory_limit: int
+    sent: float  # the worker's clock when it asked to join
+
+
+class FromWorker(Record):
+    worker: int
+    messages: list[WorkerMessage]
+
+
+class LinkChanged(Record):
+    """A worker's connection broke or was resumed. Its stream has lost nothing."""
+
+    worker: int
+    up: bool
+
+
+class WorkerExited(Record):
+    """The process is known to be gone, or it broke the protocol."""
+
+    worker: int
+
+
+class ClientJoined(Record):
+    client: int
+    user: str
+    weight: float = 1.0
+
+
+class FromClient(Record):
+    client: int
+    messages: list[ClientMessage]
+
+
+class ClientLeft(Record):
+    client: int
+
+
+class RecipesSpooled(Record):
+    """The first ``count`` recipes of a graph can now be sent to workers."""
+
+    graph: int
+    count: int
+
+
+class SpoolFailed(Record):
+    graph: int
+
+
+class CancelRequested(Record):
+    """The driver has checked that the requester may cancel this graph."""
+
+    graph: int
+
+
+class DrainOrdered(Record):
+    worker: int
+    grace: float
+
+
+SchedulerStimulus = (
+    WorkerJoined
+    | FromWorker
+    | LinkChanged
+    | WorkerExited
+    | ClientJoined
+    | FromClient
+    | ClientLeft
+    | RecipesSpooled
+    | SpoolFailed
+    | CancelRequested
+    | DrainOrdered
+)
+
+
+# Instructions.
+
+
+class ToWorker(Record):
+    """Send these, with each ``Assign`` preceded by its recipes."""
+
+    worker: int
+    messages: list[SchedulerMessage]
+
+
+class ToClient(Record):
+    client: int
+    messages: list[JobMessage]
+
+
+class Probe(Record):
+    """Try the worker's own port; report ``WorkerExited`` only on proof that it has gone."""
+
+    worker: int
+
+
+class Dismiss(Record):
+    """The incarnation is over: end its stream, and tell it so if it comes back."""
+
+    worker: int
+    reason: str
+
+
+class Expel(Record):
+    """The client sent nonsense: end its stream."""
+
+    client: int
+    reason: str
+
+
+class ForgetGraph(Record):
+    """Nothing will need this graph's recipes or uploads again. Follows the step's sends."""
+
+    graph: int
+
+
+class WakeAt(Record):
+    """Step again at this time at the latest. Replaces the previous timer."""
+
+    time: float
+
+
+SchedulerInstruction = ToWorker | ToClient | Probe | Dismiss | Expel | ForgetGraph | WakeAt

@@ -1,0 +1,212 @@
+"""What goes into a worker's core, and what comes out.
+
+A core lasts for one incarnation. The driver calls ``WorkerCore(settings).step(now, stimuli)``
+and carries out the instructions in order. Values are named by their assignments.
+"""
+
+from tidegraph.protocol.control import Peer, SchedulerMessage, WorkerMessage
+from tidegraph.protocol.names import Record
+from tidegraph.protocol.scheduler_io import WakeAt
+
+
+class WorkerSettings(Record):
+    worker: int
+    slots: int
+    memory_limit: int
+    lease: float = 15.0
+
+
+# Stimuli.
+
+
+class FromScheduler(Record):
+    messages: list[SchedulerMessage]
+
+
+class Executed(Record):
+    """News of a slot's batch. Each run is reported once: done, raised or skipped.
+
+    Results, and the exception of the run that ``raised``, are already in the store. An executor
+    skips the rest of a batch after an exception, after a few milliseconds, or when the lease
+    has expired. If a batch takes long the driver reports early, with everything but the run
+    in progress, so that quick results and unstarted tasks never wait behind a slow one.
+    """
+
+    slot: int
+    generation: int
+    assignments: list[int]
+    sizes: list[int]
+    fingerprints: list[int]
+    micros: list[int]
+    skipped: list[int]
+    raised: int = 0
+
+
+class ExecutorDied(Record):
+    """Sent once for each generation, after the last ``Executed``, when the process is gone.
+
+    The driver starts generation + 1 unasked (the first is 0), and ignores instructions for
+    older ones. ``culprit`` is the run that was in progress, or 0. No other run had started.
+    """
+
+    slot: int
+    generation: int
+    culprit: int
+    status: int
+
+
+class Fetched(Record):
+    """These values arrived intact and await ``Keep``. The peer does not have the others."""
+
+    fetch: int
+    values: list[int]
+
+
+class FetchFailed(Record):
+    fetch: int
+    timed_out: bool
+
+
+class Spilled(Record):
+    spill: int
+    ok: bool
+
+
+class Loaded(Record):
+    """The values are in memory again, except those whose files were missing or corrupt."""
+
+    load: int
+    lost: list[int]
+
+
+class SpillDamaged(Record):
+    """Found while serving a peer: these values cannot be read back from disk."""
+
+    values: list[int]
+
+
+class MemorySampled(Record):
+    """Bytes in use outside the store: by the worker process, and by each slot's executor."""
+
+    overhead: int
+    executors: list[int]
+    generations: list[int]
+
+
+class DrainRequested(Record):
+    grace: float
+
+
+WorkerStimulus = (
+    FromScheduler
+    | Executed
+    | ExecutorDied
+    | Fetched
+    | FetchFailed
+    | Spilled
+    | Loaded
+    | SpillDamaged
+    | MemorySampled
+    | DrainRequested
+)
+
+
+# Instructions.
+
+
+class Execute(Record):
+    """Run these in order. Each input is in memory, is made earlier in the batch, or is 0.
+
+    An input of 0 stands for ``None``.
+    """
+
+    slot: int
+    generation: int
+    graph: int
+    tasks: list[int]
+    assignments: list[int]
+    inputs: list[list[int]]
+
+
+class KillExecutor(Record):
+    slot: int
+    generation: int
+
+
+class ExtendLease(Record):
+    """Executors may start tasks until this time."""
+
+    until: float
+
+
+class Fetch(Record):
+    """Ends in ``Fetched`` or ``FetchFailed``; it fails after ``patience`` s without progress."""
+
+    fetch: int
+    peer: Peer
+    values: list[int]
+    relay: bool  # through the scheduler, because the peer cannot be reached directly
+    patience: float
+
+
+class Keep(Record):
+    """End a fetch, finished or not: store these of its values and discard the rest."""
+
+    fetch: int
+    values: list[int]
+
+
+class Delete(Record):
+    """Forget whatever there is under these assignments: recipe, memory and spill file."""
+
+    assignments: list[int]
+
+
+class Spill(Record):
+    """Copy these to disk. They stay in memory until ``Evict``."""
+
+    spill: int
+    values: list[int]
+
+
+class Evict(Record):
+    """Free the memory of these values, which are on disk. Peers can still fetch them."""
+
+    values: list[int]
+
+
+class Load(Record):
+    load: int
+    values: list[int]
+
+
+class Upload(Record):
+    """Send these stored results or exceptions to the scheduler, ahead of the next report."""
+
+    graph: int
+    assignments: list[int]
+
+
+class Report(Record):
+    messages: list[WorkerMessage]
+
+
+class Exit(Record):
+    """The drain is over: flush the stream and end the process."""
+
+
+WorkerInstruction = (
+    Execute
+    | KillExecutor
+    | ExtendLease
+    | Fetch
+    | Keep
+    | Delete
+    | Spill
+    | Evict
+    | Load
+    | Upload
+    | Report
+    | Exit
+    | WakeAt
+)
