@@ -1,0 +1,285 @@
+"""Messages that drivers exchange among themselves. No core sees them and no event log holds them.
+
+They share each stream with the cores' messages, in order, and carry everything that is user
+data. Whatever can be large travels in pieces, so that nothing waits long behind it.
+
+A client submits a graph as ``Submit``, ``Preamble``, ``Structure`` chunks and ``RecipeChunk``s.
+It sends every piece of a blob before the first recipe that needs the blob.
+"""
+
+from typing import Final
+
+from tidegraph.protocol.control import SchedulerMessage, WorkerMessage
+from tidegraph.protocol.jobs import ClientMessage, JobMessage
+from tidegraph.protocol.names import Record
+from tidegraph.protocol.views import ClusterView, GraphView, TaskView
+
+PIECE_BYTES: Final = 1 << 20
+"""The most data in a piece of a blob or of a relay, and a good size for other bulk messages."""
+
+ITEM_BYTES: Final = 4 << 20
+"""The hard limit on one recipe, preamble or upload. Large things belong in blobs."""
+
+MISSING: Final = -1
+"""The size given for a blob or a value that its supposed holder cannot supply."""
+
+
+# Joining.
+
+
+class WorkerHello(Record):
+    address: str  # where peers reach it, as HOST:PORT; it is already listening there
+    host: str
+    slots: int
+    memory_limit: int
+    sent: float  # on the worker's clock
+    pid: int
+    versions: dict[str, str]  # of "python" and of libraries, by name
+
+
+class ClientHello(Record):
+    user: str  # believed only from an administrator; an analyst is named by the credential
+
+
+Hello = WorkerHello | ClientHello
+
+
+class Welcome(Record):
+    epoch: int
+    id: int  # the worker's incarnation, or the client's number
+    lease: float
+    log_dir: str  # on the scheduler's machine; empty if there is no event log
+    user: str = ""
+
+
+class WorkerVersions(Record):
+    """Tells a client what some worker runs. Each distinct set of versions is sent once."""
+
+    versions: dict[str, str]
+
+
+# A graph's code and data.
+
+
+class Preamble(Record):
+    """What every task of a graph needs. It precedes the graph's first recipe.
+
+    A worker receives it before its first ``Assign`` or ``Replicate`` of the graph, and keeps it
+    until ``DropGraph``. The scheduler fills in ``owner``, the ``Principal.id`` of the one analyst
+    who may fetch the graph's values.
+    """
+
+    graph: int
+    data: bytes
+    owner: str = ""
+
+
+class RecipeChunk(Record):
+    """A client's next ``count`` recipes, in task order."""
+
+    graph: int
+    count: int
+    lengths: bytes  # little-endian uint32 a recipe
+    data: bytes
+
+
+class Recipes(Record):
+    """Recipes for assignments ``first`` onwards. One or more of these precede each ``Assign``."""
+
+    first: int
+    recipes: list[bytes]
+
+
+class BlobPiece(Record):
+    """Part of a blob of ``size`` bytes: a client's upload, or the answer to a ``PullBlob``.
+
+    The client chooses ``blob``, unique in its graph, and uploads each blob's pieces in order.
+    If ``key_names`` is set the blob is also saved beside the event log, for ``tidegraph why``.
+    An answer's size is ``MISSING`` if the graph is gone or has no such blob.
+    """
+
+    graph: int
+    blob: int
+    offset: int
+    size: int
+    data: bytes
+    key_names: bool = False
+
+
+class PullBlob(Record):
+    """Ask for up to ``PIECE_BYTES``. Pulls may be pipelined, and are answered in order."""
+
+    graph: int
+    blob: int
+    offset: int
+
+
+class Uploaded(Record):
+    """Tiny outputs and exceptions, from a worker to the scheduler and on to the graph's client.
+
+    The client need not ask. Whatever an ``Outputs`` or ``GraphFailed`` refers to has arrived
+    before it, also after an ``Attach``. Uploads of superseded runs may be among them.
+    """
+
+    graph: int
+    assignments: list[int]
+    values: list[bytes]
+
+
+class Printed(Record):
+    """What a task wrote or warned. It is dropped if the graph's client is absent or behind."""
+
+    graph: int
+    task: int
+    stream: str  # "stdout", "stderr" or "warning"
+    text: str
+    category: str = ""  # a warning's class
+
+
+# Relaying values for a worker or client that cannot reach their holder.
+
+
+class RelayPull(Record):
+    """Ask ``holder`` for the values laid end to end, skipping ``offset`` bytes of the first.
+
+    Exactly one ``RelayPiece`` or ``RelayRefused`` comes back with the same ticket. The holder
+    sees a ticket of the scheduler's, and in ``reader`` either the ``Principal.id`` of an analyst,
+    to whom other owners' values are missing, or nothing if the requester may read everything.
+    """
+
+    ticket: int
+    holder: int
+    assignments: list[int]
+    offset: int = 0
+    reader: str = ""
+
+
+class RelayPiece(Record):
+    """At most ``PIECE_BYTES`` of data, and the whole size of each value that it reaches.
+
+    Only the last of those values can be cut short. A ``MISSING`` one takes no room in ``data``.
+    """
+
+    ticket: int
+    sizes: list[int]
+    data: bytes
+
+
+class RelayRefused(Record):
+    """The holder is gone, or its link is down."""
+
+    ticket: int
+
+
+# Queries. Each gets one ``Answer``, which reflects everything that the client sent before it.
+
+
+class Query(Record):
+    request: int
+
+
+class AskProgress(Query):
+    """Answered with a ``GraphView``."""
+
+    graph: int
+
+
+class AskStatus(Query):
+    """Answered with a ``StatusReport``."""
+
+
+class AskWhy(Query):
+    """Answered with a ``TaskView``."""
+
+    graph: int
+    task: int
+
+
+class AskKeyBlobs(Query):
+    """Answered with ``KeyBlobs``."""
+
+    graph: int
+
+
+class AskCancel(Query):
+    graph: int
+
+
+class AskDrain(Query):
+    """Only an administrator may ask."""
+
+    worker: int
+    grace: float
+
+
+class KeyBlobs(Record):
+    """The blobs that hold a graph's key names, in the order of their upload."""
+
+    blobs: list[int]
+
+
+class DriverView(Record):
+    """What the scheduler's process knows and its core does not."""
+
+    epoch: int
+    pid: int
+    address: str
+    log_dir: str
+    log_error: str  # why the event log is not being written, if it is not
+    uptime: float
+    memory: int  # resident bytes
+    spooled: int  # bytes of recipes, blobs and uploads
+    longest_stall: float  # seconds for which the event loop was away from its sockets
+    recent_stall: float  # the same, over the last ten seconds or so
+    steps: int
+    received: dict[str, int]  # messages, by type
+    sent: dict[str, int]
+    worker_pids: dict[int, int]
+
+
+class StatusReport(Record):
+    cluster: ClusterView
+    driver: DriverView
+
+
+class Answer(Record):
+    request: int
+    result: StatusReport | GraphView | TaskView | KeyBlobs | None = None
+    error: str = ""  # one line, if the query was refused
+
+
+# Everything that each direction of each kind of stream may carry.
+
+WorkerToScheduler = (
+    WorkerMessage | Uploaded | Printed | PullBlob | RelayPull | RelayPiece | RelayRefused
+)
+
+SchedulerToWorker = (
+    SchedulerMessage | Preamble | Recipes | BlobPiece | RelayPull | RelayPiece | RelayRefused
+)
+
+ClientToScheduler = (
+    ClientMessage
+    | Preamble
+    | RecipeChunk
+    | BlobPiece
+    | PullBlob
+    | RelayPull
+    | AskProgress
+    | AskStatus
+    | AskWhy
+    | AskKeyBlobs
+    | AskCancel
+    | AskDrain
+)
+
+SchedulerToClient = (
+    JobMessage
+    | WorkerVersions
+    | Uploaded
+    | Printed
+    | BlobPiece
+    | RelayPiece
+    | RelayRefused
+    | Answer
+)
