@@ -1,0 +1,57 @@
+# Every target sets up what it needs in .venv. Only python3 (3.11 or later) and make are required.
+
+PYTHON ?= python3
+VENV ?= .venv
+BIN := $(VENV)/bin
+# Tests start clusters of their own, so each test process is given about two cores.
+JOBS ?= $(shell $(PYTHON) -c 'import os; print(min(12, max(2, os.cpu_count() // 2)))')
+CORES ?= $(shell $(PYTHON) -c 'import os; print(os.cpu_count())')
+TRANSITIONS ?= 1000000000
+
+.PHONY: help demo test lint format test-slow soak chaos bench smoke clean
+
+help: ## List these targets
+	@grep -E '^[a-z-]+:.*## ' Makefile | sed -E 's/:.*## /\t/' | expand -t 12
+
+demo: $(VENV)/.demo ## Compute a climatology on a local cluster, and kill a worker midway
+	$(BIN)/python examples/demo.py
+
+test: lint ## Style, types, import contracts and the quick tests
+	$(BIN)/pytest -n $(JOBS) -m 'not slow' $(ARGS)
+
+lint: $(VENV)/.dev ## Style, types and import contracts
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+format: $(VENV)/.dev ## Fix what ruff can fix
+	$(BIN)/ruff check --fix-only .
+	$(BIN)/ruff format .
+
+test-slow: $(VENV)/.dev ## The tests that `make test` leaves out
+	$(BIN)/pytest -n $$(( ($(JOBS) + 2) / 3 )) -m slow --timeout 900 $(ARGS)
+
+soak: $(VENV)/.demo ## Simulate TRANSITIONS transitions of the production cores under faults
+	$(BIN)/tidegraph simulate --transitions $(TRANSITIONS) --jobs $(CORES) $(ARGS)
+
+chaos: $(VENV)/.dev ## Run clients against real processes under faults, and check the history
+	$(BIN)/python -m tests.chaos $(ARGS)
+
+bench: $(VENV)/.bench ## Compare with Dask distributed and Ray
+	$(BIN)/python -m benchmarks $(ARGS)
+
+smoke: ## Install a wheel into a clean environment of PYTHON, and run a graph with it
+	bash .ci/smoke $(PYTHON)
+
+clean: ## Remove the environment and the caches
+	rm -rf $(VENV) build src/*.egg-info .mypy_cache .pytest_cache .ruff_cache .import_linter_cache
+
+$(BIN)/python:
+	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or sys.exit("Python 3.11+ is needed")'
+	$(PYTHON) -m venv $(VENV)
+
+# One stamp for each extra in pyproject.toml.
+$(VENV)/.demo $(VENV)/.dev $(VENV)/.bench: $(VENV)/.%: pyproject.toml constraints.txt | $(BIN)/python
+	$(BIN)/pip install --quiet --disable-pip-version-check -c constraints.txt -e '.[$*]'
+	@touch $@
