@@ -1,0 +1,97 @@
+"""Keep logs within their size limit. The oldest go first, and what is left always replays."""
+
+import contextlib
+import fcntl
+import math
+import os
+import shutil
+from collections.abc import Mapping
+from pathlib import Path
+
+from tidegraph.eventlog import snapshots
+from tidegraph.eventlog.layout import (
+    EVENTS,
+    LOCK,
+    NAMES,
+    SNAPSHOT,
+    segment_file,
+    segment_numbers,
+)
+
+
+def claim(log: Path) -> int:
+    """Create a log's folder, and mark it as being written until the descriptor is closed."""
+    log.mkdir(parents=True, exist_ok=True)
+    fd = os.open(log / LOCK, os.O_RDWR | os.O_CREAT, 0o644)
+    with contextlib.suppress(OSError):  # without locks, ``sweep`` takes every log to be alive
+        fcntl.flock(fd, fcntl.LOCK_EX)
+    return fd
+
+
+def size_of(log: Path) -> int:
+    return sum(_file_size(path) for path in log.iterdir())
+
+
+def prune(log: Path, limit: int, names_until: Mapping[int, float]) -> None:
+    """Remove old segments until ``limit`` is met, or only the newest snapshot's are left.
+
+    ``names_until`` has the last segment that each names file helps to explain, where known.
+    """
+    size = size_of(log)
+    for start in segment_numbers(log, SNAPSHOT):
+        if size <= limit:
+            break
+        if not snapshots.is_complete(segment_file(log, start, SNAPSHOT)):
+            continue
+        # Events go first, newest first, so that being killed here leaves none stranded.
+        for suffix in (EVENTS, SNAPSHOT, NAMES):
+            for number in reversed(segment_numbers(log, suffix)):
+                needed_until = names_until.get(number, math.inf) if suffix == NAMES else number
+                if needed_until < start:
+                    path = segment_file(log, number, suffix)
+                    size -= _file_size(path)
+                    path.unlink(missing_ok=True)
+
+
+def sweep(folder: Path, kind: str, limit: int) -> None:
+    """Bring the logs of ended processes of one kind within ``limit`` together."""
+    with (folder / f".{kind}-sweep").open("a") as turn:
+        # Hundreds of workers can start in one folder at once, and one sweep does for them all.
+        if not _try_lock(turn.fileno()):
+            return
+        ended = [log for log in folder.glob(f"{kind}-[0-9]*") if _has_ended(log)]
+        room = limit
+        for log in sorted(ended, key=_last_written, reverse=True):
+            prune(log, room, {})
+            newest = room == limit
+            room -= size_of(log)
+            # The latest is the one most likely to explain a crash, so it stays at any size.
+            if room < 0 and not newest:
+                shutil.rmtree(log)
+
+
+def _has_ended(log: Path) -> bool:
+    try:
+        with (log / LOCK).open("r+") as lock:
+            return _try_lock(lock.fileno())
+    except OSError:
+        return False
+
+
+def _try_lock(fd: int) -> bool:
+    try:
+        fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError:
+        return False
+    return True
+
+
+def _last_written(log: Path) -> float:
+    return max(path.stat().st_mtime for path in log.iterdir())
+
+
+def _file_size(path: Path) -> int:
+    try:
+        return path.stat().st_size
+    except FileNotFoundError:
+        return 0

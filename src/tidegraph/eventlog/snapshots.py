@@ -1,0 +1,104 @@
+"""Pickled cores, from which a segment can be replayed once older ones have gone.
+
+A scheduler's core can hold gigabytes, and must not stand still while they are written. So a
+forked child pickles its copy-on-write image of the core, and the parent pays only for the fork.
+"""
+
+import errno
+import gc
+import os
+import pickle
+import signal
+import warnings
+from pathlib import Path
+from typing import Any, BinaryIO, Final, NoReturn
+
+from xxhash import xxh3_64
+
+from tidegraph.eventlog import frames
+from tidegraph.eventlog.frames import LogError
+
+_END: Final = b"snapshot"
+_TRAILER_BYTES: Final = len(_END) + 8
+_UNPICKLABLE: Final = 255  # the child's other exit statuses are error numbers
+
+
+def start(core: object, path: Path) -> int:
+    """Begin to write ``core`` as it is now. Gives the pid to pass to :func:`wait`."""
+    fd = frames.create(path)
+    try:
+        with warnings.catch_warnings():
+            # Python warns of forking beside threads. The child takes none of their locks.
+            warnings.simplefilter("ignore", DeprecationWarning)
+            pid = os.fork()
+        if pid == 0:
+            _write_and_exit(core, fd)
+        return pid
+    finally:
+        os.close(fd)
+
+
+def wait(pid: int) -> None:
+    """Block until the snapshot is complete, or raise ``OSError``."""
+    status = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+    if status in errno.errorcode:
+        raise OSError(status, os.strerror(status))
+    if status:
+        raise OSError(f"the process writing a snapshot ended with status {status}")
+
+
+def is_complete(path: Path) -> bool:
+    """Whether the file exists and its writer got to the end."""
+    try:
+        with path.open("rb") as file:
+            file.seek(-_TRAILER_BYTES, os.SEEK_END)
+            return file.read(len(_END)) == _END
+    except OSError:
+        return False
+
+
+def load(path: Path) -> Any:
+    """Unpickle a complete snapshot. As with any pickle, its author is trusted to run code."""
+    with path.open("rb") as file:
+        checksum = xxh3_64()
+        left = path.stat().st_size - _TRAILER_BYTES
+        while left > 0 and (chunk := file.read(min(left, 1 << 20))):
+            checksum.update(chunk)
+            left -= len(chunk)
+        if file.read() != _END + checksum.digest():
+            raise LogError(f"{path} is corrupt")
+        file.seek(0)
+        try:
+            return pickle.load(file)
+        except Exception as error:
+            raise LogError(f"{path} does not load in this version: {error!r}") from error
+
+
+class _Checksummed:
+    def __init__(self, file: BinaryIO) -> None:
+        self._file = file
+        self.checksum = xxh3_64()
+
+    def write(self, data: bytes) -> None:
+        self.checksum.update(data)
+        self._file.write(data)
+
+
+def _write_and_exit(core: object, fd: int) -> NoReturn:
+    status = _UNPICKLABLE
+    try:
+        gc.disable()  # a collection would copy every page that holds an object
+        signal.set_wakeup_fd(-1)
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        # Otherwise a socket that the parent closes would stay open until we are done.
+        os.closerange(0, fd)
+        os.closerange(fd + 1, os.sysconf("SC_OPEN_MAX"))
+        with open(fd, "wb") as file:
+            out = _Checksummed(file)
+            pickle.dump(core, out, protocol=5)
+            file.write(_END + out.checksum.digest())
+        status = 0
+    except OSError as error:
+        status = error.errno or errno.EIO
+    finally:
+        os._exit(status)

@@ -1,0 +1,100 @@
+"""Step a core, and log each step before anyone can act on it."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, Final, Generic, Protocol, TypeVar
+
+import msgspec
+from xxhash import xxh3_64_intdigest
+
+from tidegraph.eventlog.layout import RAISED, LogSettings
+from tidegraph.eventlog.segments import Segments
+from tidegraph.protocol.scheduler_io import SchedulerSettings
+from tidegraph.protocol.worker_io import WorkerSettings
+
+_encode: Final = msgspec.msgpack.Encoder().encode
+
+_Stimuli = TypeVar("_Stimuli", contravariant=True)
+_Instructions = TypeVar("_Instructions", covariant=True)
+_Settings = TypeVar("_Settings", SchedulerSettings, WorkerSettings)
+
+
+class Core(Protocol[_Stimuli, _Instructions]):
+    def step(self, now: float, stimuli: _Stimuli, /) -> _Instructions: ...
+
+
+_Core = TypeVar("_Core", bound=Core[Any, Any], covariant=True)
+
+
+def digest(instructions: object) -> int:
+    return xxh3_64_intdigest(_encode(instructions))
+
+
+class LoggedCore(Generic[_Core]):
+    """One incarnation of a core, with its log. Use it from one thread.
+
+    ::
+
+        logged = LoggedCore(WorkerCore, settings, epoch, LogSettings(folder))
+        instructions = logged.step(now, stimuli)
+        logged.core.counters  # read the core freely, but never step it directly
+        logged.close()
+
+    No method raises because of the disk. Stimuli must be true to their annotations: an ``int``
+    in a ``float`` field is replayed as a float, and changes the digest of what repeats it.
+    """
+
+    def __init__(
+        self,
+        make_core: Callable[[_Settings], _Core],
+        settings: _Settings,
+        epoch: int,
+        log: LogSettings,
+    ) -> None:
+        # Give the core its settings exactly as a replay will read them.
+        settings = msgspec.msgpack.decode(_encode(settings), type=type(settings))
+        self.core = make_core(settings)
+        self._log = None if log.folder is None else Segments(log.folder, log, epoch, settings)
+
+    @property
+    def path(self) -> Path | None:
+        """This incarnation's own folder, inside the log folder."""
+        return None if self._log is None else self._log.path
+
+    @property
+    def problem(self) -> str | None:
+        """Why the log is not being written or shipped at present, if it is not."""
+        return None if self._log is None else self._log.problem
+
+    def step(
+        self: "LoggedCore[Core[_Stimuli, _Instructions]]", now: float, stimuli: _Stimuli
+    ) -> _Instructions:
+        """Step the core. If it raises, the stimuli that made it do so are logged first."""
+        log = self._log
+        if log is None:
+            return self.core.step(now, stimuli)
+        if log.written >= log.rotate_at:
+            log.rotate(now, self.core)
+        payload = _encode(stimuli)
+        mark = RAISED
+        try:
+            instructions = self.core.step(now, stimuli)
+            mark = digest(instructions)
+        finally:
+            log.append_step(now, mark, payload)
+        return instructions
+
+    def save_names(self, graph: int, block: int, data: bytes) -> None:
+        """Keep the ``block``-th block of a graph's key names, as the client encoded it."""
+        if self._log is not None:
+            self._log.append_names(graph, block, data)
+
+    def release_names(self, graph: int) -> None:
+        """The graph is over, so its names need only last as long as its steps do."""
+        if self._log is not None:
+            self._log.release_names(graph)
+
+    def close(self) -> None:
+        if self._log is not None:
+            self._log.close()
+            self._log = None
