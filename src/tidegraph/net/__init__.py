@@ -1,0 +1,9 @@
+"""Connections between Tidegraph's processes: who may open one, and how messages cross it.
+
+* ``clusterfile``: the file that holds a cluster's address and one principal's credentials.
+* ``credentials``, ``tls`` and ``users``: keys, certificates, and issuing and revoking them.
+* ``handshake``: the exchange that opens every connection, on every port. It does no I/O.
+* ``connections`` (asyncio) and ``blocking`` (threads): listening and dialing with the handshake.
+* ``frames`` and ``stream``: checked frames, and a numbered stream that outlives its connection.
+* ``dialer`` and ``sessions``: the two ends of a stream to the scheduler.
+"""

@@ -1,0 +1,88 @@
+"""Who a connection speaks for, and the keys that prove it.
+
+Every key derives from the administrator's, so nobody keeps a table of secrets::
+
+    administrator's key --+--> a worker's or an analyst's key, for the scheduler's port
+                          +--> the peer key, for workers' ports --> an analyst's peer key
+
+Workers hold the peer key, so they can check an analyst without asking the scheduler. It opens
+nothing at the scheduler, where a worker therefore cannot pass for anyone else.
+"""
+
+import enum
+import hmac
+import secrets
+import struct
+from typing import Final, Self
+
+import msgspec
+
+NAME_BYTES: Final = 64
+_PRINCIPAL = struct.Struct(f"<BQ{NAME_BYTES}s")
+PRINCIPAL_BYTES: Final = _PRINCIPAL.size
+
+
+class Role(enum.IntEnum):
+    ADMIN = 1  # may do anything, which includes joining as a worker
+    WORKER = 2
+    ANALYST = 3
+
+
+class Principal(msgspec.Struct, frozen=True):
+    role: Role
+    name: str = ""
+    serial: int = 0  # tells a reissued credential from a revoked one of the same name
+
+    @property
+    def id(self) -> str:
+        return f"{self.name}#{self.serial}"
+
+    def may_read(self, owner: str) -> bool:
+        """Whether it may have the values of a graph whose ``Preamble`` names this owner."""
+        return self.role is not Role.ANALYST or self.id == owner
+
+    def pack(self) -> bytes:
+        return _PRINCIPAL.pack(self.role, self.serial, self.name.encode())
+
+    @classmethod
+    def unpack(cls, packed: bytes) -> Self:
+        role, serial, name = _PRINCIPAL.unpack(packed)
+        return cls(Role(role), name.rstrip(b"\0").decode(), serial)
+
+
+ADMIN: Final = Principal(Role.ADMIN)
+WORKER: Final = Principal(Role.WORKER)
+
+
+class Credential(msgspec.Struct, frozen=True):
+    principal: Principal
+    key: bytes
+    peer_key: bytes
+
+    def __repr__(self) -> str:
+        return f"Credential({self.principal}, keys hidden)"
+
+    @classmethod
+    def generate(cls) -> Self:
+        """The administrator's credential for a new cluster."""
+        key = secrets.token_bytes(32)
+        return cls(ADMIN, key, _derive(key, b"peers"))
+
+    def issue(self, principal: Principal) -> "Credential":
+        """The credential that this one, an administrator's, implies for ``principal``."""
+        assert self.principal == ADMIN
+        if principal == ADMIN:
+            return self
+        return Credential(
+            principal, _derive(self.key, principal.pack()), self.peer_key_of(principal)
+        )
+
+    def peer_key_of(self, principal: Principal) -> bytes:
+        """The key that ``principal`` must prove at the port of a worker with this credential."""
+        if principal.role is Role.ANALYST:
+            return _derive(self.peer_key, principal.pack())
+        return self.peer_key
+
+
+def _derive(key: bytes, purpose: bytes) -> bytes:
+    return hmac.digest(key, purpose, "sha256")

@@ -1,0 +1,324 @@
+"""The end of a stream that dials the scheduler, for workers and clients alike.
+
+A dialer keeps a session going for as long as the scheduler will have it, and then starts
+another. It reads the cluster file before every attempt, in case the scheduler has moved.
+
+Silence is ambiguous: the link may be dead, or the scheduler frozen. So a silent link is kept
+while a new one is dialed, and whichever answers first wins. A dead link is replaced well within
+the lease, and a frozen scheduler wakes to find every connection as it was.
+"""
+
+import asyncio
+import contextlib
+import os
+import random
+import secrets
+from collections.abc import Callable, Sequence
+from typing import Any, Final, Generic, Protocol, TypeVar
+
+import msgspec
+
+from tidegraph.net import handshake
+from tidegraph.net.clusterfile import ClusterFile
+from tidegraph.net.connections import dial
+from tidegraph.net.failures import HandshakeError, HandshakeTimeout, ProtocolError, Rejected
+from tidegraph.net.frames import Link
+from tidegraph.net.sockets import is_retransmitting
+from tidegraph.net.stream import Beat, End, Open, Stream, decode, decode_signal, send_signal
+from tidegraph.protocol.names import Record
+from tidegraph.protocol.wire import (
+    Hello,
+    SchedulerToClient,
+    SchedulerToWorker,
+    Welcome,
+)
+
+WINDOW: Final = 4 << 20
+"""The unacknowledged bytes past which a bulk sender should wait for ``writable``."""
+
+_TICKS_PER_LEASE = 15
+_QUIET_TICKS = 4
+_HASTY_ATTEMPTS = 4  # attempts with short timeouts, so that several fit within a lease
+_CONNECT_TIMEOUT = 2.5
+_FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 0.5
+_REFUSED_SECONDS = 3.0
+
+_M = TypeVar("_M")
+
+
+class Handler(Protocol[_M]):
+    """A dialer's owner. Everything is called on the dialer's event loop."""
+
+    def hello(self) -> Hello:
+        """Describe this process. Called afresh for each attempt."""
+
+    def joined(self, welcome: Welcome) -> None:
+        """A session has begun, with its link up."""
+
+    def received(self, messages: list[_M]) -> None:
+        """The next messages of the session."""
+
+    def link_changed(self, up: bool) -> None:
+        """The link broke, or was resumed with nothing lost."""
+
+    def ended(self, reason: str) -> None:
+        """The session is over and its unsent messages are gone. A new one is being dialed."""
+
+    def dial_failed(self, error: OSError) -> None:
+        """An attempt failed, and another follows. After ``Rejected`` it will fail as well."""
+
+
+class Dialer(Generic[_M]):
+    """Make one with ``worker_dialer`` or ``client_dialer``, and use it only on its loop."""
+
+    def __init__(
+        self,
+        cluster_file: str | os.PathLike[str],
+        handler: Handler[_M],
+        incoming: Any,
+        *,
+        gives_up: bool,
+    ) -> None:
+        self.cluster: ClusterFile | None = None  # as read for the latest successful attempt
+        self.welcome: Welcome | None = None  # None between sessions
+        self._path = os.path.abspath(cluster_file)
+        self._handler = handler
+        self._decoder: msgspec.msgpack.Decoder[list[_M]] = msgspec.msgpack.Decoder(list[incoming])
+        self._gives_up = gives_up
+        self._token = secrets.token_bytes(16)
+        self._stream = Stream()
+        self._link_lost = asyncio.Event()
+        self._progress = asyncio.Event()  # the backlog has shrunk, or the session has ended
+        self._closing = False
+        self._loop = asyncio.get_running_loop()
+        self._task = self._loop.create_task(self._run())
+
+    @property
+    def connected(self) -> bool:
+        return self._stream.link is not None
+
+    @property
+    def backlog(self) -> int:
+        """Bytes sent that the scheduler has not acknowledged."""
+        return self._stream.backlog
+
+    def send(self, messages: Sequence[Record]) -> None:
+        """Send one frame, now or when the link is back. Between sessions it is dropped."""
+        if self.welcome is not None:
+            self._stream.send(messages)
+
+    async def writable(self) -> None:
+        """Wait until the backlog is below ``WINDOW``, as it also is when the session ends."""
+        await self._until(lambda: self._stream.backlog < WINDOW)
+
+    async def flush(self) -> None:
+        """Wait until the scheduler has everything sent so far, or the session ends."""
+        self._stream.signal(Beat())
+        await self._until(lambda: not self._stream.backlog)
+
+    def restart(self, reason: str) -> None:
+        """End the session from this side, and join as new."""
+        self._hang_up(reason)
+        self._end(reason)
+
+    async def close(self, timeout: float = 2.0) -> None:
+        """Flush for up to ``timeout`` seconds, say goodbye, and stop. ``ended`` is not called."""
+        self._closing = True
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self.flush(), timeout)
+        self._task.cancel()
+        self._hang_up("closed")
+        self._end("closed")
+        await asyncio.wait([self._task])
+
+    async def _until(self, done: Callable[[], bool]) -> None:
+        while not done():
+            self._progress.clear()
+            await self._progress.wait()
+
+    # Getting a link.
+
+    async def _run(self) -> None:
+        while not (self._closing and self.welcome is None):
+            await self._connect()
+            began = self._loop.time()
+            await self._watch()
+            if self._loop.time() - began < _LONGEST_PAUSE:
+                await asyncio.sleep(_FIRST_PAUSE)  # do not spin on a link that always breaks
+
+    async def _watch(self) -> None:
+        """Return when the link is lost or silent. Ticks are counted, so our own stall is one."""
+        quiet = 0
+        while (link := self._stream.link) is not None and quiet < _QUIET_TICKS:
+            assert self.welcome is not None
+            link.heard = False
+            self._link_lost.clear()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(self.welcome.lease / _TICKS_PER_LEASE):
+                    await self._link_lost.wait()
+            quiet = 0 if link.heard else quiet + 1
+            if quiet:
+                self._stream.signal(Beat())
+
+    async def _connect(self) -> None:
+        """Return when there is a link that has been heard from, new or old."""
+        attempts, pause = 0, _FIRST_PAUSE
+        contact = self._loop.time()
+        while not self._link_answers() and not (self._closing and self.welcome is None):
+            timeout = handshake.TIMEOUT
+            if self.welcome is not None and attempts < _HASTY_ATTEMPTS:
+                timeout = min(timeout, max(1.0, self.welcome.lease / 5))
+            try:
+                await self._attempt(timeout)
+            except OSError as error:
+                if self._link_answers():
+                    return
+                if self._scheduler_may_be_frozen(error):
+                    contact = self._loop.time()
+                self._consider_giving_up(error, self._loop.time() - contact)
+                self._handler.dial_failed(error)
+                await asyncio.sleep(pause * random.uniform(0.5, 1.0))
+                attempts += isinstance(error, HandshakeTimeout)
+                pause = min(2 * pause, _LONGEST_PAUSE)
+
+    def _link_answers(self) -> bool:
+        return self._stream.link is not None and self._stream.link.heard
+
+    def _scheduler_may_be_frozen(self, error: OSError) -> bool:
+        """Whether its machine still holds a connection for us, though its process is silent."""
+        if isinstance(error, HandshakeTimeout):
+            return True
+        link = self._stream.link
+        if link is None or not isinstance(error, TimeoutError):
+            return False
+        sock = link.transport.get_extra_info("socket")  # its queue of connections may be full
+        return sock is not None and not is_retransmitting(sock)
+
+    def _consider_giving_up(self, error: OSError, absent: float) -> None:
+        if self.welcome is None or not self._gives_up:
+            return
+        patience = self.welcome.lease
+        if isinstance(error, ConnectionRefusedError | Rejected):
+            patience = min(patience, _REFUSED_SECONDS)
+        if absent >= patience:
+            self._end(f"the scheduler is gone: {error}")
+
+    async def _attempt(self, timeout: float) -> None:
+        cluster = ClusterFile.read(self._path)
+        link = await dial(
+            cluster.address,
+            cluster.scheduler_ticket(),
+            lambda _: Link(self._on_frame, self._on_lost),
+            timeout=timeout,
+            connect_timeout=_CONNECT_TIMEOUT,
+        )
+        try:
+            if not self._link_answers():
+                if self._stream.link is not None:
+                    self._stream.link.close()
+                    self._on_lost(self._stream.link)
+                await self._open(link, cluster, timeout)
+        finally:
+            if link.open and link is not self._stream.link:
+                link.close()
+
+    async def _open(self, link: Link, cluster: ClusterFile, timeout: float) -> None:
+        """Ask to begin or resume the session. Frames may follow the reply in the same read."""
+        outcome: asyncio.Future[OSError | None] = self._loop.create_future()
+        token = self._token
+
+        def settle(error: OSError | None) -> None:
+            if not outcome.done():
+                outcome.set_result(error)
+
+        def on_reply(number: int, ack: int, payload: memoryview) -> None:
+            reply = decode_signal(payload)
+            if outcome.done() or token != self._token:  # timed out or restarted meanwhile
+                raise ProtocolError("a reply to a request that was withdrawn")
+            if isinstance(reply, Welcome):
+                self._stream.resume(link, ack)
+                link.on_frame, link.on_lost = self._on_frame, self._on_lost
+                self.cluster = cluster
+                settle(None)
+                self._welcomed(reply)
+            elif isinstance(reply, End):
+                link.close()
+                settle(Rejected(reply.reason) if reply.final else None)
+                self._end(reply.reason)
+            else:
+                raise ProtocolError("no welcome")
+
+        link.on_frame = on_reply
+        link.on_lost = lambda _: settle(HandshakeError("the connection closed before a welcome"))
+        epoch = self.welcome.epoch if self.welcome else 0
+        send_signal(link, Open(token, epoch, self._handler.hello()), self._stream.received)
+        timer = self._loop.call_later(timeout, settle, HandshakeTimeout("no welcome"))
+        try:
+            if (error := await outcome) is not None:
+                raise error
+        finally:
+            timer.cancel()
+
+    # Having one.
+
+    def _welcomed(self, welcome: Welcome) -> None:
+        if self.welcome is None:
+            self.welcome = welcome
+            self._handler.joined(welcome)
+        else:
+            self._stream.signal(Beat())  # for whoever is waiting for a flush
+            self._progress.set()
+            self._handler.link_changed(True)
+
+    def _on_frame(self, number: int, ack: int, payload: memoryview) -> None:
+        stream = self._stream
+        is_next = stream.arrived(number, ack, len(payload))
+        self._progress.set()
+        if is_next:
+            try:
+                messages = decode(self._decoder, payload)
+            except ProtocolError as error:
+                self.restart(str(error))
+            else:
+                self._handler.received(messages)
+        elif not number and payload and isinstance(signal := decode_signal(payload), End):
+            self._end(signal.reason)
+
+    def _on_lost(self, link: Link) -> None:
+        if link is self._stream.link:
+            self._stream.link = None
+            self._link_lost.set()
+            self._handler.link_changed(False)
+
+    def _hang_up(self, reason: str) -> None:
+        if (link := self._stream.link) is not None:
+            self._stream.signal(End(reason))
+            self._stream.link = None
+            link.close(linger=1.0)
+
+    def _end(self, reason: str) -> None:
+        if self._stream.link is not None:
+            self._stream.link.close()
+        had_session = self.welcome is not None
+        self.welcome, self._stream, self._token = None, Stream(), secrets.token_bytes(16)
+        self._link_lost.set()
+        self._progress.set()
+        if had_session and not self._closing:
+            self._handler.ended(reason)
+
+
+def worker_dialer(
+    cluster_file: str | os.PathLike[str], handler: Handler[SchedulerToWorker]
+) -> Dialer[SchedulerToWorker]:
+    """Start dialing as a worker, which waits for ever: only a scheduler ends an incarnation."""
+    return Dialer(cluster_file, handler, SchedulerToWorker, gives_up=False)
+
+
+def client_dialer(
+    cluster_file: str | os.PathLike[str], handler: Handler[SchedulerToClient]
+) -> Dialer[SchedulerToClient]:
+    """Start dialing as a client, which gives up a session once the scheduler is clearly gone.
+
+    That is after 3 s of refused connections, or a lease with no answer from its machine.
+    """
+    return Dialer(cluster_file, handler, SchedulerToClient, gives_up=True)

@@ -1,0 +1,118 @@
+"""Size-limited, checksummed frames on one connection.
+
+A frame has a number, an acknowledgement and a payload; ``stream`` gives the first two their
+meaning. The length is sent twice, once inverted, so that a damaged one is noticed at once and
+not after waiting for bytes that will never come. Any damage closes the connection.
+"""
+
+import asyncio
+import logging
+import struct
+from collections.abc import Callable
+from typing import Final, cast
+
+from xxhash import xxh3_64_intdigest
+
+from tidegraph.net.failures import ProtocolError
+
+logger = logging.getLogger(__name__)
+
+MAX_FRAME: Final = 64 << 20
+
+_HEADER = struct.Struct("<IIQQQ")  # length, inverted length, number, acknowledgement, checksum
+_HEADER_BYTES = _HEADER.size
+_ONES_32 = (1 << 32) - 1
+_ONES_64 = (1 << 64) - 1
+_JOIN_BELOW = 16 << 10  # copying a small payload is cheaper than a gathered write
+
+
+def frame_header(number: int, ack: int, payload: bytes) -> bytes:
+    length = len(payload)
+    checksum = xxh3_64_intdigest(payload, (number << 32 ^ number >> 32 ^ ack) & _ONES_64)
+    return _HEADER.pack(length, length ^ _ONES_32, number, ack, checksum)
+
+
+class Link(asyncio.Protocol):
+    """One connection's frames. ``on_frame`` may raise ``ProtocolError`` to close it."""
+
+    transport: asyncio.Transport
+
+    def __init__(
+        self,
+        on_frame: Callable[[int, int, memoryview], None],
+        on_lost: Callable[["Link"], None],
+    ) -> None:
+        self.on_frame = on_frame
+        self.on_lost = on_lost
+        self.open = False
+        self.heard = False  # set by any arrival; whoever watches for silence clears it
+        self._parts: list[bytes] = []
+        self._missing = 0  # bytes to wait for before the parts are worth another look
+
+    @property
+    def mid_frame(self) -> bool:
+        return bool(self._parts)
+
+    def write(self, number: int, ack: int, payload: bytes) -> None:
+        transport = self.transport
+        if transport.is_closing():
+            return
+        if len(payload) < _JOIN_BELOW:
+            transport.write(frame_header(number, ack, payload) + payload)
+        else:
+            transport.writelines((frame_header(number, ack, payload), payload))
+
+    def close(self, linger: float = 0.0) -> None:
+        """Close without calling ``on_lost``. Written frames get ``linger`` seconds to leave."""
+        self.open = False
+        if linger:
+            self.transport.close()
+            asyncio.get_running_loop().call_later(linger, self.transport.abort)
+        else:
+            self.transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        self.open = True
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._parts.clear()
+        if self.open:
+            self.open = False
+            self.on_lost(self)
+
+    def data_received(self, data: bytes) -> None:
+        self.heard = True
+        if self._parts:
+            self._parts.append(data)
+            self._missing -= len(data)
+            if self._missing > 0:
+                return
+            data = b"".join(self._parts)
+            self._parts.clear()
+        try:
+            self._split(data)
+        except ProtocolError as error:
+            logger.warning("closing a connection: %s", error)
+            self.transport.abort()
+            self.connection_lost(error)
+
+    def _split(self, data: bytes) -> None:
+        view, start, size = memoryview(data), 0, len(data)
+        while start < size and self.open:
+            end = body = start + _HEADER_BYTES
+            if body <= size:
+                length, inverted, number, ack, checksum = _HEADER.unpack_from(data, start)
+                if length ^ inverted != _ONES_32 or length > MAX_FRAME:
+                    raise ProtocolError("a frame's length is damaged or over the limit")
+                end += length
+            if end > size:
+                self._parts.append(data[start:])
+                self._missing = end - size
+                return
+            payload = view[body:end]
+            seed = (number << 32 ^ number >> 32 ^ ack) & _ONES_64
+            if xxh3_64_intdigest(payload, seed) != checksum:
+                raise ProtocolError("a frame's checksum is wrong")
+            self.on_frame(number, ack, payload)
+            start = end

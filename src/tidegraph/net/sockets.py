@@ -1,0 +1,89 @@
+"""Addresses, listening sockets and socket options."""
+
+import contextlib
+import errno
+import ipaddress
+import resource
+import socket
+import sys
+from collections.abc import Iterable
+from typing import Protocol
+
+_BACKLOG = 65535  # the kernel lowers it to its own limit
+_MOST_FILES = 1 << 20
+
+
+class SocketOptions(Protocol):
+    """What a socket and the stand-in that a transport gives out have in common."""
+
+    def setsockopt(self, level: int, option: int, value: int, /) -> None: ...
+
+    def getsockopt(self, level: int, option: int, size: int, /) -> bytes: ...
+
+
+def split_address(address: str) -> tuple[str, int]:
+    """Parse ``HOST:PORT``, where an IPv6 host is in brackets."""
+    host, colon, port = address.rpartition(":")
+    if not (colon and port.isdecimal() and int(port) < 1 << 16):
+        raise ValueError(f"{address!r} is not of the form HOST:PORT")
+    return host.strip("[]"), int(port)
+
+
+def join_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def is_loopback(host: str) -> bool:
+    """Whether only this machine can reach a socket that is bound to ``host``."""
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def is_wildcard(host: str) -> bool:
+    return host in ("", "0.0.0.0", "::")
+
+
+def listen(host: str, ports: Iterable[int] = (0,)) -> socket.socket:
+    """Listen on the first free port of ``ports``. Port 0 lets the kernel choose."""
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    failure = OSError(errno.EINVAL, "no port to listen on")
+    for port in ports:
+        try:
+            return socket.create_server((host, port), family=family, backlog=_BACKLOG)
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
+            failure = error
+    raise failure
+
+
+def tune(sock: SocketOptions) -> None:
+    """Send small messages at once, and notice within about 40 s that a machine has vanished.
+
+    Keepalives are answered by the other kernel, so a frozen process keeps its connection.
+    """
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for name, value in (("TCP_KEEPIDLE", 15), ("TCP_KEEPINTVL", 5), ("TCP_KEEPCNT", 5)):
+        if hasattr(socket, name):
+            sock.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+
+
+def is_retransmitting(sock: SocketOptions) -> bool:
+    """Whether the other machine's kernel has stopped acknowledging, as far as we can tell."""
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError, ValueError):
+            _state, _congestion, retransmits = sock.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 3)
+            return retransmits > 0
+    return False
+
+
+def raise_file_limit() -> None:
+    """Allow as many open files as the system will. The usual 1,024 is too few for a cluster."""
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    wanted = _MOST_FILES if hard == resource.RLIM_INFINITY else min(hard, _MOST_FILES)
+    if wanted > soft:
+        with contextlib.suppress(OSError, ValueError):
+            resource.setrlimit(resource.RLIMIT_NOFILE, (wanted, hard))
