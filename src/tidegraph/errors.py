@@ -1,0 +1,129 @@
+"""The errors that Tidegraph raises, by whose fault they are.
+
+``TaskError`` is a user's task, ``GraphError`` a user's submission and ``ClusterError`` the system.
+"""
+
+import contextlib
+import functools
+import types
+from collections.abc import Hashable
+from typing import Any
+
+
+class TidegraphError(Exception):
+    """Base of every error below."""
+
+
+class GraphError(TidegraphError):
+    """The submission cannot be run, or cannot be run correctly on a cluster."""
+
+    def __init__(self, message: str, key: Hashable = None) -> None:
+        super().__init__(message)
+        self.key = key
+
+
+class ClusterError(TidegraphError):
+    """The system failed. The same graph may succeed if it is submitted again."""
+
+
+class SchedulerUnavailable(ClusterError):
+    """No scheduler answered, so nothing was submitted."""
+
+
+class GraphLost(ClusterError):
+    """The scheduler that was running the graph has gone, or no longer knows it."""
+
+
+class JobCancelled(TidegraphError):
+    """The graph was cancelled before it finished."""
+
+
+class TaskError(TidegraphError):
+    """A task failed. ``reason`` completes the sentence "task KEY ...".
+
+    Build one with :func:`task_error` to make it an instance of its cause's type as well.
+    """
+
+    # Defaults on the class hide any read-only properties of the same names in a cause's type.
+    key: Hashable = None
+    reason: str = ""
+    cause: BaseException | None = None
+    remote_traceback: str = ""
+
+    def __init__(
+        self,
+        key: Hashable,
+        reason: str,
+        cause: BaseException | None = None,
+        remote_traceback: str = "",
+    ) -> None:
+        self.args = (key, reason) if cause is None else cause.args
+        self.key = key
+        self.reason = reason
+        self.cause = self.__cause__ = cause
+        self.remote_traceback = remote_traceback
+
+    def __str__(self) -> str:
+        return f"task {self.key!r} {self.reason}"
+
+    def __repr__(self) -> str:
+        return f"TaskError({self.key!r}, {self.reason!r})"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        # Calling a cause's type with its ``args`` often fails, so it is rebuilt from its parts.
+        cause = self.cause
+        parts = None if cause is None else (type(cause), cause.args, _attributes(cause))
+        return _restore, (self.key, self.reason, parts, self.remote_traceback)
+
+
+def task_error(
+    key: Hashable, reason: str, cause: BaseException | None = None, remote_traceback: str = ""
+) -> TaskError:
+    """A ``TaskError`` that ``except type(cause)`` also catches, where that type allows it."""
+    # A task's SystemExit must not end the client, nor its StopIteration end a caller's loop.
+    if isinstance(cause, Exception) and not isinstance(cause, StopIteration | TaskError):
+        with contextlib.suppress(Exception):  # final classes, clashing layouts, odd constructors
+            error = _blank(_also_a_task_error(type(cause)), cause.args, _attributes(cause))
+            TaskError.__init__(error, key, reason, cause, remote_traceback)
+            assert isinstance(error, TaskError)
+            return error
+    return TaskError(key, reason, cause, remote_traceback)
+
+
+@functools.lru_cache(maxsize=256)
+def _also_a_task_error(kind: type[Exception]) -> type[TaskError]:
+    return type("TaskError", (TaskError, kind), {"__module__": __name__})
+
+
+def _attributes(error: BaseException) -> dict[str, Any]:
+    """What an exception holds besides ``args``, including built-in fields such as ``errno``."""
+    found = dict(vars(error))
+    for kind in type(error).__mro__[:-2]:
+        for name, member in vars(kind).items():
+            if isinstance(member, types.MemberDescriptorType) and name != "obj":
+                value = getattr(error, name, None)
+                if value is not None:
+                    found[name] = value
+    return found
+
+
+def _blank(kind: type[BaseException], args: tuple[Any, ...], attributes: dict[str, Any]) -> Any:
+    """Make an exception without running its ``__init__``."""
+    try:
+        error = kind.__new__(kind, *args)
+    except TypeError:  # the allocator must be that of the most specific built-in base
+        builtin = next(base for base in kind.__mro__[1:] if _has_own_layout(base))
+        error = builtin.__new__(kind, *args)
+    error.args = args
+    for name, value in attributes.items():
+        with contextlib.suppress(AttributeError):
+            setattr(error, name, value)
+    return error
+
+
+def _has_own_layout(kind: type) -> bool:
+    return kind.__module__ == "builtins"
+
+
+def _restore(key: Hashable, reason: str, parts: Any, remote_traceback: str) -> TaskError:
+    return task_error(key, reason, None if parts is None else _blank(*parts), remote_traceback)

@@ -1,0 +1,215 @@
+"""Run one graph's recipes in an executor. Neither dask nor numpy is imported unless they use it.
+
+Only objects that cannot change are kept decoded between tasks. Any other literal is decoded
+afresh for each use, so that a task may mutate its arguments. Functions count as unchanging: what
+they keep in their globals and closures lasts as long as it would in an imported module.
+"""
+
+import functools
+import marshal
+import mmap
+import os
+import tempfile
+import threading
+import types
+import weakref
+from collections import OrderedDict
+from collections.abc import Callable, Hashable
+from typing import Any, Final
+
+from tidegraph.graph import blobs
+from tidegraph.graph import instructions as op
+from tidegraph.values.codec import ARRAY, ATOMS, BUFFERED, decode
+
+Blob = bytes | bytearray | memoryview
+
+_CACHE_BYTES: Final = 64 << 20
+_CACHE_BLOBS: Final = 256
+_CACHE_OBJECTS: Final = 1 << 14
+_MAPPED_BYTES: Final = 1 << 20  # from here on, mapping a literal is cheaper than copying it
+
+_decoding: Final = threading.local()
+
+
+class RecipeError(Exception):
+    """A recipe's function or literal could not be unpickled; ``__cause__`` says why."""
+
+
+class Cookbook:
+    """What an executor knows about one graph. Drop it when the graph ends.
+
+    ``pull(blob_id)`` blocks until it can return that blob. Whatever it raises passes through
+    ``run`` unwrapped, and may follow user code of the same task if the task is fused.
+    """
+
+    def __init__(self, preamble: bytes, pull: Callable[[int], Blob]) -> None:
+        self._preamble: list[bytes] = marshal.loads(preamble)
+        self._pull = pull
+        self._constants: dict[int, Any] = {}  # by reference
+        self._blobs: OrderedDict[int, tuple[Any, int]] = OrderedDict()  # parsed, and their sizes
+        self._cached_bytes = 0
+
+    def run(self, recipe: Blob, inputs: list[Any]) -> Any:
+        """Call a task with its inputs' values, in the order of its edges. Consumes ``inputs``.
+
+        An import is given its one external input. Raises the task's own exception, or
+        ``RecipeError``, whose cause should be reported with ``Stage.LOADING_RECIPE``.
+        """
+        call = marshal.loads(recipe)
+        if type(call) is not list:
+            return self._run_form(call, inputs)
+        for at in range(len(call) - 2, 0, -2):  # backwards, so that places stay valid
+            place = call[at]
+            if place >= 0:
+                inputs.insert(place, call[at + 1])
+            else:
+                gathered = slice(~place, ~place + call[at + 1])
+                inputs[gathered] = (inputs[gathered],)
+        function = self._constants.get(call[0])
+        if function is None:
+            function = self.shared(call[0])
+        return function(*inputs)
+
+    def key(self, task: int) -> Hashable:
+        """A task's key. This may pull a blob, so ask only when somebody wants to know."""
+        names = self._blob(blobs.names_blob_id(task), blobs.decode_names)
+        key: Hashable = names[task % blobs.NAMES_PER_BLOCK]
+        return key
+
+    def _run_form(self, recipe: tuple[int, Any], inputs: list[Any]) -> Any:
+        form, body = recipe
+        if form == op.EXPRESSION:
+            return self._evaluate(body, inputs) if type(body) is list else body
+        if form == op.REPEATING:
+            return self.run(body[1], [inputs[index] for index in body[0]])
+        return self.run(self.shared(body, keep=False), inputs)
+
+    def _evaluate(self, expression: list[Any], variables: list[Any]) -> Any:
+        operation = expression[0]
+        if operation == op.VARIABLE:
+            return variables[expression[1]]
+        if operation == op.SHARED:
+            return self.shared(expression[1])
+        if operation == op.TAKE:
+            value, variables[expression[1]] = variables[expression[1]], None
+            return value
+        if operation == op.PICKLED:
+            return self._decode(expression[1])
+
+        evaluate = self._evaluate
+        items = [evaluate(e, variables) if type(e) is list else e for e in expression[1:]]
+        if operation == op.CALL:
+            return items.pop(0)(*items)
+        if operation == op.ROUTINE:
+            steps = items.pop(0)
+            for step in self._routine(steps) if type(steps) is int else steps:
+                items.append(evaluate(step, items) if type(step) is list else step)
+            return items[-1]
+        if operation == op.CALL_NAMED:
+            names, function = items[:2]
+            split = len(items) - len(names)
+            return function(*items[2:split], **dict(zip(names, items[split:], strict=True)))
+        if operation == op.LIST:
+            return items
+        if operation == op.TUPLE:
+            return tuple(items)
+        if operation == op.SLICE:
+            return slice(*items)
+        assert operation == op.DICT, operation
+        return dict(zip(items[::2], items[1::2], strict=True))
+
+    def _routine(self, reference: int) -> Any:
+        steps = self._constants.get(reference)
+        if steps is None:
+            steps = self._constants[reference] = marshal.loads(self.shared(reference, keep=False))
+        return steps
+
+    def shared(self, reference: int, *, keep: bool = True) -> Any:
+        """The object behind a reference: a private copy, unless it cannot be changed."""
+        value = self._constants.get(reference)
+        if value is not None:
+            return value
+        page, index = reference >> op.PAGE_BITS, reference & op.WHOLE
+        if index == op.WHOLE:
+            encoded = self._blob(page, _for_many_readers)
+            if isinstance(encoded, _Mappable):
+                encoded = encoded.private_view()
+        else:
+            encoded = (self._blob(page, marshal.loads) if page else self._preamble)[index]
+        value = self._decode(encoded)
+        if keep and _is_constant(value) and (index != op.WHOLE or callable(value)):
+            if len(self._constants) >= _CACHE_OBJECTS:
+                self._constants.clear()
+            self._constants[reference] = value
+        return value
+
+    def _decode(self, encoded: Blob) -> Any:
+        outer, _decoding.cookbook = getattr(_decoding, "cookbook", None), self
+        try:
+            return decode(encoded)
+        except Exception as error:
+            if outer is not None or error is getattr(_decoding, "failed_pull", None):
+                raise
+            raise RecipeError(f"{type(error).__name__}: {error}") from error
+        finally:
+            _decoding.cookbook = outer
+
+    def _blob(self, blob_id: int, parse: Callable[[Blob], Any]) -> Any:
+        if blob_id in self._blobs:
+            self._blobs.move_to_end(blob_id)
+            return self._blobs[blob_id][0]
+        try:
+            blob = self._pull(blob_id)
+        except Exception as error:
+            _decoding.failed_pull = error  # a system fault, which must not pass for the task's
+            raise
+        while self._blobs and (
+            self._cached_bytes > _CACHE_BYTES or len(self._blobs) >= _CACHE_BLOBS
+        ):
+            self._cached_bytes -= self._blobs.popitem(last=False)[1][1]
+        parsed = parse(blob)
+        self._blobs[blob_id] = parsed, len(blob)
+        self._cached_bytes += len(blob)
+        return parsed
+
+
+def load_shared(reference: int) -> Any:
+    """Stands in pickles for an object that was sent separately."""
+    return _decoding.cookbook.shared(reference)
+
+
+def _is_constant(value: Any) -> bool:
+    kind = type(value)
+    if kind in ATOMS or kind is types.FunctionType or isinstance(value, type):
+        return True
+    if kind is tuple or kind is frozenset:
+        return all(map(_is_constant, value))
+    if kind is types.BuiltinFunctionType:  # which includes bound methods, such as ``[].pop``
+        return value.__self__ is None or isinstance(value.__self__, types.ModuleType | type)
+    if kind is functools.partial:
+        return _is_constant((value.func, value.args, *value.keywords.values()))
+    if kind.__module__ == "numpy.dtypes":
+        return value.names is None  # the fields of a structured type can be renamed
+    return kind.__module__ == "numpy" and kind.__name__ in ("ufunc", "_ArrayFunctionDispatcher")
+
+
+class _Mappable:
+    """A large literal in an anonymous file, from which copy-on-write views cost nothing."""
+
+    def __init__(self, blob: Blob) -> None:
+        if hasattr(os, "memfd_create"):
+            self._file = os.fdopen(os.memfd_create("tidegraph-literal"), "w+b")
+        else:
+            self._file = tempfile.TemporaryFile()  # noqa: SIM115
+        weakref.finalize(self, self._file.close)
+        self._file.write(blob)
+        self._file.flush()
+
+    def private_view(self) -> memoryview:
+        return memoryview(mmap.mmap(self._file.fileno(), 0, access=mmap.ACCESS_COPY))
+
+
+def _for_many_readers(blob: Blob) -> _Mappable | memoryview:
+    if len(blob) >= _MAPPED_BYTES and blob[0] in (ARRAY, BUFFERED):
+        return _Mappable(blob)
+    return memoryview(blob).toreadonly()

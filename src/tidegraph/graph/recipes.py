@@ -1,0 +1,125 @@
+"""Write a graph's recipes, a chunk at a time, in task order."""
+
+import marshal
+from array import array
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any, Final, NamedTuple
+
+from tidegraph.errors import GraphError
+from tidegraph.graph import blobs
+from tidegraph.graph import instructions as op
+from tidegraph.graph.edges import Indexes
+from tidegraph.graph.scan import Scan
+from tidegraph.graph.shelf import Shelf
+
+if TYPE_CHECKING:
+    from tidegraph.graph.translate import Translator
+
+_MAX_RECIPE: Final = 2048
+_FIRST_CHUNK: Final = 512  # small, so that workers start soon
+_MAX_CHUNK: Final = 4096
+_MAX_BLOB_BYTES: Final = 16 << 20  # a chunk ends early rather than gather more than this
+_MARSHAL: Final = 2  # later formats spend time looking for repeated objects
+
+_IDENTITY: Final = marshal.dumps((op.EXPRESSION, [op.VARIABLE, 0]), _MARSHAL)
+
+
+class RecipeChunk(NamedTuple):
+    """Send the preamble if there is one, then the blobs, then the recipes."""
+
+    first: int  # the task of the first recipe
+    tasks: int
+    data: bytes  # the recipes, end to end; none is empty or longer than 2 kB
+    lengths: bytes  # int32 a recipe
+    blobs: list[tuple[int, bytes]]  # by id; a blob can be of any size
+    preamble: bytes | None  # in the first chunk only; at most about 64 kB
+
+
+def write_recipes(scan: Scan, nodes: Indexes) -> Iterator[RecipeChunk]:
+    writer = _Writer(scan)
+    first, named, size = 0, 0, _FIRST_CHUNK
+    while first < len(nodes):
+        recipes = writer.write(nodes[first : first + size])
+        preamble, new_blobs = writer.shelf.flush()
+        while named < first + len(recipes):
+            block = nodes[named : named + blobs.NAMES_PER_BLOCK].tolist()
+            names = blobs.encode_names(list(map(scan.keys.__getitem__, block)))
+            new_blobs.append((blobs.names_blob_id(named), names))
+            named += len(block)
+        lengths = array("i", map(len, recipes)).tobytes()
+        yield RecipeChunk(first, len(recipes), b"".join(recipes), lengths, new_blobs, preamble)
+        first += len(recipes)
+        size = min(2 * size, _MAX_CHUNK)
+
+
+class _Writer:
+    def __init__(self, scan: Scan) -> None:
+        self.shelf = Shelf()
+        self._scan = scan
+        self._references: dict[int, int] = {}  # of flat calls' functions, by their ids
+        self._translator: Translator | None = None
+
+    def write(self, nodes: Indexes) -> list[bytes]:
+        """Recipes for these nodes, or for the first few if they hold a lot of data."""
+        scan, references, dumps = self._scan, self._references, marshal.dumps
+        slots, repeats = scan.slots, scan.repeats
+        starts, ends = scan.slot_bounds[nodes].tolist(), scan.slot_bounds[nodes + 1].tolist()
+        recipes: list[bytes] = []
+        node = -1
+        try:
+            for node, start, end in zip(nodes.tolist(), starts, ends, strict=True):
+                if start < end and node not in repeats:
+                    call = slots[start:end]
+                    reference = references.get(id(call[0]))
+                    if reference is not None:
+                        call[0] = reference
+                        recipe = dumps(call, _MARSHAL)
+                        if len(recipe) <= _MAX_RECIPE:
+                            recipes.append(recipe)
+                            continue
+                recipes.append(self._write_slowly(node, slots[start:end]))
+                if self.shelf.pending_bytes > _MAX_BLOB_BYTES:
+                    break
+        except Exception as error:
+            key = scan.keys[node]
+            message = f"task {key!r} cannot be pickled: {type(error).__name__}: {error}"
+            raise GraphError(message, key) from error
+        return recipes
+
+    def _write_slowly(self, node: int, call: list[Any]) -> bytes:
+        scan = self._scan
+        if call:
+            function = call[0]
+            call[0] = self._references[id(function)] = self.shelf.share(function)
+            recipe = marshal.dumps(call, _MARSHAL)
+            if len(recipe) > _MAX_RECIPE:  # its long strings may be in many other tasks too
+                recipe = marshal.dumps((op.EXPRESSION, self._spell_out(node, call)), _MARSHAL)
+        elif node in scan.imports:
+            return _IDENTITY
+        elif node in scan.literals:
+            recipe = marshal.dumps((op.EXPRESSION, self.shelf.literal(scan.tasks[node])), _MARSHAL)
+        else:
+            if self._translator is None:
+                from tidegraph.graph.translate import Translator
+
+                self._translator = Translator(self.shelf)
+            expression = self._translator.translate(scan.tasks[node], scan.inlined)
+            recipe = marshal.dumps((op.EXPRESSION, expression), _MARSHAL)
+        if node in scan.repeats:
+            recipe = marshal.dumps((op.REPEATING, (scan.repeats[node], recipe)), _MARSHAL)
+        if len(recipe) > _MAX_RECIPE:
+            recipe = marshal.dumps((op.STORED, self.shelf.store(recipe)), _MARSHAL)
+        return recipe
+
+    def _spell_out(self, node: int, call: list[Any]) -> list[Any]:
+        """A flat call as an expression, in which literals can be shared."""
+        count = len(self._scan.repeats.get(node) or self._scan.edges.of(node))
+        arguments: list[Any] = [[op.VARIABLE, index] for index in range(count)]
+        for at in range(len(call) - 2, 0, -2):
+            place, literal = call[at : at + 2]
+            if place >= 0:
+                arguments.insert(place, self.shelf.literal(literal))
+            else:
+                gathered = slice(~place, ~place + literal)
+                arguments[gathered] = [[op.LIST, *arguments[gathered]]]
+        return [op.CALL, [op.SHARED, call[0]], *arguments]
