@@ -2,7 +2,7 @@
 
 ::
 
-    fetcher = Fetcher(dial, epoch, PrivateMemory(epoch))
+    fetcher = Fetcher(cluster.worker_ticket(), epoch, PrivateMemory(epoch))
     values = await fetcher.fetch(peer, assignments, patience=10)
 
 The result lacks the values that the holder does not have. Anything else that goes wrong raises
@@ -15,12 +15,14 @@ from __future__ import annotations
 import asyncio
 import os
 from collections import deque
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Final, Generic, Protocol, TypeVar
 
 import msgspec
 
+from tidegraph.net.connections import dial
+from tidegraph.net.handshake import Ticket
 from tidegraph.net.transfer_frames import (
     MOST_VALUES,
     FrameReader,
@@ -36,11 +38,10 @@ from tidegraph.values.segments import machine_id, prefault, read_segment
 
 V = TypeVar("V")
 
-Dial = Callable[[str, asyncio.BufferedProtocol], Awaitable[object]]
-"""Connect to ``HOST:PORT``, authenticate, and hand the connection to the protocol."""
-
 TICK: Final = 0.25
 """Patience is spent a tick at a time, so a stall of our own costs one tick, however long it is."""
+
+_NO_HURRY: Final = 3600.0
 
 _decode_small: Final = msgspec.msgpack.Decoder(dict[int, bytes]).decode
 _decode_shared: Final = msgspec.msgpack.Decoder(Shared).decode
@@ -131,7 +132,7 @@ class Fetcher(Generic[V]):
 
     def __init__(
         self,
-        dial: Dial,
+        ticket: Ticket,
         epoch: int,
         landing: Landing[V],
         *,
@@ -143,7 +144,7 @@ class Fetcher(Generic[V]):
         self.epoch = epoch
         self.landing = landing
         self.machine = machine_id() if share_memory and sharing_enabled() else ""
-        self._dial = dial
+        self._ticket = ticket
         self._limit = connections
         self._loop = asyncio.get_running_loop()
         self._busy: set[_Connection[V]] = set()
@@ -182,7 +183,7 @@ class Fetcher(Generic[V]):
                     oldest = next(iter(self._idle))
                     self._take_idle(oldest)
                     oldest.hang_up()
-                connection = _Connection(self, fetch.peer, self._dial)
+                connection = _Connection(self, fetch.peer, self._ticket)
             self._busy.add(connection)
             connection.begin(fetch)
 
@@ -212,15 +213,18 @@ class Fetcher(Generic[V]):
 
 
 class _Connection(FrameReader, Generic[V]):
-    def __init__(self, fetcher: Fetcher[V], peer: Peer, dial: Dial) -> None:
+    def __init__(self, fetcher: Fetcher[V], peer: Peer, ticket: Ticket) -> None:
         super().__init__()
         self.peer = peer
         self._fetcher = fetcher
         self._fetch: _Fetch[V] | None = None
         self._transport: asyncio.Transport | None = None
         self._ended = False
-        self._dialling = asyncio.ensure_future(dial(peer.address, self))
-        self._dialling.add_done_callback(self._dialled)
+        # Each request names its epoch and incarnation, and ticks decide when to give up.
+        self._dialing = asyncio.create_task(
+            dial(peer.address, ticket, lambda _: self, timeout=_NO_HURRY)
+        )
+        self._dialing.add_done_callback(self._dialed)
 
     def begin(self, fetch: _Fetch[V]) -> None:
         self._fetch = fetch
@@ -237,7 +241,7 @@ class _Connection(FrameReader, Generic[V]):
     def hang_up(self) -> None:
         self._ended = True
         if self._transport is None:
-            self._dialling.cancel()
+            self._dialing.cancel()
         else:
             self._transport.abort()
 
@@ -251,7 +255,7 @@ class _Connection(FrameReader, Generic[V]):
         self._fetcher.connection_ended(self)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = transport  # type: ignore[assignment]
+        self._transport = self.take_over(transport)
         if self._fetch is None:
             self.hang_up()
         else:
@@ -329,7 +333,7 @@ class _Connection(FrameReader, Generic[V]):
         if self._fetch is not None and self._fetch.future is future:
             self.fail(TransferError("the fetch was cancelled"))
 
-    def _dialled(self, dialling: asyncio.Future[object]) -> None:
-        if not dialling.cancelled() and (error := dialling.exception()) is not None:
+    def _dialed(self, dialing: asyncio.Future[_Connection[V]]) -> None:
+        if not dialing.cancelled() and (error := dialing.exception()) is not None:
             reason = f"cannot reach {self.peer.address}: {error}"
             self.fail(TransferError(reason, timed_out=isinstance(error, TimeoutError)))

@@ -15,8 +15,8 @@ import enum
 import struct
 import zlib
 from abc import ABC, abstractmethod
-from asyncio import BufferedProtocol
-from typing import Final, NamedTuple
+from asyncio import BaseTransport, BufferedProtocol, Transport
+from typing import Final, NamedTuple, cast
 
 import msgspec
 from xxhash import xxh3_64_intdigest
@@ -92,6 +92,14 @@ class FrameReader(BufferedProtocol, ABC):
         self._arriving: tuple[Header, memoryview] | None = None
         self._arrived = 0
         self._broken = False
+
+    @staticmethod
+    def take_over(transport: BaseTransport) -> Transport:
+        """uvloop notices a change to a buffered protocol only when it next starts to read."""
+        stream = cast(Transport, transport)
+        stream.pause_reading()
+        stream.resume_reading()
+        return stream
 
     def room_for(self, head: Header) -> memoryview:
         return memoryview(bytearray(head.length))

@@ -144,19 +144,19 @@ Spare = tuple[int, int]
 class Segment:
     """A held value. It goes back to its pool when the last reference to it is dropped."""
 
-    __slots__ = ("_released", "fd", "size")
+    __slots__ = ("_pool", "fd", "size")
 
-    def __init__(self, fd: int, size: int, released: deque[Spare]) -> None:
+    def __init__(self, fd: int, size: int, pool: SegmentPool) -> None:
         self.fd = fd
         self.size = size
-        self._released = released
+        self._pool = pool
 
     def __len__(self) -> int:
         return self.size
 
     def __del__(self) -> None:
         # This can run in any thread, so the pool does the rest in its own time.
-        self._released.append((self.fd, self.size))
+        self._pool.release((self.fd, self.size))
 
     def view(self) -> memoryview:
         return _map(self.fd, self.size, mmap.MAP_SHARED, owner=self)
@@ -198,7 +198,7 @@ class SegmentPool:
 
     def hold(self, fd: int, size: int) -> Segment:
         """A lent spare has been filled."""
-        return Segment(fd, size, self.released)
+        return Segment(fd, size, self)
 
     def allocate(self, value: int, size: int) -> tuple[Stored, memoryview]:
         """Room for a value, and a view to write it through before anyone is told of it."""
@@ -270,6 +270,17 @@ class SegmentPool:
         self.collect()
         self.discard(self._warm + self._blank)
         self._warm, self._blank, self.idle_bytes = [], [], 0
+
+    def close(self) -> None:
+        """Free everything now, and each segment still in use as soon as it is released."""
+        self._idle_limit = -1
+        self.trim()
+
+    def release(self, spare: Spare) -> None:
+        if self._idle_limit < 0:
+            self._dispose([spare[0]])
+        else:
+            self.released.append(spare)
 
     @staticmethod
     def _recycle(fd: int) -> bool:

@@ -1,0 +1,101 @@
+"""The shared memory through which an executor hands over its results.
+
+Two semaphores make a batch's progress exact without a system call for each task:
+
+``tickets``   starts at the length of the batch. The executor takes one before each run, and the
+              worker revokes runs by taking the rest. Each ticket goes to exactly one of them,
+              so a revoked run can never start. (A word that one writes and the other checks
+              would need memory fences, which Python does not have.)
+``finished``  is posted after each result has been written, which publishes it.
+
+So if the executor dies having taken more tickets than it finished runs, the next run is to blame
+and all earlier results are whole.
+
+Each finished run has a row: size, fingerprint, microseconds, and where its bytes end in the data
+area. A run with a size but no bytes there was written to a spare segment, named in the row.
+"""
+
+import ctypes
+import functools
+import mmap
+import os
+import struct
+import time
+from collections.abc import Callable
+from typing import Final
+
+MOST_RUNS: Final = 4096
+"""A longer batch is cut short, and its tail is reported as skipped."""
+
+ROW: Final = struct.Struct("5Q")  # size, fingerprint, microseconds, end, spare's descriptor
+ROW_WORDS: Final = 5
+ROWS_AT: Final = 256
+DATA_AT: Final = ROWS_AT + MOST_RUNS * ROW.size
+MAPPED: Final = 1 << 20
+"""One result may reach past this, through the descriptor. It ends its batch."""
+
+_TICKETS_AT: Final = 0
+_FINISHED_AT: Final = 64
+_LEASE_AT: Final = 128
+
+clock: Final = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)
+"""The time of cores and leases: the same in every process, and it counts while suspended."""
+
+_libc = ctypes.PyDLL(None)  # these calls never block, so they need not release the GIL
+
+
+class Journal:
+    def __init__(self, fd: int) -> None:
+        self.fd = fd
+        self.memory = mmap.mmap(fd, MAPPED)
+        self.lease = memoryview(self.memory)[_LEASE_AT : _LEASE_AT + 8].cast("d")
+        self._rows = memoryview(self.memory)[ROWS_AT:DATA_AT].cast("Q")
+        self._tickets = ctypes.byref(ctypes.c_char.from_buffer(self.memory, _TICKETS_AT))
+        self._finished = ctypes.byref(ctypes.c_char.from_buffer(self.memory, _FINISHED_AT))
+        self._count = ctypes.c_int()
+        self._count_address = ctypes.byref(self._count)
+        self._issued = 0
+        self.no_ticket: Callable[[], int] = functools.partial(_libc.sem_trywait, self._tickets)
+        """Try to take a ticket; true if there was none."""
+        self.publish: Callable[[], int] = functools.partial(_libc.sem_post, self._finished)
+
+    @classmethod
+    def create(cls) -> "Journal":
+        fd = os.memfd_create("tidegraph-journal")
+        os.ftruncate(fd, MAPPED)
+        return cls(fd)
+
+    def begin(self, runs: int) -> None:
+        """Prepare for a batch, while the executor is idle."""
+        self._issued = runs
+        _libc.sem_init(self._tickets, 1, runs)
+        _libc.sem_init(self._finished, 1, 0)
+
+    def revoke(self) -> int:
+        """Take back every unstarted run but the first, and say how many runs may yet finish."""
+        while self._issued > 1 and not self.no_ticket():
+            self._issued -= 1
+        return self._issued
+
+    def started(self) -> int:
+        _libc.sem_getvalue(self._tickets, self._count_address)
+        return self._issued - self._count.value
+
+    def finished(self) -> int:
+        _libc.sem_getvalue(self._finished, self._count_address)
+        return self._count.value
+
+    def rows(self, start: int, stop: int) -> list[int]:
+        return self._rows[start * ROW_WORDS : stop * ROW_WORDS].tolist()
+
+    def read_overflow(self, start: int, end: int) -> bytearray:
+        """Take the result that outgrew the mapping, and give its pages back."""
+        data = bytearray(end - start)
+        rest = memoryview(data)
+        while rest:
+            count = os.preadv(self.fd, [rest], end - len(rest))
+            if not count:
+                raise OSError("an executor's journal is shorter than it claims")
+            rest = rest[count:]
+        os.ftruncate(self.fd, MAPPED)
+        return data

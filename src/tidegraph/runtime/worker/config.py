@@ -1,0 +1,22 @@
+"""A worker's settings."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from tidegraph.eventlog import LogSettings
+
+
+@dataclass(frozen=True)
+class WorkerConfig:
+    cluster_file: Path  # it need not exist yet
+    slots: int = 1
+    memory_limit: int = 0  # bytes for each worker; 0 for an equal share of what the machine allows
+    host: str = ""  # to listen on; by default, the address by which the scheduler is reached
+    ports: tuple[int, int] = (0, 0)  # the first and last to try; 0 lets the kernel choose
+    advertise: str = ""  # the host that peers should dial, if it is not ``host``
+    machine: str = ""  # equal for workers that fail together; by default the host name
+    spill_dir: Path | None = None  # by default the system's folder for temporary files
+    share_memory: bool = True  # False, like TIDEGRAPH_SHARE_MEMORY=0, forces the network path
+    drain_grace: float = 30.0  # seconds from SIGTERM to exit
+    log: LogSettings = field(default_factory=LogSettings)
+    """Without a folder, the worker logs beside the scheduler if it can see that folder."""

@@ -1,0 +1,105 @@
+"""Values on disk. Everything here blocks, and is called from the store's threads.
+
+Spill files have no name, so they vanish with the worker however it ends. Each takes many values,
+one after another, and is closed when the last of them has been forgotten. Checksums stay in
+memory, one for each piece, so that any piece can be checked without reading the rest.
+"""
+
+import contextlib
+import ctypes
+import os
+import tempfile
+import weakref
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Final, NamedTuple
+
+from xxhash import xxh3_64_intdigest
+
+from tidegraph.protocol.wire import PIECE_BYTES
+from tidegraph.values.segments import Stored, view_of, write_at
+
+_FILE_BYTES: Final = 256 << 20
+_PUNCH_HOLE: Final = 3  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
+
+_fallocate = ctypes.CDLL(None).fallocate
+_fallocate.argtypes = (ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64)
+
+
+class _File:
+    def __init__(self, folder: Path | None, dispose: Callable[[list[int]], object]) -> None:
+        if folder is not None:
+            folder.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryFile(prefix="tidegraph-spill-", dir=folder) as file:
+            self.fd = os.dup(file.fileno())
+        self.end = 0
+        weakref.finalize(self, dispose, [self.fd]).atexit = False
+
+
+class Place(NamedTuple):
+    """Where one value is on disk. It keeps its file open."""
+
+    file: _File
+    start: int
+    size: int
+    checksums: tuple[int, ...]
+
+    def read_into(self, room: memoryview, offset: int = 0) -> bool:
+        """Fill ``room`` from a piece's boundary onwards. False if the bytes are not as written."""
+        for done in range(0, len(room), PIECE_BYTES):
+            piece, at = room[done : done + PIECE_BYTES], offset + done
+            try:
+                count = os.preadv(self.file.fd, [piece], self.start + at)
+            except OSError:
+                return False
+            if count != len(piece) or xxh3_64_intdigest(piece) != self.checksums[at // PIECE_BYTES]:
+                return False
+        return True
+
+
+def free_space(places: Iterable[Place]) -> None:
+    """Give blocks back ahead of the file's end, where the file system can."""
+    for place in places:
+        _fallocate(place.file.fd, _PUNCH_HOLE, place.start, place.size)
+
+
+class SpillWriter:
+    """Appends to the newest spill file. One thread at a time may use it."""
+
+    def __init__(self, folder: Path | None, dispose: Callable[[list[int]], object]) -> None:
+        self._folder = folder
+        self._dispose = dispose
+        self._newest: Callable[[], _File | None] = lambda: None
+
+    def write(self, values: dict[int, Stored]) -> dict[int, Place]:
+        """Write all of them, or raise ``OSError``."""
+        file = self._newest()
+        if file is None or file.end >= _FILE_BYTES:
+            file = _File(self._folder, self._dispose)
+            self._newest = weakref.ref(file)
+        try:
+            return _append(file, values)
+        except OSError:
+            # The trouble may be this file's, such as a limit on its size, so try another next.
+            self._newest = lambda: None
+            with contextlib.suppress(OSError):
+                os.ftruncate(file.fd, file.end)
+            raise
+
+
+def _append(file: _File, values: dict[int, Stored]) -> dict[int, Place]:
+    places = {}
+    written, gathered = file.end, bytearray()
+    for value, stored in values.items():
+        view, start, checksums = view_of(stored), written + len(gathered), []
+        for offset in range(0, len(view), PIECE_BYTES):
+            piece = view[offset : offset + PIECE_BYTES]
+            checksums.append(xxh3_64_intdigest(piece))
+            if len(gathered) + len(piece) < PIECE_BYTES // 4:
+                gathered += piece
+            else:
+                written = write_at(file.fd, piece, write_at(file.fd, gathered, written))
+                gathered = bytearray()
+        places[value] = Place(file, start, len(view), tuple(checksums))
+    file.end = write_at(file.fd, gathered, written)
+    return places

@@ -1,0 +1,170 @@
+"""The values that one incarnation holds, as opaque bytes in memory or on disk.
+
+The core says what to keep where. Whatever might block happens in threads, and comes back to the
+event loop as a stimulus.
+"""
+
+import asyncio
+import logging
+import os
+import threading
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from queue import SimpleQueue
+from typing import Final
+
+from tidegraph.protocol.wire import MISSING, PIECE_BYTES
+from tidegraph.protocol.worker_io import Loaded, SpillDamaged, Spilled, WorkerStimulus
+from tidegraph.runtime.worker.spill import Place, SpillWriter, free_space
+from tidegraph.values.segments import LARGE, SegmentPool, Stored, descriptor_budget, view_of
+
+logger = logging.getLogger(__name__)
+
+_NOTHING: Final = memoryview(b"")
+_MOST_IDLE_BYTES: Final = 1 << 30
+
+
+class _Closer:
+    """Closes descriptors off the event loop: freeing a gigabyte takes a tenth of a second."""
+
+    def __init__(self) -> None:
+        self._queue: SimpleQueue[list[int]] = SimpleQueue()
+        self._once = threading.Lock()
+
+    def __call__(self, fds: list[int]) -> None:
+        self._queue.put(fds)
+        if self._once.acquire(blocking=False):
+            threading.Thread(target=self._run, name="tidegraph-closer", daemon=True).start()
+
+    def _run(self) -> None:
+        while True:
+            for fd in self._queue.get():
+                try:
+                    os.close(fd)
+                except OSError as error:
+                    logger.warning("Closing a spill file failed: %s", error)
+
+
+_close_soon: Final = _Closer()
+
+
+class Store:
+    def __init__(
+        self,
+        epoch: int,
+        memory_limit: int,
+        spill_dir: Path | None,
+        post: Callable[[WorkerStimulus], None],
+    ) -> None:
+        self.memory: dict[int, Stored] = {}
+        idle_limit = min(memory_limit // 8, _MOST_IDLE_BYTES)
+        self.pool = SegmentPool(epoch, idle_limit, descriptor_budget(), _close_soon)
+        self.bytes_spilled = 0
+        self.bytes_loaded = 0
+        self._disk: dict[int, Place] = {}
+        self._post = post
+        self._loop = asyncio.get_running_loop()
+        self._files = SpillWriter(spill_dir, _close_soon)
+        self._writer = ThreadPoolExecutor(1, "tidegraph-spill")
+        self._readers = ThreadPoolExecutor(2, "tidegraph-load")
+        self._spill_failing = False
+
+    def delete(self, values: list[int]) -> None:
+        self.evict(values)
+        if self._disk:
+            places = [self._disk.pop(value, None) for value in values]
+            if large := [place for place in places if place and place.size >= LARGE]:
+                self._writer.submit(free_space, large)
+
+    def evict(self, values: Iterable[int]) -> None:
+        forget = self.memory.pop
+        for value in values:
+            forget(value, None)
+        if self.pool.released:
+            self.pool.collect()
+
+    def close(self) -> None:
+        self._writer.shutdown(wait=False, cancel_futures=True)
+        self._readers.shutdown(wait=False, cancel_futures=True)
+        self.memory.clear()
+        self._disk.clear()
+        self.pool.close()
+
+    def spill(self, spill: int, values: list[int]) -> None:
+        def written(writing: asyncio.Future[dict[int, Place]]) -> None:
+            if writing.cancelled():
+                return
+            if (error := writing.exception()) is None:
+                for value, place in writing.result().items():
+                    self.bytes_spilled += place.size
+                    if value in self.memory:
+                        self._disk[value] = place
+            else:
+                error.__traceback__ = None  # its frames would keep the values alive
+                if not self._spill_failing:
+                    logger.warning("Cannot spill to disk: %s", error)
+            self._spill_failing = error is not None
+            self._post(Spilled(spill, error is None))
+
+        new = {value: self.memory[value] for value in values if value not in self._disk}
+        self._loop.run_in_executor(self._writer, self._files.write, new).add_done_callback(written)
+
+    def load(self, load: int, values: list[int]) -> None:
+        def read(reading: asyncio.Future[set[int]]) -> None:
+            if reading.cancelled():
+                return
+            damaged = reading.result()
+            for value, (stored, _) in rooms.items():
+                if value in damaged:
+                    self._disk.pop(value, None)
+                elif value in self._disk:
+                    self.pool.seal(value, stored)
+                    self.memory[value] = stored
+                    self.bytes_loaded += len(stored)
+            rooms.clear()
+            self._post(Loaded(load, [value for value in values if value not in self.memory]))
+
+        places = {value: self._disk[value] for value in values if value in self._disk}
+        rooms = {value: self.pool.allocate(value, place.size) for value, place in places.items()}
+        reads = [(value, place, 0, rooms[value][1]) for value, place in places.items()]
+        self._loop.run_in_executor(self._readers, _read_all, reads).add_done_callback(read)
+
+    async def read(self, values: list[int], offset: int) -> list[tuple[int, memoryview]]:
+        """See ``Holdings.read``. Serving from disk brings nothing back into the store."""
+        parts: list[tuple[int, memoryview]] = []
+        reads = []
+        room = PIECE_BYTES
+        for value in values:
+            stored, place = self.memory.get(value), self._disk.get(value)
+            size = len(stored) if stored is not None else place.size if place else MISSING
+            if size > room and parts:
+                break
+            if not 0 <= offset < size or offset % PIECE_BYTES:
+                size, data = MISSING, _NOTHING
+            elif stored is not None:
+                data = view_of(stored)[offset : offset + room]
+            else:
+                assert place is not None
+                data = memoryview(bytearray(min(size - offset, room)))
+                reads.append((value, place, offset, data))
+            parts.append((size, data))
+            room -= len(data)
+            if offset or not room:
+                break
+        if not reads:
+            return parts
+        damaged = await self._loop.run_in_executor(self._readers, _read_all, reads)
+        # A value that was deleted while it was being read only looks damaged.
+        lost = [v for v, place, _, _ in reads if v in damaged and self._disk.get(v) is place]
+        if lost:
+            for value in lost:
+                del self._disk[value]
+            self._post(SpillDamaged(lost))
+        answered = zip(values, parts, strict=False)
+        return [(MISSING, _NOTHING) if value in damaged else part for value, part in answered]
+
+
+def _read_all(reads: list[tuple[int, Place, int, memoryview]]) -> set[int]:
+    """Gives the values that could not be read."""
+    return {value for value, place, offset, room in reads if not place.read_into(room, offset)}
