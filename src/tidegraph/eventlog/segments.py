@@ -94,7 +94,7 @@ class Segments:
                 self._fail(now, error)
         self._unlogged += 1
 
-    def append_names(self, graph: int, block: int, data: bytes) -> None:
+    def append_names(self, graph: int, blob: int, data: bytes) -> None:
         if self._names_failed:
             return
         try:
@@ -103,7 +103,7 @@ class Segments:
                 self._names = frames.create(segment_file(self.path, self._segment, NAMES))
                 self._names_until[self._segment] = self._segment
             self._names_of.setdefault(graph, set()).add(self._segment)
-            self.written += frames.append(self._names, block, graph, data)
+            self.written += frames.append(self._names, blob, graph, data)
         except OSError:
             # The file may end in a torn frame now. Steps report the disk; keys go by number.
             self._names_failed = True

@@ -4,6 +4,8 @@ A scheduler's core can hold gigabytes, and must not stand still while they are w
 forked child pickles its copy-on-write image of the core, and the parent pays only for the fork.
 """
 
+import array
+import copyreg
 import errno
 import gc
 import os
@@ -84,6 +86,11 @@ class _Checksummed:
         self._file.write(data)
 
 
+def _reduce_array(column: "array.array[Any]") -> tuple[Any, ...]:
+    """An array's own way is to copy itself, and pickle keeps every such copy until the end."""
+    return array.array, (column.typecode, pickle.PickleBuffer(column))
+
+
 def _write_and_exit(core: object, fd: int) -> NoReturn:
     status = _UNPICKLABLE
     try:
@@ -95,7 +102,9 @@ def _write_and_exit(core: object, fd: int) -> NoReturn:
         os.closerange(fd + 1, os.sysconf("SC_OPEN_MAX"))
         with open(fd, "wb") as file:
             out = _Checksummed(file)
-            pickle.dump(core, out, protocol=5)
+            pickler = pickle.Pickler(out, protocol=5)
+            pickler.dispatch_table = {**copyreg.dispatch_table, array.array: _reduce_array}
+            pickler.dump(core)
             file.write(_END + out.checksum.digest())
         status = 0
     except OSError as error:

@@ -84,10 +84,10 @@ class LoggedCore(Generic[_Core]):
             log.append_step(now, mark, payload)
         return instructions
 
-    def save_names(self, graph: int, block: int, data: bytes) -> None:
-        """Keep the ``block``-th block of a graph's key names, as the client encoded it."""
+    def save_names(self, graph: int, blob: int, data: bytes) -> None:
+        """Keep a blob of a graph's key names, or its next piece, for those who read the log."""
         if self._log is not None:
-            self._log.append_names(graph, block, data)
+            self._log.append_names(graph, blob, data)
 
     def release_names(self, graph: int) -> None:
         """The graph is over, so its names need only last as long as its steps do."""
