@@ -1,0 +1,159 @@
+"""Ending runs without a result: handing them back, and cancelling them.
+
+A run that ends this way takes its local readers with it, since their input will never exist
+under that name. The scheduler hears of all of them in the same report.
+"""
+
+from collections.abc import Iterable
+from typing import Final
+
+from tidegraph.core.worker.holdings import discard, disown, let_go
+from tidegraph.core.worker.state import (
+    ASKING,
+    DEFERRED,
+    ENDED,
+    NEVER,
+    READY,
+    RUNNING,
+    UNMADE,
+    Run,
+    Value,
+    WorkerState,
+)
+from tidegraph.protocol.control import (
+    Cancel,
+    Dropped,
+    Retract,
+    Retracted,
+    Returned,
+    Stopped,
+    Unreachable,
+)
+
+# A new executor must import the user's libraries again, so a cancelled run gets a moment to end.
+CANCEL_GRACE: Final = 0.25
+
+
+def abandon(w: WorkerState, runs: Iterable[Run]) -> list[Run]:
+    """End these runs and, transitively, their local readers. Returns all that ended."""
+    ended = []
+    pending = list(runs)
+    while pending:
+        run = pending.pop()
+        state = run.state
+        if state == ENDED:
+            continue
+        run.state = ENDED
+        del w.runs[run.name]
+        ended.append(run)
+        result = w.values.get(run.name)
+        if result is not None:
+            pending.extend(result.readers.values())
+            discard(w, result)
+        if state == RUNNING and _doom(w, run):
+            continue  # it keeps its inputs until the executor has let go of them
+        if state == DEFERRED:
+            w.deferred.pop(run.name, None)
+        elif state == ASKING:
+            next(slot for slot in w.slots if slot.reserved is run).reserved = None
+        let_go(w, run, staged=state != DEFERRED)
+        w.deleted.append(run.name)
+    return ended
+
+
+def _doom(w: WorkerState, run: Run) -> bool:
+    """Arrange to stop a run if an executor still has it."""
+    for slot in w.slots:
+        if run.name in slot.batch:
+            if slot.kill_at == NEVER:
+                slot.kill_at = w.now + CANCEL_GRACE
+            return True
+    return False
+
+
+def as_returned(runs: Iterable[Run]) -> list[Returned]:
+    by_graph: dict[int, Returned] = {}
+    for run in runs:
+        graph = run.lane.graph
+        returned = by_graph.get(graph)
+        if returned is None:
+            returned = by_graph[graph] = Returned(graph, [], [])
+        returned.tasks.append(run.task)
+        returned.assignments.append(run.name)
+    return list(by_graph.values())
+
+
+def hand_back(w: WorkerState, runs: Iterable[Run]) -> None:
+    w.reports.extend(as_returned(abandon(w, runs)))
+
+
+def hand_back_queue(w: WorkerState) -> None:
+    hand_back(w, [run for run in w.runs.values() if run.state != RUNNING])
+
+
+def stop_keeping(w: WorkerState, values: Iterable[Value]) -> None:
+    """Tell the scheduler not to count on these copies."""
+    by_graph: dict[int, Dropped] = {}
+    for value in values:
+        if value.lane is not None:
+            graph = value.lane.graph
+            dropped = by_graph.get(graph)
+            if dropped is None:
+                dropped = by_graph[graph] = Dropped(graph, [], [])
+            dropped.tasks.append(value.task)
+            dropped.assignments.append(value.name)
+            disown(w, value)
+    w.reports.extend(by_graph.values())
+
+
+def lose(w: WorkerState, values: list[Value], peers: list[int]) -> None:
+    """These values cannot be had, from ``peers`` or from disk. That never fails a task."""
+    stop_keeping(w, values)
+    returned = as_returned(abandon(w, [run for v in values for run in v.readers.values()]))
+    if returned and peers:
+        w.counters["unreachable reports"] += 1
+        w.reports.append(Unreachable(peers, returned))
+    else:
+        w.reports.extend(returned)
+
+
+def on_retract(w: WorkerState, retract: Retract) -> None:
+    # Only a run that waits for no local maker could start sooner on another worker.
+    movable = [
+        run
+        for run in w.runs.values()
+        if run.state <= READY and not any(value.state == UNMADE for value in run.inputs)
+    ]
+    spare = len(movable) - sum(slot.free for slot in w.slots)
+    if spare > 0:
+        hand_back(w, movable[-((spare + 1) // 2) :])
+    w.reports.append(Retracted(retract.ticket))
+
+
+def on_cancel(w: WorkerState, cancel: Cancel) -> None:
+    named = set(cancel.assignments)
+    ended = abandon(w, [w.runs[name] for name in cancel.assignments if name in w.runs])
+    w.reports.extend(as_returned(run for run in ended if run.name not in named))
+    for name in cancel.assignments:
+        value = w.values.get(name)
+        if value is not None and value.lane is not None:
+            w.counters["cancelled after finishing"] += 1
+            disown(w, value)
+    w.stopping.append((cancel.graph, cancel.ticket))
+
+
+def confirm_stops(w: WorkerState) -> None:
+    """Answer each cancellation once no executor has a cancelled run of its graph."""
+    busy = {
+        run.lane.graph for slot in w.slots for run in slot.batch.values() if run.state == ENDED
+    }
+    w.reports.extend(Stopped(graph, ticket) for graph, ticket in w.stopping if graph not in busy)
+    w.stopping = [entry for entry in w.stopping if entry[0] in busy]
+
+
+def drop_graph(w: WorkerState, graph: int) -> None:
+    lane = w.lanes.pop(graph)
+    w.turns.pop(graph, None)
+    abandon(w, [run for run in w.runs.values() if run.lane is lane])
+    for value in list(lane.owned.values()):
+        disown(w, value)

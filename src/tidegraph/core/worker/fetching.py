@@ -1,0 +1,195 @@
+"""Which values to fetch, from whom, and when to give up.
+
+Holders are hints. A wrong one wastes a round trip but cannot change a result, because a fetch
+names the assignment that made the value.
+
+A peer that does not deliver is tried again, then through the scheduler's relay, and then its
+values' readers are handed back in one report. The worker never asks where a value is: the
+scheduler already decides afresh for every task that comes back.
+"""
+
+from typing import Final
+
+from tidegraph.core.worker.abandoning import lose
+from tidegraph.core.worker.holdings import PATIENCE, arrive, want
+from tidegraph.core.worker.state import (
+    FETCHING,
+    GONE,
+    MEMORY,
+    REMOTE,
+    WANTED,
+    Link,
+    Transfer,
+    Value,
+    WorkerState,
+)
+from tidegraph.protocol.control import Copied, Dropped, PeersGone, Replicate, Status
+from tidegraph.protocol.worker_io import Fetch, Fetched, FetchFailed, Keep
+
+MAX_TRANSFERS: Final = 64
+FETCH_BYTES: Final = 32 << 20
+FETCH_VALUES: Final = 4096
+# Long enough that news of a killed peer normally arrives before the second attempt.
+RETRY_DELAY: Final = 0.25
+# The direct path gets another chance after a spell of relaying, which doubles each time.
+FIRST_RELAY_SPELL: Final = 5.0
+LONGEST_RELAY_SPELL: Final = 300.0
+
+
+def start_fetches(w: WorkerState) -> None:
+    for link in list(w.backlogged.values()):
+        if len(w.transfers) >= MAX_TRANSFERS:
+            return
+        if link.retry_at > w.now:
+            continue
+        del w.backlogged[link.peer.worker]
+        values = _take_wanted(link)
+        if not values:
+            continue
+        relay = w.now < link.relay_until
+        transfer = Transfer(w.next_operation(), link, values, relay, w.now)
+        link.transfer = w.transfers[transfer.name] = transfer
+        names = [value.name for value in values]
+        w.instructions.append(Fetch(transfer.name, link.peer, names, relay, link.patience))
+
+
+def _take_wanted(link: Link) -> list[Value]:
+    values: list[Value] = []
+    size = taken = 0
+    for value in link.queue:
+        if value.state == WANTED:
+            size += value.size
+            if values and (size > FETCH_BYTES or len(values) >= FETCH_VALUES):
+                break
+            value.state = FETCHING
+            values.append(value)
+        taken += 1
+    del link.queue[:taken]
+    return values
+
+
+def _end(w: WorkerState, transfer: Transfer, keep: list[int]) -> None:
+    del w.transfers[transfer.name]
+    link = transfer.link
+    link.transfer = None
+    if link.queue:
+        w.backlogged[link.peer.worker] = link
+    w.instructions.append(Keep(transfer.name, keep))
+
+
+def on_fetched(w: WorkerState, fetched: Fetched) -> None:
+    transfer = w.transfers[fetched.fetch]
+    link = transfer.link
+    link.failures = 0
+    if not transfer.relay:
+        link.relay_spell = 0.0
+    # A link that is slow but working keeps the patience that it has turned out to need.
+    needed = min(link.patience, 3 * (w.now - transfer.started))
+    link.patience = max(PATIENCE * w.settings.lease, needed)
+
+    delivered = set(fetched.values)
+    kept, absent = [], []
+    copies: dict[int, Copied] = {}
+    for value in transfer.values:
+        if value.state == GONE:
+            continue
+        if value.name not in delivered:
+            absent.append(value)
+            continue
+        kept.append(value.name)
+        w.incoming -= value.size
+        arrive(w, value)
+        if value.lane is not None:
+            graph = value.lane.graph
+            if graph not in copies:
+                copies[graph] = Copied(graph, [], [])
+            copies[graph].tasks.append(value.task)
+            copies[graph].assignments.append(value.name)
+    _end(w, transfer, kept)
+    w.reports.extend(copies.values())
+    if absent:
+        w.counters["wrong hints"] += len(absent)
+        lose(w, absent, [link.peer.worker])
+
+
+def on_fetch_failed(w: WorkerState, failed: FetchFailed) -> None:
+    transfer = w.transfers[failed.fetch]
+    link = transfer.link
+    w.counters["fetch failures"] += 1
+    again = [value for value in transfer.values if value.state == FETCHING]
+    for value in again:
+        value.state = WANTED
+    link.queue[:0] = again
+    _end(w, transfer, [])
+
+    link.failures += 1
+    if failed.timed_out:
+        link.patience = min(2 * link.patience, 4 * w.settings.lease)
+    else:
+        link.retry_at = w.now + RETRY_DELAY
+    if transfer.relay:
+        link.failures = 0
+        link.relay_until = link.relay_spell = 0.0
+        _give_up_on(w, [link.peer.worker])
+    elif failed.timed_out or link.failures > 1:
+        w.counters["turns to the relay"] += 1
+        link.relay_spell = min(max(2 * link.relay_spell, FIRST_RELAY_SPELL), LONGEST_RELAY_SPELL)
+        link.relay_until = w.now + link.relay_spell
+
+
+def on_peers_gone(w: WorkerState, gone: PeersGone) -> None:
+    for worker in gone.workers:
+        w.peers.pop(worker, None)
+    _give_up_on(w, gone.workers)
+    for worker in gone.workers:
+        link = w.links.pop(worker, None)
+        if link is not None and link.transfer is not None:
+            w.counters["fetches cut short by a death"] += 1
+            _end(w, link.transfer, [])
+        w.backlogged.pop(worker, None)
+
+
+def _give_up_on(w: WorkerState, peers: list[int]) -> None:
+    """Lose everything expected from these peers, without looking at what is held here."""
+    failed = set(peers)
+    expected = [value for run in w.deferred.values() for value in run.inputs]
+    for peer in peers:
+        link = w.links.get(peer)
+        if link is not None:
+            expected += link.queue
+            if link.transfer is not None:
+                expected += link.transfer.values
+    lost = {
+        value.name: value
+        for value in expected
+        if value.holder in failed and REMOTE <= value.state <= FETCHING
+    }
+    lose(w, list(lost.values()), sorted({value.holder for value in lost.values()}))
+
+
+def on_replicate(w: WorkerState, order: Replicate) -> None:
+    lane = w.lane(order.graph)
+    copied, dropped = Copied(order.graph, [], []), Dropped(order.graph, [], [])
+    for task, name, holder, size in zip(
+        order.tasks, order.assignments, order.holders, order.sizes, strict=True
+    ):
+        value = w.values.get(name)
+        here = value is not None and value.state >= MEMORY
+        if not here and (w.status != Status.ACTIVE or (value is None and holder not in w.peers)):
+            dropped.tasks.append(task)
+            dropped.assignments.append(name)
+            continue
+        if value is None:
+            value = w.values[name] = w.value_type(name, REMOTE, size, holder)
+        if not order.surplus:
+            w.surplus.pop(name, None)
+        elif value.lane is None:
+            w.surplus[name] = value
+        value.lane, value.task = lane, task
+        lane.owned[name] = value
+        if here:
+            copied.tasks.append(task)
+            copied.assignments.append(name)
+        elif value.state == REMOTE:
+            want(w, value)
+    w.reports.extend(report for report in (copied, dropped) if report.tasks)

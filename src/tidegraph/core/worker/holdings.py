@@ -1,0 +1,130 @@
+"""The life of a value, and of a run's claim on its inputs.
+
+A run is *staged* once there is memory for its inputs. That pins them, and sets off the fetches
+and loads that bring them in.
+"""
+
+from heapq import heappush
+from typing import Final
+
+from tidegraph.core.worker.state import (
+    DISK,
+    FETCHING,
+    GATHERING,
+    GONE,
+    LOADING,
+    MEMORY,
+    READY,
+    REMOTE,
+    WANTED,
+    Link,
+    Run,
+    Value,
+    WorkerState,
+)
+
+SPILLABLE_BYTES: Final = 256  # below this, a value's bookkeeping outweighs it
+PATIENCE: Final = 0.2  # the share of the lease that a first fetch may go without progress
+
+
+def stage(w: WorkerState, run: Run) -> None:
+    missing = 0
+    for value in run.inputs:
+        if not value.pins:
+            w.pinned += value.size
+            if value.size >= SPILLABLE_BYTES:
+                w.spillable.pop(value.name, None)
+        value.pins += 1
+        state = value.state
+        if state != MEMORY:
+            missing += 1
+            if state == REMOTE:
+                want(w, value)
+            elif state == DISK:
+                value.state = LOADING
+                w.incoming += value.size
+                w.to_load.append(value)
+    run.missing = missing
+    if missing:
+        run.state = GATHERING
+    else:
+        make_ready(w, run)
+
+
+def make_ready(w: WorkerState, run: Run) -> None:
+    run.state = READY
+    lane = run.lane
+    heappush(lane.ready, (run.task, run.name))
+    w.turns[lane.graph] = lane
+
+
+def let_go(w: WorkerState, run: Run, staged: bool) -> None:
+    """Drop a run's claim on its inputs, and any input that nothing else needs."""
+    name = run.name
+    for value in run.inputs:
+        del value.readers[name]
+        if value.state == GONE:
+            continue
+        if staged:
+            value.pins -= 1
+            if not value.pins:
+                w.pinned -= value.size
+                if value.size >= SPILLABLE_BYTES and value.state == MEMORY:
+                    w.spillable[value.name] = value
+        if value.lane is None and not value.readers:
+            discard(w, value)
+
+
+def want(w: WorkerState, value: Value) -> None:
+    value.state = WANTED
+    w.incoming += value.size
+    holder = value.holder
+    link = w.links.get(holder)
+    if link is None:
+        link = w.links[holder] = Link(w.peers[holder], PATIENCE * w.settings.lease)
+    link.queue.append(value)
+    if link.transfer is None:
+        w.backlogged[holder] = link
+
+
+def arrive(w: WorkerState, value: Value) -> None:
+    """The value is in memory now: made, fetched or loaded."""
+    value.state = MEMORY
+    w.stored += value.size
+    if value.size >= SPILLABLE_BYTES and not value.pins:
+        w.spillable[value.name] = value
+    for run in value.readers.values():
+        if run.state == GATHERING:
+            run.missing -= 1
+            if not run.missing:
+                make_ready(w, run)
+
+
+def disown(w: WorkerState, value: Value) -> None:
+    """The scheduler no longer counts on this copy. Local readers may still need it."""
+    assert value.lane is not None
+    del value.lane.owned[value.name]
+    value.lane = None
+    if w.surplus:
+        w.surplus.pop(value.name, None)
+    if not value.readers:
+        discard(w, value)
+
+
+def discard(w: WorkerState, value: Value) -> None:
+    """Forget a value. Queues and operations that still list it will find it ``GONE``."""
+    state, size = value.state, value.size
+    if state == MEMORY:
+        w.stored -= size
+        if size >= SPILLABLE_BYTES:
+            w.spillable.pop(value.name, None)
+    elif state in (WANTED, FETCHING, LOADING):
+        w.incoming -= size
+    if value.on_disk:
+        w.spilled -= size
+    if value.pins:
+        w.pinned -= size
+    if state >= MEMORY:
+        w.deleted.append(value.name)
+    value.state = GONE
+    del w.values[value.name]

@@ -1,0 +1,178 @@
+"""The way into a worker's core: the staleness gate, dispatch, and the end of a step.
+
+Handlers only record what has happened. What to do next (stage, spill, fetch, execute) is decided
+once, at the end of every step, from the state alone, so no handler can forget a wake-up.
+"""
+
+from collections.abc import Callable, Iterable
+from typing import Any, Final
+
+from tidegraph.core.worker import abandoning, fetching, memory, running
+from tidegraph.core.worker.holdings import disown
+from tidegraph.core.worker.state import ASKING, NEVER, WorkerState
+from tidegraph.protocol import control, worker_io
+from tidegraph.protocol.control import SchedulerMessage, Status
+from tidegraph.protocol.scheduler_io import WakeAt
+from tidegraph.protocol.worker_io import WorkerInstruction, WorkerStimulus
+
+Event = WorkerStimulus | SchedulerMessage
+
+
+class WorkerCore(WorkerState):
+    def step(self, now: float, stimuli: Iterable[WorkerStimulus]) -> list[WorkerInstruction]:
+        """Apply what has happened, and return what to do about it."""
+        self.now = now
+        if self.exited:
+            return []
+        for stimulus in stimuli:
+            if isinstance(stimulus, worker_io.FromScheduler):
+                for message in stimulus.messages:
+                    self.apply(message)
+            else:
+                self.apply(stimulus)
+        self._act()
+        return self._flush()
+
+    def apply(self, event: Event) -> None:
+        if self.is_stale(event):
+            self.counters[f"stale {type(event).__name__}"] += 1
+        else:
+            _HANDLERS[type(event)](self, event)
+
+    def is_stale(self, event: Event) -> bool:
+        """The gate: is this about a run, value or operation that has been superseded?"""
+        if isinstance(event, worker_io.Executed | worker_io.ExecutorDied):
+            return event.generation != self.slots[event.slot].generation
+        if isinstance(event, control.Assign):
+            return event.first <= self.last_assignment
+        if isinstance(event, control.Release):
+            lane = self.lanes.get(event.graph)
+            return lane is None or lane.owned.keys().isdisjoint(event.assignments)
+        if isinstance(event, worker_io.Fetched | worker_io.FetchFailed):
+            return event.fetch not in self.transfers
+        if isinstance(event, control.Grant):
+            run = self.runs.get(event.assignment)
+            return run is None or run.state != ASKING
+        if isinstance(event, control.DropGraph):
+            return event.graph not in self.lanes
+        if isinstance(event, worker_io.Spilled):
+            return event.spill not in self.spills
+        if isinstance(event, worker_io.Loaded):
+            return event.load not in self.loads
+        return False
+
+    def _act(self) -> None:
+        now = self.now
+        for slot in self.slots:
+            if slot.kill_at <= now:
+                self.counters["executors killed to cancel"] += 1
+                memory.kill(self, slot)
+            elif slot.inspect_at != NEVER:
+                memory.conclude_inspection(self, slot)
+        if self.stopping:
+            abandoning.confirm_stops(self)
+        if self.deferred:
+            running.stage_deferred(self)
+        if memory.regulate(self):
+            if self.to_load:
+                memory.start_loads(self)
+            if self.backlogged:
+                fetching.start_fetches(self)
+            if self.turns and now < self.lease_until:
+                running.start_runs(self)
+        if self.status == Status.DRAINING:
+            self._exit_if_drained()
+
+    def _exit_if_drained(self) -> None:
+        holding = self.runs or any(lane.owned for lane in self.lanes.values())
+        if holding and self.now < self.exit_at:
+            return
+        self.counters["drains cut short" if holding else "drains completed"] += 1
+        for slot in self.slots:
+            if slot.batch:
+                memory.kill(self, slot)
+        self.reports.append(control.Goodbye())
+        self.exited = True
+
+    def _flush(self) -> list[WorkerInstruction]:
+        instructions, self.instructions = self.instructions, []
+        if self.reports:
+            instructions.append(worker_io.Report(self.reports))
+            self.reports = []
+        if self.deleted:
+            instructions.append(worker_io.Delete(self.deleted))
+            self.deleted = []
+        if self.exited:
+            instructions.append(worker_io.Exit())
+        elif (deadline := self._next_deadline()) != self.wake_at:
+            self.wake_at = deadline
+            if deadline != NEVER:
+                instructions.append(WakeAt(deadline))
+        return instructions
+
+    def _next_deadline(self) -> float:
+        deadlines = [self.exit_at, self.spill_retry_at, self.crowded_since + memory.PAUSE_AFTER]
+        for slot in self.slots:
+            deadlines += (slot.kill_at, slot.inspect_at)
+        for link in self.backlogged.values():
+            deadlines.append(link.retry_at)
+        return min([time for time in deadlines if time > self.now], default=NEVER)
+
+
+def _on_ping(w: WorkerState, ping: control.Ping) -> None:
+    until = ping.heard + w.settings.lease
+    if until > w.lease_until:
+        w.lease_until = until
+        w.instructions.append(worker_io.ExtendLease(until))
+    w.reports.append(control.Pong(ping.sent, w.now, w.memory_in_use(), w.spilled))
+
+
+def _on_peers(w: WorkerState, news: control.Peers) -> None:
+    w.peers.update((peer.worker, peer) for peer in news.peers)
+
+
+def _on_release(w: WorkerState, release: control.Release) -> None:
+    owned = w.lanes[release.graph].owned
+    for name in release.assignments:
+        value = owned.get(name)
+        if value is not None:
+            disown(w, value)
+
+
+def _on_drop_graph(w: WorkerState, drop: control.DropGraph) -> None:
+    abandoning.drop_graph(w, drop.graph)
+
+
+def _on_executed(w: WorkerState, news: worker_io.Executed) -> None:
+    running.on_executed(w, news)
+    memory.inspect_if_swollen(w, w.slots[news.slot])
+
+
+def _on_drain(w: WorkerState, drain: control.Drain | worker_io.DrainRequested) -> None:
+    w.exit_at = min(w.exit_at, w.now + drain.grace)
+    if w.status != Status.DRAINING:
+        memory.stand_down(w, Status.DRAINING)
+
+
+_HANDLERS: Final[dict[type, Callable[[WorkerState, Any], None]]] = {
+    control.Ping: _on_ping,
+    control.Peers: _on_peers,
+    control.PeersGone: fetching.on_peers_gone,
+    control.Assign: running.on_assign,
+    control.Replicate: fetching.on_replicate,
+    control.Release: _on_release,
+    control.Cancel: abandoning.on_cancel,
+    control.DropGraph: _on_drop_graph,
+    control.Retract: abandoning.on_retract,
+    control.Grant: running.on_grant,
+    control.Drain: _on_drain,
+    worker_io.Executed: _on_executed,
+    worker_io.ExecutorDied: running.on_executor_died,
+    worker_io.Fetched: fetching.on_fetched,
+    worker_io.FetchFailed: fetching.on_fetch_failed,
+    worker_io.Spilled: memory.on_spilled,
+    worker_io.Loaded: memory.on_loaded,
+    worker_io.SpillDamaged: memory.on_spill_damaged,
+    worker_io.MemorySampled: memory.on_memory_sampled,
+    worker_io.DrainRequested: _on_drain,
+}

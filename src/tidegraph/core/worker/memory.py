@@ -1,0 +1,246 @@
+"""Staying inside the memory limit: spilling, loading, pausing and recycling executors.
+
+As memory fills, the worker drops surplus replicas, then spills the least recently used values.
+If that is not fast enough it is *crowded*: it starts and fetches nothing until a spill ends.
+Crowded for a second, it pauses and hands back its queue. It serves its data throughout.
+
+Being crowded needs a spill in progress or a failing disk. When spilling has done all it can,
+waiting would free nothing, so work goes on and an executor that passes the limit is stopped.
+"""
+
+from typing import Final
+
+from tidegraph.core.worker.abandoning import hand_back_queue, lose, stop_keeping
+from tidegraph.core.worker.holdings import arrive
+from tidegraph.core.worker.state import (
+    DISK,
+    GONE,
+    LOADING,
+    MEMORY,
+    NEVER,
+    Slot,
+    Value,
+    WorkerState,
+)
+from tidegraph.protocol.control import Status, StatusChanged
+from tidegraph.protocol.worker_io import (
+    Evict,
+    KillExecutor,
+    Load,
+    Loaded,
+    MemorySampled,
+    Spill,
+    SpillDamaged,
+    Spilled,
+)
+
+# Shares of the memory limit.
+SPILL_ABOVE: Final = 0.65
+CROWDED_ABOVE: Final = 0.8
+SWOLLEN_ABOVE: Final = 0.5  # all executors together
+SPILL_BATCH: Final = 1 / 16
+
+MAX_SPILLS: Final = 2
+PAUSE_AFTER: Final = 1.0
+SPILL_RETRY: Final = 2.0
+INSPECTION: Final = 0.75  # long enough for the driver to take another sample
+
+
+def regulate(w: WorkerState) -> bool:
+    """Act on the memory in use. Returns whether new work may start."""
+    limit = w.settings.memory_limit
+    if w.memory_in_use() + w.incoming <= SWOLLEN_ABOVE * limit and w.crowded_since == NEVER:
+        w.spill_retry_at = NEVER
+        return True
+    _make_room(w)
+    _police_executors(w)
+    stuck = w.spill_retry_at != NEVER
+    crowded = (bool(w.spills) or stuck) and w.memory_in_use() + w.incoming > CROWDED_ABOVE * limit
+    if not crowded:
+        w.crowded_since = NEVER
+        _set_status(w, Status.ACTIVE)
+        return True
+    w.crowded_since = min(w.crowded_since, w.now)
+    if w.now >= w.crowded_since + PAUSE_AFTER:
+        _set_status(w, Status.FULL if stuck else Status.PAUSED)
+    return False
+
+
+def _set_status(w: WorkerState, status: Status) -> None:
+    if w.status in (status, Status.DRAINING):
+        return
+    w.counters[f"became {status.name.lower()}"] += 1
+    stand_down(w, status)
+
+
+def stand_down(w: WorkerState, status: Status) -> None:
+    """Change status; unless it is ``ACTIVE``, give up the queue and replicas not yet fetched."""
+    w.status = status
+    w.reports.append(StatusChanged(status))
+    if status != Status.ACTIVE:
+        hand_back_queue(w)
+        expected = [value for link in w.links.values() for value in link.queue]
+        stop_keeping(w, expected)
+
+
+def _make_room(w: WorkerState) -> None:
+    limit = w.settings.memory_limit
+    leaving = sum([value.size for values in w.spills.values() for value in values])
+    excess = w.memory_in_use() + w.incoming - leaving - SPILL_ABOVE * limit
+    if excess <= 0:
+        if not w.spills:
+            w.spill_retry_at = NEVER
+        return
+
+    unused = []
+    for value in w.surplus.values():
+        if excess > 0 and value.state == MEMORY and not value.readers:
+            unused.append(value)
+            excess -= value.size
+    if unused:
+        w.counters["surplus replicas dropped"] += len(unused)
+        stop_keeping(w, unused)
+
+    if w.spill_retry_at != NEVER:
+        if not w.spills and not w.spillable:
+            w.spill_retry_at = NEVER
+        if w.spills or w.now < w.spill_retry_at:
+            return
+        w.spill_retry_at = w.now + SPILL_RETRY
+    while excess > 0 and w.spillable and len(w.spills) < MAX_SPILLS:
+        excess -= _spill_some(w, SPILL_BATCH * limit)
+
+
+def _spill_some(w: WorkerState, goal: float) -> int:
+    chosen, size = [], 0
+    for value in w.spillable.values():
+        chosen.append(value)
+        size += value.size
+        if size >= goal:
+            break
+    for value in chosen:
+        del w.spillable[value.name]
+    _evict(w, [value for value in chosen if value.on_disk])
+    unwritten = [value for value in chosen if not (value.on_disk or value.spilling)]
+    if unwritten:
+        for value in unwritten:
+            value.spilling = True
+        spill = w.next_operation()
+        w.spills[spill] = unwritten
+        w.instructions.append(Spill(spill, [value.name for value in unwritten]))
+    return size
+
+
+def _evict(w: WorkerState, values: list[Value]) -> None:
+    for value in values:
+        value.state = DISK
+        w.stored -= value.size
+        w.spillable.pop(value.name, None)
+    if values:
+        w.instructions.append(Evict([value.name for value in values]))
+
+
+def on_spilled(w: WorkerState, spilled: Spilled) -> None:
+    values = [value for value in w.spills.pop(spilled.spill) if value.state != GONE]
+    for value in values:
+        value.spilling = False
+    if spilled.ok:
+        w.spill_retry_at = NEVER
+        for value in values:
+            value.on_disk = True
+            w.spilled += value.size
+        _evict(w, [value for value in values if not value.pins])
+    else:
+        w.counters["spill failures"] += 1
+        w.spill_retry_at = w.now + SPILL_RETRY
+        w.spillable.update((value.name, value) for value in values if not value.pins)
+
+
+def start_loads(w: WorkerState) -> None:
+    values = [value for value in w.to_load if value.state == LOADING]
+    w.to_load = []
+    if values:
+        load = w.next_operation()
+        w.loads[load] = values
+        w.instructions.append(Load(load, [value.name for value in values]))
+
+
+def on_loaded(w: WorkerState, loaded: Loaded) -> None:
+    lost = set(loaded.lost)
+    damaged = []
+    for value in w.loads.pop(loaded.load):
+        if value.state == GONE:
+            continue
+        if value.name in lost:
+            damaged.append(value)
+        else:
+            w.incoming -= value.size
+            arrive(w, value)
+    _lose_spilled(w, damaged)
+
+
+def on_spill_damaged(w: WorkerState, damage: SpillDamaged) -> None:
+    # A value that is being loaded is left for the load to judge.
+    values = [w.values[name] for name in damage.values if name in w.values]
+    for value in values:
+        if value.state == MEMORY and value.on_disk:
+            value.on_disk = False
+            w.spilled -= value.size
+    _lose_spilled(w, [value for value in values if value.state == DISK])
+
+
+def _lose_spilled(w: WorkerState, values: list[Value]) -> None:
+    if values:
+        w.counters["spilled values lost"] += len(values)
+        lose(w, values, [])
+
+
+def on_memory_sampled(w: WorkerState, sample: MemorySampled) -> None:
+    w.overhead = sample.overhead
+    for slot, size, generation in zip(w.slots, sample.executors, sample.generations, strict=True):
+        if generation == slot.generation:
+            slot.memory = size
+
+
+def _police_executors(w: WorkerState) -> None:
+    if w.memory_in_use() <= w.settings.memory_limit or any(slot.dying for slot in w.slots):
+        return
+    if w.spills:
+        return  # relief is on its way
+    largest = max(w.slots, key=lambda slot: slot.memory)
+    # Stopping a small executor would not help, and would blame its task for others' data.
+    if largest.batch and largest.memory > (1 - CROWDED_ABOVE) * w.settings.memory_limit / len(
+        w.slots
+    ):
+        w.counters["executors killed for memory"] += 1
+        largest.killed_at_bytes = w.memory_in_use()
+        kill(w, largest)
+
+
+def inspect_if_swollen(w: WorkerState, slot: Slot) -> None:
+    """After a batch, rest an executor that looked large, to tell a leak from a working set."""
+    if not slot.batch and not slot.dying and _swollen(w, slot):
+        slot.inspect_at = w.now + INSPECTION
+
+
+def conclude_inspection(w: WorkerState, slot: Slot) -> None:
+    if not _swollen(w, slot):
+        slot.inspect_at = NEVER
+    elif w.now >= slot.inspect_at:
+        w.counters["executors recycled"] += 1
+        kill(w, slot)
+
+
+def _swollen(w: WorkerState, slot: Slot) -> bool:
+    allowance = SWOLLEN_ABOVE * w.settings.memory_limit
+    return (
+        slot.memory > allowance / len(w.slots)
+        and sum([other.memory for other in w.slots]) > allowance
+    )
+
+
+def kill(w: WorkerState, slot: Slot) -> None:
+    slot.kill_at = slot.inspect_at = NEVER
+    if not slot.dying:
+        slot.dying = True
+        w.instructions.append(KillExecutor(slot.index, slot.generation))

@@ -1,0 +1,300 @@
+"""From an assignment to a result: accepting runs, batching them, and hearing how they went."""
+
+from heapq import heappop
+from typing import Final
+
+from tidegraph.core.worker.abandoning import abandon, as_returned, hand_back
+from tidegraph.core.worker.holdings import arrive, let_go, make_ready, stage
+from tidegraph.core.worker.state import (
+    ASKING,
+    DEFERRED,
+    ENDED,
+    GATHERING,
+    MEMORY,
+    NEVER,
+    REMOTE,
+    RUNNING,
+    UNMADE,
+    Lane,
+    Run,
+    Slot,
+    Value,
+    WorkerState,
+)
+from tidegraph.protocol.control import (
+    Assign,
+    Failed,
+    Failure,
+    Finished,
+    Grant,
+    MayStart,
+    Returned,
+    Status,
+)
+from tidegraph.protocol.names import ALONE, AT_MOST_ONCE, INLINE, INLINE_BYTES, NO_WORKER
+from tidegraph.protocol.worker_io import Execute, Executed, ExecutorDied, Upload
+
+STAGING_SHARE: Final = 0.4  # of the memory limit, for the inputs of staged runs
+TRIVIAL_BYTES: Final = 4096  # a run that needs no more than this does not queue for memory
+BATCH_MICROS: Final = 3000
+BATCH_RUNS: Final = 256
+_SOLITARY: Final = ALONE | AT_MOST_ONCE
+
+
+def on_assign(w: WorkerState, assign: Assign) -> None:
+    w.last_assignment = assign.first + len(assign.tasks) - 1
+    lane = w.lane(assign.graph)
+    refused = Returned(assign.graph, [], [])
+    limit = w.settings.memory_limit
+    active = w.status == Status.ACTIVE
+    name, start = assign.first, 0
+    for task, flags, count in zip(assign.tasks, assign.flags, assign.input_counts, strict=True):
+        end = start + count
+        arguments = assign.inputs[start:end]
+        run = w.run_type(name, lane, task, flags, arguments, [])
+        w.runs[name] = run
+        if not active or (count and not _claim_inputs(w, run, assign, start)):
+            abandon(w, [run])
+            refused.tasks.append(task)
+            refused.assignments.append(name)
+        elif (size := sum(assign.sizes[start:end])) > limit:
+            _fail(w, run, Failure.TOO_BIG, size)
+        elif w.deferred:
+            if size <= TRIVIAL_BYTES and not any(v.name in w.deferred for v in run.inputs):
+                stage(w, run)
+            else:
+                w.deferred[name] = run
+        elif size <= TRIVIAL_BYTES or _fits(w, run):
+            stage(w, run)
+        else:
+            w.deferred[name] = run
+        name += 1
+        start = end
+    if refused.tasks:
+        w.counters["assignments refused"] += len(refused.tasks)
+        w.reports.append(refused)
+
+
+def _claim_inputs(w: WorkerState, run: Run, assign: Assign, start: int) -> bool:
+    """Register a run with its inputs. False if one that should be here is not."""
+    values, me = w.values, w.settings.worker
+    for index, name in enumerate(run.arguments, start):
+        holder = assign.holders[index]
+        if holder == NO_WORKER:
+            run.arguments[index - start] = 0
+            continue
+        value = values.get(name)
+        if value is None:
+            if holder != me and holder in w.peers:
+                value = w.value_type(name, REMOTE, assign.sizes[index], holder)
+            elif name in w.runs:
+                value = w.value_type(name, UNMADE, 0, me)
+            else:
+                return False  # the assignment crossed our report that this input is gone
+            values[name] = value
+        if run.name not in value.readers:  # two imports can name one value
+            value.readers[run.name] = run
+            run.inputs.append(value)
+    return True
+
+
+def _fits(w: WorkerState, run: Run) -> bool:
+    budget = STAGING_SHARE * w.settings.memory_limit
+    # With next to nothing staged, any run may go, or a large one would wait for ever.
+    if w.pinned <= budget / 8:
+        return True
+    return w.pinned + sum([value.size for value in run.inputs if not value.pins]) <= budget
+
+
+def stage_deferred(w: WorkerState) -> None:
+    while w.deferred:
+        run = next(iter(w.deferred.values()))
+        if not _fits(w, run):
+            return
+        assert run.state == DEFERRED
+        del w.deferred[run.name]
+        stage(w, run)
+
+
+def start_runs(w: WorkerState) -> None:
+    """Give each free slot a batch from the lane whose turn it is."""
+    free = [slot for slot in w.slots if slot.free]
+    while free and w.turns:
+        lane = w.turns.pop(next(iter(w.turns)))
+        batch = _take_batch(w, lane, share=-(-len(lane.ready) // len(free)))
+        if lane.ready:
+            w.turns[lane.graph] = lane
+        if not batch:
+            continue
+        slot = free.pop()
+        first = next(iter(batch.values()))
+        if first.flags & AT_MOST_ONCE:
+            # Asking only now, with a slot held, keeps short the time in which a death would
+            # fail the graph over a task that never started.
+            first.state = ASKING
+            slot.reserved = first
+            w.reports.append(MayStart(lane.graph, [first.task], [first.name]))
+        else:
+            _execute(w, slot, batch)
+
+
+def _take_batch(w: WorkerState, lane: Lane, share: int) -> dict[int, Run]:
+    """Take up to ``share`` ready runs, each followed by readers that the batch makes ready."""
+    runs, ready, limit = w.runs, lane.ready, lane.batch_limit
+    batch: dict[int, Run] = {}
+    while ready and share and len(batch) < limit:
+        run = runs.get(ready[0][1])
+        if run is not None and run.flags & _SOLITARY and batch:
+            break
+        heappop(ready)
+        if run is None:
+            continue
+        batch[run.name] = run
+        if run.flags & _SOLITARY:
+            break
+        share -= 1
+        # The scheduler numbers a reader that it assigns ahead right after its last input.
+        while (
+            len(batch) < limit
+            and (run := runs.get(run.name + 1)) is not None
+            and run.state == GATHERING
+            and run.missing <= len(batch)
+            and not run.flags & _SOLITARY
+            and run.missing == sum([value.name in batch for value in run.inputs])
+        ):
+            batch[run.name] = run
+    return batch
+
+
+def _execute(w: WorkerState, slot: Slot, batch: dict[int, Run]) -> None:
+    slot.batch = batch
+    runs = batch.values()
+    for run in runs:
+        run.state = RUNNING
+    w.instructions.append(
+        Execute(
+            slot.index,
+            slot.generation,
+            next(iter(runs)).lane.graph,
+            [run.task for run in runs],
+            list(batch),
+            [run.arguments for run in runs],
+        )
+    )
+
+
+def on_grant(w: WorkerState, grant: Grant) -> None:
+    run = w.runs[grant.assignment]
+    slot = next(slot for slot in w.slots if slot.reserved is run)
+    slot.reserved = None
+    if slot.dying or w.now >= w.lease_until:
+        hand_back(w, [run])
+    else:
+        _execute(w, slot, {run.name: run})
+
+
+def on_executed(w: WorkerState, news: Executed) -> None:
+    slot = w.slots[news.slot]
+    if news.assignments:
+        _finish(w, slot, news)
+    if news.skipped:
+        _requeue(w, slot, news.skipped)
+    if news.raised:
+        run = slot.batch.pop(news.raised)
+        if run.state == ENDED:
+            _bury(w, run)
+        else:
+            w.instructions.append(Upload(run.lane.graph, [run.name]))
+            _fail(w, run, Failure.RAISED, 0)
+    if slot.kill_at != NEVER and all(run.state != ENDED for run in slot.batch.values()):
+        slot.kill_at = NEVER
+
+
+def _finish(w: WorkerState, slot: Slot, news: Executed) -> None:
+    batch, values, me = slot.batch, w.values, w.settings.worker
+    lane = batch[news.assignments[0]].lane
+    finished = Finished(lane.graph, [], [], [], [], [])
+    uploads = []
+    for name, size, fingerprint, micros in zip(
+        news.assignments, news.sizes, news.fingerprints, news.micros, strict=True
+    ):
+        run = batch.pop(name)
+        if run.state == ENDED:
+            _bury(w, run)
+            continue
+        run.state = ENDED
+        del w.runs[name]
+        value: Value | None = values.get(name)
+        if value is None:
+            value = values[name] = w.value_type(name, UNMADE, size, me)
+        else:
+            value.size = size
+            if value.pins:
+                w.pinned += size
+        value.lane, value.task = lane, run.task
+        lane.owned[name] = value
+        arrive(w, value)
+        let_go(w, run, staged=True)
+        if run.flags & INLINE and 0 < size <= INLINE_BYTES:
+            uploads.append(name)
+        finished.tasks.append(run.task)
+        finished.assignments.append(name)
+        finished.sizes.append(size)
+        finished.fingerprints.append(fingerprint)
+        finished.micros.append(micros)
+    affordable = BATCH_MICROS * len(news.micros) // (sum(news.micros) + 1)
+    lane.batch_limit = max(1, min(BATCH_RUNS, affordable))
+    if uploads:
+        w.instructions.append(Upload(lane.graph, uploads))
+    if finished.tasks:
+        w.reports.append(finished)
+
+
+def _requeue(w: WorkerState, slot: Slot, names: list[int]) -> None:
+    """Take back runs that the executor never started."""
+    runs = [slot.batch.pop(name) for name in names]
+    for run in runs:
+        if run.state == ENDED:
+            _bury(w, run)
+            continue
+        run.missing = sum([value.state != MEMORY for value in run.inputs])
+        if run.missing:
+            run.state = GATHERING
+        else:
+            make_ready(w, run)
+    if w.status != Status.ACTIVE:
+        hand_back(w, runs)
+
+
+def _bury(w: WorkerState, run: Run) -> None:
+    """The executor is done with a cancelled run; whatever it made is nobody's."""
+    w.counters["cancelled while executing"] += 1
+    let_go(w, run, staged=True)
+    w.deleted.append(run.name)
+
+
+def _fail(w: WorkerState, run: Run, failure: Failure, amount: int) -> None:
+    w.reports.append(Failed(run.lane.graph, [run.task], [run.name], failure, amount))
+    w.reports.extend(as_returned(other for other in abandon(w, [run]) if other is not run))
+
+
+def on_executor_died(w: WorkerState, death: ExecutorDied) -> None:
+    slot = w.slots[death.slot]
+    _requeue(w, slot, [name for name in slot.batch if name != death.culprit])
+    culprit = slot.batch.pop(death.culprit, None)
+    if culprit is None:
+        pass
+    elif culprit.state == ENDED:
+        _bury(w, culprit)
+    elif slot.killed_at_bytes:
+        _fail(w, culprit, Failure.OUT_OF_MEMORY, slot.killed_at_bytes)
+    elif slot.dying:
+        # We killed it over a cancelled neighbour, which is no fault of this run's.
+        hand_back(w, [culprit])
+    else:
+        _fail(w, culprit, Failure.CRASHED, death.status)
+    w.counters["executor deaths"] += 1
+    slot.generation += 1
+    slot.dying = False
+    slot.memory = slot.killed_at_bytes = 0
+    slot.kill_at = slot.inspect_at = NEVER

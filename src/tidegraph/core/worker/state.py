@@ -1,0 +1,263 @@
+"""Everything a worker knows: runs, values, and the operations under way for them.
+
+A *run* is one assignment that the scheduler still wants. A *value* is a result, here or wanted
+here. Both are named by assignment, so neither ever changes its meaning: a fetch cannot turn into
+an execution, and a late outcome finds nothing under its name.
+
+What the scheduler wants is kept apart from what is happening. A cancelled run leaves ``runs`` at
+once, but stays in its slot's batch until the executor is heard from.
+
+Invariants, which the simulator audits:
+
+* A value exists while the scheduler counts on it (``lane`` is set) or a run reads it.
+* Every waiting run waits for a local run, a fetch, a load, a grant, or for memory that a
+  staged run will free. There is no state for "input missing": such a run is handed back.
+* A pinned value is never evicted, so a run's count of missing inputs only falls.
+"""
+
+from collections import Counter
+from typing import Final
+
+from tidegraph.core.transitions import Table
+from tidegraph.protocol.control import Peer, Status, WorkerMessage
+from tidegraph.protocol.worker_io import WorkerInstruction, WorkerSettings
+
+NEVER: Final = float("inf")
+
+DEFERRED: Final = 0
+GATHERING: Final = 1
+READY: Final = 2
+ASKING: Final = 3
+RUNNING: Final = 4
+ENDED: Final = 5
+
+RUN_TABLE: Final = Table(
+    "run",
+    {
+        DEFERRED: "deferred",
+        GATHERING: "gathering",
+        READY: "ready",
+        ASKING: "asking",
+        RUNNING: "running",
+        ENDED: "ended",
+    },
+    {
+        (DEFERRED, GATHERING): "memory for its inputs",
+        (DEFERRED, READY): "its inputs are here",
+        (DEFERRED, ENDED): "handed back or cancelled",
+        (GATHERING, READY): "last input arrives",
+        (GATHERING, RUNNING): "joins its inputs' batch",
+        (GATHERING, ENDED): "handed back or cancelled",
+        (READY, RUNNING): "a slot is free",
+        (READY, ASKING): "at most once",
+        (READY, ENDED): "handed back or cancelled",
+        (ASKING, RUNNING): "granted",
+        (ASKING, ENDED): "handed back or cancelled",
+        (RUNNING, READY): "skipped",
+        (RUNNING, GATHERING): "skipped with its input",
+        (RUNNING, ENDED): "finished, failed or cancelled",
+    },
+)
+
+UNMADE: Final = 0
+REMOTE: Final = 1
+WANTED: Final = 2
+FETCHING: Final = 3
+MEMORY: Final = 4
+DISK: Final = 5
+LOADING: Final = 6
+GONE: Final = 7
+
+VALUE_TABLE: Final = Table(
+    "value",
+    {
+        UNMADE: "unmade",
+        REMOTE: "remote",
+        WANTED: "wanted",
+        FETCHING: "fetching",
+        MEMORY: "memory",
+        DISK: "disk",
+        LOADING: "loading",
+        GONE: "gone",
+    },
+    {
+        (UNMADE, MEMORY): "its run finishes",
+        (UNMADE, GONE): "its run ends otherwise",
+        (REMOTE, WANTED): "a reader is staged, or a replica ordered",
+        (REMOTE, GONE): "unwanted or unreachable",
+        (WANTED, FETCHING): "fetch starts",
+        (WANTED, GONE): "unwanted or unreachable",
+        (FETCHING, MEMORY): "arrives",
+        (FETCHING, WANTED): "fetch fails",
+        (FETCHING, GONE): "unwanted or unreachable",
+        (MEMORY, DISK): "spilled",
+        (MEMORY, GONE): "released",
+        (DISK, LOADING): "a reader is staged",
+        (DISK, GONE): "released or damaged",
+        (LOADING, MEMORY): "loaded",
+        (LOADING, GONE): "released or damaged",
+    },
+)
+
+
+class Value:
+    __slots__ = (
+        "holder",
+        "lane",
+        "name",
+        "on_disk",
+        "pins",
+        "readers",
+        "size",
+        "spilling",
+        "state",
+        "task",
+    )
+
+    def __init__(self, name: int, state: int, size: int, holder: int) -> None:
+        self.name = name
+        self.state = state
+        self.size = size
+        self.holder = holder  # a hint, until it arrives
+        self.readers: dict[int, Run] = {}
+        self.pins = 0  # staged readers, for whose sake it stays in memory
+        self.lane: Lane | None = None  # set while the scheduler counts on this copy
+        self.task = -1
+        self.on_disk = False
+        self.spilling = False
+
+
+class Run:
+    __slots__ = ("arguments", "flags", "inputs", "lane", "missing", "name", "state", "task")
+
+    def __init__(
+        self,
+        name: int,
+        lane: "Lane",
+        task: int,
+        flags: int,
+        arguments: list[int],
+        inputs: list[Value],
+    ) -> None:
+        self.name = name
+        self.lane = lane
+        self.task = task
+        self.flags = flags
+        self.arguments = arguments  # names of its inputs, with 0 for None
+        self.inputs = inputs
+        self.state = DEFERRED
+        self.missing = 0
+
+
+class Lane:
+    """One graph's share of this worker. Lanes take turns at the slots."""
+
+    def __init__(self, graph: int) -> None:
+        self.graph = graph
+        self.ready: list[tuple[int, int]] = []  # a heap of (task, run); ended runs linger
+        self.owned: dict[int, Value] = {}
+        self.batch_limit = 16
+
+
+class Slot:
+    def __init__(self, index: int) -> None:
+        self.index = index
+        self.generation = 0
+        self.batch: dict[int, Run] = {}  # sent to the executor and not yet reported
+        self.reserved: Run | None = None  # held for a run that awaits its grant
+        self.memory = 0
+        self.dying = False  # killed, and its end not yet reported
+        self.killed_at_bytes = 0  # if it was killed for its size
+        self.kill_at = NEVER  # when a cancelled run has had long enough to end by itself
+        self.inspect_at = NEVER  # a swollen executor rests until then, to show if it leaked
+
+    @property
+    def free(self) -> bool:
+        return not (self.batch or self.reserved or self.dying or self.inspect_at != NEVER)
+
+
+class Link:
+    """What is wanted from one peer, and how fetching from it has been going."""
+
+    def __init__(self, peer: Peer, patience: float) -> None:
+        self.peer = peer
+        self.queue: list[Value] = []  # values that are no longer wanted linger
+        self.transfer: Transfer | None = None
+        self.failures = 0
+        self.retry_at = 0.0
+        self.patience = patience
+        self.relay_until = 0.0
+        self.relay_spell = 0.0
+
+
+class Transfer:
+    def __init__(
+        self, name: int, link: Link, values: list[Value], relay: bool, started: float
+    ) -> None:
+        self.name = name
+        self.link = link
+        self.values = values
+        self.relay = relay
+        self.started = started
+
+
+class WorkerState:
+    # The simulator substitutes subclasses that check each move.
+    run_type = Run
+    value_type = Value
+
+    def __init__(self, settings: WorkerSettings) -> None:
+        self.settings = settings
+        self.now = 0.0
+        self.status = Status.ACTIVE
+        self.lease_until = -NEVER
+        self.last_assignment = 0
+        self.last_operation = 0
+        self.exit_at = NEVER
+        self.exited = False
+        self.wake_at = NEVER
+        self.counters: Counter[str] = Counter()
+
+        self.runs: dict[int, Run] = {}
+        self.deferred: dict[int, Run] = {}  # in order of assignment, so makers precede readers
+        self.lanes: dict[int, Lane] = {}
+        self.turns: dict[int, Lane] = {}  # lanes that may have a ready run, next turn first
+        self.slots = [Slot(index) for index in range(settings.slots)]
+        self.stopping: list[tuple[int, int]] = []  # (graph, ticket) of unanswered cancellations
+
+        self.values: dict[int, Value] = {}
+        self.peers: dict[int, Peer] = {}
+        self.links: dict[int, Link] = {}
+        self.backlogged: dict[int, Link] = {}  # links with a queue and no transfer
+        self.transfers: dict[int, Transfer] = {}
+
+        self.stored = 0  # bytes of values in memory
+        self.incoming = 0  # bytes wanted, being fetched or being loaded
+        self.pinned = 0
+        self.spilled = 0
+        self.overhead = 0
+        self.spillable: dict[int, Value] = {}  # in memory and unpinned, least recently used first
+        self.surplus: dict[int, Value] = {}
+        self.to_load: list[Value] = []
+        self.spills: dict[int, list[Value]] = {}
+        self.loads: dict[int, list[Value]] = {}
+        self.spill_retry_at = NEVER  # set while the disk is failing
+        self.crowded_since = NEVER
+
+        # What the current step has decided so far.
+        self.instructions: list[WorkerInstruction] = []
+        self.reports: list[WorkerMessage] = []
+        self.deleted: list[int] = []
+
+    def lane(self, graph: int) -> Lane:
+        lane = self.lanes.get(graph)
+        if lane is None:
+            lane = self.lanes[graph] = Lane(graph)
+        return lane
+
+    def next_operation(self) -> int:
+        self.last_operation += 1
+        return self.last_operation
+
+    def memory_in_use(self) -> int:
+        return self.stored + self.overhead + sum([slot.memory for slot in self.slots])
