@@ -77,7 +77,7 @@ class Stream:
         self._unacked: deque[bytes] = deque()
         self._owed = 0  # bytes received and not yet acknowledged
 
-    def send(self, messages: Sequence[Record]) -> None:
+    def send(self, messages: Sequence[Record | msgspec.Raw]) -> None:
         payload = _encode(messages)
         if len(payload) > MAX_FRAME:
             if len(messages) == 1:

@@ -1,0 +1,214 @@
+"""The scheduler's end of streams: beginning, resuming and ending sessions."""
+
+import abc
+import asyncio
+from collections import deque
+from collections.abc import Callable
+
+from tidegraph.net import handshake
+from tidegraph.net.credentials import Principal
+from tidegraph.net.failures import ProtocolError, Rejected
+from tidegraph.net.frames import Link
+from tidegraph.net.stream import Beat, End, Open, Stream, decode_signal, send_signal
+from tidegraph.protocol.wire import Hello, Welcome
+
+_LINGER = 1.0
+_BULK_READ = 16 << 10
+_BULK_PER_TURN = 1 << 20
+_RESUMES_PER_TURN = 4
+_REMEMBERED_ENDS = 4096
+
+
+class Session(abc.ABC):
+    """One worker's incarnation or one client's visit."""
+
+    def __init__(self, principal: Principal, welcome: Welcome) -> None:
+        self.principal = principal
+        self.welcome = welcome
+        self.stream = Stream()
+        self.over = False
+        self.on_end: Callable[[str], None] = lambda reason: None
+        self.wants_room = False  # set it to hear of the next acknowledgement
+
+    @abc.abstractmethod
+    def received(self, payload: memoryview) -> None:
+        """Handle the next frame, or raise ``ProtocolError`` to end the session."""
+
+    @abc.abstractmethod
+    def link_changed(self, up: bool) -> None: ...
+
+    @abc.abstractmethod
+    def room_made(self) -> None:
+        """The backlog may have shrunk."""
+
+    @abc.abstractmethod
+    def ended(self, reason: str) -> None:
+        """Called once, whichever side ended it."""
+
+    def end(self, reason: str) -> None:
+        """End the session and tell the other side why, now or when it dials again."""
+        if self.over:
+            return
+        self.over = True
+        if (link := self.stream.link) is not None:
+            self.stream.signal(End(reason))
+            link.close(_LINGER)
+        self.stream = Stream()
+        self.on_end(reason)
+        self.ended(reason)
+
+    def attach(self, link: Link, ack: int) -> None:
+        if (old := self.stream.link) is not None:
+            old.close()
+            self._on_lost(old)
+        send_signal(link, self.welcome, self.stream.received)
+        self.stream.resume(link, ack)
+        link.on_frame, link.on_lost = self._on_frame, self._on_lost
+
+    def _on_frame(self, number: int, ack: int, payload: memoryview) -> None:
+        # The checksum was right, so nonsense here would only be sent again on a new link.
+        try:
+            if self.stream.arrived(number, ack, len(payload)):
+                self.received(payload)
+            elif payload and not number:
+                self._on_signal(payload)
+        except ProtocolError as error:
+            self.end(f"it broke the protocol: {error}")
+        if self.wants_room and not self.over:
+            self.wants_room = False
+            self.room_made()
+
+    def _on_signal(self, payload: memoryview) -> None:
+        match decode_signal(payload):
+            case Beat():
+                self.stream.acknowledge()
+            case End(reason):
+                self.end(f"it left: {reason[:200]}")
+            case signal:
+                raise ProtocolError(f"{type(signal).__name__} in the middle of a session")
+
+    def _on_lost(self, link: Link) -> None:
+        self.stream.link = None
+        self.link_changed(False)
+
+
+class Sessions:
+    """Matches authenticated connections with sessions. ``begin`` may raise ``Rejected``."""
+
+    def __init__(self, epoch: int, begin: Callable[[Principal, Hello], Session]) -> None:
+        self.pacer = Pacer()
+        self._epoch = epoch
+        self._begin = begin
+        self._live: dict[bytes, Session] = {}
+        self._reasons: dict[bytes, str] = {}  # why the latest sessions ended
+
+    def greet(self, principal: Principal) -> Link:
+        """The protocol for a connection that has just been authenticated."""
+
+        def on_first_frame(number: int, ack: int, payload: memoryview) -> None:
+            request = decode_signal(payload)
+            if not isinstance(request, Open) or len(request.token) != 16:
+                raise ProtocolError("a connection must begin by naming its session")
+            timer.cancel()
+            self._open(link, principal, request, ack)
+
+        link = _PacedLink(self.pacer, on_first_frame, lambda _: timer.cancel())
+        timer: asyncio.TimerHandle = asyncio.get_running_loop().call_later(
+            handshake.TIMEOUT, link.close
+        )
+        return link
+
+    def reassure(self) -> None:
+        """Speak to those in the middle of a frame, lest they take a slow link for a dead one."""
+        for session in self._live.values():
+            if (link := session.stream.link) is not None and link.mid_frame and link.heard:
+                link.heard = False
+                session.stream.acknowledge()
+
+    def end_all(self, reason: str) -> None:
+        for session in list(self._live.values()):
+            session.end(reason)
+
+    def _open(self, link: Link, principal: Principal, request: Open, ack: int) -> None:
+        token = request.token
+        session = self._live.get(token)
+        if session is not None and session.principal == principal:
+            session.attach(link, ack)
+            session.link_changed(True)
+        elif request.epoch not in (0, self._epoch):
+            _turn_away(link, End("the scheduler has restarted"))
+        elif request.epoch or session is not None:
+            _turn_away(link, End(self._reasons.get(token, "the session has ended")))
+        else:
+            try:
+                session = self._live[token] = self._begin(principal, request.hello)
+            except Rejected as refusal:
+                _turn_away(link, End(str(refusal), final=True))
+            else:
+                session.on_end = lambda reason: self._forget(token, reason)
+                session.attach(link, 0)
+
+    def _forget(self, token: bytes, reason: str) -> None:
+        del self._live[token]
+        self._reasons[token] = reason
+        if len(self._reasons) > _REMEMBERED_ENDS:
+            del self._reasons[next(iter(self._reasons))]
+
+
+def _turn_away(link: Link, end: End) -> None:
+    send_signal(link, end)
+    link.close(_LINGER)
+
+
+class Pacer:
+    """Limits the bulk data that one turn of the event loop reads, and shares it out in rotation.
+
+    Left alone, the loop reads megabytes from every busy socket before it runs anything else.
+    Small reads are never held back, so control messages overtake other connections' uploads.
+    """
+
+    def __init__(self) -> None:
+        self.behind: Callable[[], bool] = lambda: False  # while true, paused links stay paused
+        self._spent = 0
+        self._paused: deque[_PacedLink] = deque()
+        self._turn_due = False
+        self._loop = asyncio.get_running_loop()
+
+    def spend(self, link: "_PacedLink", size: int) -> None:
+        self._spent += size
+        if (self._spent >= _BULK_PER_TURN or self.behind()) and link.open and not link.paused:
+            link.paused = True
+            link.transport.pause_reading()
+            self._paused.append(link)
+        if not self._turn_due:
+            self._turn_due = True
+            self._loop.call_soon(self._turn)
+
+    def _turn(self) -> None:
+        self._spent = 0
+        if not self.behind():
+            for _ in range(min(len(self._paused), _RESUMES_PER_TURN)):
+                link = self._paused.popleft()
+                link.paused = False
+                if not link.transport.is_closing():
+                    link.transport.resume_reading()
+        self._turn_due = bool(self._paused)
+        if self._turn_due:
+            self._loop.call_soon(self._turn)
+
+
+class _PacedLink(Link):
+    def __init__(
+        self,
+        pacer: Pacer,
+        on_frame: Callable[[int, int, memoryview], None],
+        on_lost: Callable[[Link], None],
+    ) -> None:
+        super().__init__(on_frame, on_lost)
+        self.paused = False
+        self._pacer = pacer
+
+    def data_received(self, data: bytes) -> None:
+        Link.data_received(self, data)
+        if len(data) >= _BULK_READ:
+            self._pacer.spend(self, len(data))

@@ -1,0 +1,1 @@
+"""The processes: they carry out what the cores decide, and decide nothing."""

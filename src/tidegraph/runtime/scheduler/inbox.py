@@ -1,0 +1,53 @@
+"""Stimuli that wait for the core, in order, each with a guess at what it will cost.
+
+One turn of the event loop can bring reports on a million tasks. The core gets them a bounded
+batch at a time, with a look at the sockets between batches.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from typing import Final
+
+from tidegraph.protocol.names import Record
+from tidegraph.protocol.scheduler_io import SchedulerStimulus
+
+BATCH_COST: Final = 4000
+"""The unit of cost is one task in a worker's report."""
+
+MESSAGE_COST: Final = 4
+
+Action = Callable[[], None]
+
+
+class Inbox:
+    def __init__(self, wake: Action) -> None:
+        self._wake = wake
+        self._waiting: deque[tuple[SchedulerStimulus | Action, int]] = deque()
+        self._cost = 0
+
+    def __bool__(self) -> bool:
+        return bool(self._waiting)
+
+    def is_behind(self) -> bool:
+        return self._cost > BATCH_COST
+
+    def post(self, item: SchedulerStimulus | Action, cost: int = MESSAGE_COST) -> None:
+        """Queue a stimulus, or an action to take once the core has seen everything before it."""
+        if not self._waiting:
+            self._wake()
+        self._waiting.append((item, cost))
+        self._cost += cost
+
+    def take(self) -> tuple[list[SchedulerStimulus], list[Action]]:
+        stimuli: list[SchedulerStimulus] = []
+        actions: list[Action] = []
+        waiting, spent = self._waiting, 0
+        while waiting and spent < BATCH_COST:
+            item, cost = waiting.popleft()
+            spent += cost
+            if isinstance(item, Record):
+                stimuli.append(item)
+            else:
+                actions.append(item)
+        self._cost -= spent
+        return stimuli, actions

@@ -1,0 +1,153 @@
+"""Bulk data on its way out: pieces of blobs, and each graph's uploads.
+
+It stays in the spools until the recipient has acknowledged what went before, so a slow reader
+costs little memory and holds up nobody. Recipients are served in rotation, for a few
+milliseconds of each turn of the event loop.
+"""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Sequence
+from typing import TYPE_CHECKING, Final
+
+import msgspec
+
+from tidegraph.net.credentials import Principal
+from tidegraph.net.failures import ProtocolError
+from tidegraph.net.sessions import Session
+from tidegraph.protocol.jobs import JobMessage
+from tidegraph.protocol.names import Record
+from tidegraph.protocol.wire import PullBlob, Welcome
+from tidegraph.runtime.scheduler.spools import UploadSpool
+
+if TYPE_CHECKING:
+    from tidegraph.runtime.scheduler.driver import Driver
+
+WINDOW: Final = 1 << 20
+"""A session with this many bytes unacknowledged is sent no more bulk data for now."""
+
+_TURN_SECONDS = 0.005
+_AT_ONCE_BYTES = 32 << 10  # uploads this small skip the rotation
+_UPLOAD_BYTES = 256 << 10
+_MOST_PULLS = 1 << 16
+
+
+class Party(Session):
+    """A worker's or a client's session, with what is waiting to be sent to it."""
+
+    def __init__(self, driver: "Driver", principal: Principal, welcome: Welcome) -> None:
+        super().__init__(principal, welcome)
+        self.driver = driver
+        self.id = welcome.id
+        self._pulls: deque[PullBlob] = deque()
+        self._deliveries: dict[Delivery, None] = {}  # those with something to send, in rotation
+
+    def send(self, messages: Sequence[Record | msgspec.Raw]) -> None:
+        if not self.over:
+            sent = self.driver.sent
+            for message in messages:
+                sent[type(message)] += 1
+            self.stream.send(messages)
+
+    def pull(self, pull: PullBlob) -> None:
+        if len(self._pulls) >= _MOST_PULLS:
+            raise ProtocolError("too many pulls are outstanding")
+        self._pulls.append(pull)
+        self.room_made()
+
+    def deliver(self, delivery: "Delivery") -> None:
+        self._deliveries[delivery] = None
+        self.room_made()
+
+    def room_made(self) -> None:
+        if self.over:
+            self._pulls.clear()
+            self._deliveries.clear()
+        elif self._pulls or self._deliveries:
+            if self.stream.backlog < WINDOW:
+                self.driver.rotation.join(self)
+            else:
+                self.wants_room = True
+
+    def send_some(self) -> None:
+        if self._pulls:
+            self.send([self.driver.graphs.piece(self._pulls.popleft(), self.principal)])
+        if self._deliveries:
+            delivery = next(iter(self._deliveries))
+            del self._deliveries[delivery]
+            if not delivery.send_some():
+                self._deliveries[delivery] = None
+        self.room_made()
+
+
+class Delivery:
+    """One graph's uploads going to one client, ahead of the announcements that refer to them."""
+
+    def __init__(self, client: Party, uploads: UploadSpool) -> None:
+        self.client = client
+        self._uploads = uploads
+        self._sent = 0
+        self._held: list[JobMessage] = []
+
+    def rewind(self) -> None:
+        self._sent = 0
+
+    def uploads_grew(self) -> None:
+        """Send many uploads while the graph still runs. A few can wait for the announcement."""
+        if self._uploads.bytes_from(self._sent) >= _UPLOAD_BYTES:
+            self.client.deliver(self)
+
+    def announce(self, messages: list[JobMessage]) -> None:
+        self._held += messages
+        if self._uploads.bytes_from(self._sent) <= _AT_ONCE_BYTES:
+            self.send_some()
+        else:
+            self.client.deliver(self)
+
+    def send_some(self) -> bool:
+        """Send one frame, and say whether that was everything."""
+        messages: list[Record | msgspec.Raw] = []
+        if self._sent < len(self._uploads):
+            try:
+                messages += self._uploads.read(self._sent, _UPLOAD_BYTES)
+            except OSError as error:
+                self.client.end(f"the scheduler cannot read results back from its disk: {error}")
+                return True
+            self._sent += len(messages)
+        done = self._sent == len(self._uploads)
+        if done:
+            messages += self._held
+            self._held = []
+        if messages:
+            self.client.send(messages)
+        return done
+
+
+class Rotation:
+    """The sessions that have bulk data to send and room for it."""
+
+    def __init__(self) -> None:
+        self._waiting: dict[Party, None] = {}
+        self._due = False
+        self._loop = asyncio.get_running_loop()
+
+    def join(self, party: Party) -> None:
+        self._waiting[party] = None
+        self._schedule()
+
+    def _schedule(self) -> None:
+        if self._waiting and not self._due:
+            self._due = True
+            self._loop.call_soon(self._serve)
+
+    def _serve(self) -> None:
+        deadline = time.monotonic() + _TURN_SECONDS
+        try:
+            while self._waiting and time.monotonic() < deadline:
+                party = next(iter(self._waiting))
+                del self._waiting[party]
+                party.send_some()
+        finally:
+            self._due = False
+            self._schedule()

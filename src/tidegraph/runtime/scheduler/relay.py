@@ -1,0 +1,65 @@
+"""Pass requests for values to their holders, and the answers back, a piece at a time."""
+
+import itertools
+from collections import Counter
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from tidegraph.net.credentials import Role
+from tidegraph.net.failures import ProtocolError
+from tidegraph.protocol.names import CHUNK_ITEMS
+from tidegraph.protocol.wire import RelayPiece, RelayPull, RelayRefused
+from tidegraph.runtime.scheduler.outbox import Party
+
+# These bound the memory that a requester who does not read its answers can pin.
+_MOST_PULLS = 1024
+_MOST_BACKLOG = 256 << 20
+
+
+class _Owed(NamedTuple):
+    requester: Party
+    ticket: int
+
+
+class Relay:
+    def __init__(self, workers: Mapping[int, Party]) -> None:
+        self._workers = workers
+        self._tickets = itertools.count(1)
+        self._owed: dict[int, dict[int, _Owed]] = {}  # by holder, then by our own ticket
+        self._pulls: Counter[Party] = Counter()
+
+    def pull(self, requester: Party, pull: RelayPull) -> None:
+        # Nonsense must stop here, or the holder would be the one to suffer for it.
+        if pull.offset < 0 or not 0 < len(pull.assignments) <= CHUNK_ITEMS:
+            raise ProtocolError("a malformed request for a relay")
+        holder = self._workers.get(pull.holder)
+        if (
+            holder is None
+            or holder.stream.link is None
+            or self._pulls[requester] >= _MOST_PULLS
+            or requester.stream.backlog >= _MOST_BACKLOG
+        ):
+            requester.send([RelayRefused(pull.ticket)])
+            return
+        ticket = next(self._tickets)
+        self._owed.setdefault(holder.id, {})[ticket] = _Owed(requester, pull.ticket)
+        self._pulls[requester] += 1
+        principal = requester.principal
+        reader = principal.id if principal.role is Role.ANALYST else ""
+        holder.send([RelayPull(ticket, holder.id, pull.assignments, pull.offset, reader)])
+
+    def answered(self, holder: int, answer: RelayPiece | RelayRefused) -> None:
+        if (owed := self._owed.get(holder, {}).pop(answer.ticket, None)) is not None:
+            answer.ticket = owed.ticket
+            self._settle(owed.requester, answer)
+
+    def holder_lost(self, holder: int) -> None:
+        """Refuse whatever it owes. If its link returns, its late answers are dropped."""
+        for owed in self._owed.pop(holder, {}).values():
+            self._settle(owed.requester, RelayRefused(owed.ticket))
+
+    def _settle(self, requester: Party, answer: RelayPiece | RelayRefused) -> None:
+        self._pulls[requester] -= 1
+        if not self._pulls[requester]:
+            del self._pulls[requester]
+        requester.send([answer])

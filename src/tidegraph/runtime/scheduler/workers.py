@@ -1,0 +1,181 @@
+"""One worker's session: its reports go to the core, and its assignments get their recipes."""
+
+import asyncio
+import logging
+import math
+from typing import TYPE_CHECKING, Any, get_args
+
+import msgspec
+
+from tidegraph.net.credentials import Principal, Role
+from tidegraph.net.failures import ProtocolError, Rejected
+from tidegraph.net.handshake import Identity
+from tidegraph.net.sockets import split_address
+from tidegraph.net.stream import decode
+from tidegraph.protocol.control import (
+    Assign,
+    DropGraph,
+    Replicate,
+    SchedulerMessage,
+    TaskReport,
+    Unreachable,
+    WorkerMessage,
+)
+from tidegraph.protocol.names import Record
+from tidegraph.protocol.scheduler_io import FromWorker, LinkChanged, WorkerExited
+from tidegraph.protocol.wire import (
+    Printed,
+    PullBlob,
+    RelayPiece,
+    RelayPull,
+    RelayRefused,
+    Uploaded,
+    Welcome,
+    WorkerHello,
+    WorkerToScheduler,
+)
+from tidegraph.runtime.scheduler.inbox import MESSAGE_COST
+from tidegraph.runtime.scheduler.outbox import WINDOW, Party
+from tidegraph.runtime.scheduler.probe import has_exited
+
+if TYPE_CHECKING:
+    from tidegraph.runtime.scheduler.driver import Driver
+
+logger = logging.getLogger(__name__)
+
+_decoder: "msgspec.msgpack.Decoder[list[Any]]" = msgspec.msgpack.Decoder(list[WorkerToScheduler])
+_FOR_CORE = frozenset(get_args(WorkerMessage))
+_MOST_SLOTS = 4096
+
+
+def check_worker(principal: Principal, hello: WorkerHello) -> None:
+    if principal.role is Role.ANALYST:
+        raise Rejected("an analyst's credentials cannot be used to join as a worker")
+    if not (0 < hello.slots <= _MOST_SLOTS and 0 < hello.memory_limit < 1 << 62):
+        raise Rejected(f"a worker needs 1 to {_MOST_SLOTS} slots, and a memory limit")
+    if not math.isfinite(hello.sent) or len(hello.address) + len(hello.host) > 1000:
+        raise Rejected("a malformed hello")
+    try:
+        split_address(hello.address)
+    except ValueError as error:
+        raise Rejected(str(error)) from None
+
+
+class WorkerSession(Party):
+    def __init__(
+        self, driver: "Driver", principal: Principal, welcome: Welcome, hello: WorkerHello
+    ) -> None:
+        super().__init__(driver, principal, welcome)
+        self.hello = hello
+        self._dismissed = False
+        self._probe: asyncio.Task[None] | None = None
+
+    # From the worker.
+
+    def received(self, payload: memoryview) -> None:
+        driver = self.driver
+        counts = driver.received
+        reports: list[WorkerMessage] = []
+        cost = 0
+        for message in decode(_decoder, payload):
+            kind = type(message)
+            counts[kind] += 1
+            if kind not in _FOR_CORE:
+                self._handle(message)
+                continue
+            reports.append(message)
+            cost += MESSAGE_COST
+            if isinstance(message, TaskReport):
+                cost += len(message.tasks)
+            elif kind is Unreachable:
+                cost += sum(len(returned.tasks) for returned in message.returned)
+        if reports:
+            driver.inbox.post(FromWorker(self.id, reports), cost)
+
+    def _handle(self, message: Record) -> None:
+        match message:
+            case Uploaded():
+                self._keep(message)
+            case Printed():
+                data = self.driver.graphs.get(message.graph)
+                if data and data.delivery and data.delivery.client.stream.backlog < WINDOW:
+                    data.delivery.client.send([message])
+            case PullBlob():
+                self.pull(message)
+            case RelayPull():
+                self.driver.relay.pull(self, message)
+            case RelayPiece() | RelayRefused():
+                self.driver.relay.answered(self.id, message)
+
+    def _keep(self, upload: Uploaded) -> None:
+        if len(upload.assignments) != len(upload.values):
+            raise ProtocolError("an upload's columns differ in length")
+        if (data := self.driver.graphs.get(upload.graph)) is None:
+            return
+        try:
+            data.uploads.add(upload)
+        except OSError as error:
+            self.driver.graphs.spool_failed(data, error)
+        if data.delivery is not None:
+            data.delivery.uploads_grew()
+
+    def link_changed(self, up: bool) -> None:
+        self.driver.inbox.post(LinkChanged(self.id, up))
+        if up:
+            self.room_made()
+        else:
+            self.driver.relay.holder_lost(self.id)
+
+    def ended(self, reason: str) -> None:
+        logger.info("worker %d at %s is gone: %s", self.id, self.hello.address, reason)
+        self._stop_probing()
+        self.room_made()
+        self.driver.relay.holder_lost(self.id)
+        self.driver.members.remove_worker(self)
+        if not self._dismissed:
+            self.driver.inbox.post(WorkerExited(self.id))
+
+    # From the core.
+
+    def forward(self, messages: list[SchedulerMessage]) -> None:
+        graphs = self.driver.graphs
+        outgoing: list[Record] = []
+        for message in messages:
+            if type(message) is Assign or type(message) is Replicate:
+                data = graphs.get(message.graph)
+                assert data is not None, "the core used a graph after ForgetGraph"
+                if self.id not in data.briefed:
+                    data.briefed.add(self.id)
+                    outgoing.append(data.preamble)
+                if type(message) is Assign:
+                    try:
+                        outgoing += data.recipes.messages(message.first, message.tasks)
+                    except OSError as error:
+                        graphs.spool_failed(data, error)
+                        continue
+            elif type(message) is DropGraph and (data := graphs.get(message.graph)) is not None:
+                data.briefed.discard(self.id)
+            outgoing.append(message)
+        self.send(outgoing)
+
+    def dismiss(self, reason: str) -> None:
+        self._dismissed = True
+        self.end(reason)
+
+    def probe(self) -> None:
+        # While its link is up, a refused connection says more about a firewall than about it.
+        if self.stream.link is None:
+            self._stop_probing()
+            self._probe = asyncio.create_task(self._look())
+
+    async def _look(self) -> None:
+        identity = Identity(self.welcome.epoch, self.id)
+        gone = await has_exited(self.hello.address, self.driver.cluster.worker_ticket(), identity)
+        self._probe = None
+        if gone and self.stream.link is None:
+            self.end("its process has exited")
+
+    def _stop_probing(self) -> None:
+        if self._probe is not None:
+            self._probe.cancel()
+            self._probe = None
