@@ -10,13 +10,14 @@
 """
 
 from collections.abc import Hashable, Iterator
-from typing import Any, Final
+from typing import Any
 
 import numpy as np
 
 from tidegraph.graph import adapter, once
 from tidegraph.graph.answer import Answer, plan_answer
 from tidegraph.graph.edges import Edges, Indexes
+from tidegraph.graph.groups import group_tasks
 from tidegraph.graph.order import order_tasks
 from tidegraph.graph.recipes import RecipeChunk, write_recipes
 from tidegraph.graph.scan import Scan
@@ -24,8 +25,6 @@ from tidegraph.protocol.jobs import Imports, Structure, Submit
 from tidegraph.protocol.names import AT_MOST_ONCE, CHUNK_ITEMS, OUTPUT
 
 __all__ = ["Answer", "CompiledGraph", "RecipeChunk", "compile_graph"]
-
-_MAX_GROUPS: Final = 1 << 10
 
 
 def compile_graph(dsk: Any, keys: Any, *, finalize_locally: bool = True) -> "CompiledGraph":
@@ -80,7 +79,7 @@ class CompiledGraph:
         self.answer = answer
         answer.places = outputs.searchsorted(wanted).tolist()
 
-        self._number_groups(scan)
+        self._groups, self.group_names = group_tasks(scan, nodes)
         self._find_imports(scan, number)
         self._annotate(scan, number, annotations)
 
@@ -114,21 +113,6 @@ class CompiledGraph:
     def input_keys(self, task: int) -> list[Hashable]:
         """The keys of a task's inputs, in the order that its executor is given them."""
         return [self.key(source) for source in self._edges.of(task)]
-
-    def _number_groups(self, scan: Scan) -> None:
-        """Name the kinds of task in use, and check one task of each for known traps."""
-        kinds = scan.kinds[self._nodes]
-        example = np.full(scan.kind_count, -1)
-        example[kinds] = self._nodes
-        groups: dict[tuple[str, str], int] = {}
-        group_of_kind = [0] * scan.kind_count
-        for kind, node in enumerate(example.tolist()):
-            if node >= 0:
-                scan.refuse_traps(node)
-                label = scan.label(node) if len(groups) < _MAX_GROUPS else ("other", "")
-                group_of_kind[kind] = groups.setdefault(label, len(groups))
-        self._groups = np.array(group_of_kind, "<u2")[kinds]
-        self.group_names = [name for name, _ in groups]
 
     def _find_imports(self, scan: Scan, number: Indexes) -> None:
         by_source: dict[int, Imports] = {}

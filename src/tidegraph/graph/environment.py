@@ -1,7 +1,6 @@
-"""What a graph's tasks need besides their recipes: the places where the analyst's modules are.
+"""Where an analyst's own modules are found, for the tasks of one graph and no other.
 
-A client wraps the compiler's preamble with :func:`pack_preamble`, and an executor takes it apart
-with :func:`unpack_preamble`. Graphs with equal environments may share imported modules.
+A client sends ``pack_preamble(recipes_preamble, environment)`` as its graph's ``Preamble``.
 """
 
 from typing import Final
@@ -9,22 +8,17 @@ from typing import Final
 import msgspec
 
 MODULES_BLOB: Final = 1
-"""A zip archive to put first on ``sys.path``. It exists if ``Environment.modules`` is set."""
+"""The id of the blob that holds shipped modules, as a zip file."""
 
 
-class Environment(msgspec.Struct, frozen=True, array_like=True):
-    path: tuple[str, ...] = ()  # absolute entries for the front of ``sys.path``
-    cwd: str = ""  # empty to stay in the worker's own folder
-    modules: str = ""  # a digest of the shipped modules, if there are any
+class Environment(msgspec.Struct, array_like=True, frozen=True):
+    paths: tuple[str, ...] = ()  # absolute folders or zip files, for workers that can see them
+    modules: str = ""  # a digest of ``MODULES_BLOB``, if there is one; it is searched first
 
 
-_decode: Final = msgspec.msgpack.Decoder(tuple[Environment, bytes]).decode
+def pack_preamble(recipes_preamble: bytes, environment: Environment) -> bytes:
+    return msgspec.msgpack.encode((recipes_preamble, environment))
 
 
-def pack_preamble(environment: Environment, cookbook: bytes) -> bytes:
-    return msgspec.msgpack.encode((environment, cookbook))
-
-
-def unpack_preamble(data: bytes) -> tuple[Environment, bytes]:
-    """The environment, and the preamble to give to ``Cookbook``."""
-    return _decode(data)
+def unpack_preamble(data: bytes) -> tuple[bytes, Environment]:
+    return msgspec.msgpack.decode(data, type=tuple[bytes, Environment])

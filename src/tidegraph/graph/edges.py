@@ -1,0 +1,54 @@
+"""A graph's edges as two arrays, and the whole-graph operations on them."""
+
+from typing import Any, Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+Indexes = NDArray[np.signedinteger[Any]]
+
+
+class Edges:
+    """Node ``i`` reads ``inputs[bounds[i]:bounds[i + 1]]``."""
+
+    __slots__ = ("bounds", "counts", "inputs")
+
+    def __init__(self, bounds: Indexes, inputs: Indexes) -> None:
+        self.bounds = bounds
+        self.inputs = inputs
+        self.counts: Indexes = bounds[1:] - bounds[:-1]
+
+    @classmethod
+    def from_counts(cls, counts: Indexes, inputs: Indexes) -> Self:
+        bounds = np.zeros(len(counts) + 1, np.int64)
+        counts.cumsum(out=bounds[1:])
+        return cls(bounds, inputs)
+
+    def __len__(self) -> int:
+        return len(self.counts)
+
+    def of(self, node: int) -> list[int]:
+        inputs: list[int] = self.inputs[self.bounds[node] : self.bounds[node + 1]].tolist()
+        return inputs
+
+    def readers(self) -> Indexes:
+        """The reading node of each edge."""
+        return np.arange(len(self)).repeat(self.counts)
+
+    def fan_out(self) -> Indexes:
+        """How many readers each node has."""
+        return np.bincount(self.inputs, minlength=len(self))
+
+    def keeping(self, kept: NDArray[np.bool_]) -> "Edges":
+        """Only the edges where ``kept`` is true."""
+        before = np.concatenate(([0], kept.cumsum()))
+        return Edges(before[self.bounds], self.inputs[kept])
+
+    def renumbered(self, nodes: Indexes) -> tuple["Edges", Indexes]:
+        """The subgraph whose node ``i`` is ``nodes[i]``, and each old node's new number, or -1."""
+        number = np.full(len(self), -1)
+        number[nodes] = np.arange(len(nodes))
+        result = Edges.from_counts(self.counts[nodes], self.inputs)
+        shifts = (self.bounds[nodes] - result.bounds[:-1]).repeat(result.counts)
+        result.inputs = number[self.inputs[np.arange(len(shifts)) + shifts]]
+        return result, number

@@ -1,0 +1,105 @@
+"""Choose the tasks' numbers, which are also their priorities.
+
+The base is a depth-first post-order from the outputs, deeper branches first. That culls, finds
+cycles, starts the critical path early and streams a single reduction. It is poor wherever a
+value has several readers, since it leaves all but one of them for later; ``streaming`` mends that.
+"""
+
+from array import array
+from collections.abc import Iterator
+from typing import Final
+
+import numpy as np
+
+from tidegraph.errors import GraphError
+from tidegraph.graph import streaming
+from tidegraph.graph.edges import Edges, Indexes
+from tidegraph.graph.scan import Scan
+
+_UNSEEN, _ENTERED = 0, -1
+_TOO_SMALL_TO_MATTER: Final = 8  # tasks
+
+
+def order_tasks(scan: Scan, roots: list[int]) -> tuple[Indexes, Edges, Indexes]:
+    """Each task's node, the edges between tasks, and each node's task (-1 if it was culled)."""
+    order, depths = _post_order(scan, scan.edges, roots)
+    for node in scan.missing:
+        if depths[node]:
+            raise _dangling(scan, node, order)
+    if len(order) > _TOO_SMALL_TO_MATTER:
+        edges, deep_roots = _deeper_first(scan.edges, roots, depths)
+        if edges is not scan.edges or deep_roots != roots:
+            order, _ = _post_order(scan, edges, deep_roots)
+
+    nodes = np.fromiter(order, np.int64, len(order))
+    edges, number = scan.edges.renumbered(nodes)
+    if len(order) > _TOO_SMALL_TO_MATTER:
+        better = streaming.reorder(edges, thorough=scan.has_collections)
+        if better is not None:
+            nodes = nodes[better]
+            edges, number = scan.edges.renumbered(nodes)
+    return nodes, edges, number
+
+
+def _post_order(scan: Scan, edges: Edges, roots: list[int]) -> tuple[list[int], list[int]]:
+    """The needed nodes, inputs first, and every node's depth (0 if it is not needed)."""
+    # Arrays are far kinder to the cache than lists of integers, which are scattered objects.
+    bounds = array("i", edges.bounds.astype(np.intc).tobytes())
+    inputs = array("i", edges.inputs.astype(np.intc).tobytes())
+    depths = [_UNSEEN] * len(edges)
+    order: list[int] = []
+    path: list[tuple[int, Iterator[int], int]] = []
+    node, unvisited, deepest = -1, iter(roots), 0
+    while True:
+        for source in unvisited:
+            depth = depths[source]
+            if depth > 0:
+                if depth > deepest:
+                    deepest = depth
+                continue
+            if depth:
+                raise _cycle(scan, source, [step[0] for step in path] + [node])
+            start = bounds[source]
+            end = bounds[source + 1]
+            # Finish a node at once if it has no inputs, or one that is already finished.
+            if start == end or (end - start == 1 and (depth := depths[inputs[start]]) > 0):
+                depths[source] = depth = depth + 1
+                order.append(source)
+                if depth > deepest:
+                    deepest = depth
+                continue
+            depths[source] = _ENTERED
+            path.append((node, unvisited, deepest))
+            node, unvisited, deepest = source, iter(inputs[start:end]), 0
+            break
+        else:
+            if not path:
+                return order, depths
+            depths[node] = depth = deepest + 1
+            order.append(node)
+            node, unvisited, deepest = path.pop()
+            if depth > deepest:
+                deepest = depth
+
+
+def _deeper_first(edges: Edges, roots: list[int], depths: list[int]) -> tuple[Edges, list[int]]:
+    """Sort each node's inputs, and the roots. Returns the same ``edges`` if they were in order."""
+    depth = np.fromiter(depths, np.int64, len(depths))
+    rank = (edges.readers() << 32) - depth[edges.inputs] * (depth > 0).repeat(edges.counts)
+    if (rank[1:] < rank[:-1]).any():
+        edges = Edges(edges.bounds, edges.inputs[rank.argsort(kind="stable")])
+    return edges, sorted(roots, key=depths.__getitem__, reverse=True)
+
+
+def _cycle(scan: Scan, node: int, path: list[int]) -> GraphError:
+    names = [repr(scan.keys[step]) for step in [*path[path.index(node) :], node]]
+    if len(names) > 9:
+        names[4:-4] = ["..."]
+    return GraphError(f"the graph has a cycle: {' reads '.join(names)}", scan.keys[node])
+
+
+def _dangling(scan: Scan, node: int, needed: list[int]) -> GraphError:
+    key = scan.keys[node]
+    readers = np.intersect1d(scan.edges.readers()[scan.edges.inputs == node], needed)
+    reader = f"task {scan.keys[readers[0]]!r}" if len(readers) else "a requested alias"
+    return GraphError(f"{reader} reads {key!r}, which is not in the graph", key)

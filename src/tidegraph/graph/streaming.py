@@ -1,0 +1,145 @@
+"""Improve a post-order, so that values with several readers are released soon after they are made.
+
+A post-order computes ``u.mean()`` in full before it starts ``(u * v).mean()``, and so holds all of
+``u``. Here a reader moves up to its last input instead, unless that would start new work rather
+than finish old work. Everything is in terms of post-order numbers.
+
+A *hub* is one of a handful of values with very many readers: an open file, say, or a table of
+weights. Holding it is cheap and running all its readers is not, so it draws nothing forward.
+"""
+
+from collections import deque
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tidegraph.graph.edges import Edges, Indexes
+
+_FEW_READERS: Final = 8
+_HANDFUL: Final = 16  # of values, which any cluster can hold
+_DETOUR: Final = 24  # the most tasks to start early so that a reader can finish
+_PLAIN_PEAK_SHARE: Final = 16
+
+Mask = NDArray[np.bool_]
+
+
+def reorder(edges: Edges, *, thorough: bool) -> Indexes | None:
+    """The tasks in a better order, or ``None`` to leave them.
+
+    The full walk costs more than all the rest of compiling a plain graph. So unless ``thorough``,
+    it is made only if the post-order would hold a good share of all the values at once.
+    """
+    fan_out = edges.fan_out()
+    if fan_out.max() <= 1:
+        return None
+    hubs = _hubs(fan_out)
+    tolerable = _HANDFUL if thorough else max(_HANDFUL, len(edges) // _PLAIN_PEAK_SHARE)
+    if peak_held(edges) > tolerable:
+        return np.array(_Walk(edges, fan_out, hubs).run())
+    return _follow_sole_inputs(edges, hubs)
+
+
+def peak_held(edges: Edges) -> int:
+    """The most values that a serial run in this order would hold for later readers."""
+    tasks = np.arange(len(edges))
+    last_use = tasks.copy()
+    np.maximum.at(last_use, edges.inputs, edges.readers())
+    return int((1 - np.bincount(last_use, minlength=len(edges))).cumsum().max())
+
+
+def _hubs(fan_out: Indexes) -> Mask:
+    popular = fan_out > _FEW_READERS
+    sizes = np.sort(fan_out[popular])
+    if len(sizes) < _HANDFUL:
+        return popular
+    hubs: Mask = fan_out > 2 * sizes[-_HANDFUL]
+    return hubs
+
+
+def _follow_sole_inputs(edges: Edges, hubs: Mask) -> Indexes | None:
+    """Move each task that has one input up to it: a shuffle's splits, for instance."""
+    followers = (edges.counts == 1).nonzero()[0]
+    leaders = edges.inputs[edges.bounds[followers]]
+    moving = ~hubs[leaders]
+    followers = followers[moving]
+    if not len(followers):
+        return None
+    head = np.arange(len(edges))
+    head[followers] = leaders[moving]
+    while len(followers):  # each round halves every chain
+        further = head[head[followers]]
+        moved = further != head[followers]
+        head[followers] = further
+        followers = followers[moved]
+    places = head << 32 | np.arange(len(edges))
+    places.sort()
+    return places & 0xFFFFFFFF
+
+
+class _Walk:
+    """Take tasks in post-order, but after each one finish whatever it has brought within reach."""
+
+    def __init__(self, edges: Edges, fan_out: Indexes, hubs: Mask) -> None:
+        count, readers, inputs = len(edges), edges.readers(), edges.inputs
+        # A reader is eager if it helps to release something: it is one of the few readers of an
+        # input, or a piece of its only input. The products of an outer product are neither.
+        ordinary = np.bincount(readers[~hubs[inputs]], minlength=count)
+        scarce = fan_out <= _FEW_READERS
+        eager = (ordinary == 1) | (np.bincount(readers[scarce[inputs]], minlength=count) > 0)
+        kept = eager[readers]
+        readers, inputs = readers[kept], inputs[kept]
+        # The last reader listed runs first. Among a few, that is the side branch, which releases
+        # the value. Among many, it is the deepest, which must not wait for all the others.
+        listed = np.lexsort((np.where(scarce[inputs], readers, -readers), inputs))
+        woken = Edges.from_counts(np.bincount(inputs, minlength=count), readers[listed])
+
+        self._bounds, self._inputs = edges.bounds.tolist(), edges.inputs.tolist()
+        self._woken_bounds, self._woken = woken.bounds.tolist(), woken.inputs.tolist()
+        self._scarce = scarce.tolist()
+        self._missing = edges.counts.tolist()
+        self._untried = (eager & (edges.counts <= _DETOUR)).tolist()
+        self._done = [False] * count
+        self._near: deque[int] = deque()
+        self._order: list[int] = []
+
+    def run(self) -> list[int]:
+        done, near = self._done, self._near
+        for task in range(len(done)):
+            if not done[task]:
+                self._take(task)
+                while near:
+                    if not done[reader := near.popleft()]:
+                        for step in self._detour(reader):
+                            if not done[step]:
+                                self._take(step)
+        return self._order
+
+    def _take(self, task: int) -> None:
+        """Number a task whose inputs are numbered, then each eager reader that this completes."""
+        missing, untried, bounds = self._missing, self._untried, self._woken_bounds
+        ready = [task]
+        while ready:
+            task = ready.pop()
+            self._done[task] = True
+            self._order.append(task)
+            for reader in self._woken[bounds[task] : bounds[task + 1]]:
+                missing[reader] -= 1
+                if not missing[reader]:
+                    ready.append(reader)
+                elif untried[reader] and self._scarce[task]:
+                    untried[reader] = False
+                    self._near.append(reader)
+
+    def _detour(self, reader: int) -> list[int]:
+        """What it would take to finish a reader now, inputs first; nothing if that is too much."""
+        done, bounds = self._done, self._bounds
+        steps = [reader]
+        for task in steps:
+            start, end = bounds[task], bounds[task + 1]
+            if end - start > _DETOUR or len(steps) > _DETOUR:
+                return []
+            for source in self._inputs[start:end]:
+                if not done[source] and source not in steps:
+                    steps.append(source)
+        return sorted(steps)
