@@ -14,12 +14,14 @@ from typing import BinaryIO, Final, NamedTuple
 
 from xxhash import xxh3_64_digest
 
+from tidegraph.errors import TidegraphError
+
 _HEAD: Final = struct.Struct("<IIdQ")
 _CHECKSUM_BYTES: Final = 8
 _ALL_ONES: Final = 0xFFFFFFFF
 
 
-class LogError(Exception):
+class LogError(TidegraphError):
     """A log is damaged, or does not hold what was asked for."""
 
 

@@ -66,11 +66,6 @@ class Header(msgspec.Struct):
     wall_offset: float  # add it to a step's time to get Unix time
     host: str
     pid: int
-    hash_probe: int  # a string's hash in the writing process, to tell hash seeds apart
-
-
-def hash_probe() -> int:
-    return hash("tidegraph")
 
 
 def kind_of(settings: SchedulerSettings | WorkerSettings) -> str:

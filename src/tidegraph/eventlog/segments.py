@@ -165,7 +165,6 @@ class Segments:
             wall_offset=time.time() - now,
             host=os.uname().nodename,
             pid=os.getpid(),
-            hash_probe=layout.hash_probe(),
         )
         self._claim()
         self._events = frames.create(segment_file(self.path, self._segment, EVENTS))

@@ -69,15 +69,16 @@ class Shipper:
             retention.sweep(self._copy.parent, self._kind, self._limit)
             self._shipped = {path.name: path.stat().st_size for path in _files(self._copy)}
         files = _files(self._log)
+        gone = self._shipped.keys() - {path.name for path in files}
         for path in files:
             if not self._append(path):
                 return  # pruned under our hands; the listing is out of date
-        # Until a snapshot has arrived whole, the older segments are all that replays.
-        gone = self._shipped.keys() - {path.name for path in files}
-        if gone and any(map(snapshots.is_complete, self._copy.glob(f"*{SNAPSHOT}"))):
-            for name in sorted(gone, reverse=True):
-                (self._copy / name).unlink(missing_ok=True)
-                del self._shipped[name]
+            # Until a snapshot has arrived whole, the older segments are all that replays.
+            if gone and path.suffix == SNAPSHOT and snapshots.is_complete(self._copy / path.name):
+                for name in sorted(gone, reverse=True):
+                    (self._copy / name).unlink(missing_ok=True)
+                    del self._shipped[name]
+                gone.clear()
 
     def _append(self, path: Path) -> bool:
         try:
