@@ -4,11 +4,7 @@ Run as ``python -m benchmarks.eventlog_costs [GIGABYTES]``.
 """
 
 import array
-import mmap
-import os
-import pickle
 import statistics
-import struct
 import sys
 import tempfile
 import time
@@ -16,9 +12,8 @@ from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
-from xxhash import xxh3_64_digest
 
-from tidegraph.eventlog import LoggedCore, LogSettings, frames, snapshots
+from tidegraph.eventlog import LoggedCore, LogSettings, snapshots
 from tidegraph.protocol.control import Assign, Finished
 from tidegraph.protocol.names import graph_id
 from tidegraph.protocol.scheduler_io import FromWorker, SchedulerSettings, ToWorker
@@ -64,22 +59,6 @@ def time_steps(folder: Path, tasks: int) -> None:
     )
 
 
-def time_appends(folder: Path, size: int) -> None:
-    payload, count = bytes(size), 20_000
-    fd = frames.create(folder / "written")
-    written = micros(lambda: frames.append(fd, 1.0, 1, payload), count)
-    fd = os.open(folder / f"mapped-{size}", os.O_RDWR | os.O_CREAT)
-    os.posix_fallocate(fd, 0, 5 * count * (size + 32))
-    put, head = mmap.mmap(fd, 0).write, struct.Struct("<IIdQ").pack
-
-    def append_mapped(time: float, mark: int, payload: bytes) -> None:
-        frame = head(size, size ^ 0xFFFFFFFF, time, mark) + payload
-        put(frame + xxh3_64_digest(frame))
-
-    mapped = micros(lambda: append_mapped(1.0, 1, payload), count)
-    print(f"{size:5} B a record: write() {written:.2f} us, mapped file {mapped:.2f} us")
-
-
 def time_snapshot(folder: Path, kind: str, gigabytes: float) -> None:
     count = int(gigabytes * 2**30 / COLUMN_BYTES)
     if kind == "numpy":
@@ -87,13 +66,9 @@ def time_snapshot(folder: Path, kind: str, gigabytes: float) -> None:
     else:
         core = [array.array("i", [1]) * (COLUMN_BYTES // 4) for _ in range(count)]
     path = folder / "snapshot"
-    start = time.perf_counter()
-    with path.open("wb") as file:
-        pickle.dump(core, file, protocol=5)
-    inline = time.perf_counter() - start
     stalls = []
     for _ in range(3):
-        path.unlink()
+        path.unlink(missing_ok=True)
         start = time.perf_counter()
         pid = snapshots.start(core, path)
         stalls.append(time.perf_counter() - start)
@@ -105,8 +80,7 @@ def time_snapshot(folder: Path, kind: str, gigabytes: float) -> None:
         total = time.perf_counter() - start
     print(
         f"{gigabytes} GB of {kind}: stalls {'/'.join(f'{s * 1e3:.0f}' for s in stalls)} ms, "
-        f"done in {total:.1f} s; first write to each page of a column {touch * 1e3:.1f} ms; "
-        f"pickled in the loop {inline * 1e3:.0f} ms"
+        f"done in {total:.1f} s; first write to each page of a column {touch * 1e3:.1f} ms"
     )
 
 
@@ -115,8 +89,6 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as name:
         for tasks in (1, 16, 256):
             time_steps(Path(name), tasks)
-        for size in (64, 4096):
-            time_appends(Path(name), size)
         for kind in ("array", "numpy"):
             time_snapshot(Path(name), kind, gigabytes)
 
