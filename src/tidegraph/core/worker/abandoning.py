@@ -144,9 +144,7 @@ def on_cancel(w: WorkerState, cancel: Cancel) -> None:
 
 def confirm_stops(w: WorkerState) -> None:
     """Answer each cancellation once no executor has a cancelled run of its graph."""
-    busy = {
-        run.lane.graph for slot in w.slots for run in slot.batch.values() if run.state == ENDED
-    }
+    busy = {run.lane.graph for slot in w.slots for run in slot.batch.values() if run.state == ENDED}
     w.reports.extend(Stopped(graph, ticket) for graph, ticket in w.stopping if graph not in busy)
     w.stopping = [entry for entry in w.stopping if entry[0] in busy]
 

@@ -1,0 +1,341 @@
+"""Filling one worker from one graph.
+
+A worker is offered, in this order: the rest of a chain that it has begun; ready tasks, lowest
+index first, that suit it or suit nobody in particular; new roots; tasks that suit a busier worker.
+Indexes are in depth-first order, so this finishes what is started before starting more.
+
+After each task, the next index is tried too. If all that it still waits for is on this worker, it
+is assigned *ahead*, and the worker goes on to it without a round trip.
+"""
+
+from bisect import bisect_left
+from heapq import heappop
+from typing import Final
+
+from tidegraph.core.scheduler import fairness, repair, replicas
+from tidegraph.core.scheduler.finishing import is_shared
+from tidegraph.core.scheduler.graph import (
+    AHEAD,
+    ASSIGNED,
+    DONE,
+    UNCHECKED,
+    WAITING,
+    Graph,
+    view,
+)
+from tidegraph.core.scheduler.state import WINDOW_MICROS, SchedulerState, Worker
+from tidegraph.protocol.control import Assign
+from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER
+
+# Bytes a microsecond, taken on the low side.
+LOCAL_RATE: Final = 2000
+NETWORK_RATE: Final = 200
+VICTIMS_TRIED: Final = 4
+# Past this much held data for each slot, roots may not run far ahead of the oldest active task.
+ROOT_BYTES_PER_SLOT: Final = 128 << 20
+ROOT_LEAD_PER_SLOT: Final = 4
+FAMILY_SIZE: Final = 4
+_EDGES_PER_UNIT: Final = 16
+
+
+class Filling:
+    """The tasks chosen so far for one ``Assign``."""
+
+    def __init__(self, s: SchedulerState, w: Worker, g: Graph) -> None:
+        self.s, self.w, self.g = s, w, g
+        self.tasks: list[int] = []
+        self.ahead = 0
+        self.micros = 0
+        self.careful = bool(g.damaged or g.spreading or g.imports or s.silent)
+
+    def take(self, heap: list[int] | None, roots_end: int, limit: int) -> int:
+        """Take up to ``limit`` tasks from a heap, or else roots. Returns how many it took.
+
+        Readers assigned ahead come on top of the limit. With a limit of 0 it only continues
+        the worker's chain.
+        """
+        s, w, g, tasks = self.s, self.w, self.g, self.tasks
+        state, missing, holder, assignment = g.state, g.missing, g.holder, g.assignment
+        estimates, group, charged, roots = g.estimates, g.group, g.charged, g.roots
+        # A group not yet measured gets a few tasks to try; a graph not yet measured, two a slot.
+        unknown = max(g.typical, WINDOW_MICROS // 16) if g.typical else WINDOW_MICROS
+        me, spooled, load = w.id, g.spooled, w.load
+        count, ahead, micros = len(tasks), self.ahead, self.micros
+        always = 2 * w.slots - load.runs
+        at_most = min(s.runs_per_slot * w.slots - load.runs, s.budget)
+        window = w.window - load.micros
+        empty_slots = w.slots - load.runs + load.ahead
+        base = s.last_assignment + 1
+        taken = 0
+        follower = spooled if limit else g.tips.pop(me, spooled)
+        sibling = False
+
+        while True:
+            room = count < always or (micros < window and count < at_most)
+            task = -1
+            if follower < spooled and state[follower] == WAITING:
+                if missing[follower] <= load.runs + count and self._can_follow(follower):
+                    if room:
+                        task = follower
+                        state[task] = AHEAD
+                        ahead += 1
+                    else:
+                        g.tips[me] = follower
+            if task < 0:
+                if not sibling and (taken >= limit or not (room or count - ahead < empty_slots)):
+                    break
+                if heap is None:
+                    if g.next_root >= roots_end:
+                        break
+                    task = roots[g.next_root]
+                    g.next_root += 1
+                    if g.bulky:
+                        sibling = self._has_sibling(task, roots_end)
+                else:
+                    if not heap or heap[0] >= spooled:
+                        break
+                    if self.careful and g.spreading and self._must_wait(heap[0]):
+                        break
+                    task = heappop(heap)
+                    g.queued -= 1
+                    if self.careful and not self._inputs_usable(task):
+                        s.counters["ready tasks found unready"] += 1
+                        s.budget -= 1
+                        state[task] = UNCHECKED
+                        s.schedule_review(g, task)
+                        if s.budget <= 0:
+                            break
+                        follower = spooled
+                        continue
+                state[task] = ASSIGNED
+                taken += 1
+            holder[task] = me
+            assignment[task] = base + count
+            charged[task] = cost = estimates[group[task]] or unknown
+            micros += cost
+            count += 1
+            tasks.append(task)
+            follower = task + 1
+
+        self.ahead, self.micros = ahead, micros
+        return taken
+
+    def _can_follow(self, task: int) -> bool:
+        """Is everything that this waiting task lacks being made by this worker?"""
+        s, g, me = self.s, self.g, self.w.id
+        state, holder = g.state, g.holder
+        start, end = g.input_start[task], g.input_start[task + 1]
+        if end - start >= s.settings.wide:
+            return False
+        unmade = 0
+        for x in g.inputs[start:end]:
+            if state[x] != DONE:
+                if holder[x] != me:
+                    return False
+                # A recomputed value may differ, and must be compared before anything reads it.
+                if g.fingerprint[x] and is_shared(g, x):
+                    return False
+                unmade += 1
+        if not unmade or g.flags[task] & AT_MOST_ONCE or task in g.needs_memory:
+            return False
+        if self.careful and (self._must_wait(task) or not self._inputs_usable(task)):
+            return False
+        if g.bulky and repair.best_holder(s, g, task, me) != me:
+            return False
+        g.missing[task] = unmade
+        return True
+
+    def _has_sibling(self, root: int, roots_end: int) -> bool:
+        """Should the next root go to this worker too, room or not, as they share a reader?"""
+        g = self.g
+        if roots_end - g.next_root < FAMILY_SIZE * self.s.slots or not g.reader_count(root):
+            return False
+        reader = g.readers[g.reader_start[root]]
+        return root + 1 == g.roots[g.next_root] and (
+            root + 1 < reader <= root + FAMILY_SIZE
+            and g.input_start[reader + 1] - g.input_start[reader] <= FAMILY_SIZE
+        )
+
+    def _inputs_usable(self, task: int) -> bool:
+        s, g = self.s, self.g
+        state, holder, responsive = g.state, g.holder, s.responsive
+        following = state[task] == WAITING
+        for x in g.inputs_of(task):
+            if state[x] != DONE:
+                if not following:
+                    return False
+            elif not responsive[holder[x]] and not replicas.sources(s, g, x):
+                return False
+        return not g.imports or all(
+            repair.importable(source, x) and replicas.reachable(s, source, x)
+            for source, x in repair.imported_inputs(g, task)
+        )
+
+    def _must_wait(self, task: int) -> bool:
+        s, g = self.s, self.g
+        for x in g.inputs_of(task):
+            if x in g.spreading and replicas.must_wait_to_spread(s, g, x, self.w):
+                if not replicas.sources(s, g, x):
+                    return False  # it will be parked instead
+                s.counters["waits for a value to spread"] += 1
+                s.held_back = True
+                return True
+        return False
+
+    def send(self) -> None:
+        s, w, g, tasks = self.s, self.w, self.g, self.tasks
+        s.introduce(w, g)
+        inputs, input_start = g.inputs, g.input_start
+        edges = inputs[:0]
+        counts = []
+        for task in tasks:
+            start, end = input_start[task], input_start[task + 1]
+            counts.append(end - start)
+            edges += inputs[start:end]
+        if len(edges) >= s.settings.wide // 8:
+            index = view(edges)
+            names, holders, sizes = (
+                view(column).take(index).tolist() for column in (g.assignment, g.holder, g.size)
+            )
+        else:
+            names = [g.assignment[x] for x in edges]
+            holders = [g.holder[x] for x in edges]
+            sizes = [g.size[x] for x in edges]
+        if g.copies and (copied := [x for x in edges if x in g.copies]):
+            chosen = {x: replicas.source_for(s, g, x, w) for x in dict.fromkeys(copied)}
+            holders = list(map(chosen.get, edges, holders))
+        if g.damaged:
+            # A task being recomputed still has the size of its last run in the column.
+            sizes = [
+                size if g.state[x] == DONE else 0 for x, size in zip(edges, sizes, strict=True)
+            ]
+        flags = list(map(g.flags.__getitem__, tasks))
+        message = Assign(g.id, s.last_assignment + 1, tasks, flags, counts, names, holders, sizes)
+        if g.imports:
+            _fill_in_imports(s, w, g, message)
+        s.outbox(w.id).append(message)
+
+        if not w.load.runs:
+            w.progress_at = s.now
+        s.last_assignment += len(tasks)
+        s.budget -= len(tasks) + len(edges) // _EDGES_PER_UNIT
+        s.charge(w, g, len(tasks), self.ahead, self.micros)
+        fairness.charge(s, g, self.micros)
+
+
+def _fill_in_imports(s: SchedulerState, w: Worker, g: Graph, message: Assign) -> None:
+    position = 0
+    for index, task in enumerate(message.tasks):
+        edges = list(g.inputs_of(task))
+        if task in g.imports:
+            message.input_counts[index] = 1
+            for column in (message.inputs, message.holders, message.sizes):
+                column.insert(position, NO_WORKER)
+            edges = [task]
+        for x in edges:
+            if x in g.links or x == task:
+                source, output = g.imports[x]
+                source.sealed.add(output)
+                holders = replicas.sources(s, source, output)
+                message.inputs[position] = source.assignment[output]
+                message.holders[position] = w.id if w.id in holders else holders[0]
+                message.sizes[position] = source.size[output]
+            position += 1
+
+
+def fill(s: SchedulerState, w: Worker, g: Graph, limit: int) -> int:
+    """Assign up to ``limit`` ready tasks and their followers. Returns how many in all."""
+    filling = Filling(s, w, g)
+    if w.id in g.tips:
+        filling.take(None, 0, 0)
+    if g.oversized and limit:
+        limit -= _take_oversized(filling)
+    local = g.local.get(w.id)
+    heaps = [heap for heap in (local, g.shared) if heap]
+    if len(heaps) == 2 and heaps[1][0] < heaps[0][0]:
+        heaps.reverse()
+    for heap in heaps:
+        if limit > 0:
+            limit -= filling.take(heap, 0, limit)
+    if local is not None and not local:
+        del g.local[w.id]
+    if limit > 0 and g.next_root < len(g.roots):
+        limit -= filling.take(None, _roots_end(s, g), limit)
+    if limit > 0 and g.local and (not filling.tasks or len(filling.tasks) < w.slots - w.load.runs):
+        _steal(filling, limit)
+    if filling.tasks:
+        filling.send()
+    return len(filling.tasks)
+
+
+def _take_oversized(filling: Filling) -> int:
+    g = filling.g
+    for task in g.oversized:
+        if g.needs_memory[task] <= filling.w.memory_limit:
+            heap = [task]
+            taken = filling.take(heap, 0, 1)
+            if not heap:
+                g.oversized.remove(task)
+            return taken
+    filling.s.held_back = True
+    return 0
+
+
+def _roots_end(s: SchedulerState, g: Graph) -> int:
+    """How far into the roots assignment may go.
+
+    Loaders can outrun the tasks that consume their data. But a graph that must hold everything,
+    such as a transpose, has to go on loading. The two differ in whether the oldest active task
+    keeps up with the roots.
+    """
+    end = len(g.roots) if g.spooled >= len(g.state) else bisect_left(g.roots, g.spooled)
+    if g.held_bytes <= min(ROOT_BYTES_PER_SLOT * s.slots, s.memory_limit // 4):
+        return end
+    state, oldest = g.state, g.oldest_active
+    stop = oldest + _EDGES_PER_UNIT * s.settings.slice_size
+    while oldest < stop and state[oldest] >= DONE:
+        oldest += 1
+    g.oldest_active = oldest
+    allowed = bisect_left(g.roots, oldest) + ROOT_LEAD_PER_SLOT * s.slots
+    if allowed <= g.next_root:
+        s.counters["roots held back"] += 1
+        s.held_back = True
+    return min(end, allowed)
+
+
+def _steal(filling: Filling, limit: int) -> None:
+    """Take tasks that were waiting for another worker, if they would start sooner here."""
+    s, w, g = filling.s, filling.w, filling.g
+    for _ in range(min(len(g.local), VICTIMS_TRIED)):
+        victim = next(iter(g.local))
+        heap = g.local.pop(victim)
+        if victim != w.id and heap[0] < g.spooled and _worth_moving(s, w, g, victim, heap):
+            filling.take(heap, 0, min(limit, (len(heap) + 1) // 2))
+        if heap:
+            g.local[victim] = heap
+        if filling.tasks:
+            return
+    s.held_back = True
+
+
+def _worth_moving(s: SchedulerState, w: Worker, g: Graph, victim: int, heap: list[int]) -> bool:
+    other = s.accepting.get(victim)
+    if other is None:
+        return True
+    if victim in s.touched and s.has_room(other):
+        return False  # its own turn comes in this step
+    task = heap[0]
+    queued = len(heap) * (g.estimates[g.group[task]] or g.typical) + other.load.micros
+    wait = queued / other.slots + (s.now - other.progress_at) * 1e6
+    if w.id not in s.idle:
+        wait -= 2 * w.window / w.slots + w.load.micros / w.slots
+    if wait < 0 or not g.bulky:
+        return wait >= 0
+    inputs = [(g, x) for x in g.inputs_of(task)[-s.settings.wide :]]
+    if g.imports:
+        inputs += repair.imported_inputs(g, task)[-s.settings.wide :]
+    extra = sum(
+        owner.size[x] * (replicas.is_at(owner, x, victim) - replicas.is_at(owner, x, w.id))
+        for owner, x in inputs
+    )
+    return wait >= extra / (LOCAL_RATE if other.peer.host == w.peer.host else NETWORK_RATE)

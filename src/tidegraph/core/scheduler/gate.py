@@ -1,0 +1,99 @@
+"""The scheduler's one staleness gate. What it drops has touched nothing.
+
+A report about a task counts only if it names the task's current assignment and comes from the
+worker which that assignment, or a copy of its value, was given to. Whoever ends an assignment
+tells its worker in the same step, so a dropped report leaves nothing to clean up.
+"""
+
+from typing import Final, TypeVar
+
+import msgspec
+
+from tidegraph.core.scheduler.graph import AHEAD, ASSIGNED, DONE, Graph
+from tidegraph.core.scheduler.ingest import require
+from tidegraph.core.scheduler.replicas import is_at
+from tidegraph.core.scheduler.state import SchedulerState, Worker
+from tidegraph.protocol.control import (
+    Copied,
+    Dropped,
+    Finished,
+    Retracted,
+    Stopped,
+    TaskReport,
+    Unreachable,
+    WorkerMessage,
+)
+
+Report = TypeVar("Report", bound=TaskReport)
+
+_LARGEST: Final = 1 << 48  # no true size or duration comes near; sums of these fit the columns
+
+
+def current_part(s: SchedulerState, w: Worker, message: WorkerMessage) -> WorkerMessage | None:
+    """The part of a live worker's message that is not stale. Raises if it is nonsense."""
+    if isinstance(message, TaskReport):
+        return _current_rows(s, w, message)
+    if isinstance(message, Unreachable):
+        require(len({r.graph for r in message.returned}) == len(message.returned), "a graph twice")
+        parts = [part for r in message.returned if (part := _current_rows(s, w, r)) is not None]
+        return Unreachable(message.peers, parts) if parts else None
+    if isinstance(message, Retracted):
+        return message if w.retraction and message.ticket == w.retraction else None
+    if isinstance(message, Stopped):
+        g = live_graph(s, message.graph)
+        return message if g is not None and g.stopping.get(message.ticket) == w.id else None
+    return message
+
+
+def live_graph(s: SchedulerState, graph: int) -> Graph | None:
+    g = s.graphs.get(graph)
+    return g if g is not None and g.failure is None else None
+
+
+def _current_rows(s: SchedulerState, w: Worker, report: Report) -> Report | None:
+    g = live_graph(s, report.graph)
+    if g is None:
+        return None
+    tasks = report.tasks
+    require(g.running and len(tasks) == len(report.assignments) > 0, "a ragged report")
+    require(min(tasks) >= 0 and max(tasks) < len(g.state), "a task that does not exist")
+    if isinstance(report, Finished):
+        _check_columns(report)
+
+    me, state, holder, assignment = w.id, g.state, g.holder, g.assignment
+    rows = zip(tasks, report.assignments, strict=True)
+    if isinstance(report, Copied | Dropped):
+        current = [assignment[t] == a and state[t] == DONE and is_at(g, t, me) for t, a in rows]
+    else:
+        current = [
+            assignment[t] == a and holder[t] == me and AHEAD <= state[t] <= ASSIGNED
+            for t, a in rows
+        ]
+    if not all(current):
+        if not any(current):
+            return None
+        s.counters["reports stale in part"] += 1
+        report = _select(report, current)
+    require(len(set(report.tasks)) == len(report.tasks), "a task reported twice")
+    return report
+
+
+def _check_columns(report: Finished) -> None:
+    sizes, micros, fingerprints = report.sizes, report.micros, report.fingerprints
+    require(
+        len(report.tasks) == len(sizes) == len(micros) == len(fingerprints)
+        and min(sizes) >= 0
+        and min(micros) >= 0
+        and min(fingerprints) >= 0
+        and sum(sizes) + sum(micros) < _LARGEST,
+        "impossible results",
+    )
+
+
+def _select(report: Report, keep: list[bool]) -> Report:
+    columns = {
+        field: [item for item, wanted in zip(column, keep, strict=True) if wanted]
+        for field in report.__struct_fields__
+        if isinstance(column := getattr(report, field), list)
+    }
+    return msgspec.structs.replace(report, **columns)

@@ -1,0 +1,153 @@
+"""Receiving a graph's structure, checking it, and deriving each task's readers.
+
+Nothing a client sends is trusted. Requiring every input to be numbered below its reader rules
+out cycles without a search. All work is done a slice at a time.
+"""
+
+from array import array
+from typing import Final
+
+import numpy as np
+
+from tidegraph.core.scheduler.graph import DONE, ROOT, UNCHECKED, Graph, view
+from tidegraph.protocol.jobs import Structure
+from tidegraph.protocol.names import CHUNK_ITEMS, CLIENT_FLAGS, INLINE, OUTPUT
+
+_COUNT, _INDEX, _SCATTER = range(3)
+_ITEMS_PER_UNIT: Final = 32  # numpy gets through this many for the price of one task in a loop
+
+
+class MalformedError(Exception):
+    """A client sent something that no correct client would."""
+
+
+def require(condition: object, complaint: str) -> None:
+    if not condition:
+        raise MalformedError(complaint)
+
+
+def append_structure(g: Graph, chunk: Structure) -> bool:
+    """Extend the columns. Returns whether the structure has all arrived."""
+    count = len(chunk.flags)
+    require(len(chunk.input_counts) == 4 * count == 2 * len(chunk.groups), "ragged columns")
+    require(len(chunk.inputs) % 4 == 0, "a partial edge")
+    require(max(count, len(chunk.inputs) // 4) <= CHUNK_ITEMS, "an oversized chunk")
+    require(len(g.flags) + count <= g.submit.tasks, "more tasks than announced")
+    require(len(g.inputs) + len(chunk.inputs) // 4 <= g.submit.edges, "more edges than announced")
+    if count:
+        _append_tasks(g, chunk, count)
+    g.inputs.frombytes(chunk.inputs)
+    g.readers.frombytes(bytes(len(chunk.inputs)))
+    whole = len(g.flags) == g.submit.tasks and len(g.inputs) == g.submit.edges
+    require(not whole or g.input_start[-1] == g.submit.edges, "edges that belong to no task")
+    return whole
+
+
+def _append_tasks(g: Graph, chunk: Structure, count: int) -> None:
+    counts = np.frombuffer(chunk.input_counts, "<i4")
+    flags = np.frombuffer(chunk.flags, "u1")
+    ends = counts.cumsum(dtype="i8") + g.input_start[-1]
+    require(counts.min() >= 0 and ends[-1] <= g.submit.edges, "impossible input counts")
+    require(flags.max() <= CLIENT_FLAGS, "unknown flags")
+    require(np.frombuffer(chunk.groups, "<u2").max() < g.submit.groups, "an unknown group")
+
+    first = len(g.flags)
+    is_root = counts == 0
+    g.roots.frombytes((is_root.nonzero()[0] + first).astype("i4").tobytes())
+    g.outputs.frombytes(((flags & OUTPUT).nonzero()[0] + first).astype("i4").tobytes())
+    g.input_start.frombytes(ends.astype("i4").tobytes())
+    g.group.frombytes(chunk.groups)
+    g.flags += chunk.flags
+    g.state += (is_root.view("u1") * ROOT).tobytes()
+    g.missing.frombytes(chunk.input_counts)
+    zeros = memoryview(bytes(8 * count))
+    for column in (g.reader_start, g.needed, g.holder, g.charged, g.lineage):
+        column.frombytes(zeros[: 4 * count])
+    for column in (g.assignment, g.size, g.fingerprint):
+        column.frombytes(zeros)
+
+
+def build(g: Graph, budget: int) -> tuple[bool, int]:
+    """Carry on deriving the readers. Returns whether that is finished, and the budget spent."""
+    spent = 0
+    while g.build_phase <= _SCATTER and spent < budget:
+        work, total = (
+            (_count_readers, g.submit.edges),
+            (_index_readers, g.submit.tasks),
+            (_scatter_readers, g.submit.edges),
+        )[g.build_phase]
+        start = g.build_cursor
+        stop = min(total, start + budget * _ITEMS_PER_UNIT)
+        if stop > start:
+            work(g, start, stop)
+        spent += (stop - start) // _ITEMS_PER_UNIT
+        g.build_cursor = stop
+        if stop == total:
+            g.build_phase += 1
+            g.build_cursor = 0
+    return g.build_phase > _SCATTER, spent
+
+
+def _edge_readers(g: Graph, start: int, stop: int) -> "np.ndarray":
+    """The task that each of these edges is an input of."""
+    offsets = view(g.input_start)
+    # A needle of another type would have numpy convert the whole haystack.
+    first, last = offsets.searchsorted(np.array([start, stop - 1], "i4"), "right") - 1
+    bounds = np.minimum(np.maximum(offsets[first : last + 2], start), stop)
+    return np.arange(first, last + 1, dtype="i4").repeat(bounds[1:] - bounds[:-1])
+
+
+def _count_readers(g: Graph, start: int, stop: int) -> None:
+    inputs = view(g.inputs)[start:stop]
+    in_order = inputs.min() >= 0 and (inputs < _edge_readers(g, start, stop)).all()
+    require(in_order, "an input that is not numbered below its reader")
+    np.add.at(view(g.needed), inputs, np.int32(1))
+
+
+def _index_readers(g: Graph, start: int, stop: int) -> None:
+    needed, flags = view(g.needed)[start:stop], view(g.flags)[start:stop]
+    offsets = view(g.reader_start)
+    # Each task's entry is set to where its readers begin, one place to the right of its final
+    # position. Scattering advances it to where they end, which is the next task's beginning.
+    base = int(offsets[0])
+    ends = needed.cumsum() + base
+    offsets[start + 1 : stop + 1] = ends - needed
+    offsets[0] = 0 if stop == g.submit.tasks else ends[-1]
+
+    unread = needed == 0
+    needed += flags & OUTPUT
+    require(needed.all(), "a task that nothing needs")
+    if not g.submit.persist:
+        flags[unread] |= INLINE
+
+
+def _scatter_readers(g: Graph, start: int, stop: int) -> None:
+    # Sorting (input, reader) pairs packed in one integer is several times faster than argsort.
+    pairs = view(g.inputs)[start:stop].astype("i8") << 32 | _edge_readers(g, start, stop)
+    pairs.sort()
+    require((pairs[1:] != pairs[:-1]).all(), "an input listed twice")
+    inputs = pairs >> 32
+    position = np.arange(stop - start)
+    run_start = position.copy()
+    run_start[1:][inputs[1:] == inputs[:-1]] = 0
+    rank = position - np.maximum.accumulate(run_start)
+    cursors = view(g.reader_start)[1:]
+    view(g.readers)[cursors[inputs] + rank] = pairs.astype("i4")
+    np.add.at(cursors, inputs, np.int32(1))
+
+
+def link_imports(g: Graph) -> None:
+    """Take imports out of the roots. They wait for their sources, not for their turn."""
+    tasks = np.array(list(g.imports), "i4")
+    state = view(g.state)
+    require((state[tasks] == ROOT).all(), "an import with inputs")
+    wanted = view(g.flags)[tasks] & OUTPUT != 0
+    state[tasks] = np.where(wanted, UNCHECKED, DONE)
+    roots = view(g.roots)
+    g.roots = array("i", roots[state[roots] == ROOT].tobytes())
+    g.links = set(tasks[~wanted].tolist())
+    g.done = len(g.links)
+    woken = tasks[wanted].tolist()
+    for link in tasks[~wanted].tolist():
+        woken += g.readers_of(link)
+    g.reviews.frombytes(np.unique(np.array(woken, "i4"))[::-1].tobytes())

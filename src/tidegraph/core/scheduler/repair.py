@@ -1,0 +1,281 @@
+"""Mending a graph after a loss, a retry or a changed value.
+
+Recovery has two steps. The first takes constant time: a death flips the worker's entry in
+``responsive``, and a changed value fences its graph. From then on nothing wrong can be assigned
+or announced. The second walks the tasks concerned, a slice at a time, with other messages
+handled in between.
+"""
+
+from array import array
+from heapq import heappush
+from typing import Final
+
+from tidegraph.core.scheduler import replicas
+from tidegraph.core.scheduler.graph import (
+    ABSENT,
+    AHEAD,
+    ASSIGNED,
+    DONE,
+    PARKED,
+    READY,
+    UNCHECKED,
+    WAITING,
+    Graph,
+    view,
+)
+from tidegraph.core.scheduler.state import SchedulerState
+from tidegraph.protocol.control import Cancel
+from tidegraph.protocol.jobs import Ending
+from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, OUTPUT
+
+_SWEEP_PER_UNIT: Final = 64
+_EDGES_PER_UNIT: Final = 16
+
+
+def work_off(s: SchedulerState, g: Graph, budget: int) -> int:
+    """Spend about ``budget`` on a graph's repairs. Returns what is left of it."""
+    while budget > 0 and g.failure is None:
+        if g.rollback:
+            budget -= _roll_back_some(s, g, budget)
+        elif g.sweep_cursor >= 0:
+            budget -= _sweep(s, g, budget)
+        elif g.reviews:
+            task = g.reviews.pop()
+            review(s, g, task)
+            budget -= 1 + (g.input_start[task + 1] - g.input_start[task]) // _EDGES_PER_UNIT
+        else:
+            break
+    return budget
+
+
+def start_sweep(s: SchedulerState, g: Graph) -> None:
+    """Search a graph for tasks on dead or draining workers. One search serves many deaths."""
+    g.damaged = True
+    g.sweep_cursor = 0
+    s.repairing[g.id] = g
+
+
+def _sweep(s: SchedulerState, g: Graph, budget: int) -> int:
+    start = g.sweep_cursor
+    stop = min(len(g.holder), start + budget * _SWEEP_PER_UNIT)
+    found = view(s.leaving).take(view(g.holder)[start:stop]).nonzero()[0] + start
+    g.reviews.frombytes(found[::-1].astype("i4").tobytes())
+    g.sweep_cursor = stop
+    if stop == len(g.holder):
+        g.sweep_cursor = -1
+        g.reviews[:0] = array("i", g.copies)  # replicas can wait until the losses are seen to
+    return 1 + (stop - start) // _SWEEP_PER_UNIT
+
+
+def review(s: SchedulerState, g: Graph, task: int) -> None:
+    """Work out what a task needs, whatever state it is in. Reviewing twice does no harm."""
+    state = g.state[task]
+    if state == DONE:
+        if not replicas.tend(s, g, task):
+            s.record_loss(g.holder[task], values=1)
+            lose(s, g, task)
+    elif state in (ASSIGNED, AHEAD):
+        if g.holder[task] not in s.workers:
+            s.record_loss(g.holder[task], runs=1)
+            unassign(s, g, task)
+        elif state == AHEAD and g.missing[task] <= 0:
+            g.state[task] = ASSIGNED
+            s.charge(s.workers[g.holder[task]], g, 0, -1, 0)
+    elif state in (UNCHECKED, WAITING):
+        _check_inputs(s, g, task)
+    elif state == PARKED:
+        g.state[task] = UNCHECKED
+        _check_inputs(s, g, task)
+
+
+def _check_inputs(s: SchedulerState, g: Graph, task: int) -> None:
+    state, holder, responsive = g.state, g.holder, s.responsive
+    inputs = g.inputs_of(task)
+    missing, silent = 0, False
+    for x in [x for x in inputs if state[x] != DONE or not responsive[holder[x]]]:
+        if state[x] == DONE and holder[x] not in s.workers:
+            review(s, g, x)
+        if state[x] == DONE:
+            silent = silent or not replicas.sources(s, g, x)
+        else:
+            missing += 1
+            if state[x] == ABSENT:
+                activate(s, g, x)
+    g.missing[task] = missing
+    if missing:
+        if state[task] != WAITING:
+            state[task] = WAITING
+    elif silent:
+        _park(s, g, task)
+    elif not (g.imports and _park_for_imports(s, g, task)):
+        state[task] = READY
+        enqueue(s, g, task, best_holder(s, g, task, NO_WORKER))
+
+
+def _park(s: SchedulerState, g: Graph, task: int) -> None:
+    """Wait for a silent worker, which will either speak or run out of lease."""
+    s.counters["tasks parked"] += 1
+    g.state[task] = PARKED
+    g.parked.append(task)
+
+
+def unpark_all(s: SchedulerState) -> None:
+    for g in s.graphs.values():
+        if g.parked:
+            g.reviews.extend(reversed(g.parked))
+            g.parked = []
+            s.repairing[g.id] = g
+
+
+def imported_inputs(g: Graph, task: int) -> list[tuple[Graph, int]]:
+    if task in g.imports:
+        return [g.imports[task]]
+    return [g.imports[x] for x in g.inputs_of(task) if x in g.links]
+
+
+def importable(source: Graph, task: int) -> bool:
+    return (
+        source.running
+        and source.state[task] == DONE
+        and bool(source.flags[task] & OUTPUT)
+        and not (source.fenced or source.doubted or source.failure)
+    )
+
+
+def _park_for_imports(s: SchedulerState, g: Graph, task: int) -> bool:
+    for source, x in reversed(imported_inputs(g, task)):
+        if source.running and not source.flags[x] & OUTPUT:
+            s.fail(g, Ending.SOURCE_LOST, task)
+        elif source.running and source.state[x] == DONE and source.holder[x] not in s.workers:
+            review(s, source, x)
+        if not importable(source, x):
+            s.counters["tasks waiting for an import"] += 1
+            g.state[task] = PARKED
+            source.watchers.setdefault(x, []).append((g, task))
+            return True
+        if not replicas.reachable(s, source, x):
+            _park(s, g, task)
+            return True
+    return False
+
+
+def wake_watchers(s: SchedulerState, source: Graph, outputs: list[int]) -> None:
+    for output in outputs:
+        for g, task in source.watchers.pop(output, ()):
+            if g.id in s.graphs:
+                s.schedule_review(g, task)
+
+
+def best_holder(s: SchedulerState, g: Graph, task: int, default: int) -> int:
+    """The worker with the most bytes of a task's inputs, where that matters."""
+    if not g.bulky:
+        return default
+    inputs = [(g, x) for x in g.inputs_of(task)[-s.settings.wide :]]
+    if g.imports:
+        inputs += imported_inputs(g, task)[-s.settings.wide :]
+    weights: dict[int, float] = {}
+    for owner, x in inputs:
+        if worker := owner.holder[x]:
+            # A value that many tasks read will be copied about anyway.
+            share = owner.size[x] / owner.needed[x] if x in owner.copies else owner.size[x]
+            weights[worker] = weights.get(worker, 0.0) + share
+    return max(weights, key=weights.__getitem__, default=default)
+
+
+def enqueue(s: SchedulerState, g: Graph, task: int, worker: int) -> None:
+    """Queue a ``READY`` task, with first refusal for ``worker``."""
+    if task in g.needs_memory:
+        g.oversized.append(task)
+    elif worker in s.accepting:
+        heappush(g.local.setdefault(worker, []), task)
+        s.touched[worker] = s.accepting[worker]
+    else:
+        heappush(g.shared, task)
+    g.queued += 1
+    s.runnable[g.id] = g
+
+
+def unassign(s: SchedulerState, g: Graph, task: int) -> None:
+    """End a task's assignment. The gate drops whatever is said about it afterwards."""
+    w = s.workers.get(g.holder[task])
+    if w is not None:
+        s.charge(w, g, -1, -(g.state[task] == AHEAD), -g.charged[task])
+    if task in g.granted:
+        s.fail(g, Ending.NOT_REPEATABLE, task)
+    g.state[task] = UNCHECKED
+    g.holder[task] = NO_WORKER
+    s.schedule_review(g, task)
+
+
+def lose(s: SchedulerState, g: Graph, task: int) -> None:
+    """A value is gone. Recompute it now unless only assigned readers want it.
+
+    Those may have fetched it already. Any that has not will be handed back, and ask again.
+    """
+    s.counters["values lost"] += 1
+    replicas.forget(s, g, task)
+    readers, state = g.readers_of(task), g.state
+    if len(readers) >= s.settings.wide:
+        awaited = bool((view(state)[view(readers)] < AHEAD).any())
+    else:
+        awaited = any(state[reader] < AHEAD for reader in readers)
+    if awaited or g.flags[task] & OUTPUT:
+        activate(s, g, task)
+
+
+def activate(s: SchedulerState, g: Graph, task: int) -> None:
+    """An ``ABSENT`` task must run again."""
+    if g.flags[task] & AT_MOST_ONCE:
+        s.fail(g, Ending.NOT_REPEATABLE, task)
+    g.state[task] = UNCHECKED
+    g.done -= 1
+    needed = g.needed
+    for x in g.inputs_of(task):
+        needed[x] += 1
+    s.schedule_review(g, task)
+
+
+def _roll_back_some(s: SchedulerState, g: Graph, budget: int) -> int:
+    """Undo tasks derived from a value that has changed, and go on to their readers.
+
+    A task that has neither run nor been assigned ends the walk: nothing can have come of it.
+    Clearing the fingerprint marks a task as visited.
+    """
+    cancelled: dict[int, list[int]] = {}
+    spent = 0
+    while g.rollback and spent < budget and g.failure is None:
+        task = g.rollback.pop()
+        state = g.state[task]
+        spent += 1
+        assigned = state in (ASSIGNED, AHEAD)
+        if not (assigned or g.fingerprint[task]):
+            continue
+        if assigned:
+            cancelled.setdefault(g.holder[task], []).append(g.assignment[task])
+            unassign(s, g, task)
+        elif state >= DONE:
+            if state == DONE:
+                replicas.forget(s, g, task)
+            activate(s, g, task)
+        if task in g.sealed and g.fingerprint[task]:
+            # Another graph has read it, so it must come out as before or this graph must fail.
+            g.doubted[task] = g.doubted.get(task, g.fingerprint[task])
+        g.fingerprint[task] = 0
+        g.rollback += g.readers_of(task)
+        s.counters["tasks rolled back"] += 1
+    for worker, assignments in cancelled.items():
+        if worker in s.workers:
+            ticket = s.next_ticket()
+            g.stopping[ticket] = worker
+            s.outbox(worker).append(Cancel(g.id, ticket, assignments))
+    reconsider_fence(s, g)
+    return spent
+
+
+def reconsider_fence(s: SchedulerState, g: Graph) -> None:
+    """If a rollback has just ended, resume everything that it held up."""
+    if g.fenced:
+        return
+    s.changed[g.id] = g
+    s.offer(g)
+    wake_watchers(s, g, list(g.watchers))
