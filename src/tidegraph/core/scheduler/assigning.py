@@ -73,14 +73,18 @@ class Filling:
         while True:
             room = count < always or (micros < window and count < at_most)
             task = -1
-            if follower < spooled and state[follower] == WAITING:
-                if missing[follower] <= load.runs + count and self._can_follow(follower):
-                    if room:
-                        task = follower
-                        state[task] = AHEAD
-                        ahead += 1
-                    else:
-                        g.tips[me] = follower
+            if (
+                follower < spooled
+                and state[follower] == WAITING
+                and missing[follower] <= load.runs + count
+                and self._can_follow(follower)
+            ):
+                if room:
+                    task = follower
+                    state[task] = AHEAD
+                    ahead += 1
+                else:
+                    g.tips[me] = follower
             if task < 0:
                 if not sibling and (taken >= limit or not (room or count - ahead < empty_slots)):
                     break

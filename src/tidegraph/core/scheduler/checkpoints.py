@@ -36,12 +36,12 @@ def consider(s: SchedulerState, g: Graph, tasks: Sequence[int], micros: Sequence
         start, end = input_start[task], input_start[task + 1]
         shared = 0
         if end - start >= wide:
-            cost += (end - start) * nominal  # noqa: PLW2901
+            cost += (end - start) * nominal
         else:
             for x in inputs[start:end]:
                 part = lineage[x]
                 if part > 0:
-                    cost += part  # noqa: PLW2901
+                    cost += part
                 elif part < shared:
                     shared = part
         total = cost + nominal - shared
