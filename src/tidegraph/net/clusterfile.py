@@ -11,6 +11,7 @@ import msgspec
 from tidegraph.net.credentials import ADMIN, Credential, Principal, Role
 from tidegraph.net.failures import ClusterFileError
 from tidegraph.net.handshake import Door, Identity, Ticket
+from tidegraph.net.sockets import split_address
 from tidegraph.net.tls import Certificate, dialing_context, listening_context
 
 
@@ -24,6 +25,9 @@ class ClusterFile(msgspec.Struct, frozen=True):
     credential: Credential
     tls: Certificates | None = None  # None if no link is encrypted
     epoch: int = 0  # of the scheduler that wrote it, so that the next one takes a later epoch
+
+    def __post_init__(self) -> None:
+        split_address(self.address)
 
     @classmethod
     def read(cls, path: str | os.PathLike[str]) -> Self:

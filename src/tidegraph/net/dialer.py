@@ -10,6 +10,7 @@ the lease, and a frozen scheduler wakes to find every connection as it was.
 
 import asyncio
 import contextlib
+import logging
 import os
 import random
 import secrets
@@ -32,6 +33,8 @@ from tidegraph.protocol.wire import (
     SchedulerToWorker,
     Welcome,
 )
+
+logger = logging.getLogger(__name__)
 
 WINDOW: Final = 4 << 20
 """The unacknowledged bytes past which a bulk sender should wait for ``writable``."""
@@ -276,11 +279,11 @@ class Dialer(Generic[_M]):
         self._progress.set()
         if is_next:
             try:
-                messages = decode(self._decoder, payload)
-            except ProtocolError as error:
-                self.restart(str(error))
-            else:
-                self._handler.received(messages)
+                self._handler.received(decode(self._decoder, payload))
+            except Exception as error:
+                # Part of the frame is lost, so the stream can no longer keep its promise.
+                logger.exception("a frame from the scheduler could not be handled")
+                self.restart(f"a message from the scheduler could not be handled: {error!r}")
         elif not number and payload and isinstance(signal := decode_signal(payload), End):
             self._end(signal.reason)
 

@@ -2,6 +2,7 @@
 
 import abc
 import asyncio
+import logging
 from collections import deque
 from collections.abc import Callable
 
@@ -11,6 +12,8 @@ from tidegraph.net.failures import ProtocolError, Rejected
 from tidegraph.net.frames import Link
 from tidegraph.net.stream import Beat, End, Open, Stream, decode_signal, send_signal
 from tidegraph.protocol.wire import Hello, Welcome
+
+logger = logging.getLogger(__name__)
 
 _LINGER = 1.0
 _BULK_READ = 16 << 10
@@ -74,6 +77,10 @@ class Session(abc.ABC):
                 self._on_signal(payload)
         except ProtocolError as error:
             self.end(f"it broke the protocol: {error}")
+        except Exception as error:
+            # Part of the frame is lost, so the stream can no longer keep its promise.
+            logger.exception("a frame could not be handled")
+            self.end(f"the scheduler could not handle its message: {error!r}")
         if self.wants_room and not self.over:
             self.wants_room = False
             self.room_made()

@@ -3,7 +3,7 @@
 import msgspec
 
 
-class GraphView(msgspec.Struct):
+class GraphView(msgspec.Struct, tag=True):
     graph: int
     user: str
     state: str  # queued, arriving, running, rolling back, done or failed
@@ -59,7 +59,7 @@ class ClusterView(msgspec.Struct):
     counters: dict[str, int]
 
 
-class TaskView(msgspec.Struct):
+class TaskView(msgspec.Struct, tag=True):
     graph: int
     task: int
     state: str

@@ -9,6 +9,8 @@ It sends every piece of a blob before the first recipe that needs the blob.
 
 from typing import Final
 
+import msgspec
+
 from tidegraph.protocol.control import SchedulerMessage, WorkerMessage
 from tidegraph.protocol.jobs import ClientMessage, JobMessage
 from tidegraph.protocol.names import Record
@@ -56,6 +58,12 @@ class WorkerVersions(Record):
     """Tells a client what some worker runs. Each distinct set of versions is sent once."""
 
     versions: dict[str, str]
+
+
+class WorkerCounters(Record):
+    """Sent about once a second while they change. Those named ``bytes_*`` are running totals."""
+
+    counters: dict[str, int]
 
 
 # A graph's code and data.
@@ -212,13 +220,13 @@ class AskDrain(Query):
     grace: float
 
 
-class KeyBlobs(Record):
+class KeyBlobs(msgspec.Struct, tag=True):
     """The blobs that hold a graph's key names, in the order of their upload."""
 
     blobs: list[int]
 
 
-class DriverView(Record):
+class DriverView(msgspec.Struct):
     """What the scheduler's process knows and its core does not."""
 
     epoch: int
@@ -235,9 +243,10 @@ class DriverView(Record):
     received: dict[str, int]  # messages, by type
     sent: dict[str, int]
     worker_pids: dict[int, int]
+    worker_counters: dict[str, int] = {}  # summed over workers; bytes include those that have gone
 
 
-class StatusReport(Record):
+class StatusReport(msgspec.Struct, tag=True):
     cluster: ClusterView
     driver: DriverView
 
@@ -251,7 +260,14 @@ class Answer(Record):
 # Everything that each direction of each kind of stream may carry.
 
 WorkerToScheduler = (
-    WorkerMessage | Uploaded | Printed | PullBlob | RelayPull | RelayPiece | RelayRefused
+    WorkerMessage
+    | WorkerCounters
+    | Uploaded
+    | Printed
+    | PullBlob
+    | RelayPull
+    | RelayPiece
+    | RelayRefused
 )
 
 SchedulerToWorker = (

@@ -44,7 +44,6 @@ _decoder: "msgspec.msgpack.Decoder[list[Any]]" = msgspec.msgpack.Decoder(list[Cl
 _BYTES_PER_COST = 512
 _SUBMIT_COST = 20
 _MOST_BACKLOG = 512 << 20
-_LARGEST_KEY_BLOB = 32 << 20
 
 
 class ClientSession(Party):
@@ -119,12 +118,11 @@ class ClientSession(Party):
             self.driver.graphs.spool_failed(data, error)
 
     def _add_blob_piece(self, data: GraphData, piece: BlobPiece) -> None:
-        if piece.key_names and piece.size > _LARGEST_KEY_BLOB:
-            raise ProtocolError("a block of key names is too large")
-        if data.blobs.add(piece) and piece.key_names:
-            names = data.blobs.whole(piece.blob) if piece.offset else piece.data
-            self.driver.logged.save_names(data.id, len(data.key_blobs), names)
-            data.key_blobs.append(piece.blob)
+        complete = data.blobs.add(piece)
+        if piece.key_names:
+            self.driver.logged.save_names(data.id, piece.blob, piece.data)
+            if complete:
+                data.key_blobs.append(piece.blob)
 
     def link_changed(self, up: bool) -> None:
         self.absent = 0.0

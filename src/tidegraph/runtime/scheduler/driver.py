@@ -120,6 +120,7 @@ class Driver:
             received=_by_name(self.received),
             sent=_by_name(self.sent),
             worker_pids={number: w.hello.pid for number, w in self.members.workers.items()},
+            worker_counters=dict(self.members.worker_counters),
         )
         return StatusReport(views.status(self.core), process)
 

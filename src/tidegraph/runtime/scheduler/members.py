@@ -30,6 +30,7 @@ class Members:
     def __init__(self, driver: "Driver") -> None:
         self.workers: dict[int, WorkerSession] = {}
         self.clients: dict[int, ClientSession] = {}
+        self.worker_counters: Counter[str] = Counter()
         self._driver = driver
         self._worker_ids = itertools.count(1)
         self._client_ids = itertools.count(1)
@@ -51,6 +52,9 @@ class Members:
 
     def remove_worker(self, worker: WorkerSession) -> None:
         del self.workers[worker.id]
+        self.worker_counters.subtract(
+            {name: n for name, n in worker.counters.items() if not name.startswith("bytes_")}
+        )
         self._versions -= Counter([_versions_of(worker.hello)])
 
     def remove_client(self, client: ClientSession) -> None:

@@ -186,10 +186,6 @@ class BlobSpool:
         blob.filled = end
         return end == blob.size
 
-    def whole(self, name: int) -> bytes:
-        blob = self._blobs[name]
-        return self.spool.read(blob.start, blob.start + blob.size)
-
     def piece(self, pull: PullBlob) -> BlobPiece:
         blob = self._blobs.get(pull.blob)
         if blob is None or blob.filled < blob.size or pull.offset < 0:

@@ -31,6 +31,7 @@ from tidegraph.protocol.wire import (
     RelayRefused,
     Uploaded,
     Welcome,
+    WorkerCounters,
     WorkerHello,
     WorkerToScheduler,
 )
@@ -67,6 +68,7 @@ class WorkerSession(Party):
     ) -> None:
         super().__init__(driver, principal, welcome)
         self.hello = hello
+        self.counters: dict[str, int] = {}
         self._dismissed = False
         self._probe: asyncio.Task[None] | None = None
 
@@ -100,6 +102,10 @@ class WorkerSession(Party):
                 data = self.driver.graphs.get(message.graph)
                 if data and data.delivery and data.delivery.client.stream.backlog < WINDOW:
                     data.delivery.client.send([message])
+            case WorkerCounters():
+                self.driver.members.worker_counters.subtract(self.counters)
+                self.driver.members.worker_counters.update(message.counters)
+                self.counters = message.counters
             case PullBlob():
                 self.pull(message)
             case RelayPull():

@@ -1,0 +1,70 @@
+"""Cluster files hold no more than their principal needs, and nobody else can read them."""
+
+import stat
+
+import pytest
+
+from tests.net.support import new_cluster
+from tidegraph.net.clusterfile import ClusterFile
+from tidegraph.net.credentials import WORKER
+from tidegraph.net.failures import ClusterFileError
+from tidegraph.net.handshake import Identity
+from tidegraph.net.users import add_user, list_users, revoke_user
+
+
+@pytest.fixture
+def path(tmp_path):
+    new_cluster("[::1]:7000", tls=True).write(tmp_path / "cluster.json")
+    return tmp_path / "cluster.json"
+
+
+def test_it_is_private_even_when_it_replaces_a_public_file(path):
+    cluster = ClusterFile.read(path)
+    path.chmod(0o644)
+    cluster.write(path)
+    assert stat.S_IMODE(path.stat().st_mode) == 0o600
+    assert ClusterFile.read(path) == cluster
+    assert list(path.parent.iterdir()) == [path]
+
+
+@pytest.mark.parametrize("content", ["", "{}", "[", '{"address": 3}'])
+def test_a_malformed_file_is_named(path, content):
+    path.write_text(content)
+    with pytest.raises(ClusterFileError, match=path.name):
+        ClusterFile.read(path)
+
+
+def test_secrets_stay_out_of_reprs(path):
+    cluster = ClusterFile.read(path)
+    shown = repr((cluster, cluster.scheduler_ticket(), cluster.worker_ticket()))
+    for secret in (cluster.credential.key, cluster.credential.peer_key):
+        assert repr(secret) not in shown
+    assert "PRIVATE" not in shown
+
+
+def test_issued_files_lack_the_secrets_above_them(path):
+    admin = ClusterFile.read(path)
+    worker, analyst = admin.issue(WORKER), add_user(path, "ada")
+    assert admin.credential.key not in (worker.credential.key, analyst.credential.key)
+    assert analyst.credential.peer_key != admin.credential.peer_key
+    assert not worker.tls.scheduler.private_key and not analyst.tls.scheduler.private_key
+    assert not analyst.tls.workers.private_key
+    with pytest.raises(ClusterFileError):
+        analyst.worker_door(Identity)
+    with pytest.raises(ClusterFileError):
+        worker.issue(analyst.credential.principal)
+
+
+def test_a_credential_survives_a_change_of_weight_but_not_a_revocation(path):
+    first = add_user(path, "ada")
+    assert add_user(path, "ada", weight=2.5) == first
+    assert [(user.name, user.weight) for user in list_users(path)] == [("ada", 2.5)]
+    revoke_user(path, "ada")
+    assert list_users(path) == []
+    assert add_user(path, "ada").credential.key != first.credential.key
+
+
+@pytest.mark.parametrize(("name", "weight"), [("", 1), ("a b", 1), ("a" * 65, 1), ("ada", 0)])
+def test_bad_names_and_weights_are_refused(path, name, weight):
+    with pytest.raises(ValueError):
+        add_user(path, name, weight)

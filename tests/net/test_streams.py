@@ -1,0 +1,266 @@
+"""A stream delivers exactly once and in order, whatever happens to its connections."""
+
+import asyncio
+import contextlib
+import random
+import struct
+
+import msgspec
+import pytest
+
+from tests.net.support import Proxy, Recorder, new_cluster, on_loop, until
+from tidegraph.net.connections import Listener, dial
+from tidegraph.net.dialer import WINDOW, client_dialer, worker_dialer
+from tidegraph.net.frames import MAX_FRAME, Link, frame_header
+from tidegraph.net.handshake import Door, Identity
+from tidegraph.net.sessions import Session, Sessions
+from tidegraph.net.sockets import listen
+from tidegraph.net.stream import Open, decode, send_signal
+from tidegraph.net.tls import listening_context
+from tidegraph.protocol.wire import BlobPiece, ClientHello, Welcome
+
+PIECES = msgspec.msgpack.Decoder(list[BlobPiece])
+
+
+def piece(number, data=b""):
+    return BlobPiece(1, number, 0, len(data), data)
+
+
+class EchoSession(Session):
+    def __init__(self, principal, welcome):
+        super().__init__(principal, welcome)
+        self.messages, self.links, self.reason = [], [], None
+
+    def received(self, payload):
+        messages = decode(PIECES, payload)
+        self.messages += messages
+        self.stream.send(messages)
+
+    def link_changed(self, up):
+        self.links.append(up)
+
+    def room_made(self):
+        pass
+
+    def ended(self, reason):
+        self.reason = reason
+
+
+class EchoServer:
+    def __init__(self, cluster, sock, epoch, lease):
+        self.all = []
+        self._welcome = lambda: Welcome(epoch, len(self.all) + 1, lease, "")
+        self.sessions = Sessions(epoch, self._begin)
+        tls = listening_context(cluster.tls.scheduler) if cluster.tls else None
+        door = Door(lambda _: cluster.credential.key, lambda: Identity(epoch), tls)
+        self.listener = Listener(sock, door, self.sessions.greet)
+
+    def _begin(self, principal, hello):
+        self.all.append(EchoSession(principal, self._welcome()))
+        return self.all[-1]
+
+    def crash(self):
+        self.listener.close()
+        for session in self.all:
+            if session.stream.link is not None:
+                session.stream.link.close()
+
+
+class Rig:
+    """A dialer, connected through a proxy to a server that echoes."""
+
+    def __init__(self, path, proxy, tls, lease):
+        self.path, self.proxy, self.lease = path, proxy, lease
+        self.cluster = new_cluster(proxy.address, tls)
+        self.cluster.write(path)
+        self.start_server(epoch=1)
+        self.heard = Recorder()
+
+    def start_server(self, epoch):
+        sock = listen("127.0.0.1")
+        self.address = self.proxy.target = f"127.0.0.1:{sock.getsockname()[1]}"
+        self.server = EchoServer(self.cluster, sock, epoch, self.lease)
+
+    def bypass_proxy(self):
+        msgspec.structs.replace(self.cluster, address=self.address).write(self.path)
+
+
+@contextlib.asynccontextmanager
+async def connected(folder, tls=False, lease=15.0, make=client_dialer):
+    async with Proxy("") as proxy:
+        rig = Rig(folder / "cluster.json", proxy, tls, lease)
+        rig.dialer = make(rig.path, rig.heard)
+        try:
+            await until(lambda: rig.heard.welcomes)
+            yield rig
+        finally:
+            await rig.dialer.close(timeout=0.1)
+            rig.server.crash()
+
+
+@pytest.mark.parametrize("tls", [False, True], ids=["plain", "tls"])
+@on_loop
+async def test_nothing_is_lost_or_repeated_when_links_are_cut_and_damaged(tmp_path, tls):
+    rng = random.Random(2)
+
+    def tamper(data):
+        # A damaged length in TLS's own framing is only found by a timeout, tested below.
+        if len(data) < 3000 or rng.random() > 0.03:
+            return data
+        at = rng.randrange(len(data))
+        return data[:at] + bytes([data[at] ^ 1 << rng.randrange(8)]) + data[at + 1 :]
+
+    async with connected(tmp_path, tls, lease=3.0, make=worker_dialer) as rig:
+        rig.proxy.tamper = tamper
+        sent = [piece(n, rng.randbytes(rng.choice([0, 50, 50, 40_000]))) for n in range(600)]
+        for message in sent:
+            rig.dialer.send([message])
+            if rng.random() < 0.2:
+                await asyncio.sleep(0.004)
+            if rng.random() < 0.03:
+                rig.proxy.cut()
+        await until(lambda: len(rig.heard.messages) >= len(sent))
+        await rig.dialer.flush()
+        assert rig.heard.messages == sent == rig.server.all[0].messages
+        assert len(rig.heard.welcomes) == 1 and not rig.heard.ends
+        assert len(rig.heard.links) >= 6
+        for links in (rig.heard.links, rig.server.all[0].links):
+            assert links == [False, True] * (len(links) // 2)
+
+
+@on_loop
+async def test_a_silently_dead_link_is_replaced(tmp_path):
+    async with connected(tmp_path, lease=1.0) as rig:
+        rig.proxy.silence()
+        rig.dialer.send([piece(1)])
+        rig.server.all[0].stream.send([piece(2)])
+        await until(lambda: len(rig.heard.messages) == 2)
+        assert rig.heard.messages == [piece(2), piece(1)]
+        assert rig.heard.links == [False, True] and not rig.heard.ends
+
+
+@on_loop
+async def test_a_frame_that_takes_longer_than_the_lease_gets_through(tmp_path):
+    async with connected(tmp_path, lease=1.5) as rig:
+        rig.proxy.read_size, rig.proxy.pause = 4096, 0.02
+        rig.dialer.send([piece(1, bytes(400_000))])
+        async with asyncio.timeout(30):
+            while not rig.server.all[0].messages:
+                await asyncio.sleep(0.1)
+                rig.server.sessions.reassure()
+
+
+@on_loop
+async def test_a_lost_welcome_does_not_make_a_second_session(tmp_path):
+    async with connected(tmp_path) as rig:
+
+        def lose_one_welcome(data):
+            if b"Welcome" not in data:
+                return data
+            rig.proxy.tamper = lambda data: data
+            return bytes(len(data))
+
+        rig.proxy.tamper = lose_one_welcome
+        rig.dialer.restart("to join again")
+        await until(lambda: len(rig.heard.welcomes) == 2)
+        assert len(rig.server.all) == 2 and rig.heard.failures
+
+
+@pytest.mark.parametrize("link", ["up", "down"])
+@on_loop
+async def test_an_ended_session_is_told_why_and_joins_as_new(tmp_path, link):
+    async with connected(tmp_path) as rig:
+        if link == "down":
+            rig.proxy.silence()
+        rig.dialer.send([piece(1)])
+        rig.server.all[0].end("its lease expired")
+        if link == "down":
+            rig.proxy.cut()
+        await until(lambda: len(rig.heard.welcomes) == 2)
+        await rig.dialer.flush()
+        assert rig.heard.ends == ["its lease expired"]
+        assert rig.server.all[1].messages == []
+
+
+@on_loop
+async def test_nothing_from_an_old_epoch_reaches_a_scheduler_that_has_moved(tmp_path):
+    async with connected(tmp_path, make=worker_dialer) as rig:
+        rig.server.crash()
+        rig.dialer.send([piece(1)])
+        await until(lambda: rig.heard.failures)
+        rig.start_server(epoch=2)
+        rig.proxy.target = "127.0.0.1:1"
+        rig.bypass_proxy()
+        await until(lambda: len(rig.heard.welcomes) == 2)
+        await rig.dialer.flush()
+        assert rig.heard.ends == ["the scheduler has restarted"]
+        assert rig.server.all[0].messages == []
+
+
+@pytest.mark.parametrize("make", [client_dialer, worker_dialer])
+@on_loop
+async def test_only_a_client_gives_up_on_an_absent_scheduler(tmp_path, make):
+    async with connected(tmp_path, lease=0.1, make=make) as rig:
+        rig.bypass_proxy()
+        rig.server.crash()
+        await until(lambda: len(rig.heard.failures) >= 6)
+        assert len(rig.heard.ends) == (make is client_dialer)
+
+
+@on_loop
+async def test_a_sender_can_wait_for_room(tmp_path):
+    async with connected(tmp_path) as rig:
+        rig.proxy.silence()
+        rig.dialer.send([piece(1, bytes(WINDOW))])
+        waiting = asyncio.create_task(rig.dialer.writable())
+        await asyncio.sleep(0.05)
+        assert not waiting.done()
+        rig.proxy.cut()
+        await asyncio.wait_for(waiting, 30)
+
+
+@on_loop
+async def test_closing_delivers_what_was_sent_and_says_goodbye(tmp_path):
+    async with connected(tmp_path) as rig:
+        rig.proxy.cut()
+        rig.dialer.send([piece(1)])
+        await rig.dialer.close(timeout=30)
+        session = rig.server.all[0]
+        assert await until(lambda: session.reason) == "it left: closed"
+        assert session.messages == [piece(1)] and not rig.heard.ends
+
+
+def framed(number, ack, payload):
+    return frame_header(number, ack, payload) + payload
+
+
+VALID = msgspec.msgpack.encode([piece(1)])
+TOO_LONG = MAX_FRAME + 1
+NONSENSE = {
+    "noise": (random.Random(3).randbytes(100), False),
+    "oversized": (struct.pack("<IIQQQ", TOO_LONG, ~TOO_LONG & 0xFFFFFFFF, 1, 0, 0), False),
+    "wrong checksum": (frame_header(1, 0, VALID) + VALID[:-1] + b"\1", False),
+    "gap": (framed(2, 0, VALID), True),
+    "acknowledges the future": (framed(1, 9, VALID), True),
+    "not msgpack": (framed(1, 0, b"\xc1"), True),
+    "unknown message": (framed(1, 0, msgspec.msgpack.encode([["Unheard", 1]])), True),
+    "unknown signal": (framed(0, 0, VALID), True),
+}
+
+
+@pytest.mark.parametrize("name", NONSENSE)
+@on_loop
+async def test_damage_costs_a_link_and_nonsense_a_session_and_neither_anything_else(tmp_path, name):
+    data, ends_session = NONSENSE[name]
+    async with connected(tmp_path) as rig:
+        link = await dial(
+            rig.address, rig.cluster.scheduler_ticket(), lambda _: Link(lambda *_: None, id)
+        )
+        send_signal(link, Open(bytes(16), 0, ClientHello("mallory")))
+        link.transport.write(data)
+        await until(lambda: not link.open)
+        assert rig.server.all[1].over == ends_session and not rig.server.all[1].messages
+
+        rig.dialer.send([piece(1)])
+        assert await until(lambda: rig.heard.messages) == [piece(1)]
+        assert not rig.heard.links
