@@ -83,7 +83,8 @@ def task_error(
     # A task's SystemExit must not end the client, nor its StopIteration end a caller's loop.
     if isinstance(cause, Exception) and not isinstance(cause, StopIteration | TaskError):
         with contextlib.suppress(Exception):  # final classes, clashing layouts, odd constructors
-            error = _blank(_also_a_task_error(type(cause)), cause.args, _attributes(cause))
+            kind: type = type(cause)
+            error = _blank(_also_a_task_error(kind), cause.args, _attributes(cause))
             TaskError.__init__(error, key, reason, cause, remote_traceback)
             assert isinstance(error, TaskError)
             return error
@@ -107,22 +108,17 @@ def _attributes(error: BaseException) -> dict[str, Any]:
     return found
 
 
-def _blank(kind: type[BaseException], args: tuple[Any, ...], attributes: dict[str, Any]) -> Any:
+def _blank(kind: Any, args: tuple[Any, ...], attributes: dict[str, Any]) -> Any:
     """Make an exception without running its ``__init__``."""
-    try:
-        error = kind.__new__(kind, *args)
-    except TypeError:  # the allocator must be that of the most specific built-in base
-        builtin = next(base for base in kind.__mro__[1:] if _has_own_layout(base))
-        error = builtin.__new__(kind, *args)
+    for base in kind.__mro__:  # Python accepts only the allocator that fits the type's layout
+        with contextlib.suppress(TypeError):
+            error = base.__new__(kind, *args)
+            break
     error.args = args
     for name, value in attributes.items():
         with contextlib.suppress(AttributeError):
             setattr(error, name, value)
     return error
-
-
-def _has_own_layout(kind: type) -> bool:
-    return kind.__module__ == "builtins"
 
 
 def _restore(key: Hashable, reason: str, parts: Any, remote_traceback: str) -> TaskError:

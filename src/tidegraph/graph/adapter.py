@@ -50,7 +50,7 @@ def _keeping_annotations(expression: Any, keys: Any) -> Any:
     if not any(_honoured(layer) for part in parts for layer in _layers(part)):
         return None
     merged = HighLevelGraph.merge(*[part.hlg for part in parts])
-    return optimize_blockwise(merged, keys=flatten_keys(keys))
+    return optimize_blockwise(merged, keys=flatten_keys(keys))  # type: ignore[no-untyped-call]
 
 
 def _layers(part: Any) -> Any:

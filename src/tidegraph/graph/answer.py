@@ -35,7 +35,7 @@ class Answer:
             raise task_error(keys, f"raised {type(error).__name__}: {error}", error) from error
 
 
-def flatten_keys(keys: Any) -> list[Hashable]:
+def flatten_keys(keys: Any) -> list[Any]:
     if not isinstance(keys, list):
         return [keys]
     if not any(issubclass(kind, list) for kind in set(map(type, keys))):

@@ -66,7 +66,7 @@ class CompiledGraph:
         annotations: adapter.Annotations,
     ) -> None:
         self._scan: Scan | None = scan
-        self._keys = scan.keys
+        self._keys: list[Hashable] = scan.keys
         self._nodes = nodes  # each task's place in the scan
         self._edges = edges
         self.tasks = len(nodes)
@@ -108,7 +108,7 @@ class CompiledGraph:
         return write_recipes(scan, self._nodes)
 
     def key(self, task: int) -> Hashable:
-        return self._keys[self._nodes[task]]
+        return self._keys[int(self._nodes[task])]
 
     def input_keys(self, task: int) -> list[Hashable]:
         """The keys of a task's inputs, in the order that its executor is given them."""

@@ -13,6 +13,7 @@ MODULES_BLOB: Final = 1
 
 class Environment(msgspec.Struct, array_like=True, frozen=True):
     paths: tuple[str, ...] = ()  # absolute folders or zip files, for workers that can see them
+    cwd: str = ""  # where tasks run, so that relative paths mean what they do to the client
     modules: str = ""  # a digest of ``MODULES_BLOB``, if there is one; it is searched first
 
 

@@ -26,6 +26,11 @@ def is_plain(value: Any) -> bool:
     )
 
 
+def is_read_only(value: Any) -> bool:
+    numpy = sys.modules.get("numpy")
+    return numpy is not None and type(value) is numpy.ndarray and not value.flags.writeable
+
+
 def flatten(array: Any) -> tuple[Header, memoryview]:
     """Describe an array and view its bytes, copying only if there are gaps between them."""
     undo = None

@@ -71,6 +71,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if arrays.is_plain(obj):
             header, elements = arrays.flatten(obj)
             return arrays.rebuild, (header, pickle.PickleBuffer(elements))
+        if arrays.is_read_only(obj):
+            return obj.copy().__reduce_ex__(5)
         return super().reducer_override(obj)
 
 
