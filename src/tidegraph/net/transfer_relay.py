@@ -62,7 +62,8 @@ class RelayFetcher(Generic[V]):
         self, holder: int, values: list[int], offset: int, patience: float
     ) -> RelayPiece:
         ticket = next(self._tickets)
-        owed = self._owed[ticket] = asyncio.get_running_loop().create_future()
+        self._owed[ticket] = asyncio.get_running_loop().create_future()
+        owed = self._owed[ticket]
         try:
             self._send(RelayPull(ticket, holder, values, offset))
             while not owed.done():

@@ -86,8 +86,11 @@ class TransferServer(FrameReader):
     def resume_writing(self) -> None:
         self._writable.set()
 
-    def fail(self, error: TransferError) -> None:
+    def hang_up(self) -> None:
         self._transport.abort()
+
+    def fail(self, error: TransferError) -> None:
+        self.hang_up()
 
     def frame_received(self, head: Header, payload: memoryview) -> None:
         if head.kind != Kind.REQUEST or self._replying is not None:

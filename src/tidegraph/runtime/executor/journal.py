@@ -12,7 +12,7 @@ So if the executor dies having taken more tickets than it finished runs, the nex
 and all earlier results are whole.
 
 Each finished run has a row: size, fingerprint, microseconds, and where its bytes end in the data
-area. A run with a size but no bytes there was written to a spare segment, named in the row.
+area. A result with no bytes there was written to a spare segment, named in the row.
 """
 
 import ctypes
@@ -48,6 +48,7 @@ class Journal:
     def __init__(self, fd: int) -> None:
         self.fd = fd
         self.memory = mmap.mmap(fd, MAPPED)
+        self.memory.madvise(mmap.MADV_DONTFORK)  # a child that a task forks must not write here
         self.lease = memoryview(self.memory)[_LEASE_AT : _LEASE_AT + 8].cast("d")
         self._rows = memoryview(self.memory)[ROWS_AT:DATA_AT].cast("Q")
         self._tickets = ctypes.byref(ctypes.c_char.from_buffer(self.memory, _TICKETS_AT))

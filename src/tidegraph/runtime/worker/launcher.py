@@ -10,11 +10,13 @@ import gc
 import logging
 import os
 import signal
+from collections.abc import Callable
 from typing import Final
 
 from tidegraph.runtime.worker.config import WorkerConfig
 from tidegraph.runtime.worker.memory import machine_memory
 from tidegraph.runtime.worker.process import STOP_SIGNALS, run_worker
+from tidegraph.runtime.worker.versions import library_versions
 
 logger = logging.getLogger(__name__)
 
@@ -55,8 +57,9 @@ def share_of_machine(config: WorkerConfig, count: int) -> WorkerConfig:
 
 def fork_workers(config: WorkerConfig, count: int) -> list[int]:
     """Start workers as children that die with this process, and give their pids."""
+    library_versions()  # cached, so that the children need not each look them up
     gc.freeze()  # or each child's first collection would copy every page that they share
-    return [_fork(config) for _ in range(count)]
+    return [fork_child(lambda: run_worker(config)) for _ in range(count)]
 
 
 def reap() -> list[tuple[int, int]]:
@@ -68,7 +71,8 @@ def reap() -> list[tuple[int, int]]:
     return ended
 
 
-def _fork(config: WorkerConfig) -> int:
+def fork_child(run: Callable[[], int]) -> int:
+    """Start a child that dies with this process, and exits with what ``run`` returns."""
     parent = os.getpid()
     if pid := os.fork():
         return pid
@@ -78,7 +82,7 @@ def _fork(config: WorkerConfig) -> int:
         if os.getppid() == parent:
             signal.signal(signal.SIGCHLD, signal.SIG_DFL)
             signal.pthread_sigmask(signal.SIG_SETMASK, STOP_SIGNALS)
-            status = run_worker(config)
+            status = run()
     except BaseException:
         logger.exception("The worker failed")
     finally:

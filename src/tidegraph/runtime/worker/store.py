@@ -17,7 +17,14 @@ from typing import Final
 from tidegraph.protocol.wire import MISSING, PIECE_BYTES
 from tidegraph.protocol.worker_io import Loaded, SpillDamaged, Spilled, WorkerStimulus
 from tidegraph.runtime.worker.spill import Place, SpillWriter, free_space
-from tidegraph.values.segments import LARGE, SegmentPool, Stored, descriptor_budget, view_of
+from tidegraph.values.segments import (
+    LARGE,
+    Segment,
+    SegmentPool,
+    Stored,
+    descriptor_budget,
+    view_of,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -60,6 +67,7 @@ class Store:
         self.memory: dict[int, Stored] = {}
         idle_limit = min(memory_limit // 8, _MOST_IDLE_BYTES)
         self.pool = SegmentPool(epoch, idle_limit, descriptor_budget(), _close_soon)
+        self.heap_bytes = 0  # of the values in memory, those that are not in segments
         self.bytes_spilled = 0
         self.bytes_loaded = 0
         self._disk: dict[int, Place] = {}
@@ -70,6 +78,10 @@ class Store:
         self._readers = ThreadPoolExecutor(2, "tidegraph-load")
         self._spill_failing = False
 
+    def add(self, values: dict[int, Stored]) -> None:
+        self.memory.update(values)
+        self.heap_bytes += sum([len(v) for v in values.values() if type(v) is not Segment])
+
     def delete(self, values: list[int]) -> None:
         self.evict(values)
         if self._disk:
@@ -79,8 +91,10 @@ class Store:
 
     def evict(self, values: Iterable[int]) -> None:
         forget = self.memory.pop
-        for value in values:
-            forget(value, None)
+        self.heap_bytes -= sum(
+            [len(stored) for v in values if type(stored := forget(v, b"")) is not Segment]
+        )
+        stored = b""  # or the last segment would not be released yet
         if self.pool.released:
             self.pool.collect()
 
@@ -118,9 +132,9 @@ class Store:
             for value, (stored, _) in rooms.items():
                 if value in damaged:
                     self._disk.pop(value, None)
-                elif value in self._disk:
+                elif value in self._disk and value not in self.memory:
                     self.pool.seal(value, stored)
-                    self.memory[value] = stored
+                    self.add({value: stored})
                     self.bytes_loaded += len(stored)
             rooms.clear()
             self._post(Loaded(load, [value for value in values if value not in self.memory]))

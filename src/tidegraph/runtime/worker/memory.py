@@ -1,0 +1,57 @@
+"""How much memory a worker may use, and how much it is using outside its store."""
+
+import contextlib
+import mmap
+import os
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Final
+
+from tidegraph.protocol.worker_io import MemorySampled
+
+_CGROUPS: Final = Path("/sys/fs/cgroup")
+
+
+def machine_memory() -> int:
+    """The machine's memory, or the tightest limit of the control groups that we are in."""
+    limits = [os.sysconf("SC_PHYS_PAGES") * mmap.PAGESIZE]
+    with contextlib.suppress(OSError):
+        limits += cgroup_limits(Path("/proc/self/cgroup").read_text(), _CGROUPS)
+    return min(limits)
+
+
+def cgroup_limits(membership: str, root: Path) -> Iterator[int]:
+    for line in membership.splitlines():
+        _, controllers, group = line.split(":", 2)
+        if not controllers:
+            top, names = root, ["memory.max", "memory.high"]
+        elif "memory" in controllers.split(","):
+            top, names = root / "memory", ["memory.limit_in_bytes"]
+        else:
+            continue
+        own = Path(group.lstrip("/"))
+        for folder in (own, *own.parents):
+            for name in names:
+                with contextlib.suppress(OSError, ValueError):  # absent, or "max"
+                    yield int((top / folder / name).read_text())
+
+
+def private_bytes(pid: int) -> int:
+    """Resident memory that is neither a file's nor a segment's, or 0 if the process has gone."""
+    try:
+        fd = os.open(f"/proc/{pid}/statm", os.O_RDONLY)
+        try:
+            _, resident, shared, *_ = os.read(fd, 256).split()
+        finally:
+            os.close(fd)
+    except (OSError, ValueError):
+        return 0
+    return (int(resident) - int(shared)) * mmap.PAGESIZE
+
+
+def differs(new: MemorySampled, old: MemorySampled | None, memory_limit: int) -> bool:
+    """Whether a sample is worth a step and a line in the event log."""
+    if old is None or new.generations != old.generations:
+        return True
+    pairs = zip([new.overhead, *new.executors], [old.overhead, *old.executors], strict=True)
+    return sum(abs(now - then) for now, then in pairs) > min(memory_limit // 100, 32 << 20)

@@ -1,0 +1,202 @@
+"""The parts of a worker that outlive an incarnation: its port, its signals and its dialing."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import signal
+import socket
+import weakref
+from dataclasses import replace
+from typing import Final
+
+import uvloop
+
+from tidegraph.net.clusterfile import ClusterFile
+from tidegraph.net.connections import Listener
+from tidegraph.net.credentials import Principal, Role
+from tidegraph.net.dialer import worker_dialer
+from tidegraph.net.failures import Rejected
+from tidegraph.net.handshake import Identity
+from tidegraph.net.sockets import is_wildcard, join_address, listen, raise_file_limit, split_address
+from tidegraph.net.transfer_server import TransferServer
+from tidegraph.protocol.wire import SchedulerToWorker, Welcome, WorkerHello
+from tidegraph.protocol.worker_io import DrainRequested
+from tidegraph.runtime.executor.journal import clock
+from tidegraph.runtime.worker.config import WorkerConfig
+from tidegraph.runtime.worker.incarnation import Incarnation
+from tidegraph.runtime.worker.memory import machine_memory
+from tidegraph.runtime.worker.versions import library_versions
+
+logger = logging.getLogger(__name__)
+
+STOP_SIGNALS: Final = frozenset({signal.SIGTERM, signal.SIGINT})
+
+_REJECTED_SECONDS: Final = 2.0  # time for a restarting scheduler to write its new credentials
+_EXIT_SECONDS: Final = 5.0
+
+
+def run_worker(config: WorkerConfig) -> int:
+    """Be a worker until drained or interrupted, and give an exit status.
+
+    SIGTERM starts a drain, and SIGINT stops at once. A scheduler that is down is waited for.
+    """
+    raise_file_limit()
+    config = replace(config, memory_limit=config.memory_limit or machine_memory())
+    return uvloop.run(_Worker(config).run())
+
+
+class _Worker:
+    def __init__(self, config: WorkerConfig) -> None:
+        self.holdings: Incarnation | None = None
+        self._config = config
+        self._servers: weakref.WeakSet[TransferServer] = weakref.WeakSet()
+        self._closing: set[asyncio.Task[object]] = set()
+        self._has_joined = False
+        self._complaint = ""
+        self._rejected_at: float | None = None
+
+    async def run(self) -> int:
+        loop = asyncio.get_running_loop()
+        self._status: asyncio.Future[int] = loop.create_future()
+        loop.add_signal_handler(signal.SIGTERM, self._drain)
+        loop.add_signal_handler(signal.SIGINT, self._stop)
+        loop.set_exception_handler(self._callback_failed)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
+        try:
+            if not await self._open_port():
+                return self._status.result()
+        except OSError as error:
+            logger.error("Cannot start a worker: %s", error)
+            return 1
+        self._dialer = worker_dialer(self._config.cluster_file, self)
+        status = await self._status
+        self._end_incarnation()
+        if self._closing:
+            await asyncio.wait(self._closing, timeout=_EXIT_SECONDS)
+        await self._dialer.close()
+        self._listener.close()
+        return status
+
+    async def _open_port(self) -> bool:
+        """Wait for the cluster file, and listen. False if told to stop first."""
+        config = self._config
+        while not config.cluster_file.exists():
+            self._complain(f"{config.cluster_file} does not exist yet")
+            if (await asyncio.wait([self._status], timeout=0.1))[0]:
+                return False
+        cluster = ClusterFile.read(config.cluster_file)
+        door = cluster.worker_door(self._identity)
+        host = config.host or _route_to(cluster.address)
+        sock = listen(host, range(config.ports[0], config.ports[1] + 1))
+        advertised = config.advertise or (_route_to(cluster.address) if is_wildcard(host) else host)
+        self._address = join_address(advertised, sock.getsockname()[1])
+        self._listener = Listener(sock, door, self._serve)
+        return True
+
+    def _identity(self) -> Identity:
+        return Identity(self.holdings.epoch, self.holdings.worker) if self.holdings else Identity()
+
+    def _serve(self, principal: Principal) -> TransferServer:
+        server = TransferServer(self, principal.id if principal.role is Role.ANALYST else "")
+        self._servers.add(server)
+        return server
+
+    def _drain(self) -> None:
+        if self.holdings is None:
+            self._stop()
+        else:
+            self.holdings.draining = True
+            self.holdings.post(DrainRequested(float(self._config.drain_grace)))
+
+    def _stop(self, status: int = 0) -> None:
+        if not self._status.done():
+            self._status.set_result(status)
+
+    def _end_incarnation(self) -> None:
+        ending, self.holdings = self.holdings, None
+        if ending is not None:
+            task = asyncio.create_task(ending.close())
+            self._closing.add(task)
+            task.add_done_callback(self._closing.discard)
+            for server in list(self._servers):
+                server.hang_up()
+            if ending.draining:
+                self._stop()
+
+    def _broke(self, error: BaseException) -> None:
+        """After a bug nothing here can be trusted, and the cluster knows how to lose a worker."""
+        logger.error("The worker failed, and will join as new", exc_info=error)
+        if self.holdings is not None:
+            self._dialer.restart(f"the worker failed: {error!r}")
+
+    def _callback_failed(self, loop: asyncio.AbstractEventLoop, context: dict[str, object]) -> None:
+        error = context.get("exception")
+        if isinstance(error, Exception) and "handle" in context:
+            self._broke(error)
+        else:
+            loop.default_exception_handler(context)
+
+    def _complain(self, complaint: str) -> None:
+        if complaint != self._complaint:
+            self._complaint = complaint
+            logger.info("Waiting for the scheduler: %s", complaint)
+
+    # The dialer's handler.
+
+    def hello(self) -> WorkerHello:
+        config = self._config
+        return WorkerHello(
+            self._address,
+            config.machine or socket.gethostname(),
+            config.slots,
+            config.memory_limit,
+            clock(),
+            os.getpid(),
+            library_versions(),
+        )
+
+    def joined(self, welcome: Welcome) -> None:
+        if self._status.done():
+            return
+        assert self._dialer.cluster is not None
+        self._has_joined, self._complaint = True, ""
+        self._listener.door = self._dialer.cluster.worker_door(self._identity)
+        self.holdings = Incarnation(self._config, self._dialer, welcome, self._stop, self._broke)
+        logger.info("Joined as worker %d, at %s", welcome.id, self._address)
+
+    def received(self, messages: list[SchedulerToWorker]) -> None:
+        if self.holdings is not None:
+            try:
+                self.holdings.received(messages)
+            except Exception as error:
+                self._broke(error)
+
+    def link_changed(self, up: bool) -> None:
+        logger.info("The link to the scheduler is %s", "back" if up else "down")
+
+    def ended(self, reason: str) -> None:
+        if self.holdings is not None:
+            logger.info("Worker %d is over: %s", self.holdings.worker, reason)
+        self._end_incarnation()
+
+    def dial_failed(self, error: OSError) -> None:
+        self._complain(str(error))
+        if self._has_joined or not isinstance(error, Rejected):
+            self._rejected_at = None
+        elif self._rejected_at is None:
+            self._rejected_at = clock()
+        elif clock() - self._rejected_at > _REJECTED_SECONDS and not self._status.done():
+            logger.error("Cannot join the cluster: %s", error)
+            self._stop(1)
+
+
+def _route_to(address: str) -> str:
+    """Our own address on the way to another. No packet is sent."""
+    host, port = split_address(address)
+    failure = OSError(f"no route to {address}")
+    for family, kind, _, _, target in socket.getaddrinfo(host, port, type=socket.SOCK_DGRAM):
+        with contextlib.suppress(OSError), socket.socket(family, kind) as probe:
+            probe.connect(target)
+            return str(probe.getsockname()[0])
+    raise failure
