@@ -1,0 +1,12 @@
+"""The analyst's side: submit graphs, wait for them, and collect their answers.
+
+The caller's thread compiles, pickles and unpickles. One background thread for each client owns
+the sockets, and never runs user code.
+
+* ``client`` and ``job``: the public interface. ``local``: a cluster on this machine.
+* ``dask_collections`` and ``dask_defaults``: how Dask's collections and settings are handled.
+* ``connection``: the background thread, and the session with the scheduler.
+* ``flight``: one graph in a session. ``upload`` sends it, and ``gather`` fetches its outputs.
+* ``endings``, ``notices`` and ``progress``: what the user is told.
+* ``environment``: how the analyst's own modules reach the tasks.
+"""

@@ -1,0 +1,168 @@
+"""The client's background thread, which keeps a session with the scheduler going.
+
+Other threads reach it through :meth:`Connection.post` and :meth:`Connection.call`.
+"""
+
+import asyncio
+import concurrent.futures
+import contextlib
+import getpass
+import os
+import threading
+import time
+from collections.abc import Callable, Coroutine
+from typing import Any, Final, TypeVar
+
+import uvloop
+
+from tidegraph.client.session import Session
+from tidegraph.errors import ClusterError, SchedulerUnavailable
+from tidegraph.net.dialer import client_dialer
+from tidegraph.net.failures import Rejected
+from tidegraph.protocol.wire import Answer, ClientHello, Query, SchedulerToClient, Welcome
+
+PATIENCE: Final = 4.0
+"""Seconds for which the scheduler may be silent before a submission or a query is refused."""
+
+TICK: Final = 0.1
+_PULL_PATIENCE: Final = 60.0
+
+_T = TypeVar("_T")
+
+
+class Patience:
+    """A time limit that is spent a tick at a time, so that our own stalls use little of it."""
+
+    def __init__(self, seconds: float = PATIENCE) -> None:
+        self._left = seconds
+
+    def wait(self, event: threading.Event) -> bool:
+        """Wait one tick for the event, and say whether there is patience for another."""
+        began = time.monotonic()
+        event.wait(TICK)
+        self._left -= min(time.monotonic() - began, 3 * TICK)
+        return self._left > 0 or event.is_set()
+
+
+class Connection:
+    def __init__(self, cluster_file: str | os.PathLike[str], user: str | None = None) -> None:
+        self.cluster_file = os.path.realpath(cluster_file)
+        self.numbering = threading.Lock()  # graphs must be posted in the order of their numbers
+        self._user = user or _login_name()
+        self._pid = os.getpid()
+        self._session: Session | None = None
+        self._linked = threading.Event()
+        self._trouble: OSError | None = None  # why the latest attempt to connect failed
+        self._closed = False
+        self._loop = uvloop.new_event_loop()
+        self._stop = asyncio.Event()
+        self._thread = threading.Thread(target=self._run, name="tidegraph-client", daemon=True)
+        self._thread.start()
+
+    # For other threads.
+
+    def session(self, patience: Patience) -> Session:
+        """The session, once its link is up. Raises ``SchedulerUnavailable``."""
+        if self._closed:
+            raise ClusterError("the client is closed")
+        if os.getpid() != self._pid:
+            raise ClusterError("a client cannot be used in a forked process: make another there")
+        while (session := self._session) is None or not self._linked.is_set():
+            if isinstance(self._trouble, Rejected) or not patience.wait(self._linked):
+                raise self.unavailable()
+        return session
+
+    def unavailable(self) -> SchedulerUnavailable:
+        why = self._trouble or f"no answer within {PATIENCE:g} s"
+        return SchedulerUnavailable(f"cannot reach the scheduler of {self.cluster_file}: {why}")
+
+    def post(self, function: Callable[..., object], *arguments: Any) -> None:
+        """Call a function on the loop. This takes no lock, so finalizers may use it."""
+        with contextlib.suppress(RuntimeError):  # closed, so every flight has been settled
+            self._loop.call_soon_threadsafe(function, *arguments)
+
+    def call(self, work: Callable[[Session], Coroutine[Any, Any, _T]], patience: Patience) -> _T:
+        """Run a short exchange with the scheduler, and wait for its outcome."""
+        session = self.session(patience)
+        outcome: concurrent.futures.Future[asyncio.Task[_T]] = concurrent.futures.Future()
+        over = threading.Event()
+
+        def start() -> None:
+            outcome.set_result(task := session.spawn(work(session)))
+            task.add_done_callback(lambda _: over.set())
+
+        self.post(start)
+        while not over.is_set():
+            if not patience.wait(over):
+                self.post(lambda: outcome.result().cancel())
+                raise self.unavailable()
+        if outcome.result().cancelled():  # its session ended, and there may be a new one by now
+            return self.call(work, patience)
+        return outcome.result().result()
+
+    def ask(self, kind: type[Query], *arguments: Any) -> Answer:
+        return self.call(lambda session: session.ask(kind, *arguments), Patience())
+
+    def pull(self, session: Session, graph: int, blob: int) -> bytes | None:
+        """One of a graph's blobs, or None if it or its session is gone."""
+
+        async def from_its_session(current: Session) -> bytes | None:
+            return await session.pull(graph, blob) if current is session else None
+
+        return self.call(from_its_session, Patience(_PULL_PATIENCE))
+
+    def close(self) -> None:
+        if os.getpid() == self._pid:
+            self._closed = True
+            self.post(self._stop.set)
+            if threading.current_thread() is not self._thread:  # as it can be in a finalizer
+                self._thread.join()
+
+    # On the loop.
+
+    def _run(self) -> None:
+        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            runner.run(self._serve())
+
+    async def _serve(self) -> None:
+        self._dialer = client_dialer(self.cluster_file, self)
+        await self._stop.wait()
+        for flight in list(self._session.flights.values()) if self._session else []:
+            flight.abandon()
+        await self._dialer.close(timeout=1.0 if self._dialer.connected else 0.0)
+        self.ended("the client was closed")
+
+    def hello(self) -> ClientHello:
+        return ClientHello(self._user)
+
+    def joined(self, welcome: Welcome) -> None:
+        self._session = Session(self._dialer, welcome)
+        self.link_changed(True)
+
+    def received(self, messages: list[SchedulerToClient]) -> None:
+        assert self._session is not None
+        for message in messages:
+            self._session.received(message)
+
+    def link_changed(self, up: bool) -> None:
+        if up:
+            self._trouble = None
+            self._linked.set()
+        else:
+            self._linked.clear()
+
+    def ended(self, reason: str) -> None:
+        self._linked.clear()
+        session, self._session = self._session, None
+        if session is not None:
+            session.end(reason)
+
+    def dial_failed(self, error: OSError) -> None:
+        self._trouble = error
+
+
+def _login_name() -> str:
+    try:
+        return getpass.getuser()
+    except (KeyError, OSError):  # a container's user may have no name
+        return f"uid-{os.getuid()}"

@@ -1,0 +1,62 @@
+"""Turn Dask collections into one graph, and its results back into the caller's arguments.
+
+Dask optimises collections of one kind together, and then returns the results grouped by kind:
+``dask.compute(array, delayed, array)`` can swap its last two. Collections that are already
+grouped come back as they went in, so they are grouped here and put back in order afterwards.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import dask.base
+from dask._expr import Expr, FinalizeCompute
+from dask.core import flatten
+from dask.delayed import Delayed
+
+
+class Arguments:
+    """The collections found among some arguments, however deeply nested."""
+
+    def __init__(self, arguments: Sequence[Any], optimize: bool) -> None:
+        found, self._repack = dask.base.unpack_collections(*arguments)  # type: ignore[no-untyped-call]
+        kinds = [_optimizer(collection) if optimize else None for collection in found]
+        self._order = sorted(range(len(found)), key=lambda index: kinds.index(kinds[index]))
+        self._optimize = optimize
+        self._collections = [found[index] for index in self._order]
+
+    def graph(self) -> tuple[Any, list[Any]]:
+        """An optimised graph, and the key of each collection's final value."""
+        collections, self._collections = self._collections, []  # ``restore`` may be pickled
+        if not collections:
+            return {}, []
+        expression = dask.base.collections_to_expr(collections, self._optimize)
+        expression = FinalizeCompute(expression).optimize()  # type: ignore[no-untyped-call]
+        return expression, list(flatten(expression.__dask_keys__()))  # type: ignore[no-untyped-call]
+
+    def persist(self, keep: Callable[..., Any]) -> tuple[Any, ...]:
+        """Rebuild the arguments on the handles that ``keep(graph, keys)`` returns."""
+        # Optimising a dataframe can change its partitions, which its rebuilder must know.
+        collections = [c.optimize() if _is_expression(c) else c for c in self._collections]
+        persisted = dask.base.persist(  # type: ignore[no-untyped-call]
+            *collections, traverse=False, optimize_graph=self._optimize, scheduler=keep
+        )
+        return self.restore(persisted)
+
+    def restore(self, results: Sequence[Any]) -> tuple[Any, ...]:
+        """The arguments, with each collection replaced by its result."""
+        by_place = dict(zip(self._order, results, strict=True))
+        return tuple(self._repack([by_place[place] for place in range(len(by_place))]))
+
+    def restore_one(self, results: Sequence[Any]) -> Any:
+        return self.restore(results)[0]
+
+
+def _is_expression(collection: Any) -> bool:
+    # A Delayed has every attribute.
+    return not isinstance(collection, Delayed) and isinstance(
+        getattr(collection, "expr", None), Expr
+    )
+
+
+def _optimizer(collection: Any) -> object:
+    return None if _is_expression(collection) else getattr(collection, "__dask_optimize__", None)

@@ -1,0 +1,55 @@
+"""Put the ways in which a graph can fail into words."""
+
+import signal
+from collections.abc import Hashable, Sequence
+
+from dask.utils import format_bytes
+
+from tidegraph.errors import ClusterError, GraphLost, JobCancelled, TaskError
+from tidegraph.protocol.jobs import Ending, GraphFailed
+from tidegraph.values import decode_failure
+
+
+def explain(
+    failed: GraphFailed,
+    job: str,
+    key: Hashable,
+    input_keys: Sequence[Hashable],
+    exception: bytes | None,
+) -> Exception:
+    """The error to raise. ``key`` names ``failed.task``, and ``exception`` is what it uploaded."""
+    size = format_bytes(abs(failed.amount))
+    match failed.ending:
+        case Ending.RAISED if exception is not None:
+            return decode_failure(exception, key, input_keys)
+        case Ending.RAISED:
+            return TaskError(key, "raised an exception, which the scheduler could not keep")
+        case Ending.CRASHED:
+            return TaskError(key, f"crashed its process, which {_exit(failed.amount)}")
+        case Ending.OUT_OF_MEMORY:
+            return TaskError(key, f"ran out of memory: it was stopped while using {size}")
+        case Ending.TOO_BIG:
+            return TaskError(key, f"does not fit in any worker's memory: its inputs take {size}")
+        case Ending.NOT_REPEATABLE:
+            return TaskError(key, "is marked at_most_once, but a fault means it must run again")
+        case Ending.UNSTABLE:
+            reason = "gave a different value when recomputed, and its old value had been used"
+            return TaskError(key, f"{reason}; make it deterministic, for example with a seed")
+        case Ending.NO_SPACE:
+            where = "" if key is None else f" at task {key!r}"
+            return ClusterError(f"job {job} stopped{where}: the cluster's memory or disks are full")
+        case Ending.CANCELLED:
+            return JobCancelled(f"job {job} was cancelled from elsewhere")
+        case Ending.SOURCE_LOST:
+            return GraphLost(f"the persisted data behind {key!r} has failed or been freed")
+        case Ending.UNKNOWN:
+            return GraphLost(f"there is no job {job}: it has expired, or is not yours to collect")
+
+
+def _exit(status: int) -> str:
+    if status >= 0:
+        return f"exited with status {status}"
+    try:
+        return f"was killed by {signal.Signals(-status).name}"
+    except ValueError:
+        return f"was killed by signal {-status}"
