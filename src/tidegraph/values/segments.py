@@ -193,6 +193,7 @@ class SegmentPool:
         self._idle_limit = idle_limit
         self._budget = budget
         self._dispose = dispose
+        self._closed = False
         self._warm: list[Spare] = []  # oldest first
         self._blank: list[Spare] = []
 
@@ -273,11 +274,11 @@ class SegmentPool:
 
     def close(self) -> None:
         """Free everything now, and each segment still in use as soon as it is released."""
-        self._idle_limit = -1
+        self._closed = True
         self.trim()
 
     def release(self, spare: Spare) -> None:
-        if self._idle_limit < 0:
+        if self._closed:
             self._dispose([spare[0]])
         else:
             self.released.append(spare)
