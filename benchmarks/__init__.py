@@ -1,0 +1,1 @@
+"""Checked benchmarks of Tidegraph and its peers. See README.md in this folder."""
