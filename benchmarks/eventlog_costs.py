@@ -54,9 +54,7 @@ def time_steps(folder: Path, tasks: int) -> None:
     assert logged.path is not None
     size = sum(path.stat().st_size for path in logged.path.iterdir()) / (5 * count * tasks)
     logged.close()
-    print(
-        f"{tasks:5} tasks a step: {cost:6.2f} us a step, {cost / tasks:.2f} us and {size:.0f} B a task"
-    )
+    print(f"{tasks:5} tasks a step: {cost:6.2f} us a step, and {size:.0f} B a task")
 
 
 def time_snapshot(folder: Path, kind: str, gigabytes: float) -> None:

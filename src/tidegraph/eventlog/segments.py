@@ -71,6 +71,9 @@ class Segments:
         self._snapshot_pid: int | None = None
         self._snapshot_error: OSError | None = None
 
+        # Workers look for the scheduler's folder as they join, which may be before its first step.
+        with contextlib.suppress(OSError):
+            self._claim()
         self._shipper = None
         if settings.ship_to is not None:
             target = Path(settings.ship_to).absolute()

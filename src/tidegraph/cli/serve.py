@@ -1,0 +1,197 @@
+"""Commands that run a cluster's processes: ``scheduler``, ``worker`` and ``up``."""
+
+import os
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import click
+
+from tidegraph.cli.settings import (
+    FOLDER,
+    Command,
+    address,
+    cluster_file,
+    host_and_ports,
+    positive_seconds,
+    seconds,
+    setting,
+    settings,
+    size,
+)
+
+if TYPE_CHECKING:
+    from tidegraph.eventlog import LogSettings
+    from tidegraph.runtime.scheduler import SchedulerConfig, Service
+    from tidegraph.runtime.worker.config import WorkerConfig
+
+_advertise = setting(
+    "--advertise", metavar="HOST", help="The host that others dial, if not the one listened on."
+)
+
+_event_log = settings(
+    setting(
+        "--log-dir",
+        type=FOLDER,
+        help="Where event logs go. By default the scheduler's go beside the cluster file, and a "
+        "worker's join them if it can see that folder.",
+    ),
+    setting(
+        "--log-limit",
+        type=size,
+        help="How much one process's event log may fill.  [default: 4GiB; 256MiB for a worker]",
+    ),
+    setting("--log-ship-dir", type=FOLDER, help="A folder on shared storage to mirror the log to."),
+)
+
+_scheduler = settings(
+    setting(
+        "--listen",
+        type=address,
+        metavar="HOST:PORT",
+        default="127.0.0.1:0",
+        help="Port 0 keeps the port in an existing cluster file, or else takes any.",
+    ),
+    setting("--http", type=address, metavar="HOST:PORT", help="Where to answer /healthz."),
+    setting("--tls/--no-tls", default=None, help="Encrypt links.  [default: unless on loopback]"),
+    setting(
+        "--lease",
+        type=positive_seconds,
+        metavar="SECONDS",
+        default="15",
+        help="How long a worker may be silent before it is given up.",
+    ),
+    setting(
+        "--memory-budget",
+        type=size,
+        default="12GiB",
+        help="The scheduler's memory for graphs. Past it, large graphs queue.",
+    ),
+    setting(
+        "--checkpoint-seconds",
+        type=seconds,
+        default="1",
+        help="Copy a value to another machine once it would take this long to remake; 0 for never.",
+    ),
+    setting("--spool-dir", type=FOLDER, help="Where recipes wait.  [default: $TMPDIR]"),
+)
+
+_worker = settings(
+    setting("--slots", type=click.IntRange(1), default=1, help="Tasks that a worker runs at once."),
+    setting(
+        "--memory-limit",
+        type=size,
+        help="For each worker.  [default: an equal share of what the machine allows]",
+    ),
+    setting("--spill-dir", type=FOLDER, help="Where values overflow to.  [default: $TMPDIR]"),
+    setting(
+        "--share-memory/--no-share-memory",
+        default=True,
+        help="Share values between workers on one machine, rather than send them.",
+    ),
+    setting(
+        "--drain-grace",
+        type=seconds,
+        default="30",
+        help="From SIGTERM, how long a worker may take to hand over its data.",
+    ),
+)
+
+
+@click.command(cls=Command)
+@settings(cluster_file, _scheduler, _advertise, _event_log)
+def scheduler(**options: Any) -> None:
+    """Run a scheduler, and write the cluster file once it is ready."""
+    from tidegraph.runtime.scheduler import run_scheduler
+
+    run_scheduler(_scheduler_config(options), _services(options))
+
+
+@click.command(cls=Command)
+@cluster_file
+@setting("--count", type=click.IntRange(1), default=1, help="How many workers to run.")
+@_worker
+@setting(
+    "--listen",
+    type=host_and_ports,
+    metavar="HOST:PORT[-PORT]",
+    help="For peers.  [default: any port, on the interface that reaches the scheduler]",
+)
+@_advertise
+@setting("--machine", help="The same for workers that fail together.  [default: the host name]")
+@_event_log
+def worker(count: int, listen: tuple[str, int, int] | None, **options: Any) -> int:
+    """Run workers. They wait for the scheduler, and follow it across its restarts."""
+    from tidegraph.runtime.worker.launcher import run_workers
+
+    host, first, last = listen or ("", 0, 0)
+    if first and last - first + 1 < count:
+        raise click.UsageError(f"{count} workers need as many ports, and --listen has too few")
+    return run_workers(_worker_config(options, host, (first, last)), count)
+
+
+@click.command(cls=Command)
+@cluster_file
+@setting("--workers", type=click.IntRange(1), help="How many to run.  [default: a slot a core]")
+@settings(_worker, _scheduler, _advertise, _event_log)
+def up(workers: int | None, **options: Any) -> None:
+    """Run a scheduler and workers on this machine, until interrupted."""
+    from tidegraph.cli.crew import crew
+    from tidegraph.net.sockets import split_address
+    from tidegraph.runtime.scheduler import run_scheduler
+
+    count = workers or max(1, len(os.sched_getaffinity(0)) // options["slots"])
+    host, _ = split_address(options["listen"])
+    with crew(_worker_config(options, host, (0, 0)), count) as start_workers:
+        run_scheduler(_scheduler_config(options), [*_services(options), start_workers])
+
+
+def _log(options: dict[str, Any], folder: Path | None) -> "LogSettings":
+    from tidegraph.eventlog import LogSettings
+
+    return LogSettings(folder, options["log_limit"] or 0, options["log_ship_dir"])
+
+
+def _scheduler_config(options: dict[str, Any]) -> "SchedulerConfig":
+    from tidegraph.protocol.scheduler_io import SchedulerSettings
+    from tidegraph.runtime.scheduler import SchedulerConfig
+
+    path: Path = options["cluster_file"]
+    return SchedulerConfig(
+        cluster_file=path,
+        listen=options["listen"],
+        advertise=options["advertise"] or "",
+        tls=options["tls"],
+        settings=SchedulerSettings(
+            lease=options["lease"],
+            memory_budget=options["memory_budget"],
+            checkpoint_seconds=options["checkpoint_seconds"],
+        ),
+        log=_log(options, options["log_dir"] or path.with_name(f"{path.stem}-logs")),
+        spool_dir=options["spool_dir"],
+    )
+
+
+def _services(options: dict[str, Any]) -> list["Service"]:
+    if options["http"] is None:
+        return []
+    from tidegraph.dashboard import serving
+
+    return [lambda driver: serving(options["http"])]
+
+
+def _worker_config(options: dict[str, Any], host: str, ports: tuple[int, int]) -> "WorkerConfig":
+    from tidegraph.runtime.worker.config import WorkerConfig
+
+    return WorkerConfig(
+        cluster_file=options["cluster_file"],
+        slots=options["slots"],
+        memory_limit=options["memory_limit"] or 0,
+        host=host,
+        ports=ports,
+        advertise=options["advertise"] or "",
+        machine=options.get("machine") or "",
+        spill_dir=options["spill_dir"],
+        share_memory=options["share_memory"],
+        drain_grace=options["drain_grace"],
+        log=_log(options, options["log_dir"]),
+    )

@@ -1,0 +1,93 @@
+"""Run ``tidegraph`` as a user would: as processes, in a folder of their own."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+_T = TypeVar("_T")
+_COMMAND = [sys.executable, "-m", "tidegraph"]
+
+
+def eventually(look: Callable[[], _T]) -> _T:
+    deadline = time.monotonic() + 60
+    while not (seen := look()):
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.05)
+    return seen
+
+
+class Shell:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.cluster_file = folder / "cluster.json"
+        self.log_dir = folder / "cluster-logs"
+        self._started: list[subprocess.Popen[bytes]] = []
+
+    def _options(self, variables: dict[str, str]) -> dict[str, Any]:
+        inherited = {k: v for k, v in os.environ.items() if not k.startswith("TIDEGRAPH_")}
+        return {"cwd": self.folder, "env": inherited | variables}
+
+    def run(self, *arguments: object, **variables: str) -> subprocess.CompletedProcess[str]:
+        command = [*_COMMAND, *map(str, arguments)]
+        return subprocess.run(command, capture_output=True, text=True, **self._options(variables))
+
+    def succeed(self, *arguments: object, **variables: str) -> str:
+        done = self.run(*arguments, **variables)
+        assert done.returncode == 0, done.stdout + done.stderr
+        return done.stdout
+
+    def fail(self, *arguments: object, **variables: str) -> str:
+        """The error, which must be one line."""
+        done = self.run(*arguments, **variables)
+        assert done.returncode != 0, done.stdout
+        assert len(done.stderr.splitlines()) == 1, done.stderr
+        return done.stderr
+
+    def start(self, *arguments: object, **variables: str) -> "subprocess.Popen[bytes]":
+        with (self.folder / "messages").open("ab") as messages:
+            process = subprocess.Popen(
+                [*_COMMAND, *map(str, arguments)],
+                stderr=messages,
+                start_new_session=True,
+                **self._options(variables),
+            )
+        self._started.append(process)
+        return process
+
+    def messages(self) -> str:
+        """What the started processes have written to standard error."""
+        return (self.folder / "messages").read_text()
+
+    def status(self) -> dict[str, Any]:
+        eventually(self.cluster_file.exists)
+        return json.loads(self.succeed("status", "--json"))
+
+    def await_workers(self, count: int) -> dict[str, Any]:
+        return eventually(lambda: len((status := self.status())["workers"]) == count and status)
+
+    def close(self) -> None:
+        for process in self._started:
+            if process.poll() is None:
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(process.pid, signal.SIGKILL)
+                process.wait()
+
+
+def waits_for(gate: Path, started: Path | None = None) -> Callable[..., int]:
+    """A task that runs until ``gate`` exists. It is a closure so that it travels by value."""
+
+    def wait(*inputs: object) -> int:
+        if started is not None:
+            started.touch()
+        while not gate.exists():
+            time.sleep(0.01)
+        return 1
+
+    return wait
