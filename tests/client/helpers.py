@@ -1,0 +1,85 @@
+"""Tasks that tests can watch and hold up through files, and ways to wait without guessing."""
+
+import operator
+import os
+import subprocess
+import sys
+import textwrap
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import psutil
+
+from tidegraph import Client
+
+
+def eventually(condition: Callable[[], Any], seconds: float = 60) -> Any:
+    deadline = time.monotonic() + seconds
+    while not (outcome := condition()):
+        assert time.monotonic() < deadline, "the condition never came true"
+        time.sleep(0.01)
+    return outcome
+
+
+class Gate:
+    """A task that says where it is running, and then waits until it is opened."""
+
+    def __init__(self, folder: Path) -> None:
+        self._entered, self._opened = folder / "entered", folder / "opened"
+
+    def __call__(self, value: Any = None) -> Any:
+        with self._entered.open("a") as file:
+            print(os.getpid(), file=file)
+        eventually(self._opened.exists, 170)
+        return value
+
+    def executor(self) -> int:
+        """Wait for the task to start, and give the process that it started in."""
+        return int(
+            eventually(lambda: self._entered.exists() and self._entered.read_text().split())[0]
+        )
+
+    def open(self) -> None:
+        self._opened.touch()
+
+
+def count_run(tally: Path, value: Any = None) -> Any:
+    with tally.open("a") as file:
+        file.write("x")
+    return value
+
+
+def runs(tally: Path) -> int:
+    return tally.stat().st_size if tally.exists() else 0
+
+
+def tree_sum(leaves: int) -> tuple[dict[Any, Any], Any, int]:
+    """A graph, its last key, and that key's value."""
+    layer = [("leaf", i) for i in range(leaves)]
+    graph: dict[Any, Any] = {key: (operator.mul, key[1], 3) for key in layer}
+    while len(layer) > 1:
+        groups = [layer[i : i + 8] for i in range(0, len(layer), 8)]
+        layer = [(f"sum{len(groups)}", i) for i in range(len(groups))]
+        graph.update({key: (sum, group) for key, group in zip(layer, groups, strict=True)})
+    return graph, layer[0], 3 * sum(range(leaves))
+
+
+def is_running(pid: int) -> bool:
+    try:
+        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+def holds_nothing(client: Client) -> bool:
+    return not client.status().cluster.graphs
+
+
+def start_script(folder: Path, source: str, *arguments: object, **options: Any) -> subprocess.Popen:
+    """Run a script that has no ``__main__`` guard, in a process group of its own."""
+    script = folder / "script.py"
+    script.write_text(textwrap.dedent(source))
+    options = {"stdout": subprocess.PIPE, "text": True, "start_new_session": True} | options
+    return subprocess.Popen([sys.executable, "-u", script, *map(str, arguments)], **options)
