@@ -193,7 +193,10 @@ def test_every_watcher_of_a_detached_job_hears_how_it_ended(cluster, client, tmp
             with pytest.raises(TaskError) as caught:
                 job.result()
             assert caught.value.key == "late-failure"
+        with pytest.raises(ZeroDivisionError, match="late-failure"):
+            other.job(first.id).result()
     first.cancel()
+    eventually(lambda: holds_nothing(client))
 
 
 def test_a_detached_job_expires(client):

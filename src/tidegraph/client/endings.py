@@ -43,7 +43,7 @@ def explain(
         case Ending.SOURCE_LOST:
             return GraphLost(f"the persisted data behind {key!r} has failed or been freed")
         case Ending.UNKNOWN:
-            return GraphLost(f"there is no job {job}: it has expired, or is not yours to collect")
+            return GraphLost(f"there is no job {job}")
 
 
 def _exit(status: int) -> str:

@@ -13,7 +13,16 @@ from tidegraph.client.job_ids import format_job_id
 from tidegraph.client.session import Session
 from tidegraph.client.upload import Upload
 from tidegraph.errors import ClusterError, GraphLost, JobCancelled
-from tidegraph.protocol.jobs import Admitted, Attach, Close, GraphFailed, Locate, Outputs, Submit
+from tidegraph.protocol.jobs import (
+    Admitted,
+    Attach,
+    Close,
+    Ending,
+    GraphFailed,
+    Locate,
+    Outputs,
+    Submit,
+)
 from tidegraph.protocol.views import GraphView
 from tidegraph.protocol.wire import Answer, AskProgress, Printed, Uploaded
 
@@ -93,7 +102,7 @@ class Flight:
             self.notices.append(message)
         elif isinstance(message, Admitted):
             self.upload.admit()
-        else:
+        elif message.ending is not Ending.UNKNOWN:  # displaced or expired: ``_watch`` will see
             self.fail(message)
 
     def fail(self, failure: GraphFailed | Exception) -> None:

@@ -27,6 +27,7 @@ class Session:
         self.dialer = dialer
         self.epoch = welcome.epoch
         self.client = welcome.id
+        self.user = welcome.user
         self.address = dialer.cluster.address
         self.gatherer = Gatherer(dialer.cluster, welcome.epoch, self.send)
         self.flights: dict[int, Flight] = {}

@@ -100,7 +100,7 @@ def attach(connection: Connection, job: str | int) -> tuple[Flight, Plan]:
 
     async def find(session: Session) -> tuple[Session, bool]:
         view = (await session.ask(AskProgress, graph)).result
-        return session, isinstance(view, GraphView) and view.detached
+        return session, isinstance(view, GraphView) and view.detached and view.user == session.user
 
     session, found = connection.call(find, Patience())
     if epoch not in (None, session.epoch):
