@@ -96,7 +96,7 @@ def test_replaying_with_a_changed_scheduler_says_where_it_first_differs(wreck, t
     assert "000000.events: step " in verdict
     assert "now decides differently" in verdict
     assert "stimuli: " in stimuli
-    assert "Assign(" in instructions
+    assert "now gives: [" in instructions
 
 
 def assert_in_order(text: str, *phrases: str) -> None:

@@ -19,7 +19,7 @@ from tidegraph.eventlog.reader import Log, find_logs
 from tidegraph.eventlog.replay import Diverged, Replay, check
 from tidegraph.eventlog.retention import size_of
 from tidegraph.graph.blobs import NAMES_PER_BLOCK, encode_names, names_blob_id
-from tidegraph.protocol.control import Assign, Ping, Release
+from tidegraph.protocol.control import Assign, Peer, Peers, PeersGone, Ping, Release
 from tidegraph.protocol.worker_io import Executed, FromScheduler, WorkerSettings
 
 GRAPH = 7
@@ -170,6 +170,23 @@ def test_a_log_stays_within_its_limit_and_replays_from_any_snapshot(tmp_path):
     for from_snapshots in (False, True):
         [note] = assert_replays(log, busy, from_snapshots=from_snapshots).notes
         assert note.endswith("are no longer kept")
+
+
+def test_a_core_whose_objects_form_a_long_chain_has_snapshots_too(tmp_path):
+    busy = Busy(LogSettings(tmp_path, SMALL_LIMIT))
+    busy.step(FromScheduler([Peers([Peer(2, "elsewhere:1", "elsewhere")])]))
+    busy.rest()
+    count = 20_000  # each run shares an input with the next, as in a stencil
+    inputs = [value + side for value in range(1, count + 1) for side in (0, 1)]
+    tasks, twos = list(range(count)), [2] * len(inputs)
+    row = Assign(GRAPH, 2 * count, tasks, [0] * count, [2] * count, inputs, twos, twos)
+    busy.step(FromScheduler([row]))
+    busy.step(FromScheduler([PeersGone([2])]))
+    busy.rest()
+    busy.logged.close()
+    log = only_log(tmp_path)
+    assert log.segments()[-1].stands_alone
+    assert_replays(log, busy, from_snapshots=True)
 
 
 @pytest.fixture

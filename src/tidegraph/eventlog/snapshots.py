@@ -4,12 +4,9 @@ A scheduler's core can hold gigabytes, and must not stand still while they are w
 forked child pickles its copy-on-write image of the core, and the parent pays only for the fork.
 """
 
-import array
-import copyreg
 import errno
 import gc
 import os
-import pickle
 import signal
 import warnings
 from pathlib import Path
@@ -17,7 +14,7 @@ from typing import Any, BinaryIO, Final, NoReturn
 
 from xxhash import xxh3_64
 
-from tidegraph.eventlog import frames
+from tidegraph.eventlog import flat_pickle, frames
 from tidegraph.eventlog.frames import LogError
 
 _END: Final = b"snapshot"
@@ -71,7 +68,7 @@ def load(path: Path) -> Any:
             raise LogError(f"{path} is corrupt")
         file.seek(0)
         try:
-            return pickle.load(file)
+            return flat_pickle.load(file)
         except Exception as error:
             raise LogError(f"{path} does not load in this version: {error!r}") from error
 
@@ -86,11 +83,6 @@ class _Checksummed:
         self._file.write(data)
 
 
-def _reduce_array(column: "array.array[Any]") -> tuple[Any, ...]:
-    """An array's own way is to copy itself, and pickle keeps every such copy until the end."""
-    return array.array, (column.typecode, pickle.PickleBuffer(column))
-
-
 def _write_and_exit(core: object, fd: int) -> NoReturn:
     status = _UNPICKLABLE
     try:
@@ -102,9 +94,7 @@ def _write_and_exit(core: object, fd: int) -> NoReturn:
         os.closerange(fd + 1, os.sysconf("SC_OPEN_MAX"))
         with open(fd, "wb") as file:
             out = _Checksummed(file)
-            pickler = pickle.Pickler(out, protocol=5)
-            pickler.dispatch_table = {**copyreg.dispatch_table, array.array: _reduce_array}
-            pickler.dump(core)
+            flat_pickle.dump(core, out)
             file.write(_END + out.checksum.digest())
         status = 0
     except OSError as error:
