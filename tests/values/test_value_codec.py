@@ -140,3 +140,11 @@ def test_a_set_that_contains_itself_still_has_a_fingerprint():
     member = Member()
     member.group = {member}
     assert mark(member.group) == mark(member.group)
+
+
+@pytest.mark.parametrize("code", [*"?bHlqefdgD", "M8[s]", "U2"])
+def test_numpy_scalars_keep_their_types(code):
+    value = np.ones(1, code)[0]
+    copy = decode(encode(value))
+    assert (copy, copy.dtype) == (value, value.dtype)
+    assert isinstance(copy, np.generic)

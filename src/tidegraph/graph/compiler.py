@@ -9,6 +9,8 @@
     answer = compiled.answer.assemble(values)   # the values of ``compiled.outputs``
 """
 
+import contextlib
+import gc
 from collections.abc import Hashable, Iterator
 from typing import Any
 
@@ -34,13 +36,30 @@ def compile_graph(dsk: Any, keys: Any, *, finalize_locally: bool = True) -> "Com
     concatenation is left to ``Answer.assemble``; turn it off to persist. A graph has no tasks if
     nothing is asked of it, and must then not be submitted.
     """
-    source = adapter.materialize(dsk, keys)
-    finalizers = adapter.finalizers(source, keys) if finalize_locally else {}
-    wanted, answer = plan_answer(keys, finalizers)
-    scan = Scan(source.graph)
-    roots = scan.find(wanted)
-    nodes, edges, number = order_tasks(scan, roots)
-    return CompiledGraph(scan, nodes, edges, number, number[roots], answer, source.annotations)
+    with _collector_paused():
+        source = adapter.materialize(dsk, keys)
+        finalizers = adapter.finalizers(source, keys) if finalize_locally else {}
+        wanted, answer = plan_answer(keys, finalizers)
+        scan = Scan(source.graph)
+        roots = scan.find(wanted)
+        nodes, edges, number = order_tasks(scan, roots)
+        return CompiledGraph(scan, nodes, edges, number, number[roots], answer, source.annotations)
+
+
+@contextlib.contextmanager
+def _collector_paused() -> Iterator[None]:
+    """Searching Dask's new objects for cycles takes a third of the time, and finds none.
+
+    Among threads, the first to pause it resumes it, so overlapping calls cannot keep it off.
+    """
+    enabled = gc.isenabled()
+    if enabled:
+        gc.disable()
+    try:
+        yield
+    finally:
+        if enabled:
+            gc.enable()
 
 
 class CompiledGraph:

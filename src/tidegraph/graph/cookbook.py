@@ -188,6 +188,10 @@ def _is_constant(value: Any) -> bool:
         return value.__self__ is None or isinstance(value.__self__, types.ModuleType | type)
     if kind is functools.partial:
         return _is_constant((value.func, value.args, *value.keywords.values()))
+    if kind is slice:
+        return _is_constant((value.start, value.stop, value.step))
+    if kind.__name__ == "Compose" and kind.__module__.endswith("toolz.functoolz"):
+        return _is_constant((value.first, value.funcs))  # every step of an array's reduction
     if kind.__module__ == "numpy.dtypes":
         return value.names is None  # the fields of a structured type can be renamed
     return kind.__module__ == "numpy" and kind.__name__ in ("ufunc", "_ArrayFunctionDispatcher")

@@ -30,6 +30,9 @@ class _AtMostOnce(Generic[P, R]):
         return _AtMostOnce, (self._function,)
 
 
+_CALLED: Final = (types.FunctionType, functools.partial, _AtMostOnce)
+
+
 def at_most_once(function: Callable[P, R]) -> Callable[P, R]:
     """Never start a task that uses ``function`` twice: fail its graph instead.
 
@@ -73,7 +76,9 @@ def find_marked(tasks: list[Any]) -> list[int]:
 
 def _parts(item: Any) -> Iterable[Any]:
     if isinstance(item, types.FunctionType):
+        # Other globals are not followed: a library's cache may hold any function it has seen.
         named = [item.__globals__.get(name) for name in _names(item.__code__)]
+        named = [value for value in named if isinstance(value, _CALLED)]
         return [item.__closure__, item.__defaults__, item.__kwdefaults__, *named]
     if isinstance(item, _OPAQUE) or type(item).__name__ == "PersistedKey":
         return ()

@@ -25,12 +25,14 @@ _PAGED_BYTES: Final = 16 << 10  # anything larger is a blob of its own
 _PAGE_BYTES: Final = 48 << 10
 
 _SIMPLE: Final = SCALARS | {str, bytes, slice, tuple}
+_DEFINITIONS: Final = (types.FunctionType, type)
 _CODE: Final = frozenset({types.FunctionType, types.BuiltinFunctionType, type})
 
 
 class Shelf:
     def __init__(self) -> None:
         self.pending_bytes = 0
+        self.importable: dict[int, object] = {}  # by id: what cloudpickle has left to pickle
         self._references: dict[int, int] = {}  # by id
         self._met: dict[int, object] = {}  # by id, which holding the object keeps from reuse
         self._by_content: dict[bytes, int] = {}
@@ -126,7 +128,7 @@ class Shelf:
 
 
 class _Pickler(ValuePickler):
-    """Sends apart the functions and large arrays that many small objects may have in common."""
+    """Sends apart the functions, classes and large arrays that small objects may have in common."""
 
     def __init__(self, shelf: Shelf, root: object, *arguments: Any) -> None:
         super().__init__(*arguments)
@@ -134,14 +136,18 @@ class _Pickler(ValuePickler):
         self._root = root
         # Functions and classes that are pickled by value may refer to each other in cycles, and
         # have their globals in common only within one pickle.
-        self._whole = isinstance(root, types.FunctionType | type)
+        self._whole = isinstance(root, _DEFINITIONS)
 
     def reducer_override(self, obj: Any) -> Any:
-        if type(obj) is types.FunctionType:
+        if isinstance(obj, _DEFINITIONS):
             if not self._whole and _by_value(obj):
                 return load_shared, (self._shelf.share(obj),)
-        elif isinstance(obj, type):
-            self._whole = self._whole or _by_value(obj)
+            if id(obj) in self._shelf.importable:
+                return NotImplemented
+            reduced = super().reducer_override(obj)
+            if reduced is NotImplemented:
+                self._shelf.importable[id(obj)] = obj
+            return reduced
         elif obj is not self._root and is_plain(obj) and obj.nbytes > _PAGED_BYTES:
             return load_shared, (self._shelf.share(obj),)
         return super().reducer_override(obj)

@@ -31,6 +31,23 @@ def is_read_only(value: Any) -> bool:
     return numpy is not None and type(value) is numpy.ndarray and not value.flags.writeable
 
 
+def flatten_number(value: Any) -> bytes | None:
+    """A numpy number's type code and bytes, or ``None`` for anything else."""
+    numpy = sys.modules.get("numpy")
+    if numpy is None or not isinstance(value, numpy.generic):
+        return None
+    dtype = value.dtype
+    if dtype.char not in "?bBhHiIlLqQefdFD" or type(value) is not dtype.type:
+        return None
+    return bytes(dtype.char.encode() + value.tobytes())
+
+
+def rebuild_number(flat: bytes) -> Any:
+    import numpy
+
+    return numpy.frombuffer(flat, chr(flat[0]), offset=1)[0]
+
+
 def flatten(array: Any) -> tuple[Header, memoryview]:
     """Describe an array and view its bytes, copying only if there are gaps between them."""
     undo = None

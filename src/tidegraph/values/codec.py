@@ -8,6 +8,8 @@ The first byte tells the layout:
     A large ``bytes`` object, which follows.
 ``A``
     A numpy array: a header's length (uint32), the header, then the aligned elements.
+``N``
+    A numpy number: its type's character code, then its bytes.
 ``P``
     A pickle with out-of-band buffers: how many sections there are (uint32) and their lengths
     (uint64), the pickle, then each aligned buffer.
@@ -17,7 +19,6 @@ import io
 import marshal
 import pickle
 import struct
-import sys
 from collections.abc import Callable
 from typing import Any, Final
 
@@ -29,7 +30,7 @@ LARGE: Final = 1 << 16
 """``encode`` returns ``Parts`` for a blob of at least this many bytes, and otherwise ``bytes``."""
 
 ALIGNMENT: Final = 64
-PICKLE, BYTES, ARRAY, BUFFERED = b"\x80BAP"
+PICKLE, BYTES, ARRAY, NUMBER, BUFFERED = b"\x80BANP"
 SCALARS: Final = frozenset({int, float, bool, complex, type(None)})
 ATOMS: Final = SCALARS | {str, bytes}
 
@@ -87,7 +88,9 @@ def encode(value: object, pickler: Callable[..., Any] = ValuePickler) -> bytes |
         return b"B" + value if size < LARGE else Parts([b"B", value], size)
     if kind is str or is_short_and_flat(value):
         return _join([pickle.dumps(value, 5)], [])
-    if "numpy" in sys.modules and arrays.is_plain(value):
+    if (number := arrays.flatten_number(value)) is not None:
+        return b"N" + number
+    if arrays.is_plain(value):
         header, elements = arrays.flatten(value)
         described = marshal.dumps(header, 2)
         return _join([_PREFIX.pack(ARRAY, len(described)) + described], [elements])
@@ -137,6 +140,8 @@ def decode(blob: bytes | bytearray | memoryview) -> Any:
         return pickle.loads(blob)
     if layout == BYTES:
         return bytes(memoryview(blob)[1:])
+    if layout == NUMBER:
+        return arrays.rebuild_number(bytes(blob[1:]))
     view = memoryview(blob)
     _, count = _PREFIX.unpack_from(view)
     start = _PREFIX.size

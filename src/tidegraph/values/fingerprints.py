@@ -16,7 +16,7 @@ from tidegraph.values.codec import (
     ARRAY,
     ATOMS,
     BUFFERED,
-    BYTES,
+    NUMBER,
     Parts,
     ValuePickler,
     is_short_and_flat,
@@ -39,7 +39,7 @@ def fingerprint(value: object, encoded: bytes | Parts) -> int:
             return _digest(parts)
         pickled = bytes(parts[layout == BUFFERED])
     else:
-        if type(value) in ATOMS or encoded[0] in (ARRAY, BYTES):
+        if type(value) in ATOMS or encoded[0] in (ARRAY, NUMBER):
             return xxh3_64_intdigest(encoded)
         if is_short_and_flat(value):
             return xxh3_64_intdigest(marshal.dumps(value, _UNSHARED_MARSHAL), 1)  # type: ignore[arg-type]
