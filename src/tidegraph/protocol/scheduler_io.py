@@ -14,6 +14,7 @@ class SchedulerSettings(Record):
     memory_budget: int = 12 << 30  # for graphs' columns; past it, large graphs queue
     slice_size: int = 4000  # about how many tasks one step may repair, and how many assign
     wide: int = 512  # from this many edges, one task's edges are handled by numpy
+    bulk: int = 64  # and so is a batch of this many tasks
     checkpoint_seconds: float = 0.5  # lineage worth a copy on another machine; 0 for never
 
 

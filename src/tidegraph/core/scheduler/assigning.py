@@ -12,7 +12,8 @@ from bisect import bisect_left
 from heapq import heappop
 from typing import Final
 
-from tidegraph.core.scheduler import fairness, repair, replicas
+from tidegraph.core.scheduler import bulk, fairness, repair, replicas
+from tidegraph.core.scheduler.bulk import view
 from tidegraph.core.scheduler.finishing import is_shared
 from tidegraph.core.scheduler.graph import (
     AHEAD,
@@ -21,9 +22,8 @@ from tidegraph.core.scheduler.graph import (
     UNCHECKED,
     WAITING,
     Graph,
-    view,
 )
-from tidegraph.core.scheduler.state import WINDOW_MICROS, SchedulerState, Worker
+from tidegraph.core.scheduler.state import SchedulerState, Worker
 from tidegraph.protocol.control import Assign
 from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER
 
@@ -57,13 +57,15 @@ class Filling:
         s, w, g, tasks = self.s, self.w, self.g, self.tasks
         state, missing, holder, assignment = g.state, g.missing, g.holder, g.assignment
         estimates, group, charged, roots = g.estimates, g.group, g.charged, g.roots
+        inputs, input_start = g.inputs, g.input_start
         # A group not yet measured gets a few tasks to try; a graph not yet measured, two a slot.
-        unknown = max(g.typical, WINDOW_MICROS // 16) if g.typical else WINDOW_MICROS
+        full = s.window(w)
+        unknown = max(g.typical, full // w.slots // 64) if g.typical else full // w.slots
         me, spooled, load = w.id, g.spooled, w.load
         count, ahead, micros = len(tasks), self.ahead, self.micros
         always = 2 * w.slots - load.runs
         at_most = min(s.runs_per_slot * w.slots - load.runs, s.budget)
-        window = w.window - load.micros
+        window = full - load.micros
         empty_slots = w.slots - load.runs + load.ahead
         base = s.last_assignment + 1
         taken = 0
@@ -77,6 +79,8 @@ class Filling:
                 follower < spooled
                 and state[follower] == WAITING
                 and missing[follower] <= load.runs + count
+                # Most candidates fail on their first input, which saves a call.
+                and (holder[x := inputs[input_start[follower]]] == me or state[x] == DONE)
                 and self._can_follow(follower)
             ):
                 if room:
@@ -189,30 +193,25 @@ class Filling:
     def send(self) -> None:
         s, w, g, tasks = self.s, self.w, self.g, self.tasks
         s.introduce(w, g)
-        inputs, input_start = g.inputs, g.input_start
-        edges = inputs[:0]
-        counts = []
-        for task in tasks:
-            start, end = input_start[task], input_start[task + 1]
-            counts.append(end - start)
-            edges += inputs[start:end]
-        if len(edges) >= s.settings.wide // 8:
-            index = view(edges)
+        if len(tasks) >= s.settings.bulk // 4 or not g.wide.isdisjoint(tasks):
+            index, numbers = bulk.rows(g.input_start, g.inputs, bulk.ints(tasks))
+            edges, counts = index.tolist(), numbers.tolist()
             names, holders, sizes = (
                 view(column).take(index).tolist() for column in (g.assignment, g.holder, g.size)
             )
         else:
-            names = [g.assignment[x] for x in edges]
-            holders = [g.holder[x] for x in edges]
-            sizes = [g.size[x] for x in edges]
-        if g.copies and (copied := [x for x in edges if x in g.copies]):
+            edges, counts, names, holders, sizes = [], [], [], [], []
+            for task in tasks:
+                row = g.inputs[g.input_start[task] : g.input_start[task + 1]]
+                counts.append(len(row))
+                edges += row
+            for x in edges:
+                names.append(g.assignment[x])
+                holders.append(g.holder[x])
+                sizes.append(g.size[x])
+        if g.copies and (copied := list(filter(g.copies.__contains__, edges))):
             chosen = {x: replicas.source_for(s, g, x, w) for x in dict.fromkeys(copied)}
             holders = list(map(chosen.get, edges, holders))
-        if g.damaged:
-            # A task being recomputed still has the size of its last run in the column.
-            sizes = [
-                size if g.state[x] == DONE else 0 for x, size in zip(edges, sizes, strict=True)
-            ]
         flags = list(map(g.flags.__getitem__, tasks))
         message = Assign(g.id, s.last_assignment + 1, tasks, flags, counts, names, holders, sizes)
         if g.imports:
@@ -332,7 +331,7 @@ def _worth_moving(s: SchedulerState, w: Worker, g: Graph, victim: int, heap: lis
     queued = len(heap) * (g.estimates[g.group[task]] or g.typical) + other.load.micros
     wait = queued / other.slots + (s.now - other.progress_at) * 1e6
     if w.id not in s.idle:
-        wait -= 2 * w.window / w.slots + w.load.micros / w.slots
+        wait -= s.window(w) / w.slots + w.load.micros / w.slots
     if wait < 0 or not g.bulky:
         return wait >= 0
     inputs = [(g, x) for x in g.inputs_of(task)[-s.settings.wide :]]

@@ -17,6 +17,8 @@ RETRACT_WAIT: Final = 0.02  # a queued task that will start sooner than this is 
 
 
 def dispatch(s: SchedulerState) -> None:
+    for w in s.touched.values():
+        s.classify(w)
     unfilled = []
     while s.touched and s.runnable and s.budget > 0:
         w = s.touched.pop(next(iter(s.touched)))
@@ -79,7 +81,7 @@ def balance(s: SchedulerState) -> None:
             if not wanted:
                 break
             stalled = s.now - w.progress_at
-            wait = max(stalled, w.load.micros / w.slots / 1e6 / 2) - w.round_trip
+            wait = max(stalled, w.load.micros / w.slots / 1e6 / 4) - w.round_trip
             if wait > RETRACT_WAIT and not w.retraction and s.now >= w.retract_after:
                 s.counters["retractions"] += 1
                 w.retraction = s.next_ticket()

@@ -9,9 +9,12 @@ from typing import Final, TypeVar
 
 import msgspec
 
+from tidegraph.core.scheduler import bulk
+from tidegraph.core.scheduler.bulk import view
 from tidegraph.core.scheduler.graph import AHEAD, ASSIGNED, DONE, Graph
 from tidegraph.core.scheduler.ingest import require
 from tidegraph.core.scheduler.replicas import is_at
+from tidegraph.core.scheduler.results import Results
 from tidegraph.core.scheduler.state import SchedulerState, Worker
 from tidegraph.protocol.control import (
     Copied,
@@ -58,17 +61,15 @@ def _current_rows(s: SchedulerState, w: Worker, report: Report) -> Report | None
     require(g.running and len(tasks) == len(report.assignments) > 0, "a ragged report")
     require(min(tasks) >= 0 and max(tasks) < len(g.state), "a task that does not exist")
     if isinstance(report, Finished):
-        _check_columns(report)
+        require(is_whole(report) and _plausible(report), "impossible results")
 
-    me, state, holder, assignment = w.id, g.state, g.holder, g.assignment
-    rows = zip(tasks, report.assignments, strict=True)
     if isinstance(report, Copied | Dropped):
-        current = [assignment[t] == a and state[t] == DONE and is_at(g, t, me) for t, a in rows]
-    else:
         current = [
-            assignment[t] == a and holder[t] == me and AHEAD <= state[t] <= ASSIGNED
-            for t, a in rows
+            g.assignment[t] == a and g.state[t] == DONE and is_at(g, t, w.id)
+            for t, a in zip(tasks, report.assignments, strict=True)
         ]
+    else:
+        current = _assigned(g, tasks, report.assignments, [w.id] * len(tasks))
     if not all(current):
         if not any(current):
             return None
@@ -78,16 +79,47 @@ def _current_rows(s: SchedulerState, w: Worker, report: Report) -> Report | None
     return report
 
 
-def _check_columns(report: Finished) -> None:
-    sizes, micros, fingerprints = report.sizes, report.micros, report.fingerprints
-    require(
-        len(report.tasks) == len(sizes) == len(micros) == len(fingerprints)
-        and min(sizes) >= 0
-        and min(micros) >= 0
-        and min(fingerprints) >= 0
-        and sum(sizes) + sum(micros) < _LARGEST,
-        "impossible results",
+def wholly_current(s: SchedulerState, g: Graph, results: Results) -> bool:
+    """The usual case, settled for many reports at once. Otherwise each is taken by itself."""
+    tasks = results.tasks
+    if not (g.running and _plausible(results) and min(tasks) >= 0 and max(tasks) < len(g.state)):
+        return False
+    if len(set(tasks)) != len(tasks):
+        return False
+    if len(tasks) < s.settings.bulk:
+        return all(_assigned(g, tasks, results.assignments, results.workers))
+    index = bulk.ints(tasks)
+    states = view(g.state).take(index)
+    return bool(
+        view(g.assignment).take(index).tolist() == results.assignments
+        and view(g.holder).take(index).tolist() == results.workers
+        and ((states == AHEAD) | (states == ASSIGNED)).all()
     )
+
+
+def is_whole(report: Finished) -> bool:
+    count = len(report.tasks)
+    return 0 < count == len(report.assignments) == len(report.sizes) and count == len(
+        report.fingerprints
+    ) == len(report.micros)
+
+
+def _plausible(results: Finished | Results) -> bool:
+    sizes, micros = results.sizes, results.micros
+    return (
+        min(sizes) >= 0
+        and min(micros) >= 0
+        and min(results.fingerprints) >= 0
+        and sum(sizes) + sum(micros) < _LARGEST
+    )
+
+
+def _assigned(g: Graph, tasks: list[int], assignments: list[int], workers: list[int]) -> list[bool]:
+    state, holder, assignment = g.state, g.holder, g.assignment
+    return [
+        assignment[t] == a and holder[t] == worker and AHEAD <= state[t] <= ASSIGNED
+        for t, a, worker in zip(tasks, assignments, workers, strict=True)
+    ]
 
 
 def _select(report: Report, keep: list[bool]) -> Report:

@@ -22,9 +22,7 @@ from array import array
 from collections import OrderedDict
 from typing import Final
 
-import numpy as np
-import numpy.typing as npt
-
+from tidegraph.core.scheduler.bulk import StateColumn
 from tidegraph.core.transitions import Table
 from tidegraph.protocol.jobs import GraphFailed, Submit
 
@@ -76,12 +74,6 @@ BYTES_PER_TASK: Final = 72
 BYTES_PER_EDGE: Final = 8
 
 
-def view(column: "array[int] | bytearray") -> npt.NDArray[np.integer]:
-    """The same memory as a numpy array. A column cannot grow while a view of it lives."""
-    code = column.typecode if isinstance(column, array) else "B"
-    return np.frombuffer(column, dtype=code)
-
-
 class User:
     def __init__(self, name: str, weight: float) -> None:
         self.name = name
@@ -99,14 +91,9 @@ class Load:
         self.ahead = 0  # those that still wait for another of them
         self.micros = 0  # their estimated duration
 
-    def add(self, runs: int, ahead: int, micros: int) -> None:
-        self.runs += runs
-        self.ahead += ahead
-        self.micros += micros
-
 
 class Graph:
-    def __init__(self, submit: Submit, user: User, client: int, state: bytearray) -> None:
+    def __init__(self, submit: Submit, user: User, client: int, state: StateColumn) -> None:
         self.id = submit.graph
         self.submit = submit
         self.user = user
@@ -128,6 +115,7 @@ class Graph:
         self.flags = bytearray()
         self.roots = array("i")
         self.outputs = array("i")
+        self.wide: set[int] = set()  # tasks with too many inputs or readers for a plain loop
         self.build_phase = 0
         self.build_cursor = 0
 

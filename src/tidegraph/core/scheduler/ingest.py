@@ -9,7 +9,8 @@ from typing import Final
 
 import numpy as np
 
-from tidegraph.core.scheduler.graph import DONE, ROOT, UNCHECKED, Graph, view
+from tidegraph.core.scheduler.bulk import view
+from tidegraph.core.scheduler.graph import DONE, ROOT, UNCHECKED, Graph
 from tidegraph.protocol.jobs import Structure
 from tidegraph.protocol.names import CHUNK_ITEMS, CLIENT_FLAGS, INLINE, OUTPUT
 
@@ -67,7 +68,7 @@ def _append_tasks(g: Graph, chunk: Structure, count: int) -> None:
         column.frombytes(zeros)
 
 
-def build(g: Graph, budget: int) -> tuple[bool, int]:
+def build(g: Graph, budget: int, wide: int) -> tuple[bool, int]:
     """Carry on deriving the readers. Returns whether that is finished, and the budget spent."""
     spent = 0
     while g.build_phase <= _SCATTER and spent < budget:
@@ -80,6 +81,8 @@ def build(g: Graph, budget: int) -> tuple[bool, int]:
         stop = min(total, start + budget * _ITEMS_PER_UNIT)
         if stop > start:
             work(g, start, stop)
+            if g.build_phase == _INDEX:
+                _note_wide_tasks(g, start, stop, wide)
         spent += (stop - start) // _ITEMS_PER_UNIT
         g.build_cursor = stop
         if stop == total:
@@ -119,6 +122,11 @@ def _index_readers(g: Graph, start: int, stop: int) -> None:
     require(needed.all(), "a task that nothing needs")
     if not g.submit.persist:
         flags[unread] |= INLINE
+
+
+def _note_wide_tasks(g: Graph, start: int, stop: int, wide: int) -> None:
+    edges = np.maximum(view(g.needed)[start:stop], view(g.missing)[start:stop])
+    g.wide.update(((edges >= wide).nonzero()[0] + start).tolist())
 
 
 def _scatter_readers(g: Graph, start: int, stop: int) -> None:

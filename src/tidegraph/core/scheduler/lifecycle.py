@@ -5,7 +5,8 @@ from typing import Final
 import numpy as np
 
 from tidegraph.core.scheduler import ingest, repair
-from tidegraph.core.scheduler.graph import Graph, User, view
+from tidegraph.core.scheduler.bulk import view
+from tidegraph.core.scheduler.graph import Graph, User
 from tidegraph.core.scheduler.ingest import MalformedError, require
 from tidegraph.core.scheduler.state import Client, Detached, SchedulerState
 from tidegraph.protocol.control import DropGraph
@@ -127,7 +128,7 @@ def build_some(s: SchedulerState) -> None:
         if budget <= 0:
             return
         try:
-            whole, spent = ingest.build(g, budget)
+            whole, spent = ingest.build(g, budget, s.settings.wide)
             if whole:
                 _start(s, g)
         except MalformedError as error:

@@ -19,6 +19,7 @@ from tidegraph.core.scheduler import (
 )
 from tidegraph.core.scheduler.graph import Graph
 from tidegraph.core.scheduler.ingest import MalformedError
+from tidegraph.core.scheduler.results import Results
 from tidegraph.core.scheduler.state import NEVER, Client, SchedulerState, Worker
 from tidegraph.protocol import control, jobs
 from tidegraph.protocol import scheduler_io as io
@@ -30,16 +31,44 @@ class SchedulerCore(SchedulerState):
         """Apply what has happened, and return what to do about it."""
         self.now = now
         self.budget = self.settings.slice_size
-        for stimulus in stimuli:
-            self.apply(stimulus)
+        self.apply(*stimuli)
         self._act()
         return self._flush()
 
-    def apply(self, stimulus: SchedulerStimulus) -> None:
-        if isinstance(stimulus, io.FromWorker):
+    def apply(self, *stimuli: SchedulerStimulus) -> None:
+        """Record stimuli in order. Consecutive ``Finished`` reports are taken as one batch."""
+        batches: dict[int, Results] = {}
+        for stimulus in stimuli:
+            if type(stimulus) is not io.FromWorker:
+                self._finish(batches)
+                self._notice(stimulus)
+                continue
+            w = self.workers.get(stimulus.worker)
             for message in stimulus.messages:
+                if type(message) is control.Finished and w is not None and gate.is_whole(message):
+                    if message.graph not in batches:
+                        batches[message.graph] = Results()
+                    batches[message.graph].add(w, message)
+                    continue
+                if type(message) not in _OVERTAKING:
+                    self._finish(batches)
                 self._hear_worker(stimulus.worker, message)
-        elif isinstance(stimulus, io.FromClient):
+                w = self.workers.get(stimulus.worker)
+        self._finish(batches)
+
+    def _finish(self, batches: dict[int, Results]) -> None:
+        for graph, results in batches.items():
+            g = gate.live_graph(self, graph)
+            alive = not self.gone or all(w.id in self.workers for w, _ in results.reports)
+            if g is not None and alive and gate.wholly_current(self, g, results):
+                finishing.on_finished(self, g, results)
+            else:
+                for w, report in results.reports:
+                    self._hear_worker(w.id, report)
+        batches.clear()
+
+    def _notice(self, stimulus: SchedulerStimulus) -> None:
+        if isinstance(stimulus, io.FromClient):
             for request in stimulus.messages:
                 self._hear_client(stimulus.client, request)
         elif isinstance(stimulus, io.WorkerJoined):
@@ -180,8 +209,11 @@ def _on_drain_ordered(s: SchedulerState, w: Worker, order: io.DrainOrdered) -> N
     membership.on_status_changed(s, w, control.StatusChanged(control.Status.DRAINING))
 
 
+# These change nothing that a ``Finished`` reads, so they need not break up a batch.
+_OVERTAKING: Final = frozenset({control.Pong, control.Copied, control.Retracted})
+
 _TASK_REPORTS: Final[dict[type, Callable[[SchedulerState, Worker, Graph, Any], None]]] = {
-    control.Finished: finishing.on_finished,
+    control.Finished: lambda s, w, g, report: finishing.on_finished(s, g, Results().add(w, report)),
     control.Failed: setbacks.on_failed,
     control.Returned: setbacks.on_returned,
     control.MayStart: setbacks.on_may_start,

@@ -12,6 +12,7 @@ from tidegraph.core.scheduler.state import (
     MAX_RUNS_PER_SLOT,
     MIN_RUNS_PER_SLOT,
     WINDOW_MICROS,
+    WINDOW_MICROS_PER_SLOT,
     SchedulerState,
     Worker,
 )
@@ -60,6 +61,7 @@ def _reassess(s: SchedulerState, w: Worker) -> None:
             del s.accepting[w.id]
             for g in s.runnable.values():
                 g.tips.pop(w.id, None)
+        s.window_micros = max(WINDOW_MICROS, WINDOW_MICROS_PER_SLOT * s.slots)
         share = CLUSTER_RUNS // max(1, s.slots)
         s.runs_per_slot = max(MIN_RUNS_PER_SLOT, min(MAX_RUNS_PER_SLOT, share))
     s.classify(w)
@@ -72,7 +74,7 @@ def on_pong(s: SchedulerState, w: Worker, pong: Pong) -> None:
     # Quick to fall and slow to rise: a late answer is more often a busy moment than a long wire.
     sample = max(0.0, min(s.now - pong.ping_sent, LONGEST_ROUND_TRIP))
     w.round_trip = min(sample, w.round_trip + (sample - w.round_trip) / 8)
-    w.window = max(WINDOW_MICROS, int(2e6 * w.round_trip)) * w.slots
+    w.round_trips = int(3e6 * w.round_trip)
     if silence > SILENT_TICKS:
         _reassess(s, w)
     else:

@@ -11,6 +11,7 @@ from heapq import heappush
 from typing import Final
 
 from tidegraph.core.scheduler import replicas
+from tidegraph.core.scheduler.bulk import view
 from tidegraph.core.scheduler.graph import (
     ABSENT,
     AHEAD,
@@ -21,7 +22,6 @@ from tidegraph.core.scheduler.graph import (
     UNCHECKED,
     WAITING,
     Graph,
-    view,
 )
 from tidegraph.core.scheduler.state import SchedulerState
 from tidegraph.protocol.control import Cancel

@@ -5,9 +5,10 @@ takes one off the list. Orders and releases travel in one stream, so no crossing
 leave a copy that nobody will release.
 """
 
-from collections.abc import Iterable
 from typing import Final
 
+from tidegraph.core.scheduler import bulk
+from tidegraph.core.scheduler.bulk import view
 from tidegraph.core.scheduler.graph import ABSENT, DONE, Graph
 from tidegraph.core.scheduler.state import SchedulerState, Worker
 from tidegraph.protocol.names import NO_WORKER, OUTPUT
@@ -19,30 +20,30 @@ _BYTES_PER_TARGET: Final = 8 << 20  # small copies go to one worker together, to
 _LEAST_BYTES: Final = 8 << 10
 
 
-def discard(s: SchedulerState, g: Graph, tasks: Iterable[int]) -> None:
+def discard(s: SchedulerState, g: Graph, tasks: list[int]) -> None:
     """Release every copy of these values. Those that no worker holds are left as they are."""
-    state, holder, assignment, size, copies = g.state, g.holder, g.assignment, g.size, g.copies
-    released: dict[int, list[int]] = {}
-    freed = 0
-    for task in tasks:
-        worker = holder[task]
-        if worker == NO_WORKER or state[task] != DONE:
-            continue
-        state[task] = ABSENT
-        holder[task] = NO_WORKER
-        freed += size[task]
-        if worker in released:
-            released[worker].append(assignment[task])
-        else:
-            released[worker] = [assignment[task]]
-        if task in copies:
+    if g.copies:
+        for task in [task for task in tasks if task in g.copies and g.state[task] == DONE]:
             g.spreading.discard(task)
             g.protected.discard(task)
-            for worker in copies.pop(task):
-                released.setdefault(worker, []).append(assignment[task])
-    g.held_bytes -= freed
-    for worker, assignments in released.items():
-        s.release(worker, g, assignments)
+            for worker in g.copies.pop(task):
+                s.release(worker, g, [g.assignment[task]])
+    if len(tasks) >= s.settings.bulk:
+        index, holders = bulk.ints(tasks), view(g.holder)
+        index = index[(holders.take(index) != NO_WORKER) & (view(g.state).take(index) == DONE)]
+        for worker, names in bulk.grouped(holders.take(index), view(g.assignment).take(index)):
+            s.release(worker, g, names)
+        g.held_bytes -= int(view(g.size).take(index).sum())
+        g.state.move_all(index, ABSENT)
+        view(g.size)[index] = 0
+        holders[index] = NO_WORKER
+        return
+    for task in tasks:
+        if g.holder[task] != NO_WORKER and g.state[task] == DONE:
+            s.release(g.holder[task], g, [g.assignment[task]])
+            g.held_bytes -= g.size[task]
+            g.state[task] = ABSENT
+            g.holder[task] = g.size[task] = 0
 
 
 def forget(s: SchedulerState, g: Graph, task: int) -> None:
@@ -50,7 +51,7 @@ def forget(s: SchedulerState, g: Graph, task: int) -> None:
     if g.holder[task] == NO_WORKER:
         g.state[task] = ABSENT
     else:
-        discard(s, g, (task,))
+        discard(s, g, [task])
     g.damaged = True
     if g.flags[task] & OUTPUT:
         g.outputs_left += 1
@@ -162,11 +163,13 @@ def _order_copy(s: SchedulerState, g: Graph, task: int) -> None:
 
 def _choose_target(s: SchedulerState, holder: Worker, size: int) -> Worker | None:
     """Go round the workers, preferring another machine and then memory to spare."""
+    holder.buddy_bytes -= max(size, _LEAST_BYTES)
+    if holder.buddy_bytes >= 0 and holder.buddy in s.accepting:
+        return s.accepting[holder.buddy]
     if s.targets is None:
         s.targets = list(s.accepting.values())
     targets = s.targets
-    s.replica_cursor += max(size, _LEAST_BYTES)
-    start = s.replica_cursor // _BYTES_PER_TARGET + holder.id
+    start = s.replica_cursor = s.replica_cursor + 1
     best, best_rank = None, -1
     for turn in range(min(len(targets), _TARGETS_TRIED)):
         # Workers that join together tend to share a machine, so take long strides.
@@ -176,4 +179,5 @@ def _choose_target(s: SchedulerState, holder: Worker, size: int) -> Worker | Non
             best, best_rank = w, rank
             if rank == 3:
                 break
+    holder.buddy, holder.buddy_bytes = best.id if best else NO_WORKER, _BYTES_PER_TARGET - size
     return best

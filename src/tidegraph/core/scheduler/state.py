@@ -3,6 +3,7 @@
 from collections import Counter
 from typing import Final
 
+from tidegraph.core.scheduler.bulk import StateColumn
 from tidegraph.core.scheduler.graph import Graph, Load, User
 from tidegraph.protocol.control import Peer, Peers, Release, Replicate, SchedulerMessage, Status
 from tidegraph.protocol.jobs import Ending, GraphFailed, JobMessage
@@ -16,12 +17,15 @@ from tidegraph.protocol.views import DeathView
 
 NEVER: Final = float("inf")
 
-WINDOW_MICROS: Final = 30_000  # work assigned ahead, for each slot
+# Work assigned ahead, for each slot. In a large cluster it is longer, so that refills, which cost
+# the scheduler more than tasks do, come no more often than it can afford.
+WINDOW_MICROS: Final = 40_000
+WINDOW_MICROS_PER_SLOT: Final = 400
 # Unfinished assignments in the whole cluster bound how many reports can queue at the scheduler,
 # and so how long a small graph's report waits its turn.
-CLUSTER_RUNS: Final = 16_384
-MIN_RUNS_PER_SLOT: Final = 16
-MAX_RUNS_PER_SLOT: Final = 768
+CLUSTER_RUNS: Final = 20_000
+MIN_RUNS_PER_SLOT: Final = 32
+MAX_RUNS_PER_SLOT: Final = 1024
 
 
 class Worker:
@@ -35,14 +39,16 @@ class Worker:
         self.silent_ticks = 0
         self.heard = joined.sent  # its clock, at its last sign of life
         self.round_trip = 0.0
+        self.round_trips = 0  # a few of them, in microseconds
         self.memory = 0
         self.spilled = 0
         self.load = Load()
-        self.window = WINDOW_MICROS * self.slots
         self.finished = 0
         self.progress_at = now
         self.retraction = 0  # the ticket of an unanswered ``Retract``
         self.retract_after = 0.0
+        self.buddy = 0  # where its values are being copied to, and for how many more bytes
+        self.buddy_bytes = 0
         self.peers_known = 0  # it has been told of every live worker up to this one
 
 
@@ -64,7 +70,7 @@ class Detached:
 
 class SchedulerState:
     # The simulator substitutes a subclass that checks each move.
-    state_column = bytearray
+    state_column = StateColumn
 
     def __init__(self, settings: SchedulerSettings) -> None:
         self.settings = settings
@@ -82,6 +88,7 @@ class SchedulerState:
         self.accepting: dict[int, Worker] = {}
         self.slots = 0  # of accepting workers
         self.memory_limit = 0  # likewise
+        self.window_micros = WINDOW_MICROS
         self.runs_per_slot = MAX_RUNS_PER_SLOT
         # Accepting workers by load, and those whose load or local queue changed in this step.
         self.idle: dict[int, Worker] = {}
@@ -180,19 +187,26 @@ class SchedulerState:
         order.sizes.append(g.size[task])
 
     def charge(self, w: Worker, g: Graph, runs: int, ahead: int, micros: int) -> None:
-        w.load.add(runs, ahead, micros)
-        g.loads[w.id].add(runs, ahead, micros)
-        if runs < 0:
-            self.touched[w.id] = w
-        self.classify(w)
+        for load in (w.load, g.loads[w.id]):
+            load.runs += runs
+            load.ahead += ahead
+            load.micros += micros
+        if runs > 0:
+            self.classify(w)
+        else:
+            self.touched[w.id] = w  # classified once, when the step comes to dispatch
 
     def has_room(self, w: Worker) -> bool:
+        """Is it worth a message? A window is refilled when half empty, not after every task."""
         load = w.load
         return (
             load.runs - load.ahead < w.slots
             or load.runs < 2 * w.slots
-            or (load.micros < w.window and load.runs < self.runs_per_slot * w.slots)
+            or (2 * load.micros <= self.window(w) and 2 * load.runs <= self.runs_per_slot * w.slots)
         )
+
+    def window(self, w: Worker) -> int:
+        return max(self.window_micros, w.round_trips) * w.slots
 
     def classify(self, w: Worker) -> None:
         name = w.id
