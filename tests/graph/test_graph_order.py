@@ -1,0 +1,65 @@
+"""The order starts deep work first, and holds no more values as the data grows."""
+
+import dask
+import dask.array as da
+import numpy as np
+import pytest
+from serial_runner import columns
+
+from tidegraph.graph.compiler import compile_graph
+from tidegraph.graph.edges import Edges
+from tidegraph.graph.streaming import peak_held
+
+
+def held(*arrays):
+    optimized = dask.optimize(*arrays)
+    graph = {key: task for array in optimized for key, task in array.__dask_graph__().items()}
+    edges, _, _ = columns(compile_graph(graph, [array.__dask_keys__() for array in optimized]))
+    inputs = np.array([source for sources in edges for source in sources], int)
+    return peak_held(Edges.from_counts(np.array(list(map(len, edges))), inputs))
+
+
+@pytest.mark.parametrize(
+    "outputs",
+    [
+        lambda u, v, w: [u.mean()],
+        lambda u, v, w: [u.mean(), u.std(), u.max(axis=0)],
+        lambda u, v, w: [(u * u).mean(), (v * v).mean(), (u * v).mean()],
+        lambda u, v, w: [(u * v).mean(), (u * w).mean(), (v * w).mean()],
+        lambda u, v, w: [(u - u.mean(axis=1, keepdims=True)).std()],
+        lambda u, v, w: [(u[1:] - u[:-1]).sum(), u.sum()],
+        lambda u, v, w: [(u * v[0, 0]).sum()],
+    ],
+)
+def test_reductions_stream(outputs):
+    def peak(chunks):
+        generator = da.random.default_rng(0)
+        return held(*outputs(*[generator.random((chunks, 2), chunks=1) for _ in range(3)]))
+
+    # Ten times the data makes each tree of partial results two levels taller, and no more.
+    assert peak(300) <= peak(30) + 30
+
+
+def names(graph, keys):
+    compiled = compile_graph(graph, keys)
+    columns(compiled)
+    return [compiled.key(task) for task in range(compiled.tasks)]
+
+
+@pytest.mark.parametrize("joined", [False, True])
+def test_a_deep_chain_starts_before_wide_work(joined):
+    graph = {("wide", i): (int,) for i in range(50)}
+    ends = [*graph, ("chain", 9)]
+    chain = {("chain", i): (abs, ("chain", i - 1) if i else 0) for i in range(10)}
+    graph |= chain | {"all": (sum, ends)}
+    assert names(graph, "all" if joined else ends)[:10] == list(chain)
+
+
+@pytest.mark.parametrize("width", [4, 20, 60])
+def test_a_shuffles_splits_follow_their_input(width):
+    parts = range(width)
+    graph = {("in", i): (int,) for i in parts}
+    graph |= {("split", i, j): (max, ("in", i), j) for i in parts for j in parts}
+    graph |= {("merge", j): (sum, [("split", i, j) for i in parts]) for j in parts}
+    order = names(graph, [("merge", j) for j in parts])
+    assert {key[:2] for key in order[1 : width + 1]} == {("split", order[0][1])}
