@@ -12,24 +12,16 @@ import warnings
 import zipfile
 
 import numpy as np
-import psutil
 import pytest
 
 from tests.net.support import on_loop, until
-from tests.worker.rig import EPOCH, Bench
+from tests.worker.rig import EPOCH, Bench, is_gone
 from tidegraph.errors import TaskError
 from tidegraph.graph.environment import Environment
 from tidegraph.protocol.names import NONE_SIZE, fencing_token
 from tidegraph.runtime.executor.current import current_task
 from tidegraph.runtime.executor.journal import clock
 from tidegraph.values.segments import Segment
-
-
-def is_gone(pid):
-    try:
-        return psutil.Process(pid).status() == psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return True
 
 
 def archive_of(**sources):

@@ -207,5 +207,6 @@ _ENCODING: Final = Stage.ENCODING_RESULT
 
 def _die(reason: str) -> NoReturn:
     """Our own trouble must not pass for a task's exception, or be caught by its code."""
+    time.sleep(0.1)  # if the trouble is that the worker was killed, we follow it, and silently
     os.write(2, f"tidegraph executor: {reason}\n".encode())
     os._exit(_SYSTEM_FAULT)

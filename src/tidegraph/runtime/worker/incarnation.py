@@ -22,7 +22,6 @@ from tidegraph.protocol import control, wire
 from tidegraph.protocol import worker_io as io
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.scheduler_io import WakeAt
-from tidegraph.runtime.executor import heap
 from tidegraph.runtime.executor.journal import clock
 from tidegraph.runtime.worker.config import WorkerConfig
 from tidegraph.runtime.worker.graphs import Blobs, Graph
@@ -87,7 +86,7 @@ class Incarnation:
         self._relaying: set[asyncio.Task[None]] = set()
 
         self._sample: io.MemorySampled | None = None
-        self._swollen = self._evicted = False
+        self._swollen = self._dozing = False
         self._busy_at = self._counted_at = clock()
         self._counters: dict[str, int] = {}
         self._ticker = self._loop.call_later(_TICK_SECONDS, self._tick)
@@ -178,7 +177,7 @@ class Incarnation:
     # Instructions.
 
     def _execute(self, execute: io.Execute) -> None:
-        self._busy_at = clock()
+        self._note_work()
         preamble = self._graphs[execute.graph].preamble
         self._slots[execute.slot].execute(execute, self._recipes, preamble)
 
@@ -190,6 +189,7 @@ class Incarnation:
             slot.extend_lease(lease.until)
 
     def _fetch(self, fetch: io.Fetch) -> None:
+        self._note_work()
         fetcher = self._relay if fetch.relay else self._direct
         future = asyncio.ensure_future(fetcher.fetch(fetch.peer, fetch.values, fetch.patience))
         future.add_done_callback(functools.partial(self._fetch_ended, fetch.fetch))
@@ -225,9 +225,7 @@ class Incarnation:
         self._store.spill(spill.spill, spill.values)
 
     def _evict(self, evict: io.Evict) -> None:
-        before = self._store.heap_bytes
         self._store.evict(evict.values)
-        self._evicted |= self._store.heap_bytes < before
 
     def _load(self, load: io.Load) -> None:
         self._store.load(load.load, load.values)
@@ -300,16 +298,24 @@ class Incarnation:
 
     # Watching ourselves.
 
+    def _note_work(self) -> None:
+        self._busy_at = clock()
+        if self._dozing:
+            self._dozing = False
+            self._ticker.cancel()
+            self._ticker = self._loop.call_later(_TICK_SECONDS, self._tick)
+
     def _tick(self) -> None:
-        self._ticker = self._loop.call_later(_TICK_SECONDS, self._tick)
         now, pool = clock(), self._store.pool
-        if now - self._busy_at > _IDLE_SECONDS and not self._fetches:
+        quiet = now - self._busy_at > _IDLE_SECONDS and not self._fetches
+        self._dozing = quiet and all(slot.resting for slot in self._slots)
+        pause = _IDLE_SECONDS if self._dozing else _TICK_SECONDS
+        self._ticker = self._loop.call_later(pause, self._tick)
+        if quiet:
             pool.trim()
         else:
             pool.collect()
-        if self._evicted:
-            self._evicted = False
-            heap.trim()
+        self._store.trim_heap()
         for slot in self._slots:
             slot.tick(now)
         self._sample_memory()

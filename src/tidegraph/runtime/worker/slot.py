@@ -121,6 +121,10 @@ class Slot:
             self._graphs.remove(graph)
             self._child.send(pack(self._encoder, CloseGraph(graph)))
 
+    @property
+    def resting(self) -> bool:
+        return self._out is None and self._worked_at is None
+
     def private_bytes(self) -> int:
         return private_bytes(self._child.pid) if self._child else 0
 
@@ -158,30 +162,29 @@ class Slot:
     def _received(self, data: bytes) -> None:
         if self._closed:
             return
-        if not data:
-            self._end_batch(None)
+        try:
+            message = _decode(data) if data else None
+        except msgspec.DecodeError:  # a task has written to a descriptor that is not its own
+            self.kill(self.generation)
             return
-        message = _decode(data)
-        if isinstance(message, Raised):
-            self._end_batch(message.failure)
+        if isinstance(message, Printed):
+            self._printed(message)
         elif isinstance(message, WantBlob):
             child = self._child
             self._blobs.get(message.graph, message.blob, lambda blob: self._give(child, blob))
-        else:
-            self._printed(message)
+        elif self._out is not None:
+            self._end_batch(self._out, message)
 
     def _give(self, child: Child | None, blob: Stored | None) -> None:
         if child is not None and not child.dying:
             child.send(pack(self._encoder, Blob(blob)))  # type: ignore[arg-type]  # see ``_pin``
 
-    def _end_batch(self, failure: bytes | None) -> None:
-        out = self._out
-        assert out is not None
+    def _end_batch(self, out: _Out, error: Raised | None) -> None:
         finished = self._journal.finished()
         raised = 0
-        if failure is not None:
+        if error is not None:
             raised = out.assignments[finished]
-            self._store.add({raised: failure})
+            self._store.add({raised: error.failure})
         self._report(out, finished, out.assignments[finished + bool(raised) : out.allowed], raised)
         self._store.pool.take_back(out.spares)
         self._forget_batch()

@@ -16,6 +16,7 @@ from typing import Final
 
 from tidegraph.protocol.wire import MISSING, PIECE_BYTES
 from tidegraph.protocol.worker_io import Loaded, SpillDamaged, Spilled, WorkerStimulus
+from tidegraph.runtime.executor import heap
 from tidegraph.runtime.worker.spill import Place, SpillWriter, free_space
 from tidegraph.values.segments import (
     LARGE,
@@ -71,6 +72,7 @@ class Store:
         self.bytes_spilled = 0
         self.bytes_loaded = 0
         self._disk: dict[int, Place] = {}
+        self._heap_peak, self._heap_slack = 0, min(memory_limit // 50, 64 << 20)
         self._post = post
         self._loop = asyncio.get_running_loop()
         self._files = SpillWriter(spill_dir, _close_soon)
@@ -90,6 +92,7 @@ class Store:
                 self._writer.submit(free_space, large)
 
     def evict(self, values: Iterable[int]) -> None:
+        self._heap_peak = max(self._heap_peak, self.heap_bytes)
         forget = self.memory.pop
         self.heap_bytes -= sum(
             [len(stored) for v in values if type(stored := forget(v, b"")) is not Segment]
@@ -98,11 +101,18 @@ class Store:
         if self.pool.released:
             self.pool.collect()
 
+    def trim_heap(self) -> None:
+        """Unless the heap gives back what small values have left, it counts as in use for ever."""
+        if self._heap_peak - self.heap_bytes > self._heap_slack:
+            self._heap_peak = self.heap_bytes
+            heap.trim()
+
     def close(self) -> None:
         self._writer.shutdown(wait=False, cancel_futures=True)
         self._readers.shutdown(wait=False, cancel_futures=True)
         self.memory.clear()
         self._disk.clear()
+        heap.trim()
         self.pool.close()
 
     def spill(self, spill: int, values: list[int]) -> None:
