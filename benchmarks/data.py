@@ -138,7 +138,7 @@ _WORKLOADS = ("climatology", "rechunk", "join")
 
 
 @benchmark
-@options.engines("tidegraph,tidegraph+network,dask,dask+threads")
+@options.engines("tidegraph,tidegraph+network,dask,dask+no-p2p")
 @options.many("--workloads", click.Choice(_WORKLOADS), ",".join(_WORKLOADS), "What to run.")
 @options.many("--chunks", options.size, "1MB,100MB", "Sizes of chunk or partition.")
 @options.one("--total", options.size, "4GB", "Input to the climatology and the join.")
@@ -146,7 +146,7 @@ _WORKLOADS = ("climatology", "rechunk", "join")
 @_memory_option
 @options.workers(4)
 @options.repeats(1)
-@options.timeout(1800)
+@options.timeout()
 @options.seed
 def data(
     engines: list[str],
