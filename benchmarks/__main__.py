@@ -1,34 +1,38 @@
 """``python -m benchmarks --help`` lists the benchmarks."""
 
+import importlib
 import os
 from pathlib import Path
 
 import click
 
-from benchmarks import compare, data, faults, night, scale, scheduler_alone, sharing
-
-COMMANDS = [
-    compare.compare,
-    compare.round_trip,
-    scale.efficiency,
-    scale.busy,
-    scale.growth,
-    scale.stalls,
-    scheduler_alone.messages,
-    scheduler_alone.uploads,
-    scheduler_alone.detection,
-    faults.faults,
-    faults.late_loss,
-    faults.last_worker,
-    sharing.latency,
-    sharing.fairness,
-    night.night,
-    data.data,
-    data.streaming,
-]
+_MODULES = {
+    "compare": ["compare", "round-trip"],
+    "scale": ["efficiency", "busy", "growth", "stalls"],
+    "scheduler_alone": ["messages", "uploads", "detection"],
+    "faults": ["faults", "late-loss", "last-worker"],
+    "sharing": ["latency", "fairness"],
+    "night": ["night"],
+    "data": ["data", "streaming"],
+}
+_HOMES = {command: module for module, commands in _MODULES.items() for command in commands}
 
 
-@click.group(commands=COMMANDS)
+class _Benchmarks(click.Group):
+    """Imports only the chosen benchmark: some use internals that an older commit lacks."""
+
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return list(_HOMES)
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in _HOMES:
+            return None
+        module = importlib.import_module(f"benchmarks.{_HOMES[cmd_name]}")
+        command: click.Command = getattr(module, cmd_name.replace("-", "_"))
+        return command
+
+
+@click.group(cls=_Benchmarks)
 def main() -> None:
     """Checked benchmarks. A wrong answer is an error; a missed target is only reported."""
     # Every engine's workers import the tasks from this checkout.
