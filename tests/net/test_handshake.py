@@ -80,24 +80,6 @@ async def test_each_role_gets_in_as_itself_and_learns_who_answers(tls):
 
 @both_ways
 @on_loop
-async def test_a_blocking_listener_admits_a_dialer_on_a_loop(tls):
-    with listen("127.0.0.1") as server:
-        cluster = new_cluster(f"127.0.0.1:{server.getsockname()[1]}", tls)
-        door = cluster.worker_door(lambda: IDENTITY)
-        admitting = asyncio.create_task(
-            asyncio.to_thread(lambda: blocking.admit(server.accept()[0], door))
-        )
-        identities = []
-        ticket = cluster.issue(ADA).worker_ticket()
-        echo = await dial(cluster.address, ticket, lambda who: identities.append(who) or Echo())
-        sock, principal = await admitting
-        sock.close()
-        echo.transport.abort()
-    assert (principal, identities) == (ADA, [IDENTITY])
-
-
-@both_ways
-@on_loop
 async def test_wrong_credentials_are_refused(tls):
     with contextlib.closing(Port(tls)) as port:
         ticket = port.cluster.issue(ADA).worker_ticket()

@@ -1,30 +1,30 @@
 """Spools give back what they were given, from memory and from disk."""
 
+import asyncio
 import contextlib
 import random
-import time
 from array import array
 from pathlib import Path
 
 import msgspec
 import pytest
 
+from tests.net.support import on_loop, until
 from tidegraph.net.failures import ProtocolError
 from tidegraph.protocol.wire import MISSING, PIECE_BYTES, BlobPiece, PullBlob, RecipeChunk, Uploaded
-from tidegraph.runtime.scheduler.spools import (
-    MEMORY_BYTES,
-    BlobSpool,
-    Disk,
-    RecipeSpool,
-    Spool,
-    UploadSpool,
-)
+from tidegraph.runtime.scheduler.disk import MEMORY_BYTES, Disk, Spool
+from tidegraph.runtime.scheduler.spools import BlobSpool, RecipeSpool, UploadSpool
 
 
 @pytest.fixture
-def disk(tmp_path):
-    with contextlib.closing(Disk(tmp_path)) as disk:
-        yield disk
+def spool(tmp_path):
+    """One whose loop is not running, so it never hears that a block has been written."""
+
+    async def make_disk():
+        return Disk(tmp_path)
+
+    with contextlib.closing(asyncio.run(make_disk())) as disk:
+        yield Spool(disk, pytest.fail)
 
 
 def chunk(recipes):
@@ -32,14 +32,14 @@ def chunk(recipes):
 
 
 @pytest.mark.parametrize("longest", [10, 1000, 30_000])
-def test_any_tasks_get_their_own_recipes(disk, longest):
+def test_any_tasks_get_their_own_recipes(spool, longest):
     rng = random.Random(longest)
     recipes = [rng.randbytes(rng.randrange(longest)) for _ in range(1000)]
-    spool = RecipeSpool(disk, len(recipes))
+    store = RecipeSpool(spool, len(recipes))
     for start in range(0, 1000, 130):
-        spool.add(chunk(recipes[start : start + 130]))
+        store.add(chunk(recipes[start : start + 130]))
     for tasks in ([0], [999], [999, 0], range(400, 450), rng.sample(range(1000), 600)):
-        messages = spool.messages(70, list(tasks))
+        messages = store.messages(70, list(tasks))
         found = {run: r for m in messages for run, r in enumerate(m.recipes, m.first)}
         assert found == {run: recipes[task] for run, task in enumerate(tasks, 70)}
         assert all(sum(map(len, m.recipes)) < PIECE_BYTES + longest for m in messages)
@@ -55,55 +55,76 @@ def test_any_tasks_get_their_own_recipes(disk, longest):
         RecipeChunk(1, 2, array("I", [2**32 - 1, 2]).tobytes(), b"a"),
     ],
 )
-def test_recipes_that_do_not_add_up_are_refused(disk, nonsense):
+def test_recipes_that_do_not_add_up_are_refused(spool, nonsense):
     with pytest.raises(ProtocolError):
-        RecipeSpool(disk, 2).add(nonsense)
+        RecipeSpool(spool, 2).add(nonsense)
 
 
-def test_interleaved_blobs_can_be_pulled_once_they_are_whole(disk):
+def test_interleaved_blobs_can_be_pulled_once_they_are_whole(spool):
     blobs = {1: b"small", 2: random.Random(1).randbytes(2 * PIECE_BYTES + 5), 3: b""}
-    spool = BlobSpool(disk)
-    assert not spool.add(BlobPiece(9, 1, 0, 5, b"sm"))
-    assert not spool.add(BlobPiece(9, 2, 0, len(blobs[2]), blobs[2][:777]))
-    assert spool.piece(PullBlob(9, 1, 0)).size == spool.piece(PullBlob(9, 4, 0)).size == MISSING
-    assert spool.add(BlobPiece(9, 1, 2, 5, b"all"))
-    assert spool.add(BlobPiece(9, 3, 0, 0, b""))
-    assert spool.add(BlobPiece(9, 2, 777, len(blobs[2]), blobs[2][777:]))
+    store = BlobSpool(spool)
+    assert not store.add(BlobPiece(9, 1, 0, 5, b"sm"))
+    assert not store.add(BlobPiece(9, 2, 0, len(blobs[2]), blobs[2][:777]))
+    assert store.piece(PullBlob(9, 1, 0)).size == store.piece(PullBlob(9, 4, 0)).size == MISSING
+    assert store.add(BlobPiece(9, 1, 2, 5, b"all"))
+    assert store.add(BlobPiece(9, 3, 0, 0, b""))
+    assert store.add(BlobPiece(9, 2, 777, len(blobs[2]), blobs[2][777:]))
     for name, data in blobs.items():
-        pieces = [spool.piece(PullBlob(9, name, n * PIECE_BYTES)) for n in range(4)]
+        pieces = [store.piece(PullBlob(9, name, n * PIECE_BYTES)) for n in range(4)]
         assert b"".join(piece.data for piece in pieces) == data
         assert {piece.size for piece in pieces} == {len(data)}
 
 
 @pytest.mark.parametrize(("offset", "size", "data"), [(0, 4, b"a"), (2, 5, b"a"), (2, 4, b"abc")])
-def test_pieces_that_do_not_fit_are_refused(disk, offset, size, data):
-    spool = BlobSpool(disk)
-    spool.add(BlobPiece(9, 1, 0, 4, b"ab"))
+def test_pieces_that_do_not_fit_are_refused(spool, offset, size, data):
+    store = BlobSpool(spool)
+    store.add(BlobPiece(9, 1, 0, 4, b"ab"))
     with pytest.raises(ProtocolError):
-        spool.add(BlobPiece(9, 1, offset, size, data))
+        store.add(BlobPiece(9, 1, offset, size, data))
 
 
-def test_uploads_come_back_in_order_a_few_at_a_time(disk):
+def test_uploads_come_back_in_order_a_few_at_a_time(spool):
     uploads = [Uploaded(1, [n], [bytes(n * 7)]) for n in range(500)]
-    spool, read = UploadSpool(disk), []
+    store, read = UploadSpool(spool), []
     for upload in uploads:
-        spool.add(upload)
-    while len(read) < len(spool):
-        read += spool.read(len(read), 2000)
+        store.add(upload)
+    while len(read) < len(store):
+        read += store.read(len(read), 2000)
     assert [msgspec.msgpack.decode(raw, type=Uploaded) for raw in read] == uploads
 
 
-def test_a_file_has_no_name_and_closes_with_its_spool(disk, tmp_path):
+@pytest.mark.parametrize("disk_works", [True, False])
+@on_loop
+async def test_reads_are_right_before_during_and_after_writes(tmp_path, disk_works):
+    rng, failures, whole = random.Random(4), [], b""
+    with contextlib.closing(Disk(tmp_path)) as disk:
+        if not disk_works:
+            tmp_path.rmdir()
+        spool = Spool(disk, failures.append)
+        for _ in range(100):
+            data = rng.randbytes(rng.choice([0, 9, 5000, 100_000, 300_000]))
+            spool.append(data)
+            whole += data
+            if rng.random() < 0.2:
+                await until(lambda: not disk.backlog)
+            for reach in (10_000, 1_000_000, len(whole)):
+                bounds = (rng.randint(max(0, len(whole) - reach), len(whole)) for _ in range(2))
+                start, end = sorted(bounds)
+                assert spool.read(start, end) == whole[start:end]
+        assert len(failures) == (0 if disk_works else 1)
+
+
+@on_loop
+async def test_a_file_has_no_name_and_closes_with_its_spool(tmp_path):
     def is_open():
         return any(path.resolve().parent == tmp_path for path in Path("/proc/self/fd").iterdir())
 
-    spool = Spool(disk)
-    spool.append(bytes(MEMORY_BYTES))
-    assert not is_open()
-    spool.append(b"!")
-    assert is_open() and not list(tmp_path.iterdir())
-    del spool
-    deadline = time.monotonic() + 30
-    while is_open():
-        assert time.monotonic() < deadline
-        time.sleep(0.01)
+    with contextlib.closing(Disk(tmp_path)) as disk:
+        spool = Spool(disk, pytest.fail)
+        spool.append(bytes(MEMORY_BYTES))
+        assert not disk.backlog
+        spool.append(b"!")
+        await until(lambda: not disk.backlog)
+        assert is_open() and not list(tmp_path.iterdir())
+        del spool
+        await until(lambda: not is_open())

@@ -16,7 +16,8 @@ from tidegraph.net.sockets import split_address, tune
 logger = logging.getLogger(__name__)
 
 MAX_STRANGERS: Final = 1024
-_ACCEPTS_PER_TURN = 32  # each may cost a TLS handshake
+_ACCEPTS_PER_TURN = 32
+_HANDSHAKES_PER_TURN = 16  # with TLS, the first step of each takes about half a millisecond
 _MOST_UNREAD = 1024
 
 _T = TypeVar("_T")
@@ -85,6 +86,7 @@ class Listener:
         self._timeout = timeout
         self._max_strangers = max_strangers
         self._strangers: dict[asyncio.Task[None], None] = {}  # oldest first
+        self._turnstile = asyncio.Semaphore(_HANDSHAKES_PER_TURN)
         self._loop = asyncio.get_running_loop()
         sock.setblocking(False)
         self._watch()
@@ -141,8 +143,8 @@ class Listener:
         door, greeter = self.door, _Greeter()
         transport = None
         try:
-            tune(sock)
             async with asyncio.timeout(self._timeout):
+                await self._wait_in_line(sock)
                 transport, _ = await self._loop.connect_accepted_socket(
                     lambda: greeter, sock, ssl=door.tls
                 )
@@ -159,6 +161,22 @@ class Listener:
         finally:
             if transport is not None:
                 transport.abort()
+
+    async def _wait_in_line(self, sock: socket.socket) -> None:
+        """Wait until the stranger has spoken, then for a turn that is not already crowded."""
+        spoke = asyncio.Event()
+        try:
+            tune(sock)
+            self._loop.add_reader(sock.fileno(), spoke.set)
+            try:
+                await spoke.wait()
+            finally:
+                self._loop.remove_reader(sock.fileno())
+            async with self._turnstile:
+                await asyncio.sleep(0)
+        except BaseException:
+            sock.close()
+            raise
 
 
 class _Greeter(asyncio.Protocol):

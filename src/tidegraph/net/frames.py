@@ -46,6 +46,7 @@ class Link(asyncio.Protocol):
         self.on_lost = on_lost
         self.open = False
         self.heard = False  # set by any arrival; whoever watches for silence clears it
+        self._holds = 0
         self._parts: list[bytes] = []
         self._missing = 0  # bytes to wait for before the parts are worth another look
 
@@ -61,6 +62,17 @@ class Link(asyncio.Protocol):
             transport.write(frame_header(number, ack, payload) + payload)
         else:
             transport.writelines((frame_header(number, ack, payload), payload))
+
+    def hold(self) -> None:
+        """Stop reading until every ``hold`` has had its ``release``."""
+        self._holds += 1
+        if self._holds == 1 and not self.transport.is_closing():
+            self.transport.pause_reading()
+
+    def release(self) -> None:
+        self._holds -= 1
+        if not self._holds and not self.transport.is_closing():
+            self.transport.resume_reading()
 
     def close(self, linger: float = 0.0) -> None:
         """Close without calling ``on_lost``. Written frames get ``linger`` seconds to leave."""

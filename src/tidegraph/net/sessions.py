@@ -128,8 +128,7 @@ class Sessions:
     def reassure(self) -> None:
         """Speak to those in the middle of a frame, lest they take a slow link for a dead one."""
         for session in self._live.values():
-            if (link := session.stream.link) is not None and link.mid_frame and link.heard:
-                link.heard = False
+            if (link := session.stream.link) is not None and link.mid_frame:
                 session.stream.acknowledge()
 
     def end_all(self, reason: str) -> None:
@@ -177,15 +176,14 @@ class Pacer:
     def __init__(self) -> None:
         self.behind: Callable[[], bool] = lambda: False  # while true, paused links stay paused
         self._spent = 0
-        self._paused: deque[_PacedLink] = deque()
+        self._paused: deque[Link] = deque()
         self._turn_due = False
         self._loop = asyncio.get_running_loop()
 
-    def spend(self, link: "_PacedLink", size: int) -> None:
+    def spend(self, link: Link, size: int) -> None:
         self._spent += size
-        if (self._spent >= _BULK_PER_TURN or self.behind()) and link.open and not link.paused:
-            link.paused = True
-            link.transport.pause_reading()
+        if self._spent >= _BULK_PER_TURN or self.behind():
+            link.hold()
             self._paused.append(link)
         if not self._turn_due:
             self._turn_due = True
@@ -195,10 +193,7 @@ class Pacer:
         self._spent = 0
         if not self.behind():
             for _ in range(min(len(self._paused), _RESUMES_PER_TURN)):
-                link = self._paused.popleft()
-                link.paused = False
-                if not link.transport.is_closing():
-                    link.transport.resume_reading()
+                self._paused.popleft().release()
         self._turn_due = bool(self._paused)
         if self._turn_due:
             self._loop.call_soon(self._turn)
@@ -212,7 +207,6 @@ class _PacedLink(Link):
         on_lost: Callable[[Link], None],
     ) -> None:
         super().__init__(on_frame, on_lost)
-        self.paused = False
         self._pacer = pacer
 
     def data_received(self, data: bytes) -> None:

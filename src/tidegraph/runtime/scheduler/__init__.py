@@ -3,7 +3,8 @@
 * ``process`` starts it: credentials, epoch, port, signals.
 * ``driver`` steps the core once a turn, and carries out the instructions.
 * ``workers`` and ``clients`` turn each session's messages into stimuli.
-* ``spools``, ``outbox`` and ``relay`` keep and move user data, which the core never sees.
+* ``graphs``, ``spools`` and ``disk`` keep user data, which the core never sees.
+* ``inbox`` bounds the work of a turn; ``outbox`` and ``relay`` send user data on in pieces.
 * ``probe`` looks for proof that a worker has exited, and ``queries`` answers questions.
 
 Importing this package is cheap. The core and numpy load only when a scheduler is run.

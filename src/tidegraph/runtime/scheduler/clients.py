@@ -31,6 +31,7 @@ from tidegraph.protocol.wire import (
     Welcome,
 )
 from tidegraph.runtime.scheduler import queries
+from tidegraph.runtime.scheduler.disk import MEMORY_BYTES
 from tidegraph.runtime.scheduler.graphs import GraphData
 from tidegraph.runtime.scheduler.inbox import MESSAGE_COST
 from tidegraph.runtime.scheduler.outbox import Delivery, Party
@@ -41,7 +42,7 @@ if TYPE_CHECKING:
 logger = logging.getLogger(__name__)
 
 _decoder: "msgspec.msgpack.Decoder[list[Any]]" = msgspec.msgpack.Decoder(list[ClientToScheduler])
-_BYTES_PER_COST = 512
+_BYTES_PER_COST = 256  # so that a full chunk of structure is a batch by itself
 _SUBMIT_COST = 20
 _MOST_BACKLOG = 512 << 20
 
@@ -102,20 +103,19 @@ class ClientSession(Party):
         data = self.driver.graphs.get(message.graph)
         if data is None or data.broken:
             return  # it has ended, and the client has yet to hear
-        try:
-            if isinstance(message, RecipeChunk):
-                data.recipes.add(message)
-                self.driver.inbox.post(RecipesSpooled(data.id, len(data.recipes)))
-            elif isinstance(message, BlobPiece):
-                self._add_blob_piece(data, message)
-            elif len(data.recipes) or len(message.data) > ITEM_BYTES:
-                raise ProtocolError("a preamble is too late or too large")
-            else:
-                data.preamble = Preamble(data.id, message.data, self.principal.id)
-        except ProtocolError:
-            raise
-        except OSError as error:
-            self.driver.graphs.spool_failed(data, error)
+        if isinstance(message, RecipeChunk):
+            data.recipes.add(message)
+            self.driver.inbox.post(RecipesSpooled(data.id, len(data.recipes)))
+        elif isinstance(message, BlobPiece):
+            self._add_blob_piece(data, message)
+        elif len(data.recipes) or len(message.data) > ITEM_BYTES:
+            raise ProtocolError("a preamble is too late or too large")
+        else:
+            data.preamble = Preamble(data.id, message.data, self.principal.id)
+        disk, link = self.driver.disk, self.stream.link
+        if data.size > MEMORY_BYTES and disk.is_behind() and link is not None:
+            link.hold()
+            disk.when_caught_up(link.release)
 
     def _add_blob_piece(self, data: GraphData, piece: BlobPiece) -> None:
         complete = data.blobs.add(piece)

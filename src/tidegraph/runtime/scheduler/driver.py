@@ -32,12 +32,12 @@ from tidegraph.protocol.scheduler_io import (
 )
 from tidegraph.protocol.wire import DriverView, StatusReport, Uploaded
 from tidegraph.runtime.scheduler.config import SchedulerConfig
+from tidegraph.runtime.scheduler.disk import Disk
 from tidegraph.runtime.scheduler.graphs import Graphs
 from tidegraph.runtime.scheduler.inbox import Inbox
 from tidegraph.runtime.scheduler.members import Members
 from tidegraph.runtime.scheduler.outbox import Rotation
 from tidegraph.runtime.scheduler.relay import Relay
-from tidegraph.runtime.scheduler.spools import Disk
 from tidegraph.runtime.scheduler.stalls import StallMeter
 
 logger = logging.getLogger(__name__)
@@ -50,7 +50,7 @@ class Driver:
 
     def __init__(self, config: SchedulerConfig, cluster: ClusterFile, sock: socket.socket) -> None:
         self._loop = asyncio.get_running_loop()
-        self._disk = Disk(config.spool_dir)
+        self.disk = Disk(config.spool_dir)
         self.config = config
         self.cluster = cluster
         self.log_dir = str(config.log.folder.absolute()) if config.log.folder else ""
@@ -59,7 +59,7 @@ class Driver:
         self.stopped: asyncio.Future[None] = self._loop.create_future()
 
         self.inbox = Inbox(self._turn_soon)
-        self.graphs = Graphs(self._disk, self.inbox.post)
+        self.graphs = Graphs(self.disk, self.inbox.post)
         self.members = Members(self)
         self.relay = Relay(self.members.workers)
         self.rotation = Rotation()
@@ -102,7 +102,7 @@ class Driver:
         for data in self.graphs:
             self.graphs.forget(data.id)
         self.logged.close()
-        self._disk.close()
+        self.disk.close()
 
     def status(self) -> StatusReport:
         process = DriverView(

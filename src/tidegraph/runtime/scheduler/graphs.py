@@ -1,5 +1,6 @@
 """The user data of every graph that the core still needs, and who may see it."""
 
+import functools
 import logging
 from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING
@@ -8,9 +9,9 @@ from tidegraph.net.credentials import Principal
 from tidegraph.protocol.jobs import Submit
 from tidegraph.protocol.scheduler_io import SpoolFailed
 from tidegraph.protocol.wire import BlobPiece, Preamble, PullBlob
+from tidegraph.runtime.scheduler.disk import Disk, Spool
 from tidegraph.runtime.scheduler.spools import (
     BlobSpool,
-    Disk,
     RecipeSpool,
     UploadSpool,
     missing_piece,
@@ -23,16 +24,18 @@ logger = logging.getLogger(__name__)
 
 
 class GraphData:
-    def __init__(self, submit: Submit, owner: Principal, user: str, disk: Disk) -> None:
+    def __init__(
+        self, submit: Submit, owner: Principal, user: str, spool: Callable[[], Spool]
+    ) -> None:
         self.id = submit.graph
         self.owner = owner
         self.user = user
         self.preamble = Preamble(self.id, b"", owner.id)
         self.briefed: set[int] = set()  # workers that have the preamble
-        self.recipes = RecipeSpool(disk, submit.tasks)
-        self.blobs = BlobSpool(disk)
+        self.recipes = RecipeSpool(spool(), submit.tasks)
+        self.blobs = BlobSpool(spool())
         self.key_blobs: list[int] = []
-        self.uploads = UploadSpool(disk)
+        self.uploads = UploadSpool(spool())
         self.delivery: Delivery | None = None  # to the client that hears about it now
         self.broken = False  # a spool has failed, and the core has been told
 
@@ -52,7 +55,9 @@ class Graphs:
         return iter(list(self._graphs.values()))
 
     def create(self, submit: Submit, owner: Principal, user: str) -> GraphData:
-        data = self._graphs[submit.graph] = GraphData(submit, owner, user, self._disk)
+        failed = functools.partial(self.spool_failed, submit.graph)
+        data = GraphData(submit, owner, user, lambda: Spool(self._disk, failed))
+        self._graphs[data.id] = data
         return data
 
     def forget(self, graph: int) -> None:
@@ -69,11 +74,11 @@ class Graphs:
             try:
                 return data.blobs.piece(pull)
             except OSError as error:
-                self.spool_failed(data, error)
+                self.spool_failed(data.id, error)
         return missing_piece(pull)
 
-    def spool_failed(self, data: GraphData, error: OSError) -> None:
-        if not data.broken:
+    def spool_failed(self, graph: int, error: OSError) -> None:
+        if (data := self._graphs.get(graph)) is not None and not data.broken:
             data.broken = True
             logger.error("the spool of graph %d failed: %s", data.id, error)
             self._post(SpoolFailed(data.id))

@@ -118,10 +118,7 @@ class WorkerSession(Party):
             raise ProtocolError("an upload's columns differ in length")
         if (data := self.driver.graphs.get(upload.graph)) is None:
             return
-        try:
-            data.uploads.add(upload)
-        except OSError as error:
-            self.driver.graphs.spool_failed(data, error)
+        data.uploads.add(upload)
         if data.delivery is not None:
             data.delivery.uploads_grew()
 
@@ -157,7 +154,7 @@ class WorkerSession(Party):
                     try:
                         outgoing += data.recipes.messages(message.first, message.tasks)
                     except OSError as error:
-                        graphs.spool_failed(data, error)
+                        graphs.spool_failed(data.id, error)
                         continue
             elif type(message) is DropGraph and (data := graphs.get(message.graph)) is not None:
                 data.briefed.discard(self.id)
