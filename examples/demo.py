@@ -19,13 +19,13 @@ from tidegraph import Client, Job, LocalCluster
 
 WORKERS = 4
 YEARS = 30
-DAYS_PER_CHUNK = 73
+DAYS_PER_CHUNK = 365
 
 
 def daily_temperature() -> xr.DataArray:
-    """Seasons, a warming of 0.2 K a decade, and weather, on a two-degree grid."""
+    """Seasons, a warming of 0.2 K a decade, and weather, on a three-degree grid."""
     days = pd.date_range("1991-01-01", f"{1990 + YEARS}-12-31")
-    grid = {"time": days, "lat": np.arange(-89.0, 90, 2), "lon": np.arange(0.0, 360, 2)}
+    grid = {"time": days, "lat": np.arange(-88.5, 90, 3), "lon": np.arange(0.0, 360, 3)}
     shape = tuple(map(len, grid.values()))
     noise = da.random.default_rng(0).normal(0, 3, shape, chunks=(DAYS_PER_CHUNK, -1, -1))
     weather = xr.DataArray(noise, grid)

@@ -35,9 +35,11 @@ def explain(
         case Ending.UNSTABLE:
             reason = "gave a different value when recomputed, and its old value had been used"
             return TaskError(key, f"{reason}; make it deterministic, for example with a seed")
+        case Ending.NO_SPACE if failed.amount:
+            limits = "the workers' memory and spill disks, or the scheduler's memory budget"
+            return ClusterError(f"there is no room for the {size} of job {job} in {limits}")
         case Ending.NO_SPACE:
-            where = "" if key is None else f" at task {key!r}"
-            return ClusterError(f"job {job} stopped{where}: the cluster's memory or disks are full")
+            return ClusterError(f"the scheduler could not write job {job} to its spool disk")
         case Ending.CANCELLED:
             return JobCancelled(f"job {job} was cancelled from elsewhere")
         case Ending.SOURCE_LOST:

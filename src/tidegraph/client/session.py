@@ -20,6 +20,8 @@ from tidegraph.protocol.wire import Answer, BlobPiece, PullBlob, Query, Schedule
 if TYPE_CHECKING:
     from tidegraph.client.flight import Flight
 
+_STILL_THERE = ". It is detached, so if only the link failed, Client.job can still collect it"
+
 
 class Session:
     def __init__(self, dialer: Dialer[SchedulerToClient], welcome: wire.Welcome) -> None:
@@ -95,7 +97,8 @@ class Session:
         self.ended = SchedulerUnavailable(f"nothing was submitted: {reason}")
         for flight in list(self.flights.values()):
             if flight.accepted.is_set():
-                flight.fail(GraphLost(f"job {flight.id} was lost: {reason}"))
+                hope = _STILL_THERE if flight.detached else ""
+                flight.fail(GraphLost(f"job {flight.id} was lost: {reason}{hope}"))
             else:
                 flight.fail(self.ended)
         for task in self._tasks:
