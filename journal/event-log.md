@@ -19,7 +19,7 @@ The instructions are not stored, since a replay makes them again.
 
 The recorded steps of a real 100,000-task stencil on 8 workers were also fed to fresh cores with
 the log on and off, five times each, alternately. The scheduler took 483-604 ms without and 502-669
-ms with, so its cost was lost in the noise. One worker, which ran about 14,500 of the tasks, took
+ms with, so its cost was lost in the noise. One worker, which ran about 14,700 of the tasks, took
 a median of 82 ms without and 98 ms with: 1.1 µs a task.
 
 A stencil of 2 million tasks left 41 B a task of steps and 8 B of key names in the scheduler's
@@ -72,7 +72,8 @@ snapshot is more than about a quarter of it, and a warning says so.
   small segments had all passed; it was found by reading the worker's state. Snapshots are now
   written breadth first (`flat_pickle`).
 * *That pickle streams arrays.* It does numpy's, but it copies an `array.array` and keeps every copy
-  until the end. Passing the buffer instead took a 1 GB snapshot from 2.0 s to 0.6 s.
+  until the end. Passing the buffer instead took a 1 GB snapshot from 2.0 s to 0.6 s, though
+  the old way varied fourfold between runs, so the surer gain is the memory.
 * *That the log's folder could wait for the first step.* Workers look for the scheduler's folder as
   they join, to log beside it, and the first to join found nothing.
 

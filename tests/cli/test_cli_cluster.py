@@ -7,16 +7,9 @@ from operator import add
 
 import psutil
 import pytest
-from command_line import Shell, eventually, waits_for
+from command_line import eventually, waits_for
 
 from tidegraph import Client, ClusterError, JobCancelled
-
-
-@pytest.fixture
-def shell(tmp_path):
-    shell = Shell(tmp_path)
-    yield shell
-    shell.close()
 
 
 def has_ended(process: psutil.Process) -> bool:

@@ -17,13 +17,6 @@ from tidegraph.eventlog.reader import find_logs
 from tidegraph.eventlog.retention import size_of
 
 
-@pytest.fixture
-def shell(tmp_path):
-    shell = Shell(tmp_path)
-    yield shell
-    shell.close()
-
-
 def compute_a_sum(client: Client, leaves: int) -> None:
     graph = {("leaf", i): (abs, -i) for i in range(leaves)}
     parts = range(0, leaves, 10)

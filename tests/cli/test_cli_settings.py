@@ -6,16 +6,9 @@ import subprocess
 import sys
 
 import pytest
-from command_line import Shell, eventually
+from command_line import eventually
 
 from tidegraph.cli import settings
-
-
-@pytest.fixture
-def shell(tmp_path):
-    shell = Shell(tmp_path)
-    yield shell
-    shell.close()
 
 
 @pytest.mark.parametrize(

@@ -1,0 +1,9 @@
+import pytest
+from command_line import Shell
+
+
+@pytest.fixture
+def shell(tmp_path):
+    shell = Shell(tmp_path)
+    yield shell
+    shell.close()
