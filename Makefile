@@ -36,7 +36,7 @@ soak: $(VENV)/.demo ## Simulate TRANSITIONS transitions of the production cores 
 	$(BIN)/tidegraph simulate --transitions $(TRANSITIONS) --jobs $(CORES) $(ARGS)
 
 chaos: $(VENV)/.dev ## Run clients against real processes under faults, and check the history
-	$(BIN)/python -m tests.chaos $(ARGS)
+	$(BIN)/python -m chaos run $(ARGS)
 
 bench: $(VENV)/.bench ## Compare with Dask distributed and Ray
 	$(BIN)/python -m benchmarks $(ARGS)
