@@ -107,11 +107,8 @@ async def chunks() -> None:
     for size, length in ((MB, 300), (10 * MB, 40), (100 * MB, 6)):
         for name, step in (("x + 1", (operator.add, 1)), ("arithmetic", (_arithmetic,))):
             times = {}
-            for variant in ("executor", "fresh segments", "default malloc"):
-                if variant == "default malloc":
-                    os.environ["MALLOC_PERTURB_"] = "0"  # any such setting leaves the heap alone
+            for variant in ("executor", "fresh segments"):
                 async with Bench() as bench:
-                    os.environ.pop("MALLOC_PERTURB_", None)
                     if variant == "fresh segments":
                         bench.store.pool._idle_limit = 0
                     chain = Chain(bench, (np.ones, size // 8), step, length, 1)

@@ -87,7 +87,7 @@ class Bench:
         self._arrived = asyncio.Event()
         self.store = Store(EPOCH, MEMORY, None, self._post)
         self._blobs = Blobs(self._pull, self.store.pool, MEMORY // 16)
-        self.slot = Slot(0, MEMORY, self.store, self._blobs, self._post, self.printed.append)
+        self.slot = Slot(0, self.store, self._blobs, self._post, self.printed.append)
         self.slot.extend_lease(clock() + 3600)
         return self
 

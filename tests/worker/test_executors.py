@@ -82,6 +82,16 @@ async def test_a_segment_that_a_task_still_maps_is_not_reused():
 
 
 @on_loop
+async def test_a_reused_segment_holds_exactly_its_new_value():
+    async with Bench() as bench:
+        for fill, length in enumerate([5_000_000, 5_200_000, 4_900_000, 3_000_000]):
+            graph = bench.load({"x": (lambda *a: {"x": np.full(*a)}, length, fill)})
+            array = (await bench.run(graph))["x"]["x"]
+            assert len(array) == length and (array == fill).all()
+            bench.store.delete([graph.names["x"]])
+
+
+@on_loop
 async def test_large_values_go_on_the_heap_when_descriptors_run_out():
     async with Bench() as bench:
         bench.store.pool._budget = 3

@@ -1,4 +1,4 @@
-"""An executor's start: ``python -c 'main()' SOCKET JOURNAL LIFELINE WORKER_PID EPOCH MEMORY``."""
+"""An executor's start: ``python -c 'main()' SOCKET JOURNAL LIFELINE WORKER_PID EPOCH``."""
 
 import contextlib
 import faulthandler
@@ -9,7 +9,7 @@ import sys
 import traceback
 from typing import Final, NoReturn
 
-from tidegraph.runtime.executor import current, heap
+from tidegraph.runtime.executor import current
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.journal import Journal
 from tidegraph.runtime.executor.runner import Runner
@@ -26,7 +26,7 @@ def main() -> NoReturn:
         os._exit(1)
 
 
-def _serve(socket: int, journal: int, lifeline: int, worker: int, epoch: int, memory: int) -> None:
+def _serve(socket: int, journal: int, lifeline: int, worker: int, epoch: int) -> None:
     # A notice of preemption reaches the whole job, and what to do about it is the worker's
     # business. These are handlers because a task's subprocesses would inherit SIG_IGN.
     for number in _WORKERS_SIGNALS:
@@ -38,7 +38,6 @@ def _serve(socket: int, journal: int, lifeline: int, worker: int, epoch: int, me
     with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "w") as score:
         score.write("500")  # if the kernel must kill, an executor's death loses no data
     faulthandler.enable(2)
-    heap.keep_freed_pages(memory)
 
     channel = Channel(socket)
     runner = Runner(channel, Journal(journal), worker, epoch)

@@ -51,7 +51,6 @@ class Child:
         self,
         journal: int,
         epoch: int,
-        memory_limit: int,
         received: Callable[[bytes], None],
         gone: Callable[[int], None],
     ) -> None:
@@ -69,7 +68,7 @@ class Child:
             ours.callback(os.close, self._lifeline)
             theirs.callback(os.close, lifeline)
             fds = far_end.fileno(), journal, lifeline
-            arguments = map(str, (*fds, os.getpid(), epoch, memory_limit))
+            arguments = map(str, (*fds, os.getpid(), epoch))
             self._process = subprocess.Popen(
                 [sys.executable, "-P", "-c", _PROGRAM, *arguments],
                 stdin=subprocess.DEVNULL,

@@ -57,7 +57,6 @@ class Slot:
     def __init__(
         self,
         index: int,
-        memory_limit: int,
         store: Store,
         blobs: Blobs,
         post: Callable[[WorkerStimulus], None],
@@ -65,7 +64,6 @@ class Slot:
     ) -> None:
         self.generation = 0
         self._index = index
-        self._memory_limit = memory_limit
         self._store = store
         self._blobs = blobs
         self._post = post
@@ -149,11 +147,7 @@ class Slot:
         self._started_at = clock()
         try:
             self._child = Child(
-                self._journal.fd,
-                self._store.pool.epoch,
-                self._memory_limit,
-                self._received,
-                self._gone,
+                self._journal.fd, self._store.pool.epoch, self._received, self._gone
             )
         except OSError as error:
             logger.warning("Cannot start an executor: %s", error)
