@@ -1,0 +1,139 @@
+"""What the modelled drivers of both cores share: batching, the timer, and checks on each step.
+
+Stimuli reach the core through a generator, which therefore runs between one ``apply`` and the
+next. That is where the state is compared before and after a stale message.
+"""
+
+import pickle
+from abc import ABC, abstractmethod
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any, Final
+
+from tidegraph.protocol.scheduler_io import WakeAt
+from tidegraph.sim import moves
+from tidegraph.sim.timeline import NEVER, Process, Violation, check
+
+if TYPE_CHECKING:
+    from tidegraph.sim.world import World
+
+_TWIN_STEPS: Final = 12
+
+
+class Driver(Process, ABC):
+    kind: str  # of core, for the report
+    core: Any
+
+    def __init__(self, world: "World", name: str, clock_offset: float) -> None:
+        super().__init__(world.timeline, name)
+        self.world = world
+        self.wake_at = NEVER
+        self._offset = clock_offset
+        self._clock = -NEVER
+        self._inbox: list[Any] = []
+        self._stepping = False
+        self._unaudited = 0
+        self._twin: Any = None
+        self._twin_steps = 0
+
+    def clock(self) -> float:
+        self._clock = max(self._clock, self.timeline.now + self._offset)
+        return self._clock
+
+    def post(self, stimulus: object) -> None:
+        self._inbox.append(stimulus)
+        self._step_soon()
+
+    @abstractmethod
+    def is_stale(self, stimulus: Any) -> bool:
+        """Judged from what this driver has seen, and never from the core's state."""
+
+    @abstractmethod
+    def note(self, stimulus: Any) -> None:
+        """The core has just applied this, and it was not stale."""
+
+    @abstractmethod
+    def forge(self) -> Any:
+        """A stimulus that might be stale by now, or None."""
+
+    @abstractmethod
+    def perform(self, instructions: list[Any]) -> None: ...
+
+    @abstractmethod
+    def audit(self) -> None: ...
+
+    def owed(self, stimulus: Any) -> tuple[str, ...]:
+        """The core's fields that may change because even a stale message must be answered."""
+        return ()
+
+    def set_timer(self, wake: WakeAt) -> None:
+        self.wake_at = wake.time
+        self.after(max(0.0, wake.time - self.clock()), self._ring, wake.time)
+
+    def _ring(self, time: float) -> None:
+        if time == self.wake_at:
+            self.wake_at = NEVER
+            self._clock = max(self._clock, time)  # whatever the rounding, a timer is never early
+            self._step_soon()
+
+    def _step_soon(self) -> None:
+        if not self._stepping:
+            self._stepping = True
+            self.after(self.world.turn(), self._step)
+
+    def _step(self) -> None:
+        world, now = self.world, self.clock()
+        conditions = world.conditions
+        stimuli, self._inbox, self._stepping = self._inbox, [], False
+        forged, chance = None, world.rng.random()
+        if chance < conditions.forgery_rate:
+            forged = self.forge()
+            if forged is not None and self.is_stale(forged):
+                stimuli.insert(0, forged)
+        elif 1 - chance < conditions.snapshot_rate and self._twin is None:
+            self._twin = pickle.loads(pickle.dumps(self.core, pickle.HIGHEST_PROTOCOL))
+            self._twin_steps = _TWIN_STEPS
+            world.tally["snapshots restored"] += 1
+
+        if world.observer is not None:
+            world.observer.heard(self, stimuli)
+        instructions = self.core.step(now, self._screen(stimuli, forged))
+        if world.observer is not None:
+            world.observer.decided(self, instructions)
+        if self._twin is not None:
+            self._step_twin(now, stimuli, instructions)
+        self.perform(instructions)
+
+        world.steps += 1
+        self._unaudited += 1
+        if self._unaudited >= conditions.audit_stride and self.alive:
+            self._unaudited = 0
+            world.audits += 1
+            self.audit()
+
+    def _screen(self, stimuli: list[Any], forged: object) -> Iterator[Any]:
+        for stimulus in stimuli:
+            if not self.is_stale(stimulus):
+                yield stimulus
+                self.note(stimulus)
+                continue
+            before = self._image(stimulus)
+            yield stimulus
+            if self._image(stimulus) != before:
+                raise Violation(f"a stale message changed {self.name}: {stimulus}")
+            message = stimulus.messages[0] if hasattr(stimulus, "messages") else stimulus
+            counts = self.world.injected if stimulus is forged else self.world.natural
+            counts[f"{self.kind}: {type(message).__name__}"] += 1
+
+    def _image(self, stimulus: object) -> bytes:
+        state = dict(vars(self.core))
+        for name in ("counters", *self.owed(stimulus)):
+            del state[name]
+        return pickle.dumps(state, pickle.HIGHEST_PROTOCOL)
+
+    def _step_twin(self, now: float, stimuli: list[Any], instructions: list[Any]) -> None:
+        with moves.uncounted():
+            theirs = self._twin.step(now, stimuli)
+        check(theirs == instructions, "a snapshot decided otherwise:", self.name, theirs)
+        self._twin_steps -= 1
+        if not self._twin_steps:
+            self._twin = None

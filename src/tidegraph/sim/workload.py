@@ -1,0 +1,222 @@
+"""Seeded clusters, graphs and clients.
+
+Each run turns on a random few of the features, rather than a little of all of them: a run with
+everything in it mostly fails its graphs early, and reaches nothing deep.
+"""
+
+from math import exp, log
+from random import Random
+from typing import Final
+
+from tidegraph.protocol.names import NONE_SIZE
+from tidegraph.protocol.scheduler_io import SchedulerSettings
+from tidegraph.sim import shapes
+from tidegraph.sim.client import Client
+from tidegraph.sim.plans import Job, Plan
+from tidegraph.sim.worker import Machine
+from tidegraph.sim.world import Conditions, World
+
+_FEATURES: Final = {
+    "nones": 0.4,
+    "random": 0.4,
+    "unstable": 0.25,
+    "writes": 0.35,
+    "raises": 0.15,
+    "crashes": 0.15,
+    "at_most_once": 0.15,
+    "greedy": 0.12,
+    "persist": 0.3,
+    "detach": 0.15,
+    "tight": 0.3,
+    "uneven": 0.3,
+}
+_FOREVER: Final = 1 << 30
+
+
+def log_uniform(rng: Random, low: float, high: float) -> float:
+    return exp(rng.uniform(log(low), log(high)))
+
+
+class Workload:
+    def __init__(self, rng: Random) -> None:
+        self._rng = rng
+        self.features = [name for name, chance in _FEATURES.items() if rng.random() < chance]
+        scale = rng.choices(((3, 40), (40, 500), (3000, 6000)), (70, 28.5, 1.5))[0]
+        self._tasks = int(log_uniform(rng, *scale))
+        self._seconds = rng.choices((2e-5, 1e-3, 0.05, 1.0, 10.0), (40, 25, 20, 10, 5))[0]
+        self._seconds = min(self._seconds, 400 / self._tasks)
+        self._size = rng.choice((8, 2000, 100_000, 4 << 20))
+        self._memory = 16 << 30
+        if "tight" in self.features or "greedy" in self.features:
+            self._size = max(self._size, 2000)
+            self._memory = self._size * rng.choice((12, 30, 100))
+        self._workers = rng.choice((1, 2, 2, 3, 3, 4, 5, 8)) + rng.choice((0, self._tasks // 300))
+        self._machines = 0
+        self.plans: list[Plan] = []
+        for _ in range(rng.choice((1, 1, 2, 3)) + ("persist" in self.features)):
+            self.plans.append(self._plan())
+        self.tasks = sum(len(plan.inputs) for plan in self.plans)
+        self.conditions = self._conditions()
+
+    def machine(self) -> Machine:
+        rng = self._rng
+        self._machines += 1
+        memory = self._memory * (rng.choice((1, 1, 4)) if "uneven" in self.features else 1)
+        host = f"host{rng.randint(1, 3)}"
+        slots = rng.choice((1, 1, 1, 2, 4))
+        return Machine(f"w{self._machines}", host, slots, memory, rng.uniform(-100, 100))
+
+    def _conditions(self) -> Conditions:
+        rng = self._rng
+        settings = SchedulerSettings(
+            lease=rng.choice((15.0, 15.0, 6.0)),
+            memory_budget=rng.choice((12 << 30, 500_000, 1_000_000)),
+            slice_size=max(rng.choice((1, 2, 5, 30, 4000, 4000)), self._tasks // 20),
+            wide=rng.choice((2, 4, 16, 512, 512)),
+            checkpoint_seconds=rng.choice((0.0, 0.5, 0.5, 4 * self._seconds, 1e-3)),
+        )
+        return Conditions(
+            settings,
+            latency=log_uniform(rng, 5e-5, 5e-3),
+            turn=log_uniform(rng, 1e-5, 2e-3),
+            jitter=rng.choice((0.5, 4.0)),
+            audit_stride=1 if self.tasks <= 60 else self.tasks // 10,
+            forgery_rate=min(0.03, 2 / self.tasks),
+            snapshot_rate=min(0.003, 0.2 / self.tasks),
+        )
+
+    def _plan(self) -> Plan:
+        rng, features = self._rng, self.features
+        count = max(1, int(self._tasks * rng.choice((1, 1, rng.random()))))
+        make = rng.choice(shapes.SHAPES)
+        shape = make(rng, count)
+        if rng.random() < 0.75:
+            shape = shapes.depth_first(shape)
+        tasks = range(len(shape))
+        groups = [min(len(inputs), 3) for inputs in shape]
+        pace = [self._seconds * log_uniform(rng, 0.2, 3) for _ in range(4)]
+        bulk = [rng.choice((8, self._size, self._size, self._size // 4)) for _ in range(4)]
+        plan = Plan(
+            f"{make.__name__}{len(self.plans)}",
+            shape,
+            [pace[group] * (0.5 + rng.random()) for group in groups],
+            [bulk[group] for group in groups],
+            groups,
+            outputs=self._some(tasks) if rng.random() < 0.4 else set(),
+            priority=rng.choice((0, 0, 1)),
+        )
+        for task in self._some(tasks, 3):
+            plan.seconds[task] = min(rng.choice((3, 30, 300)) * plan.seconds[task], 90.0)
+            plan.sizes[task] = rng.choice((8, 4096, 4097, 2 * self._size))
+        if rng.random() < 0.9:
+            self._shrink_wide_inputs(plan)
+        self._add_quirks(plan, tasks)
+        sources = [other for other in self.plans if other.persist]
+        if sources and rng.random() < 0.9:
+            self._add_imports(plan, sources)
+        plan.persist = "persist" in features and (not self.plans or rng.random() < 0.3)
+        if "detach" in features and not plan.persist and not plan.imports:
+            plan.keep_seconds = rng.choice((0.5, 5.0, 20.0))
+        return plan
+
+    def _some(self, tasks: range | list[int], most: int = _FOREVER) -> set[int]:
+        count = self._rng.choice((1, 1, 2, 3, len(tasks) // 8, len(tasks) // 2))
+        return set(self._rng.sample(tasks, min(count, most, len(tasks))))
+
+    def _shrink_wide_inputs(self, plan: Plan) -> None:
+        """Most graphs should fit, or a tight cluster would do nothing but refuse them."""
+        for inputs in plan.inputs:
+            if len(inputs) > 3:
+                for x in inputs:
+                    plan.sizes[x] = min(plan.sizes[x], max(1, self._memory // 2 // len(inputs)))
+
+    def _add_quirks(self, plan: Plan, tasks: range) -> None:
+        rng, features = self._rng, self.features
+        if "random" in features:
+            plan.random = self._some(tasks[: rng.choice((3, len(tasks)))], 50)
+        if "unstable" in features:
+            plan.unstable = self._some(tasks, 50)
+        if "writes" in features:
+            plan.writes = self._some(tasks) | self._some(sorted(plan.outputs))
+            for task in sorted(plan.writes):
+                if rng.random() < 0.7:
+                    plan.sizes[task] = NONE_SIZE
+        if "nones" in features:
+            for task in self._some(tasks):
+                plan.sizes[task] = NONE_SIZE
+        if "at_most_once" in features:
+            plan.at_most_once = self._some(tasks, 20)
+        if "raises" in features:
+            plan.retries = rng.choice((0, 2, 2, 3))
+            plan.raises = {task: rng.choice((1, 1, 2, 3)) for task in sorted(self._some(tasks, 5))}
+            plan.task_retries = dict.fromkeys(sorted(self._some(sorted(plan.raises))), 3)
+        if "crashes" in features:
+            times = (1, 1, 1, 2, 2, _FOREVER)
+            plan.crashes = {task: rng.choice(times) for task in sorted(self._some(tasks, 4))}
+        if "greedy" in features:
+            for task in sorted(self._some(tasks, 8)):
+                plan.leaks[task] = int(self._memory * rng.uniform(0.05, 0.4))
+            for task in sorted(self._some(tasks, 2)):
+                plan.appetite[task] = int(self._memory * rng.uniform(0.2, 1.2))
+                plan.seconds[task] = max(plan.seconds[task], 0.3)
+
+    def _add_imports(self, plan: Plan, sources: list[Plan]) -> None:
+        rng = self._rng
+        roots = [task for task, inputs in enumerate(plan.inputs) if not inputs]
+        for task in roots if rng.random() < 0.5 else sorted(self._some(roots)):
+            source = rng.choice(sources)
+            output = rng.choice(sorted(source.outputs))
+            plan.imports[task] = source, output
+            plan.sizes[task] = source.sizes[output]
+        for quirk in (plan.random, plan.unstable, plan.writes, plan.at_most_once):
+            quirk.difference_update(plan.imports)
+
+    def start(self, world: World) -> float:
+        """Add the workers and schedule the clients. Returns when the last of them will act."""
+        rng = self._rng
+        for _ in range(self._workers):
+            world.add_worker(self.machine())
+        span = self._seconds * self._tasks / self._workers + 20 * self.conditions.latency
+        shared = world.add_client("ada")  # persisted graphs and their importers
+        time = last = 0.0
+        for plan in self.plans:
+            upload = rng.choice((0.0, 0.0, min(2.0, span * rng.random())))
+            world.outside.after(time, self._submit, world, shared, plan, upload)
+            if plan.keep_seconds:
+                leave = time + upload + span * rng.random()
+                attach = leave + rng.choice((0.0, span, 3.0)) * rng.random()
+                world.outside.after(leave, self._detach, world, plan)
+                world.outside.after(attach, self._attach, world, plan)
+                last = max(last, attach)
+            last = max(last, time + upload)
+            time += rng.choice((0.0, 0.3, 1.5)) * span * rng.random()
+        for plan in self.plans:
+            if plan.persist and rng.random() < 0.3:
+                last = max(last, time)
+                world.outside.after(time, self._free, world, shared, plan)
+        return last
+
+    def _submit(self, world: World, client: Client, plan: Plan, upload_seconds: float) -> None:
+        rng = self._rng
+        if not (plan.persist or plan.imports) and (plan.keep_seconds or rng.random() < 0.5):
+            client = world.add_client(rng.choice(("ada", "bo", "cy")), rng.choice((1.0, 3.0)))
+        if client.alive:
+            client.submit(plan, rng.choice((1, 1, 2, 5)), upload_seconds)
+
+    def _free(self, world: World, client: Client, plan: Plan) -> None:
+        if plan.name in world.jobs:
+            client.close(world.jobs[plan.name])
+
+    def _detach(self, world: World, plan: Plan) -> None:
+        if client := _submitter(world, world.jobs[plan.name]):
+            client.leave()
+
+    def _attach(self, world: World, plan: Plan) -> None:
+        job = world.jobs[plan.name]
+        if (client := _submitter(world, job)) and job.outcome == "abandoned":
+            world.add_client(client.user).attach(job)
+
+
+def _submitter(world: World, job: Job) -> Client | None:
+    """None if the job belongs to an earlier epoch."""
+    return next((c for c in world.scheduler.clients.values() if job in c.submitted), None)
