@@ -16,6 +16,7 @@ from tidegraph.core.worker.state import (
     FETCHING,
     GONE,
     MEMORY,
+    NEVER,
     REMOTE,
     WANTED,
     Link,
@@ -129,7 +130,7 @@ def on_fetch_failed(w: WorkerState, failed: FetchFailed) -> None:
         link.retry_at = w.now + RETRY_DELAY
     if transfer.relay:
         link.failures = 0
-        link.relay_until = link.relay_spell = 0.0
+        link.relay_until, link.relay_spell = -NEVER, 0.0
         _give_up_on(w, [link.peer.worker])
     elif failed.timed_out or link.failures > 1:
         w.counters["turns to the relay"] += 1

@@ -186,10 +186,10 @@ def _execute(w: WorkerState, slot: Slot, batch: dict[int, Run]) -> None:
 def on_grant(w: WorkerState, grant: Grant) -> None:
     run = w.runs[grant.assignment]
     slot = next(slot for slot in w.slots if slot.reserved is run)
-    slot.reserved = None
     if slot.dying or w.now >= w.lease_until:
         hand_back(w, [run])
     else:
+        slot.reserved = None
         _execute(w, slot, {run.name: run})
 
 

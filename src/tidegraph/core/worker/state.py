@@ -184,9 +184,9 @@ class Link:
         self.queue: list[Value] = []  # values that are no longer wanted linger
         self.transfer: Transfer | None = None
         self.failures = 0
-        self.retry_at = 0.0
+        self.retry_at = -NEVER
         self.patience = patience
-        self.relay_until = 0.0
+        self.relay_until = -NEVER
         self.relay_spell = 0.0
 
 
