@@ -10,7 +10,7 @@ from typing import NoReturn
 
 import click
 
-from tidegraph.cli import forensics, operate, serve, users
+from tidegraph.cli import forensics, operate, serve, simulate, users
 from tidegraph.errors import TidegraphError
 from tidegraph.version import VERSION
 
@@ -26,6 +26,7 @@ from tidegraph.version import VERSION
         forensics.why,
         forensics.replay,
         forensics.timeline,
+        simulate.simulate,
         users.user,
     ],
     context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},

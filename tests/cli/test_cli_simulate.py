@@ -1,0 +1,8 @@
+"""The simulator, as the command line runs it."""
+
+
+def test_a_simulation_is_the_same_in_any_number_of_processes_and_under_any_hash_seed(shell):
+    command = ("simulate", "--seed", 3, "--transitions", 5000)
+    report = shell.succeed(*command, PYTHONHASHSEED="1")
+    assert "Passed: " in report
+    assert shell.succeed(*command, "--jobs", 2, PYTHONHASHSEED="2") == report
