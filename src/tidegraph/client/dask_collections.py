@@ -1,28 +1,46 @@
 """Turn Dask collections into one graph, and its results back into the caller's arguments.
 
 Dask optimises collections of one kind together, and then returns the results grouped by kind:
-``dask.compute(array, delayed, array)`` can swap its last two. Collections that are already
-grouped come back as they went in, so they are grouped here and put back in order afterwards.
+``dask.compute(array, delayed, array)`` can swap its last two, on any scheduler. Collections that
+are already grouped come back as they went in, so they are grouped here and put back in order
+afterwards. While a client is open, ``dask.compute`` and ``dask.persist`` unpack this way too.
 """
 
 from collections.abc import Callable, Sequence
-from typing import Any
+from functools import partial
+from typing import Any, Final
 
 import dask.base
 from dask._expr import Expr, FinalizeCompute
 from dask.core import flatten
 from dask.delayed import Delayed
 
+_unpack_as_found: Final[Callable[..., Any]] = dask.base.unpack_collections
+
+
+def unpack_by_kind(*arguments: Any, **options: Any) -> tuple[list[Any], Callable[..., Any]]:
+    """Like Dask's ``unpack_collections``, but with collections of one kind next to each other."""
+    found, repack = _unpack_as_found(*arguments, **options)
+    kinds = [_optimizer(collection) for collection in found]
+    order = sorted(range(len(found)), key=lambda index: kinds.index(kinds[index]))
+    return [found[index] for index in order], partial(_repack_in_order, repack, order)
+
+
+def _repack_in_order(repack: Callable[..., Any], order: list[int], results: Sequence[Any]) -> Any:
+    by_place = dict(zip(order, results, strict=True))
+    return repack([by_place[place] for place in range(len(order))])
+
+
+def keep_argument_order(wanted: bool) -> None:
+    dask.base.unpack_collections = unpack_by_kind if wanted else _unpack_as_found  # type: ignore[assignment]
+
 
 class Arguments:
     """The collections found among some arguments, however deeply nested."""
 
     def __init__(self, arguments: Sequence[Any], optimize: bool) -> None:
-        found, self._repack = dask.base.unpack_collections(*arguments)  # type: ignore[no-untyped-call]
-        kinds = [_optimizer(collection) if optimize else None for collection in found]
-        self._order = sorted(range(len(found)), key=lambda index: kinds.index(kinds[index]))
+        self._collections, self._repack = unpack_by_kind(*arguments)
         self._optimize = optimize
-        self._collections = [found[index] for index in self._order]
 
     def graph(self) -> tuple[Any, list[Any]]:
         """An optimised graph, and the key of each collection's final value."""
@@ -44,8 +62,7 @@ class Arguments:
 
     def restore(self, results: Sequence[Any]) -> tuple[Any, ...]:
         """The arguments, with each collection replaced by its result."""
-        by_place = dict(zip(self._order, results, strict=True))
-        return tuple(self._repack([by_place[place] for place in range(len(by_place))]))
+        return tuple(self._repack(results))
 
     def restore_one(self, results: Sequence[Any]) -> Any:
         return self.restore(results)[0]

@@ -9,6 +9,8 @@ from typing import Any, Final
 
 import dask.config
 
+from tidegraph.client.dask_collections import keep_argument_order
+
 TASK_BASED: Final = {"dataframe.shuffle.method": "tasks", "array.rechunk.method": "tasks"}
 """Dask's other methods pass data through local files or through its own cluster's plugins."""
 
@@ -22,6 +24,7 @@ def claim(claimant: object, settings: dict[str, Any]) -> None:
         for name, value in settings.items():
             _claims.setdefault(name, {})[claimant] = value
             _originals.setdefault(name, dask.config.set({name: value}))
+        keep_argument_order(True)
 
 
 def withdraw(claimant: object) -> None:
@@ -33,3 +36,4 @@ def withdraw(claimant: object) -> None:
                 dask.config.set({name: list(claims.values())[-1]})
             else:
                 _originals.pop(name).__exit__(None, None, None)  # type: ignore[no-untyped-call]
+        keep_argument_order(bool(_originals))
