@@ -8,6 +8,7 @@ import socket
 import time
 from collections import defaultdict
 from collections.abc import Mapping
+from functools import partial
 
 import msgspec
 import psutil
@@ -61,7 +62,7 @@ class Driver:
         self.inbox = Inbox(self._turn_soon)
         self.graphs = Graphs(self.disk, self.inbox.post)
         self.members = Members(self)
-        self.relay = Relay(self.members.workers)
+        self.relay = Relay(self.members.workers, partial(views.is_responsive, self.core))
         self.rotation = Rotation()
         self.received: defaultdict[type, int] = defaultdict(int)
         self.sent: defaultdict[type, int] = defaultdict(int)

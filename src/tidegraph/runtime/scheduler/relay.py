@@ -2,7 +2,7 @@
 
 import itertools
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from tidegraph.net.credentials import Role
@@ -22,8 +22,9 @@ class _Owed(NamedTuple):
 
 
 class Relay:
-    def __init__(self, workers: Mapping[int, Party]) -> None:
+    def __init__(self, workers: Mapping[int, Party], responsive: Callable[[int], bool]) -> None:
         self._workers = workers
+        self._responsive = responsive
         self._tickets = itertools.count(1)
         self._owed: dict[int, dict[int, _Owed]] = {}  # by holder, then by our own ticket
         self._pulls: Counter[Party] = Counter()
@@ -36,6 +37,7 @@ class Relay:
         if (
             holder is None
             or holder.stream.link is None
+            or not self._responsive(holder.id)  # frozen, most likely: don't keep a slot waiting
             or self._pulls[requester] >= _MOST_PULLS
             or requester.stream.backlog >= _MOST_BACKLOG
         ):
