@@ -1,0 +1,96 @@
+"""A TCP proxy that can delay, stall, reset and corrupt what passes through it."""
+
+import asyncio
+import contextlib
+import socket
+import time
+from dataclasses import dataclass
+
+_CHUNK = 1 << 18
+_WINDOW = 64  # chunks in flight, each way
+_LARGE = 1 << 14  # a chunk this long is mostly a value's bytes
+
+
+@dataclass
+class Way:
+    """One direction of a link."""
+
+    delay: float = 0.0
+    stalled: bool = False  # as when packets are lost: nothing arrives, and nobody is told
+    corrupting: bool = False
+
+
+class Link:
+    """Carries every connection from ``listener`` to ``target``."""
+
+    def __init__(self, listener: socket.socket, target: tuple[str, int]) -> None:
+        self.port: int = listener.getsockname()[1]
+        self.out, self.back = Way(), Way()  # from the end that dialed, and to it
+        self.resetting = False
+        self._listener = listener
+        self._target = target
+        self._connections: set[asyncio.Task[None]] = set()
+
+    async def open(self) -> "Link":
+        self._server = await asyncio.start_server(self._accept, sock=self._listener, limit=_CHUNK)
+        return self
+
+    def reset(self) -> None:
+        """Break every connection, and lose what was in flight."""
+        for connection in self._connections:
+            connection.cancel()
+
+    def heal(self) -> None:
+        self.resetting = False
+        for way in (self.out, self.back):
+            way.delay, way.stalled, way.corrupting = 0.0, False, False
+
+    def refuse(self) -> None:
+        """Stop listening. What is in flight still arrives."""
+        self._server.close()
+
+    def _accept(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        if self.resetting:
+            writer.transport.abort()
+            return
+        connection = asyncio.create_task(self._connect(reader, writer))
+        self._connections.add(connection)
+        connection.add_done_callback(self._connections.discard)
+        connection.add_done_callback(lambda _: writer.close())
+
+    async def _connect(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.suppress(OSError):
+            far_reader, far_writer = await asyncio.open_connection(*self._target, limit=_CHUNK)
+            with contextlib.closing(far_writer):
+                await asyncio.gather(
+                    _carry(reader, far_writer, self.out), _carry(far_reader, writer, self.back)
+                )
+
+
+async def _carry(source: asyncio.StreamReader, sink: asyncio.StreamWriter, way: Way) -> None:
+    flight: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(_WINDOW)
+
+    async def take() -> None:
+        with contextlib.suppress(OSError):
+            while data := await source.read(_CHUNK):
+                await flight.put((time.monotonic(), data))
+        await flight.put((time.monotonic(), b""))
+
+    taking = asyncio.create_task(take())
+    try:
+        while True:
+            sent, data = await flight.get()
+            while way.stalled or time.monotonic() < sent + way.delay:
+                await asyncio.sleep(0.02)
+            if not data or sink.is_closing():
+                return
+            if way.corrupting and len(data) >= _LARGE:
+                middle = len(data) // 2
+                data = data[:middle] + bytes([data[middle] ^ 0x10]) + data[middle + 1 :]
+            sink.write(data)
+            await sink.drain()
+    except OSError:
+        pass
+    finally:
+        taking.cancel()
+        sink.close()

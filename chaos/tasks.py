@@ -1,0 +1,128 @@
+"""What the graphs' tasks do. Clients ship this to the workers; the serial run calls it directly."""
+
+import ctypes
+import json
+import os
+import resource
+import signal
+import threading
+import time
+
+import numpy as np
+import xxhash
+
+from tidegraph import current_task
+
+Seen = dict[str, set[int]]  # for each random task upstream, the values that got this far
+Traced = tuple[Seen, bytes]  # and padding
+
+
+def rest(seconds: float) -> None:
+    """Take time on a cluster, and none in the serial run."""
+    if seconds and current_task() is not None:
+        time.sleep(seconds)
+
+
+def digest(value: object) -> bytes:
+    if isinstance(value, np.ndarray):
+        form = f"{value.dtype}{value.shape}".encode()
+        return xxhash.xxh3_128_digest(form + xxhash.xxh3_128_digest(np.ascontiguousarray(value)))
+    if isinstance(value, list | tuple):
+        return xxhash.xxh3_128_digest(b"".join(map(digest, value)))
+    if isinstance(value, set | frozenset):
+        return digest(sorted(value))
+    return xxhash.xxh3_128_digest(value if isinstance(value, bytes) else repr(value).encode())
+
+
+def mix(salt: int, size: int, pause: float, *inputs: object) -> bytes | np.ndarray:
+    """About ``size`` bytes that depend on every byte of every input, and on their order."""
+    rest(pause)
+    mixed = digest((salt, *inputs))
+    if size <= 1024:
+        return mixed * (size // 16)
+    return np.random.PCG64(int.from_bytes(mixed)).random_raw(size // 8)
+
+
+def words(salt: int, pause: float, *inputs: set[str]) -> set[str]:
+    """Always the same set, filled in a different order each time, so that its pickle varies."""
+    rest(pause)
+    stem = digest((salt, *inputs)).hex()
+    return {f"{stem}{number}" for number in np.random.default_rng().permutation(200)}
+
+
+def scribble(salt: int, pause: float, victim: np.ndarray | list[int]) -> np.ndarray | list[int]:
+    """Change the input in place, and only then take the time in which to be interrupted."""
+    if isinstance(victim, list):
+        victim.append(salt)
+    else:
+        victim *= np.uint64(3)
+        victim += np.uint64(salt)
+    rest(pause)
+    return victim
+
+
+def hold_the_gil(seconds: int, value: object) -> bytes:
+    if current_task() is not None:
+        ctypes.PyDLL(None).sleep(seconds)
+    return digest(value)
+
+
+def fail(manner: int, *inputs: object) -> object:
+    if manner < len(EXCEPTIONS):
+        raise EXCEPTIONS[manner]("planted")
+    if manner == len(EXCEPTIONS):
+        return threading.Lock()  # which cannot be pickled
+    if manner == len(EXCEPTIONS) + 1:
+        os._exit(3)
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    signal.raise_signal(signal.SIGSEGV)
+    return None
+
+
+EXCEPTIONS = (ValueError, KeyError, ConnectionError, FileNotFoundError, TimeoutError)
+MANNERS = len(EXCEPTIONS) + 3
+
+
+def union(*inputs: Traced) -> Seen:
+    seen: Seen = {}
+    for upstream, _ in inputs:
+        for name, values in upstream.items():
+            seen.setdefault(name, set()).update(values)
+    return seen
+
+
+def carry(size: int, pause: float, *inputs: Traced) -> Traced:
+    """Pass on all that the inputs saw. If two runs of a random task are mixed, it will show."""
+    rest(pause)
+    return union(*inputs), bytes(size)
+
+
+def draw(number: int, size: int, pause: float, *inputs: Traced) -> Traced:
+    seen, padding = carry(size, pause, *inputs)
+    return seen | {f"draw-{number}": {int.from_bytes(os.urandom(6))}}, padding
+
+
+def write(history: str, job: str, pause: float, source: Traced, *after: object) -> None:
+    """Append a ``Wrote`` event."""
+    task = current_task()
+    assert task is not None
+    ((value,),) = source[0].values()
+    event = {"event": "Wrote", "time": time.time(), "job": job, "key": repr(task.key)}
+    event |= {"token": task.fencing_token, "value": value, "worker": os.getppid()}
+    with open(history, "ab", buffering=0) as file:
+        file.write(json.dumps(event).encode() + b"\n")
+    rest(pause)
+
+
+def write_and_pass_on(history: str, job: str, pause: float, source: Traced) -> Traced:
+    write(history, job, pause, source)
+    return source
+
+
+def slow_block(block: np.ndarray, pause: float) -> np.ndarray:
+    rest(pause)
+    return block * 7 % 1009
+
+
+def smear(block: np.ndarray) -> np.ndarray:
+    return block + np.roll(block, 1, 0) + np.roll(block, -1, 1)
