@@ -33,7 +33,6 @@ _NAME: Final = "tidegraph-value"
 _STAMP: Final = struct.Struct("<QQQ40x")  # epoch, value, size; padded to keep arrays aligned
 _HEADER: Final = _STAMP.size
 _COPY_BELOW: Final = 256 << 10  # reading this little is cheaper than mapping it
-_MAP_TO_WRITE: Final = 32 << 20  # past the caches, memcpy beats the kernel's copy
 _MOST_SEGMENTS: Final = 50_000  # one task may map them all, and Linux allows 65,530 mappings
 _POPULATE_WRITE: Final = 23  # MADV_POPULATE_WRITE, which older kernels refuse harmlessly
 
@@ -129,17 +128,10 @@ def fill_segment(
     """Write a value into a spare segment that another process has lent."""
     own = os.open(f"/proc/{pid}/fd/{fd}", os.O_RDWR)
     try:
-        has_pages = size >= _MAP_TO_WRITE and os.fstat(own).st_size > 0.9 * size
         os.ftruncate(own, _HEADER + size)
-        if has_pages:
-            rest = _map(own, size, mmap.MAP_SHARED | mmap.MAP_POPULATE)
-            for part in parts:
-                rest[: len(part)] = part
-                rest = rest[len(part) :]
-        else:
-            offset = _HEADER
-            for part in parts:
-                offset = write_at(own, part, offset)
+        offset = _HEADER
+        for part in parts:
+            offset = write_at(own, part, offset)
         os.pwrite(own, _STAMP.pack(epoch, value, size), 0)
     finally:
         os.close(own)
