@@ -1,0 +1,69 @@
+# The scheduler's process: what a message costs, and what stalls the loop
+
+One event loop serves 800 workers and 60 clients, and must never be away from them for 100 ms.
+The core slices its own work, but that bounds nothing if the driver hands it a million reports or
+reads half a gigabyte first.
+
+All figures come from `python -m benchmarks messages | uploads | detection`, on a 32-core virtual
+machine that other work was sharing, at a load average of 10 to 30. Each is one run unless a range
+is given. A stall is the longest gap between the ticks of a 10 ms timer, so it includes any time
+for which the system did not run the process.
+
+## Sixty clients upload two million tasks each, at once
+
+| Driver | Seconds | Longest stall | Slowest query from another client |
+|---|---|---|---|
+| Read and step whatever has arrived | 31 | 6,707 ms | 6.6 s |
+| Step a bounded batch a turn | 28.5 | 1,088 ms | 21 s |
+| ... and pace bulk reads | 36.6 | 133 ms | 152 ms |
+| ... and write spools from a thread, one structure chunk a batch (**chosen**) | 25.7 | 88 ms | 97 ms |
+| The same, with TLS | 31.4 | 81 ms | 77 ms |
+
+The first two rows are the third with `BATCH_COST` unlimited or the pacer removed. The third is
+commit c4c7c17. The last two ran with a stack sampler in the process.
+
+Bounding the step alone made things worse for everyone else: the backlog moved from the kernel,
+where it is per connection, into one queue, and a query waited behind all of it. So bulk readers
+are paused while the core is behind, and resumed four to a turn. Small reads are never paused.
+
+I had guessed that a megabyte of structure cost the core a few milliseconds, and let four into a
+batch. Sampling the stack during stalls showed batches of 70 to 90 ms. The same sampling found
+`pwrite` blocking (see `spools.md`), and the event log's own write blocking once for 90 ms. That
+one can still happen: a step must be logged before it is acted on.
+
+The parked graphs took 79 bytes a task, and 9 remained after they were cancelled.
+
+## Eight hundred workers join with TLS
+
+Accepting 32 connections a turn was meant to bound this, and did not: the costly step comes when
+the client's first bytes arrive, and those came in bursts, for stalls of 152 to 228 ms. Now a
+stranger costs nothing until it has spoken, and then 16 a turn begin their handshakes: 42 to 78 ms.
+
+## A message
+
+Processor time of the scheduler's process, with 800 connections from scripted workers:
+
+| Reports | Tasks/s | Core and log, a task | Driver and kernel, a task |
+|---|---|---|---|
+| About 19 tasks each | 93,000-108,000 | 6.0-7.2 µs | 3.0-3.5 µs |
+| ... with TLS | 97,000-105,000 | 6.1-6.4 µs | 3.4-3.9 µs |
+| One task each | 21,000-24,000 | 24-26 µs | 19-21 µs |
+| ... with TLS | 20,000 | 25 µs | 25-26 µs |
+
+**That misses the target of 50,000 one-task messages a second.** In a sampled profile, 46% is the
+core, 17% the call that writes to a socket, 9% the loop's polling and reading, and the rest is flat:
+no line of the driver reaches 2%. Moving sockets to another process could win the 26% and part of
+the rest, which would not be enough unless the core's cost for a lone report halved too.
+
+The batched runs also stalled, for 66 to 234 ms. In the two long stalls that were sampled, the
+commonest place was the core's search for superseded checkpoints.
+
+## Noticing a death
+
+A broken connection proves nothing, so the driver dials the worker's own port. A refusal, or a
+later incarnation's answer, ends the worker without waiting for its lease. From SIGKILL to that
+step took a median of 4 ms in one run and 7.5 ms in another, and 13 ms at worst, over 30 kills.
+
+A refusal counts only while the control link is down, since a firewall can refuse on a living
+worker's behalf. A worker behind such a firewall is therefore lost if its link drops even briefly.
+That costs recomputation, never an answer.
