@@ -6,6 +6,8 @@ import itertools
 import os
 from array import array
 
+import psutil
+
 from tests.net.support import new_cluster, until
 from tidegraph.graph.compiler import compile_graph
 from tidegraph.graph.environment import MODULES_BLOB, Environment, pack_preamble
@@ -37,6 +39,13 @@ def put(store, value, data):
 
 def content(stored):
     return bytes(stored if isinstance(stored, memoryview) else view_of(stored))
+
+
+def is_gone(pid):
+    try:
+        return psutil.Process(pid).status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
 
 
 def open_files_under(folder, pid="self"):
@@ -78,7 +87,7 @@ class Bench:
         self._arrived = asyncio.Event()
         self.store = Store(EPOCH, MEMORY, None, self._post)
         self._blobs = Blobs(self._pull, self.store.pool, MEMORY // 16)
-        self.slot = Slot(0, MEMORY, self.store, self._blobs, self._post, self.printed.append)
+        self.slot = Slot(0, self.store, self._blobs, self._post, self.printed.append)
         self.slot.extend_lease(clock() + 3600)
         return self
 

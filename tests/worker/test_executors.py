@@ -12,24 +12,16 @@ import warnings
 import zipfile
 
 import numpy as np
-import psutil
 import pytest
 
 from tests.net.support import on_loop, until
-from tests.worker.rig import EPOCH, Bench
+from tests.worker.rig import EPOCH, Bench, is_gone
 from tidegraph.errors import TaskError
 from tidegraph.graph.environment import Environment
 from tidegraph.protocol.names import NONE_SIZE, fencing_token
 from tidegraph.runtime.executor.current import current_task
 from tidegraph.runtime.executor.journal import clock
 from tidegraph.values.segments import Segment
-
-
-def is_gone(pid):
-    try:
-        return psutil.Process(pid).status() == psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return True
 
 
 def archive_of(**sources):
@@ -87,6 +79,16 @@ async def test_a_segment_that_a_task_still_maps_is_not_reused():
             bench.store.delete([other.names["y"]])
         assert bench.store.pool.idle_bytes > 0
         assert await bench.call(lambda: sys.hoarded.sum()) == 200_000
+
+
+@on_loop
+async def test_a_reused_segment_holds_exactly_its_new_value():
+    async with Bench() as bench:
+        for fill, length in enumerate([5_000_000, 5_200_000, 4_900_000, 3_000_000]):
+            graph = bench.load({"x": (lambda *a: {"x": np.full(*a)}, length, fill)})
+            array = (await bench.run(graph))["x"]["x"]
+            assert len(array) == length and (array == fill).all()
+            bench.store.delete([graph.names["x"]])
 
 
 @on_loop

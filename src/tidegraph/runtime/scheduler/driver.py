@@ -8,6 +8,7 @@ import socket
 import time
 from collections import defaultdict
 from collections.abc import Mapping
+from functools import partial
 
 import msgspec
 import psutil
@@ -32,12 +33,12 @@ from tidegraph.protocol.scheduler_io import (
 )
 from tidegraph.protocol.wire import DriverView, StatusReport, Uploaded
 from tidegraph.runtime.scheduler.config import SchedulerConfig
+from tidegraph.runtime.scheduler.disk import Disk
 from tidegraph.runtime.scheduler.graphs import Graphs
 from tidegraph.runtime.scheduler.inbox import Inbox
 from tidegraph.runtime.scheduler.members import Members
 from tidegraph.runtime.scheduler.outbox import Rotation
 from tidegraph.runtime.scheduler.relay import Relay
-from tidegraph.runtime.scheduler.spools import Disk
 from tidegraph.runtime.scheduler.stalls import StallMeter
 
 logger = logging.getLogger(__name__)
@@ -50,7 +51,7 @@ class Driver:
 
     def __init__(self, config: SchedulerConfig, cluster: ClusterFile, sock: socket.socket) -> None:
         self._loop = asyncio.get_running_loop()
-        self._disk = Disk(config.spool_dir)
+        self.disk = Disk(config.spool_dir)
         self.config = config
         self.cluster = cluster
         self.log_dir = str(config.log.folder.absolute()) if config.log.folder else ""
@@ -59,9 +60,9 @@ class Driver:
         self.stopped: asyncio.Future[None] = self._loop.create_future()
 
         self.inbox = Inbox(self._turn_soon)
-        self.graphs = Graphs(self._disk, self.inbox.post)
+        self.graphs = Graphs(self.disk, self.inbox.post)
         self.members = Members(self)
-        self.relay = Relay(self.members.workers)
+        self.relay = Relay(self.members.workers, partial(views.is_responsive, self.core))
         self.rotation = Rotation()
         self.received: defaultdict[type, int] = defaultdict(int)
         self.sent: defaultdict[type, int] = defaultdict(int)
@@ -102,7 +103,7 @@ class Driver:
         for data in self.graphs:
             self.graphs.forget(data.id)
         self.logged.close()
-        self._disk.close()
+        self.disk.close()
 
     def status(self) -> StatusReport:
         process = DriverView(
