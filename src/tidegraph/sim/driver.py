@@ -22,6 +22,7 @@ _TWIN_STEPS: Final = 12
 class Driver(Process, ABC):
     kind: str  # of core, for the report
     core: Any
+    barrier: tuple[Any, ...] = ()  # empty stimuli that make the core apply what it has batched
 
     def __init__(self, world: "World", name: str, clock_offset: float) -> None:
         super().__init__(world.timeline, name)
@@ -96,11 +97,12 @@ class Driver(Process, ABC):
 
         if world.observer is not None:
             world.observer.heard(self, stimuli)
-        instructions = self.core.step(now, self._screen(stimuli, forged))
+        given: list[Any] = []
+        instructions = self.core.step(now, _noting(self._screen(stimuli, forged), given))
         if world.observer is not None:
             world.observer.decided(self, instructions)
         if self._twin is not None:
-            self._step_twin(now, stimuli, instructions)
+            self._step_twin(now, given, instructions)
         self.perform(instructions)
 
         world.steps += 1
@@ -116,8 +118,10 @@ class Driver(Process, ABC):
                 yield stimulus
                 self.note(stimulus)
                 continue
+            yield from self.barrier
             before = self._image(stimulus)
             yield stimulus
+            yield from self.barrier
             if self._image(stimulus) != before:
                 raise Violation(f"a stale message changed {self.name}: {stimulus}")
             message = stimulus.messages[0] if hasattr(stimulus, "messages") else stimulus
@@ -137,3 +141,9 @@ class Driver(Process, ABC):
         self._twin_steps -= 1
         if not self._twin_steps:
             self._twin = None
+
+
+def _noting(stimuli: Iterator[Any], given: list[Any]) -> Iterator[Any]:
+    for stimulus in stimuli:
+        given.append(stimulus)
+        yield stimulus

@@ -10,6 +10,7 @@ from operator import attrgetter
 from typing import Any, Final
 
 from tidegraph.core.scheduler import SchedulerCore
+from tidegraph.core.scheduler.bulk import Ints, StateColumn
 from tidegraph.core.scheduler.graph import TASK_TABLE
 from tidegraph.core.transitions import Table
 from tidegraph.core.worker import WorkerCore
@@ -52,7 +53,11 @@ def uncounted() -> Iterator[None]:
         row.update(counts)
 
 
-class CheckedColumn(bytearray):
+class CheckedColumn(StateColumn):
+    def move_all(self, tasks: Ints, state: int) -> None:
+        for task in tasks.tolist():
+            self[task] = state
+
     def __setitem__(self, task: Any, new: Any, store: Any = bytearray.__setitem__) -> None:
         try:
             _TASK_COUNTS[self[task]][new] += 1

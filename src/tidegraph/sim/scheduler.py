@@ -34,6 +34,7 @@ class Hangup:
 class Scheduler(Driver):
     kind = "scheduler"
     core: CheckedScheduler
+    barrier = (io.FromClient(0, []),)
 
     def __init__(self, world: "World") -> None:
         super().__init__(world, "scheduler", 0.0)

@@ -72,6 +72,7 @@ class Workload:
             lease=rng.choice((15.0, 15.0, 6.0)),
             memory_budget=rng.choice((12 << 30, 500_000, 1_000_000)),
             slice_size=max(rng.choice((1, 2, 5, 30, 4000, 4000)), self._tasks // 20),
+            bulk=rng.choice((1, 3, 8, 64, 64)),
             wide=rng.choice((2, 4, 16, 512, 512)),
             checkpoint_seconds=rng.choice((0.0, 0.5, 0.5, 4 * self._seconds, 1e-3)),
         )

@@ -91,6 +91,11 @@ class Load:
         self.ahead = 0  # those that still wait for another of them
         self.micros = 0  # their estimated duration
 
+    def add(self, runs: int, ahead: int, micros: int) -> None:
+        self.runs += runs
+        self.ahead += ahead
+        self.micros += micros
+
 
 class Graph:
     def __init__(self, submit: Submit, user: User, client: int, state: StateColumn) -> None:

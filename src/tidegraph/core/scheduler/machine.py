@@ -31,11 +31,11 @@ class SchedulerCore(SchedulerState):
         """Apply what has happened, and return what to do about it."""
         self.now = now
         self.budget = self.settings.slice_size
-        self.apply(*stimuli)
+        self._record(stimuli)
         self._act()
         return self._flush()
 
-    def apply(self, *stimuli: SchedulerStimulus) -> None:
+    def _record(self, stimuli: Iterable[SchedulerStimulus]) -> None:
         """Record stimuli in order. Consecutive ``Finished`` reports are taken as one batch."""
         batches: dict[int, Results] = {}
         for stimulus in stimuli:

@@ -187,10 +187,8 @@ class SchedulerState:
         order.sizes.append(g.size[task])
 
     def charge(self, w: Worker, g: Graph, runs: int, ahead: int, micros: int) -> None:
-        for load in (w.load, g.loads[w.id]):
-            load.runs += runs
-            load.ahead += ahead
-            load.micros += micros
+        w.load.add(runs, ahead, micros)
+        g.loads[w.id].add(runs, ahead, micros)
         if runs > 0:
             self.classify(w)
         else:
