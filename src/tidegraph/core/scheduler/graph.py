@@ -167,6 +167,7 @@ class Graph:
         self.damaged = False
         self.reviews = array("i")
         self.parked: list[int] = []
+        self.departed: set[int] = set()  # dead or draining, and not yet swept for
         self.sweep_cursor = -1  # how far the search for dead and draining holders has come
         self.rollback = array("i")
         self.stopping: dict[int, int] = {}  # ticket: the worker that owes a ``Stopped``

@@ -103,7 +103,7 @@ def _evacuate(s: SchedulerState, w: Worker) -> None:
     s.leaving[w.id] = 1
     for g in s.graphs.values():
         if w.id in g.loads:
-            repair.start_sweep(s, g)
+            repair.start_sweep(s, g, w.id)
 
 
 def dismiss(s: SchedulerState, w: Worker, reason: str) -> None:

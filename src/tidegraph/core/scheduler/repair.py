@@ -48,9 +48,10 @@ def work_off(s: SchedulerState, g: Graph, budget: int) -> int:
     return budget
 
 
-def start_sweep(s: SchedulerState, g: Graph) -> None:
+def start_sweep(s: SchedulerState, g: Graph, worker: int) -> None:
     """Search a graph for tasks on dead or draining workers. One search serves many deaths."""
     g.damaged = True
+    g.departed.add(worker)
     g.sweep_cursor = 0
     s.repairing[g.id] = g
 
@@ -61,10 +62,14 @@ def _sweep(s: SchedulerState, g: Graph, budget: int) -> int:
     found = view(s.leaving).take(view(g.holder)[start:stop]).nonzero()[0] + start
     g.reviews.frombytes(found[::-1].astype("i4").tobytes())
     g.sweep_cursor = stop
+    examined = stop - start
     if stop == len(g.holder):
         g.sweep_cursor = -1
-        g.reviews[:0] = array("i", g.copies)  # replicas can wait until the losses are seen to
-    return 1 + (stop - start) // _SWEEP_PER_UNIT
+        departed, g.departed = g.departed, set()
+        copied = [task for task, copies in g.copies.items() if not departed.isdisjoint(copies)]
+        g.reviews[:0] = array("i", copied)  # replicas can wait until the losses are seen to
+        examined += 2 * len(g.copies)
+    return 1 + examined // _SWEEP_PER_UNIT
 
 
 def review(s: SchedulerState, g: Graph, task: int) -> None:
