@@ -335,11 +335,8 @@ def _worth_moving(s: SchedulerState, w: Worker, g: Graph, victim: int, heap: lis
         wait -= 2 * w.window / w.slots + w.load.micros / w.slots
     if wait < 0 or not g.bulky:
         return wait >= 0
-    inputs = [(g, x) for x in g.inputs_of(task)[-s.settings.wide :]]
-    if g.imports:
-        inputs += repair.imported_inputs(g, task)[-s.settings.wide :]
     extra = sum(
         owner.size[x] * (replicas.is_at(owner, x, victim) - replicas.is_at(owner, x, w.id))
-        for owner, x in inputs
+        for owner, x in repair.inputs_to_weigh(s, g, task)
     )
     return wait >= extra / (LOCAL_RATE if other.peer.host == w.peer.host else NETWORK_RATE)

@@ -166,15 +166,21 @@ def wake_watchers(s: SchedulerState, source: Graph, outputs: list[int]) -> None:
                 s.schedule_review(g, task)
 
 
+def inputs_to_weigh(s: SchedulerState, g: Graph, task: int) -> list[tuple[Graph, int]]:
+    """A bounded sample for placement. A source that is still arriving has no columns to read."""
+    inputs = [(g, x) for x in g.inputs_of(task)[-s.settings.wide :]]
+    if g.imports:
+        imported = imported_inputs(g, task)[-s.settings.wide :]
+        inputs += [(source, x) for source, x in imported if source.running]
+    return inputs
+
+
 def best_holder(s: SchedulerState, g: Graph, task: int, default: int) -> int:
     """The worker with the most bytes of a task's inputs, where that matters."""
     if not g.bulky:
         return default
-    inputs = [(g, x) for x in g.inputs_of(task)[-s.settings.wide :]]
-    if g.imports:
-        inputs += imported_inputs(g, task)[-s.settings.wide :]
     weights: dict[int, float] = {}
-    for owner, x in inputs:
+    for owner, x in inputs_to_weigh(s, g, task):
         if worker := owner.holder[x]:
             # A value that many tasks read will be copied about anyway.
             share = owner.size[x] / owner.needed[x] if x in owner.copies else owner.size[x]
