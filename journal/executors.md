@@ -62,5 +62,10 @@ So the executor holds a pipe from the worker, set up with `F_SETOWN` and `F_SETS
 SIGKILL to its whole process group when the pipe closes. A descendant that leaves the group with
 `setsid` escapes, and descendants' memory is not counted against the worker's limit.
 
+The first version had a hole, which its test showed on a busy machine. When the worker dies, a
+stopped executor's group is orphaned and is sent SIGHUP. If that ended the executor first, its end
+of the pipe closed, no SIGKILL followed, and a descendant lived on: 5 times in 150. Executors now
+outlive SIGHUP, and kill their own group if they see the worker go. That gave 0 in 150.
+
 Sampling memory five times a second kept 800 idle workers at 1.1 cores in all. An idle worker now
 samples once a second, and they use 0.5.

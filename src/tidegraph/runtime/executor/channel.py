@@ -1,10 +1,11 @@
 """The executor's end of the socket to its worker. When the worker has gone, so does the process."""
 
 import os
+import signal
 import socket
 import threading
 from collections import deque
-from typing import Final
+from typing import Final, NoReturn
 
 import msgspec
 
@@ -59,12 +60,19 @@ class Channel:
             try:
                 self._socket.sendall(data)
             except OSError:
-                os._exit(0)
+                _end_group()
 
     def _read(self) -> ToExecutor:
         try:
             (length,) = LENGTH.unpack(self._file.read(LENGTH.size))
             message: ToExecutor = self._decode(self._file.read(length))
         except Exception:
-            os._exit(0)
+            _end_group()
         return message
+
+
+def _end_group() -> NoReturn:
+    """Merely exiting would close the lifeline, perhaps before it had killed our descendants."""
+    if os.getpgrp() == os.getpid():
+        os.killpg(0, signal.SIGKILL)
+    os._exit(0)

@@ -14,7 +14,7 @@ from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.journal import Journal
 from tidegraph.runtime.executor.runner import Runner
 
-_WORKERS_SIGNALS: Final = (signal.SIGINT, signal.SIGTERM)
+_WORKERS_SIGNALS: Final = (signal.SIGHUP, signal.SIGINT, signal.SIGTERM)
 
 
 def main() -> NoReturn:
@@ -29,6 +29,8 @@ def main() -> NoReturn:
 def _serve(socket: int, journal: int, lifeline: int, worker: int, epoch: int) -> None:
     # A notice of preemption reaches the whole job, and what to do about it is the worker's
     # business. These are handlers because a task's subprocesses would inherit SIG_IGN.
+    # A stopped executor gets SIGHUP as its worker dies, and must keep the lifeline open until
+    # that has killed the whole group.
     for number in _WORKERS_SIGNALS:
         signal.signal(number, lambda *_: None)
     signal.pthread_sigmask(signal.SIG_SETMASK, ())
