@@ -127,7 +127,7 @@ def _coming(w: WorkerState) -> dict[Value, int]:
 
 
 def _audit_progress(w: WorkerState, wake_at: float) -> None:
-    deadlines = [w.exit_at, w.spill_retry_at]
+    deadlines = [w.exit_at, w.spill_retry_at, w.starved_at]
     for slot in w.slots:
         deadlines += slot.kill_at, slot.inspect_at
         if not slot.dying and any(run.state == ENDED for run in slot.batch.values()):

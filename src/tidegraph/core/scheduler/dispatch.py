@@ -22,7 +22,10 @@ def dispatch(s: SchedulerState) -> None:
         w = s.touched.pop(next(iter(s.touched)))
         if w.id in s.idle or w.id in s.roomy:
             sharing = len(s.idle) > (w.id in s.idle)
-            _serve(s, w, sharing)
+            if not (sharing and s.now < w.yields_until):
+                _serve(s, w, sharing)
+            elif w.id in s.idle:
+                s.idle[w.id] = s.idle.pop(w.id)
             if sharing:
                 unfilled.append(w)
     if not s.runnable:

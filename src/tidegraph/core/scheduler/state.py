@@ -43,6 +43,7 @@ class Worker:
         self.progress_at = now
         self.retraction = 0  # the ticket of an unanswered ``Retract``
         self.retract_after = 0.0
+        self.yields_until = -NEVER  # it has just handed tasks back, so idle workers choose first
         self.peers_known = 0  # it has been told of every live worker up to this one
 
 

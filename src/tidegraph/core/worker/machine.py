@@ -80,6 +80,8 @@ class WorkerCore(WorkerState):
                 fetching.start_fetches(self)
             if self.turns and now < self.lease_until:
                 running.start_runs(self)
+        if self.deferred or self.starved_at != NEVER:
+            running.watch_starvation(self)
         if self.status == Status.DRAINING:
             self._exit_if_drained()
 
@@ -112,6 +114,7 @@ class WorkerCore(WorkerState):
 
     def _next_deadline(self) -> float:
         deadlines = [self.exit_at, self.spill_retry_at, self.crowded_since + memory.PAUSE_AFTER]
+        deadlines.append(self.starved_at)
         for slot in self.slots:
             deadlines += (slot.kill_at, slot.inspect_at)
         for link in self.backlogged.values():

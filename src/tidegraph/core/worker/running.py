@@ -36,6 +36,7 @@ from tidegraph.protocol.worker_io import Execute, Executed, ExecutorDied, Upload
 
 STAGING_SHARE: Final = 0.4  # of the memory limit, for the inputs of staged runs
 TRIVIAL_BYTES: Final = 4096  # a run that needs no more than this does not queue for memory
+STARVED_AFTER: Final = 0.5
 BATCH_MICROS: Final = 3000
 BATCH_RUNS: Final = 256
 _SOLITARY: Final = ALONE | AT_MOST_ONCE
@@ -114,6 +115,21 @@ def stage_deferred(w: WorkerState) -> None:
         assert run.state == DEFERRED
         del w.deferred[run.name]
         stage(w, run)
+
+
+def watch_starvation(w: WorkerState) -> None:
+    """Hand back runs that wait for memory while a slot idles, since that may last a long task.
+
+    No retraction would come for them: by its count of runs, the scheduler takes them to be running.
+    """
+    if not w.deferred or w.incoming or not any(slot.free for slot in w.slots):
+        w.starved_at = NEVER
+    elif w.now < w.starved_at:
+        w.starved_at = min(w.starved_at, w.now + STARVED_AFTER)
+    else:
+        w.counters["handed back for want of memory"] += len(w.deferred)
+        w.starved_at = NEVER
+        hand_back(w, list(w.deferred.values()))
 
 
 def start_runs(w: WorkerState) -> None:

@@ -243,6 +243,7 @@ class WorkerState:
         self.loads: dict[int, list[Value]] = {}
         self.spill_retry_at = NEVER  # set while the disk is failing
         self.crowded_since = NEVER
+        self.starved_at = NEVER  # when deferred runs will have kept a slot idle for too long
 
         # What the current step has decided so far.
         self.instructions: list[WorkerInstruction] = []
