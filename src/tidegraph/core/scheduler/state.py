@@ -49,6 +49,7 @@ class Worker:
         self.retract_after = 0.0
         self.buddy = 0  # where its values are being copied to, and for how many more bytes
         self.buddy_bytes = 0
+        self.yields_until = -NEVER  # it has just handed tasks back, so idle workers choose first
         self.peers_known = 0  # it has been told of every live worker up to this one
 
 
