@@ -125,7 +125,7 @@ class Client(Process):
     def _receive(self, messages: list[Any]) -> None:
         for message in messages:
             if type(message) is Hangup:
-                self._give_up("lost with the scheduler")
+                self._give_up("cut off by the scheduler")
             elif (flight := self.flights.get(message.graph)) is None:
                 continue
             elif type(message) is jobs.Admitted:
@@ -138,7 +138,7 @@ class Client(Process):
 
     def _failed(self, job: Job, failure: jobs.GraphFailed) -> None:
         if failure.ending == jobs.Ending.UNKNOWN:
-            gone = job.plan.keep_seconds and (job.removed or job.closed)
+            gone = job.plan.keep_seconds and (job.removed or job.closed or job.sought_early)
             check(gone, "a graph was disowned while it lives:", job.plan)
         else:
             check(failure == job.failure, "a client was told of the wrong failure:", failure)

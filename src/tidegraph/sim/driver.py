@@ -4,11 +4,13 @@ Stimuli reach the core through a generator, which therefore runs between one ``a
 next. That is where the state is compared before and after a stale message.
 """
 
+import io
 import pickle
 from abc import ABC, abstractmethod
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any, Final
 
+from tidegraph.eventlog import flat_pickle
 from tidegraph.protocol.scheduler_io import WakeAt
 from tidegraph.sim import moves
 from tidegraph.sim.timeline import NEVER, Process, Violation, check
@@ -17,6 +19,12 @@ if TYPE_CHECKING:
     from tidegraph.sim.world import World
 
 _TWIN_STEPS: Final = 12
+
+
+def _snapshot(state: object) -> bytes:
+    file = io.BytesIO()
+    flat_pickle.dump(state, file)
+    return file.getvalue()
 
 
 class Driver(Process, ABC):
@@ -90,7 +98,7 @@ class Driver(Process, ABC):
             if forged is not None and self.is_stale(forged):
                 stimuli.insert(0, forged)
         elif 1 - chance < conditions.snapshot_rate and self._twin is None:
-            self._twin = pickle.loads(pickle.dumps(self.core, pickle.HIGHEST_PROTOCOL))
+            self._twin = flat_pickle.load(io.BytesIO(_snapshot(self.core)))
             self._twin_steps = _TWIN_STEPS
             world.tally["snapshots restored"] += 1
 
@@ -128,7 +136,10 @@ class Driver(Process, ABC):
         state = dict(vars(self.core))
         for name in ("counters", *self.owed(stimulus)):
             del state[name]
-        return pickle.dumps(state, pickle.HIGHEST_PROTOCOL)
+        try:
+            return pickle.dumps(state, pickle.HIGHEST_PROTOCOL)
+        except RecursionError:
+            return _snapshot(state)  # slower, but it copes with a worker's long chains of runs
 
     def _step_twin(self, now: float, stimuli: list[Any], instructions: list[Any]) -> None:
         with moves.uncounted():

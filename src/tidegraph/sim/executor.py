@@ -105,6 +105,8 @@ class Executor:
                 raise Violation(f"{worker.name} started {plan} task {task} after its lease ended")
             if starts[task] and task in plan.at_most_once:
                 raise Violation(f"{plan} task {task} is at_most_once, and started twice")
+            if starts[task]:
+                world.tempt("rerun", worker)
             starts[task] += 1
             seconds = plan.seconds[task]
             world.starts += 1

@@ -8,10 +8,14 @@ from random import Random
 from typing import Final
 
 from tidegraph.protocol import scheduler_io as io
+from tidegraph.sim.plans import Plan
 from tidegraph.sim.timeline import NEVER, Action
 from tidegraph.sim.worker import Worker
 from tidegraph.sim.workload import Workload, log_uniform
 from tidegraph.sim.world import World
+
+_MOMENTS: Final = "announcement cancel fetch grant relay replica rerun retract spill spill".split()
+_AMBUSH_SECONDS: Final = 5.0
 
 
 class Nemesis:
@@ -20,21 +24,26 @@ class Nemesis:
         self._world = world
         self._workload = workload
         self._rng = rng
-        self._left = rng.choice((0, 1, 1, 2, 3, 5, 8, 15))
+        self._left = rng.choice((0, 1, 1, 2, 3, 5, 8, 15, 30))
         self._mean_gap = workload.tasks * rng.uniform(0.5, 1.5) / max(1, self._left)
         self._kinds = rng.choices(list(FAULTS), list(FAULTS.values()), k=rng.randint(1, 6))
         if "tight" in workload.features:
-            self._kinds += rng.choices((damage_spills, fill_disk, slow_disk), k=rng.randint(0, 2))
+            self._kinds += rng.choices(_DISK_FAULTS, k=rng.randint(0, 2))
+        self._ambushes = rng.choice((0, 0, 1, 2, 6))
+        self._eagerness = rng.choice((0.05, 0.3, 1.0))
+        world.temptations = dict.fromkeys(rng.sample(_MOMENTS, rng.randint(1, 4)), self._ambush)
 
     def run(self, clients_until: float) -> None:
         world = self._world
         self._arm()
         pause = 0.01
-        while world.now <= max(clients_until, self.last_fault) or self._left:
+        while world.now <= max(clients_until, self.last_fault) or self._left or self._ambushes:
             world.run_for(pause)
             pause = min(1.0, 2 * pause)
             if world.now > clients_until and all(job.outcome for job in world.jobs.values()):
-                self._left = 0
+                self._left = self._ambushes = 0
+            elif not self._left and world.now > max(0.0, self.last_fault) + _AMBUSH_SECONDS:
+                self._ambushes = 0
         sound = [w for w in world.living_workers() if not (w.frozen or w.draining or w.up.holds)]
         if not any(not w.down.holds for w in sound):
             world.add_worker(self._workload.machine())
@@ -54,14 +63,23 @@ class Nemesis:
         hasty = self.last_fault != -NEVER and rng.random() < 0.3
         world.outside.after(log_uniform(rng, 1e-4, 10) if hasty else rng.uniform(10, 40), strike)
 
-    def _strike(self, fault: "Fault") -> None:
+    def _ambush(self, moment: str, worker: Worker) -> None:
+        rng = self._rng
+        if self._ambushes and rng.random() < self._eagerness:
+            self._ambushes -= 1
+            fault = rng.choice(_DISK_FAULTS if moment == "spill" else [kill, *self._kinds])
+            delay = rng.choice((0.0, 1.0, 4.0)) * self._world.latency() * rng.random()
+            self.later(delay, self._strike, fault, worker if rng.random() < 0.7 else None)
+
+    def _strike(self, fault: "Fault", victim: Worker | None = None) -> None:
         world = self._world
         self.last_fault = max(self.last_fault, world.now)
         workers = world.living_workers()
         if not workers:
             join(self, world, self._rng, None)
             return
-        victim = self._rng.choice(workers)
+        if victim is None or not victim.alive:
+            victim = self._rng.choice(workers)
         world.tally[f"fault: {fault.__name__}"] += 1
         world.narrate(f"fault: {fault.__name__}, near {victim.name}")
         fault(self, world, self._rng, victim)
@@ -236,6 +254,13 @@ def end_graph(nemesis: Nemesis, world: World, rng: Random, victim: Worker) -> No
         world.scheduler.post(ending(rng.choice(graphs)))
 
 
+def submit_a_cycle(nemesis: Nemesis, world: World, rng: Random, victim: Worker) -> None:
+    plan = Plan(f"cycle{len(world.jobs)}", [[1], [0]], [0.0, 0.0], [8, 8], [0, 0], outputs={1})
+    world.add_client("rogue").submit(plan)
+
+
+_DISK_FAULTS: Final[list[Fault]] = [damage_spills, fill_disk, slow_disk]
+
 FAULTS: Final[dict[Fault, float]] = {
     kill: 8,
     kill_host: 1,
@@ -258,4 +283,5 @@ FAULTS: Final[dict[Fault, float]] = {
     restart_scheduler: 0.3,
     trouble_client: 1,
     end_graph: 0.3,
+    submit_a_cycle: 0.2,
 }

@@ -46,6 +46,7 @@ def _await_jobs(world: World, last_fault: float) -> None:
     start, work_before = world.now, world.work
     jobs = [job for job in world.jobs.values() if not job.removed]
     starts_before = [list(job.starts) for job in jobs]
+    deadline = start + GRACE
     waiting: dict[tuple[int, int], float] = {}
     pause = 0.05
     while any(not job.outcome for job in world.jobs.values()):
@@ -53,7 +54,7 @@ def _await_jobs(world: World, last_fault: float) -> None:
         pause = min(1.0, 2 * pause)
         if world.now >= last_fault + GRACE:
             waiting = _check_no_slot_idles(world, waiting)
-        if world.now < start + GRACE:
+        if world.now < deadline:
             continue
         # A greedy schedule takes at most the work over the slots, plus the critical path.
         slots = sum([worker.machine.slots for worker in _working(world)])
@@ -65,6 +66,7 @@ def _await_jobs(world: World, last_fault: float) -> None:
         if world.now - start > allowed:
             stuck = [job.plan for job in world.jobs.values() if not job.outcome]
             raise Violation(f"{stuck} did not end within {allowed:.0f} s of the last fault")
+        deadline = start + allowed
 
 
 def _critical_path(world: World, job: Job, starts_before: list[int]) -> float:
@@ -82,10 +84,14 @@ def _critical_path(world: World, job: Job, starts_before: list[int]) -> float:
 def _check_no_slot_idles(
     world: World, waited: dict[tuple[int, int], float]
 ) -> dict[tuple[int, int], float]:
-    """Returns since when each task has been runnable and not running, while some slot idled."""
+    """Returns since when each task has been runnable and not running, while some slot idled.
+
+    A worker that is saving up memory for a large run could not run another task: letting small
+    ones past would starve the large one. The large one counts against every other idle worker.
+    """
     workers = _working(world)
     idle = [
-        (executor.idle_since, worker)
+        (max(executor.idle_since, worker.deferred_at), worker)
         for worker in workers
         for executor in worker.executors
         if executor.batch is None and not worker.draining

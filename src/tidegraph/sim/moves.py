@@ -79,22 +79,22 @@ def _checked_state(table: Table) -> Any:
     return property(read, move)
 
 
-def _restore(self: object, state: tuple[object, dict[str, object]]) -> None:
-    """Unpickle through the slots alone, so that restoring a state is not taken for a move."""
-    for name, value in state[1].items():
-        setattr(self, name, value)
+def _slots_alone(self: object) -> tuple[None, object]:
+    """Leave ``checked_state`` out of snapshots, so that restoring one is not taken for a move."""
+    state: Any = object.__getstate__(self)
+    return None, state[1]
 
 
 class CheckedRun(Run):
     checked_state = _NEW
     state = _checked_state(RUN_TABLE)
-    __setstate__ = _restore
+    __getstate__ = _slots_alone
 
 
 class CheckedValue(Value):
     checked_state = _NEW
     state = _checked_state(VALUE_TABLE)
-    __setstate__ = _restore
+    __getstate__ = _slots_alone
 
 
 class CheckedScheduler(SchedulerCore):

@@ -38,6 +38,7 @@ class Plan:
         read = {x for inputs in self.inputs for x in inputs}
         self.outputs |= set(range(len(self.inputs))) - read
         self.edges = sum(map(len, self.inputs))
+        self.malformed = any(x >= t for t, inputs in enumerate(self.inputs) for x in inputs)
         self.salt = crc32(self.name.encode())
 
     def __repr__(self) -> str:
@@ -89,10 +90,10 @@ class Job:
         self.uploads: dict[int, Datum] = {}
         self.granted: set[int] = set()
         self.failure: GraphFailed | None = None
-        self.ended_at: float | None = None  # when it first completed, or failed
         self.removed = False
         self.closed = False  # its client closed it, or left without it being detached
         self.orphan = False  # a graph that it imports had been closed before it arrived
+        self.sought_early = False  # another client tried to attach before it had all arrived
         self.cancelled = False
         self.spool_failed = False
 

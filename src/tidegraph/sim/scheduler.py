@@ -108,9 +108,7 @@ class Scheduler(Driver):
             case io.ClientJoined(client):
                 self.sessions.add(client)
             case io.ClientLeft(client):
-                self.sessions.remove(client)
-                for job in self.clients[client].submitted:
-                    job.closed |= not job.plan.keep_seconds or job.spooled < len(job.starts)
+                self._lose(self.clients[client])
             case io.FromClient(_, [jobs.Submit(graph)]):
                 self.spools.add(graph)
                 self._graphs[graph] = self.core.graphs[graph]
@@ -118,6 +116,10 @@ class Scheduler(Driver):
                 self.jobs[graph].orphan = any(self.world.jobs[s.name].removed for s in sources)
             case io.FromClient(_, [jobs.Close(graph)]):
                 self.jobs[graph].closed = True
+            case io.FromClient(_, [jobs.Attach(graph)]):
+                self.jobs[graph].sought_early = self.jobs[graph].spooled < len(
+                    self.jobs[graph].starts
+                )
             case io.RecipesSpooled(graph, count):
                 self.jobs[graph].spooled = count
             case io.SpoolFailed(graph):
@@ -146,8 +148,8 @@ class Scheduler(Driver):
             elif type(instruction) is io.ForgetGraph:
                 check(instruction.graph in self.spools, "forgotten twice:", instruction)
                 self.spools.remove(instruction.graph)
-            else:
-                raise Violation(f"a correct client was expelled: {instruction}")
+            elif type(instruction) is io.Expel:
+                self._expel(self.clients[instruction.client], instruction.reason)
         if len(self._graphs) != len(self.core.graphs):
             self._judge_removals()
 
@@ -165,8 +167,12 @@ class Scheduler(Driver):
             elif type(message) is control.Grant:
                 graph, task = self.workers[worker].asked[message.assignment]
                 self.jobs[graph].granted.add(task)
+                self.world.tempt("grant", self.workers[worker])
+            elif type(message) is control.Replicate:
+                self.world.tempt("replica", self.workers[message.holders[0]])
             elif type(message) is control.Cancel or type(message) is control.Retract:
                 self.last_ticket = message.ticket
+                self.world.tempt(type(message).__name__.lower(), self.workers[worker])
         self.workers[worker].down.send(messages)
 
     def _to_client(self, client: int, messages: list[jobs.JobMessage]) -> None:
@@ -177,8 +183,8 @@ class Scheduler(Driver):
         self.clients[client].down.send(messages)
 
     def _check_announcement(self, job: Job, outputs: jobs.Outputs) -> None:
-        if job.ended_at is None:
-            job.ended_at = self.timeline.now
+        for peer in outputs.peers[:1]:
+            self.world.tempt("announcement", self.workers[peer.worker])
         names, sizes = (memoryview(c).cast("q") for c in (outputs.assignments, outputs.sizes))
         check(all(name in job.results for name in names), "an output that no run made:", job.plan)
         values = [
@@ -202,6 +208,17 @@ class Scheduler(Driver):
                     job.starts[task] for task in job.plan.outputs
                 )
                 check(job.closed or expired, "a graph was removed unasked:", job.plan)
+
+    def _expel(self, client: "Client", reason: str) -> None:
+        guilty = any(job.plan.malformed for job in client.submitted)
+        check(guilty, "a correct client was expelled:", client.name, reason)
+        self._lose(client)
+        client.down.send([Hangup()])
+
+    def _lose(self, client: "Client") -> None:
+        self.sessions.discard(client.id)
+        for job in client.submitted:
+            job.closed |= not job.plan.keep_seconds or job.spooled < len(job.starts)
 
     def _probe(self, worker: "Worker") -> None:
         if not worker.alive and not worker.up.holds:

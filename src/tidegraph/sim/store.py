@@ -42,6 +42,7 @@ class Store:
     def spill(self, spill: io.Spill) -> None:
         values = self.get(spill.values, "spill")
         self._worker.begin(spill.spill)
+        self._worker.world.tempt("spill", self._worker)
         self._worker.after(self._seconds(values), self._spilled, spill.spill, values)
 
     def _spilled(self, spill: int, values: dict[int, Datum]) -> None:

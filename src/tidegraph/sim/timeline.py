@@ -105,7 +105,8 @@ class Stream:
 
     def deliver(self, frames: int) -> None:
         """Hand over the oldest frames now, held or not."""
-        for _ in range(min(frames, len(self.frames))):
+        while frames > 0 and self.frames and self._receiver.alive:
+            frames -= 1
             self._delivered += 1
             self._receive(self.frames.popleft())
 

@@ -54,6 +54,7 @@ class Worker(Driver):
         self.up = Stream(scheduler, partial(scheduler.from_worker, self.id), world.latency)
         self.down = Stream(self, self._receive, world.latency)
         self.lease_until = -NEVER
+        self.deferred_at = -NEVER  # when a run last waited for memory
 
         self.troubled = False  # a fault has given the scheduler cause to think it dead
         self.dismissed = False
@@ -193,6 +194,8 @@ class Worker(Driver):
     def perform(self, instructions: list[io.WorkerInstruction]) -> None:
         for instruction in instructions:
             _PERFORM[type(instruction)](self, instruction)
+        if self.core.deferred:
+            self.deferred_at = self.timeline.now
 
     def begin(self, operation: int) -> None:
         check(operation > self.last_operation, "an operation's name was reused:", operation)
@@ -209,6 +212,9 @@ class Worker(Driver):
 
     def _fetch(self, fetch: io.Fetch) -> None:
         self.begin(fetch.fetch)
+        self.world.tempt(
+            "relay" if fetch.relay else "fetch", self.scheduler.workers[fetch.peer.worker]
+        )
         holder = self.scheduler.workers[fetch.peer.worker]
         check(holder is not self, "a worker fetches from itself:", fetch)
         outcome = partial(self._fetched, fetch.fetch)

@@ -29,6 +29,7 @@ _FEATURES: Final = {
     "detach": 0.15,
     "tight": 0.3,
     "uneven": 0.3,
+    "far_clients": 0.15,
 }
 _FOREVER: Final = 1 << 30
 
@@ -200,6 +201,8 @@ class Workload:
         rng = self._rng
         if not (plan.persist or plan.imports) and (plan.keep_seconds or rng.random() < 0.5):
             client = world.add_client(rng.choice(("ada", "bo", "cy")), rng.choice((1.0, 3.0)))
+        if "far_clients" in self.features:
+            client.up.lag = log_uniform(rng, 0.01, 3.0)
         if client.alive:
             client.submit(plan, rng.choice((1, 1, 2, 5)), upload_seconds)
 

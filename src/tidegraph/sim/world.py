@@ -74,6 +74,7 @@ class World:
         self.work = 0.0  # seconds, of the runs that have started
         self.alarm_at = NEVER  # a number of starts
         self.alarm: Callable[[], None] | None = None
+        self.temptations: dict[str, Callable[[str, Worker], None]] = {}
 
         self.steps = 0
         self.audits = 0
@@ -116,6 +117,11 @@ class World:
         self.alarm_at = NEVER
         if self.alarm is not None:
             self.outside.after(self.latency() * self.rng.uniform(0, 4), self.alarm)
+
+    def tempt(self, moment: str, worker: Worker) -> None:
+        """Something delicate has just begun, which a fault timed by chance would seldom meet."""
+        if moment in self.temptations:
+            self.temptations[moment](moment, worker)
 
     def narrate(self, event: str) -> None:
         if self.observer is not None:
