@@ -152,7 +152,7 @@ def _audit_queues(s: SchedulerState, g: Graph, ready: list[int], roots: int) -> 
     check(queued == ready and g.queued == len(ready), "queued and ready differ:", queued, ready)
     check(all(g.local.values()), "an empty local queue lingers")
     check(roots == len(g.roots) - g.next_root, "the roots left are miscounted")
-    if (ready or roots) and not g.fenced:
+    if (ready or roots) and not g.halted:
         check(g.id in s.runnable, "a graph with ready tasks is not offered:", g.id)
     if g.reviews or g.rollback or g.sweep_cursor >= 0:
         check(g.id in s.repairing, "nobody will repair graph", g.id)

@@ -56,13 +56,13 @@ def _serve(s: SchedulerState, w: Worker, sharing: bool) -> bool:
     if len(graphs) > 1:
         graphs.sort(key=fairness.rank)
     for g in graphs:
-        if not g.fenced and g.failure is None:
+        if not g.halted and g.failure is None:
             limit = g.unassigned()
             if sharing:
                 limit = -(-limit // len(s.idle)) if w.id in s.idle else limit // (len(s.idle) + 1)
             if (limit or w.id in g.tips) and fill(s, w, g, limit):
                 served = True
-        if g.fenced or not (g.unassigned() or g.tips):
+        if g.halted or not (g.unassigned() or g.tips):
             del s.runnable[g.id]
         if served and not s.has_room(w):
             break

@@ -143,6 +143,7 @@ class Graph:
         self.lineage = array("i")  # see ``checkpoints``
         self.outputs_left = 0
         self.announce = True  # tell the client when no output is left
+        self.collecting = False  # the client has been told, and has not asked again
 
         # Queues. Together they hold exactly the READY tasks.
         self.next_root = 0
@@ -212,6 +213,15 @@ class Graph:
     def fenced(self) -> bool:
         """During a rollback nothing is assigned, announced or imported."""
         return bool(self.rollback or self.stopping)
+
+    @property
+    def halted(self) -> bool:
+        """Whether nothing may be assigned.
+
+        A client that is collecting may already have its answer. Remaking an output that has been
+        lost since could repeat a write behind its back, so that waits until the client asks.
+        """
+        return self.collecting or self.fenced
 
     def unassigned(self) -> int:
         return self.queued + len(self.roots) - self.next_root

@@ -161,8 +161,15 @@ def on_recipes_spooled(s: SchedulerState, g: Graph, spooled: RecipesSpooled) -> 
 
 
 def on_locate(s: SchedulerState, g: Graph, _: Locate) -> None:
+    _announce_again(s, g)
+
+
+def _announce_again(s: SchedulerState, g: Graph) -> None:
     g.announce = True
     s.changed[g.id] = g
+    if g.collecting:
+        g.collecting = False
+        s.offer(g)
 
 
 def on_close(s: SchedulerState, g: Graph, _: Close) -> None:
@@ -182,8 +189,7 @@ def on_attach(s: SchedulerState, client: Client, attach: Attach) -> None:
         if g.client != client.id:
             s.tell_client(g.client, GraphFailed(g.id, Ending.UNKNOWN))
         g.client = client.id
-        g.announce = True
-        s.changed[g.id] = g
+        _announce_again(s, g)
     elif record and record.failure and record.user is client.user:
         s.tell_client(client.id, record.failure)
     else:
@@ -211,6 +217,7 @@ def _announce(s: SchedulerState, g: Graph) -> None:
         s.detached[g.id] = Detached(g.user, s.now + g.submit.keep_seconds, None)
     if g.closed:
         return
+    g.collecting = bool(g.client) and not g.submit.persist
     outputs = view(g.outputs)
     for offset in range(0, len(outputs), CHUNK_ITEMS):
         tasks = outputs[offset : offset + CHUNK_ITEMS]

@@ -60,6 +60,8 @@ def explain(s: SchedulerState, graph: int, task: int) -> TaskView | None:
     if state < tasks.AHEAD:
         if g.fenced:
             reason = "its graph is rolling back a value that changed when it was recomputed"
+        elif g.collecting:
+            reason = "its graph's outputs were announced, and the client has not asked again"
         elif task >= g.spooled:
             reason = "its recipe has not arrived from the client yet"
         elif not s.accepting:
