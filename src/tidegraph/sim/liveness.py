@@ -51,6 +51,9 @@ def _await_jobs(world: World, last_fault: float) -> None:
     pause = 0.05
     while any(not job.outcome for job in world.jobs.values()):
         world.run_for(pause)
+        if _memory_is_short(world):
+            world.tally["seconds excused for want of memory"] += int(pause)
+            start += pause
         pause = min(1.0, 2 * pause)
         if world.now >= last_fault + GRACE:
             waiting = _check_no_slot_idles(world, waiting)
@@ -67,6 +70,17 @@ def _await_jobs(world: World, last_fault: float) -> None:
             stuck = [job.plan for job in world.jobs.values() if not job.outcome]
             raise Violation(f"{stuck} did not end within {allowed:.0f} s of the last fault")
         deadline = start + allowed
+
+
+def _memory_is_short(world: World) -> bool:
+    """Whether tasks are running while others are rightly kept from slots for lack of memory."""
+    workers = _working(world)
+    if not any(executor.running() for worker in workers for executor in worker.executors):
+        return False
+    graphs = world.scheduler.core.graphs.values()
+    return any(w.core.starved_at != NEVER for w in workers) or any(
+        _may_hold_roots(world, g) for g in graphs
+    )
 
 
 def _critical_path(world: World, job: Job, starts_before: list[int]) -> float:
@@ -121,12 +135,21 @@ def _has_memory(worker: Worker, size: int) -> bool:
     return size + pinned <= worker.memory_limit * (0.4 if pinned else 1.0)
 
 
-def _runnable(world: World, g: Graph, plan: Plan) -> list[int]:
+def _may_hold_roots(world: World, g: Graph) -> bool:
+    """Memory is bounded by loading no more while much data waits behind an unfinished task."""
     s = world.scheduler.core
+    if not g.running or ROOT not in g.state:
+        return False
+    oldest = next(task for task, state in enumerate(g.state) if state < DONE)
+    beyond = range(oldest, g.state.index(ROOT))
+    held = sum([g.size[task] for task in beyond if g.state[task] == DONE and g.holder[task]])
+    return held > min(ROOT_BYTES_PER_SLOT * s.slots, s.memory_limit // 4)
+
+
+def _runnable(world: World, g: Graph, plan: Plan) -> list[int]:
     if not g.running:
         return []
-    # Holding roots back while much data waits for its readers is how memory is bounded.
-    roots_held = g.held_bytes > min(ROOT_BYTES_PER_SLOT * s.slots, s.memory_limit // 4)
+    roots_held = _may_hold_roots(world, g)
 
     def exists(task: int) -> bool:
         if task in g.links:

@@ -36,6 +36,7 @@ ROOT_BYTES_PER_SLOT: Final = 128 << 20
 ROOT_LEAD_PER_SLOT: Final = 4
 FAMILY_SIZE: Final = 4
 _EDGES_PER_UNIT: Final = 16
+_WEIGHING_PAUSE: Final = 1e-7  # seconds a task weighed, to keep that a small share of our time
 
 
 class Filling:
@@ -290,17 +291,25 @@ def _roots_end(s: SchedulerState, g: Graph) -> int:
 
     Loaders can outrun the tasks that consume their data. But a graph that must hold everything,
     such as a transpose, has to go on loading. The two differ in whether the oldest active task
-    keeps up with the roots.
+    keeps up with the roots. If it does not, but little is held beyond it, it is only a straggler.
     """
     end = len(g.roots) if g.spooled >= len(g.state) else bisect_left(g.roots, g.spooled)
-    if g.held_bytes <= min(ROOT_BYTES_PER_SLOT * s.slots, s.memory_limit // 4):
+    plenty = min(ROOT_BYTES_PER_SLOT * s.slots, s.memory_limit // 4)
+    if g.held_bytes <= plenty:
         return end
     state, oldest = g.state, g.oldest_active
     stop = oldest + _EDGES_PER_UNIT * s.settings.slice_size
     while oldest < stop and state[oldest] >= DONE:
         oldest += 1
     g.oldest_active = oldest
-    allowed = bisect_left(g.roots, oldest) + ROOT_LEAD_PER_SLOT * s.slots
+    lead = ROOT_LEAD_PER_SLOT * s.slots
+    allowed = max(bisect_left(g.roots, oldest) + lead, g.roots_allowed)
+    if allowed <= g.next_root and s.now >= g.weigh_lead_at:
+        beyond = slice(oldest, g.roots[g.next_root])
+        g.weigh_lead_at = s.now + (beyond.stop - oldest) * _WEIGHING_PAUSE
+        held = (view(g.state)[beyond] == DONE) & (view(g.holder)[beyond] != NO_WORKER)
+        if view(g.size)[beyond][held].sum() <= plenty:
+            allowed = g.roots_allowed = g.next_root + lead
     if allowed <= g.next_root:
         s.counters["roots held back"] += 1
         s.held_back = True

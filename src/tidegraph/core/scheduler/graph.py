@@ -153,6 +153,8 @@ class Graph:
         self.queued = 0
         self.tips: dict[int, int] = {}  # by worker: where assigning ahead ran out of room
         self.oldest_active = 0
+        self.roots_allowed = 0  # however far behind the oldest active task is
+        self.weigh_lead_at = 0.0
         self.loads: dict[int, Load] = {}  # for every live worker that has heard of this graph
         self.estimates = [0] * submit.groups  # microseconds; 0 until measured
         self.typical = 0
