@@ -89,8 +89,10 @@ def test_outputs_that_are_lost_before_they_are_fetched_are_recomputed(cluster, t
     cluster.add_workers(1)
     with Client(cluster) as second:
         second.status()
-        for victim in victims:
-            os.kill(victim, fault)
+        # All stop before any dies, or one could rerun another's task and then lose that too.
+        for sent in (signal.SIGSTOP, fault):
+            for victim in victims:
+                os.kill(victim, sent)
         assert second.job(submitted.id).result() == expected
     assert runs(tally) == 12
 
