@@ -32,7 +32,7 @@ def _repack_in_order(repack: Callable[..., Any], order: list[int], results: Sequ
 
 
 def keep_argument_order(wanted: bool) -> None:
-    dask.base.unpack_collections = unpack_by_kind if wanted else _unpack_as_found  # type: ignore[assignment]
+    dask.base.unpack_collections = unpack_by_kind if wanted else _unpack_as_found
 
 
 class Arguments:

@@ -87,7 +87,7 @@ def _audit_graph(s: SchedulerState, g: Graph, runs: Holdings, values: Holdings) 
     ready, held = [], 0
 
     for task, now in enumerate(state):
-        if now == ABSENT or now == ROOT:
+        if now in (ABSENT, ROOT):
             continue
         worker = holder[task]
         if worker and worker not in s.workers:

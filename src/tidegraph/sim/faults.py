@@ -14,7 +14,18 @@ from tidegraph.sim.worker import Worker
 from tidegraph.sim.workload import Workload, log_uniform
 from tidegraph.sim.world import World
 
-_MOMENTS: Final = "announcement cancel fetch grant relay replica rerun retract spill spill".split()
+_MOMENTS: Final = [
+    "announcement",
+    "cancel",
+    "fetch",
+    "grant",
+    "relay",
+    "replica",
+    "rerun",
+    "retract",
+    "spill",
+    "spill",
+]
 _AMBUSH_SECONDS: Final = 5.0
 
 

@@ -26,7 +26,7 @@ def all_paths() -> list[str]:
 
     Those whose names are computed are reported only once they have been reached.
     """
-    paths = set()
+    paths: set[str] = set()
     for kind in ("scheduler", "worker"):
         for module in (Path(core.__file__).parent / kind).glob("*.py"):
             for index in _COUNTER.findall(module.read_text()):

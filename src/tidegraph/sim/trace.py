@@ -5,9 +5,8 @@ from typing import Any
 
 import msgspec
 
-from tidegraph.protocol import control
+from tidegraph.protocol import control, worker_io
 from tidegraph.protocol import scheduler_io as io
-from tidegraph.protocol import worker_io
 from tidegraph.protocol.names import split_graph_id
 from tidegraph.sim.driver import Driver
 from tidegraph.sim.scheduler import Scheduler

@@ -49,8 +49,8 @@ class Worker(Driver):
         self.lease = world.conditions.scheduler.lease
         settings = io.WorkerSettings(self.id, machine.slots, self.memory_limit, self.lease)
         self.core = CheckedWorker(settings)
-        self.store = Store(self)
-        self.executors = [Executor(self, slot) for slot in range(machine.slots)]
+        self.store: Store = Store(self)
+        self.executors: list[Executor] = [Executor(self, slot) for slot in range(machine.slots)]
         self.up = Stream(scheduler, partial(scheduler.from_worker, self.id), world.latency)
         self.down = Stream(self, self._receive, world.latency)
         self.lease_until = -NEVER
