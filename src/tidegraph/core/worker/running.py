@@ -307,6 +307,9 @@ def on_executor_died(w: WorkerState, death: ExecutorDied) -> None:
     elif slot.dying:
         # We killed it over a cancelled neighbour, which is no fault of this run's.
         hand_back(w, [culprit])
+    elif w.status == Status.DRAINING and not culprit.flags & AT_MOST_ONCE:
+        # A machine that is shutting down may kill its processes in any order.
+        hand_back(w, [culprit])
     else:
         _fail(w, culprit, Failure.CRASHED, death.status)
     w.counters["executor deaths"] += 1
