@@ -240,7 +240,7 @@ NONSENSE = {
     "noise": (random.Random(3).randbytes(100), False),
     "oversized": (struct.pack("<IIQQQ", TOO_LONG, ~TOO_LONG & 0xFFFFFFFF, 1, 0, 0), False),
     "wrong checksum": (frame_header(1, 0, VALID) + VALID[:-1] + b"\1", False),
-    "gap": (framed(2, 0, VALID), True),
+    "gap": (framed(2, 0, VALID), False),
     "acknowledges the future": (framed(1, 9, VALID), True),
     "not msgpack": (framed(1, 0, b"\xc1"), True),
     "unknown message": (framed(1, 0, msgspec.msgpack.encode([["Unheard", 1]])), True),

@@ -19,3 +19,7 @@ class ProtocolError(ConnectionError):
 
 class ClusterFileError(OSError):
     """A cluster file is absent, malformed or unfit for its use."""
+
+
+class FramesLost(ProtocolError):
+    """Whole frames went missing on the way, which costs the connection but not the session."""

@@ -32,6 +32,15 @@ def frame_header(number: int, ack: int, payload: bytes) -> bytes:
     return _HEADER.pack(length, length ^ _ONES_32, number, ack, checksum)
 
 
+def _begins_with_frame(data: bytes) -> bool:
+    if len(data) < _HEADER_BYTES:
+        return False
+    length, inverted, number, ack, _ = _HEADER.unpack_from(data)
+    return length ^ inverted == _ONES_32 and data.startswith(
+        frame_header(number, ack, data[_HEADER_BYTES : _HEADER_BYTES + length])
+    )
+
+
 class Link(asyncio.Protocol):
     """One connection's frames. ``on_frame`` may raise ``ProtocolError`` to close it."""
 
@@ -95,14 +104,17 @@ class Link(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self.heard = True
-        if self._parts:
-            self._parts.append(data)
-            self._missing -= len(data)
-            if self._missing > 0:
-                return
-            data = b"".join(self._parts)
-            self._parts.clear()
         try:
+            if self._parts:
+                self._parts.append(data)
+                self._missing -= len(data)
+                if self._missing > 0:
+                    # Pings would take minutes to fill such a gap, and pass for signs of life.
+                    if _begins_with_frame(data):
+                        raise ProtocolError("a frame was cut short")
+                    return
+                data = b"".join(self._parts)
+                self._parts.clear()
             self._split(data)
         except ProtocolError as error:
             logger.warning("closing a connection: %s", error)

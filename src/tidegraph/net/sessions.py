@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from tidegraph.net import handshake
 from tidegraph.net.credentials import Principal
-from tidegraph.net.failures import ProtocolError, Rejected
+from tidegraph.net.failures import FramesLost, ProtocolError, Rejected
 from tidegraph.net.frames import Link
 from tidegraph.net.stream import Beat, End, Open, Stream, decode_signal, send_signal
 from tidegraph.protocol.wire import Hello, Welcome
@@ -75,6 +75,8 @@ class Session(abc.ABC):
                 self.received(payload)
             elif payload and not number:
                 self._on_signal(payload)
+        except FramesLost:
+            raise  # a new link will bring them
         except ProtocolError as error:
             self.end(f"it broke the protocol: {error}")
         except Exception as error:

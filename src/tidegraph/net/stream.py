@@ -14,7 +14,7 @@ from typing import TypeVar
 
 import msgspec
 
-from tidegraph.net.failures import ProtocolError
+from tidegraph.net.failures import FramesLost, ProtocolError
 from tidegraph.net.frames import MAX_FRAME, Link
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.wire import Hello, Welcome
@@ -111,7 +111,7 @@ class Stream:
         if number <= self.received:
             return False
         if number != self.received + 1:
-            raise ProtocolError("a gap in the stream")
+            raise FramesLost("a gap in the stream")
         self.received = number
         self._owed += size
         if self._owed >= _ACK_BYTES:
