@@ -124,9 +124,13 @@ class Dialer(Generic[_M]):
         self._hang_up(reason)
         self._end(reason)
 
+    def retire(self) -> None:
+        """Begin no further session. The present one, if any, carries on."""
+        self._closing = True
+
     async def close(self, timeout: float = 2.0) -> None:
         """Flush for up to ``timeout`` seconds, say goodbye, and stop. ``ended`` is not called."""
-        self._closing = True
+        self.retire()
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(self.flush(), timeout)
         self._task.cancel()

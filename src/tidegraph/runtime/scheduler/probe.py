@@ -4,6 +4,7 @@ import asyncio
 
 from tidegraph.net.connections import dial
 from tidegraph.net.handshake import Identity, Ticket
+from tidegraph.net.sockets import split_address
 
 _TIMEOUT = 3.0
 _PAUSES = (0.001, 0.005, 0.025, 0.125, 0.5, 0.0)
@@ -17,6 +18,18 @@ class _Caller(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         transport.close()
+
+
+async def refuses(address: str) -> bool:
+    """Whether connections to this address are refused, as some firewalls do for a living worker."""
+    connect = asyncio.get_running_loop().create_connection
+    try:
+        async with asyncio.timeout(_TIMEOUT):
+            transport, _ = await connect(asyncio.Protocol, *split_address(address))
+    except OSError as error:
+        return isinstance(error, ConnectionRefusedError)
+    transport.abort()
+    return False
 
 
 async def has_exited(address: str, ticket: Ticket, worker: Identity) -> bool:
