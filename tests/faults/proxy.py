@@ -1,0 +1,103 @@
+"""A TCP proxy that delays, holds, cuts and damages what passes, steered from a test's thread."""
+
+import asyncio
+import contextlib
+import math
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from tidegraph.net.sockets import listen, split_address
+
+
+@dataclass
+class Direction:
+    delay: float = 0.0
+    allowance: float = math.inf  # bytes that may yet pass; the rest wait, as in a partition
+    tamper: Callable[[bytes], bytes | None] = bytes  # None cuts the connection
+
+
+class Proxy:
+    """``up`` is from whoever dials to ``target``, and ``down`` is the way back."""
+
+    def __init__(self, target: str, address: str = "127.0.0.1:0") -> None:
+        self.up, self.down = Direction(), Direction()
+        self.resetting = False  # new connections are accepted and closed at once
+        self._target = split_address(target)
+        host, port = split_address(address)
+        sock = listen(host, [port])
+        self.address = f"{host}:{sock.getsockname()[1]}"
+        self._writers: set[asyncio.StreamWriter] = set()
+        self._loop = asyncio.new_event_loop()
+        self._closed = asyncio.Event()
+        self._thread = threading.Thread(target=self._run, args=[sock], daemon=True)
+        self._thread.start()
+
+    def hold(self) -> None:
+        self.up.allowance = self.down.allowance = 0
+
+    def cut(self) -> None:
+        """Reset every connection, now and until healed."""
+        self.resetting = True
+        self._loop.call_soon_threadsafe(self._abort_all)
+
+    def heal(self) -> None:
+        self.resetting = False
+        for direction in (self.up, self.down):
+            vars(direction).update(vars(Direction()))
+
+    def close(self) -> None:
+        self.cut()
+        self._loop.call_soon_threadsafe(self._closed.set)
+        self._thread.join()
+
+    def _run(self, sock) -> None:
+        async def serve():
+            async with await asyncio.start_server(self._carry, sock=sock):
+                await self._closed.wait()
+
+        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            runner.run(serve())
+
+    def _abort_all(self) -> None:
+        for writer in self._writers:
+            writer.transport.abort()
+
+    async def _carry(self, near_reader, near) -> None:
+        ends = {near}
+        with contextlib.suppress(OSError, ExceptionGroup, asyncio.CancelledError):
+            far_reader, far = await asyncio.open_connection(*self._target)
+            ends.add(far)
+            self._writers |= ends
+            if not self.resetting:
+                async with asyncio.TaskGroup() as pumps:
+                    for reader, writer, way in (
+                        (near_reader, far, self.up),
+                        (far_reader, near, self.down),
+                    ):
+                        in_transit = asyncio.Queue()
+                        pumps.create_task(_take(reader, in_transit))
+                        pumps.create_task(_deliver(in_transit, writer, way))
+        self._writers -= ends
+        for writer in ends:
+            writer.close()
+
+
+async def _take(reader, in_transit) -> None:
+    with contextlib.suppress(OSError):
+        while data := await reader.read(1 << 16):
+            in_transit.put_nowait((time.monotonic(), data))
+    in_transit.put_nowait((time.monotonic(), b""))
+
+
+async def _deliver(in_transit, writer, way: Direction) -> None:
+    while True:
+        sent, data = await in_transit.get()
+        while way.allowance <= 0 or time.monotonic() < sent + way.delay:
+            await asyncio.sleep(0.01)
+        if not data or (passed := way.tamper(data)) is None:
+            raise ConnectionResetError
+        way.allowance -= len(data)
+        writer.write(passed)
+        await writer.drain()

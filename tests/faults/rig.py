@@ -1,0 +1,242 @@
+"""A cluster started from the command line, process by process, so that each can be harmed."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import psutil
+
+from tests.client.helpers import eventually, holds_nothing
+from tests.faults.proxy import Proxy
+from tests.faults.tasks import Diary, blend, cell
+from tidegraph import Client
+from tidegraph.eventlog.reader import find_logs
+from tidegraph.eventlog.replay import Replay, check
+from tidegraph.net.clusterfile import ClusterFile
+
+ROOT = Path(__file__).parents[2]
+PATIENCE = 90.0
+
+BRIEF = 2.0
+"""A lease for tests that wait for one to run out. Their outcomes survive a spurious death."""
+
+AMPLE = 15.0
+"""A lease for tests that assert that nobody died."""
+
+
+@dataclass
+class Node:
+    """A scheduler's or a worker's process, with any proxies in front of it."""
+
+    process: subprocess.Popen
+    link: Proxy | None = None  # between it and the scheduler
+    port: Proxy | None = None  # between it and whoever fetches from it
+
+    @property
+    def pid(self) -> int:
+        return self.process.pid
+
+    def signal(self, number: int) -> None:
+        """Signal it and its executors, as a fault of their machine would."""
+        with contextlib.suppress(psutil.NoSuchProcess):
+            parent = psutil.Process(self.pid)
+            for process in [parent, *parent.children(recursive=True)]:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.send_signal(number)
+
+    def kill(self) -> None:
+        if self.process.poll() is None:
+            self.signal(signal.SIGKILL)
+            self.process.wait()
+
+    def listens(self) -> bool:
+        sockets = psutil.Process(self.pid).net_connections()
+        return any(sock.status == psutil.CONN_LISTEN for sock in sockets)
+
+    def freeze(self) -> None:
+        self.signal(signal.SIGSTOP)
+
+    def thaw(self) -> None:
+        self.signal(signal.SIGCONT)
+
+
+class Rig(contextlib.ExitStack):
+    def __init__(self, folder: Path) -> None:
+        super().__init__()
+        self.folder = folder
+        self.cluster_file = folder / "cluster.json"
+        self.diary = Diary(folder)
+        self.workers: list[Node] = []
+
+    def start(self, workers: int = 0, lease: float = AMPLE, *options: object, within=()) -> None:
+        self._scheduler_command = ["scheduler", "--lease", lease, *options], within
+        self.start_scheduler()
+        self.client = self.connect()
+        self.add_workers(workers)
+
+    def start_scheduler(self) -> None:
+        def written() -> bytes:
+            return self.cluster_file.read_bytes() if self.cluster_file.exists() else b""
+
+        before = written()
+        self.scheduler = self._spawn(*self._scheduler_command, self.cluster_file)
+        eventually(lambda: written() != before)
+
+    def connect(self, cluster_file: Path | None = None) -> Client:
+        client = Client(cluster_file or self.cluster_file, progress=False)
+        self.callback(client.close)
+        return client
+
+    def detour(self) -> tuple[Proxy, Path]:
+        """A proxy for the scheduler, and a cluster file that leads through it."""
+        cluster = ClusterFile.read(self.cluster_file)
+        proxy = self._proxy(cluster.address)
+        path = self.folder / f"through-{proxy.address}.json"
+        msgspec.structs.replace(cluster, address=proxy.address).write(path)
+        return proxy, path
+
+    def launch_worker(self, *options: object, link: bool = False, within=()) -> Node:
+        proxy, path = self.detour() if link else (None, self.cluster_file)
+        own = ["--no-share-memory", "--memory-limit=1GB", f"--machine=m{len(self.workers)}"]
+        worker = self._spawn(["worker", *own, *options], within, path)
+        worker.link = proxy
+        self.workers.append(worker)
+        return worker
+
+    def add_workers(self, count: int, *options: object, port: bool = False, **how) -> list[Node]:
+        """With ``port``, each advertises an address that a proxy answers at."""
+        if port:
+            options += ("--listen=127.0.0.1:0", "--advertise=127.0.0.2")
+        added = [self.launch_worker(*options, **how) for _ in range(count)]
+        for worker in added:
+            self.await_state(worker, "active")
+            if port:
+                address = self.view(worker).address
+                worker.port = self._proxy(address.replace("127.0.0.2", "127.0.0.1"), address)
+        return added
+
+    def add_worker(self, *options: object, **how) -> Node:
+        return self.add_workers(1, *options, **how)[0]
+
+    def command(self, *arguments: object) -> None:
+        assert self._spawn(arguments, (), self.cluster_file).process.wait(PATIENCE) == 0
+
+    # Looking on.
+
+    def view(self, worker: Node):
+        status = self.client.status()
+        pids = status.driver.worker_pids
+        return next((w for w in status.cluster.workers if pids.get(w.worker) == worker.pid), None)
+
+    def await_state(self, worker: Node, *states: str) -> None:
+        """The states are those that ``status`` shows, and "gone"."""
+        eventually(lambda: getattr(self.view(worker), "state", "gone") in states, PATIENCE)
+
+    def deaths(self) -> list[str]:
+        return [death.reason for death in self.client.status().cluster.deaths]
+
+    def count(self, name: str) -> int:
+        status = self.client.status()
+        return (status.cluster.counters | status.driver.worker_counters).get(name, 0)
+
+    def started(self, key: Any, times: int = 1):
+        """Wait until a task has started this many times, and give that run."""
+        return eventually(lambda: self.diary.runs(key)[times - 1 :], PATIENCE)[0]
+
+    def host_of(self, run) -> Node:
+        return next(worker for worker in self.workers if worker.pid == run.worker)
+
+    def core_of(self, incarnation: int):
+        """A living worker's state, from its event log."""
+
+        def replayed():
+            logs = find_logs(self.folder)
+            own = [log for log in logs if (log.epoch, log.worker) == (logs[-1].epoch, incarnation)]
+            if not own:
+                return None  # it has only just joined
+            replay = Replay(own[0])
+            for _ in replay:
+                pass
+            return replay.core
+
+        return eventually(replayed)
+
+    def audit(self) -> None:
+        """What must hold after any fault: nothing is left over, and no process met a bug."""
+        self.client.close()
+        self.client = self.connect()
+        eventually(lambda: holds_nothing(self.client))
+
+        def leftovers() -> list:
+            views = self.client.status().cluster.workers
+            cores = [self.core_of(view.worker) for view in views]
+            return [core for core in cores if core.values or core.runs or core.transfers]
+
+        eventually(lambda: not leftovers())
+        assert self.count("bytes_shared") == 0
+        assert "Traceback" not in self.messages()
+        self.close()
+        assert not [error for log in find_logs(self.folder) if (error := check(log).error)]
+
+    def messages(self) -> str:
+        return (self.folder / "messages").read_text()
+
+    def _proxy(self, *addresses: str) -> Proxy:
+        return self.enter_context(contextlib.closing(Proxy(*addresses)))
+
+    def _spawn(self, arguments, within, cluster_file: Path) -> Node:
+        command = [*within, sys.executable, "-m", "tidegraph", *arguments]
+        return self.run_in_background(*command, f"--cluster-file={cluster_file}")
+
+    def run_in_background(self, *command: object) -> Node:
+        variables = {k: v for k, v in os.environ.items() if not k.startswith("TIDEGRAPH_")}
+        variables["PYTHONPATH"] = os.pathsep.join([str(ROOT), os.environ.get("PYTHONPATH", "")])
+        with (self.folder / "messages").open("ab") as messages:
+            process = subprocess.Popen(
+                list(map(str, command)),
+                stderr=messages,
+                env=variables,
+                cwd=self.folder,
+            )
+        node = Node(process)
+        self.callback(node.kill)
+        return node
+
+
+class Stencil:
+    """A graph that keeps values crossing between workers, and goes only as far as it is let.
+
+    So a fault always finds it unfinished, however fast or slow the machine is.
+    """
+
+    def __init__(self, rig: Rig, width=12, depth=12, size=80_000, client=None, salt="") -> None:
+        self._rig, self._depth = rig, depth
+        graph, values = {}, {}
+        for layer in range(depth):
+            for i in range(width):
+                reads = [(f"layer{layer - 1}", (i + j) % width) for j in (0, 1, width // 2)]
+                key, label, reads = (f"layer{layer}", i), f"{salt}{layer}/{i}", reads * (layer > 0)
+                graph[key] = (cell, rig.diary, layer, label, size, *reads)
+                values[key] = blend(label, size, *map(values.get, reads))
+        outputs = list(graph)[-width:]
+        self.expected = [values[key] for key in outputs]
+        self.job = (client or rig.client).submit(graph, outputs)
+
+    def allow(self, layer: int) -> None:
+        """Let every layer before this one finish."""
+        self._rig.diary.open(*(f"layer-{n}" for n in range(layer)))
+
+    def reach(self, layer: int) -> None:
+        self.allow(layer)
+        self._rig.started(f"layer{layer}")
+
+    def finish(self) -> None:
+        self.allow(self._depth)
+        right = list(self.job.result(PATIENCE)) == self.expected
+        assert right, "the answer differs from a serial run's"

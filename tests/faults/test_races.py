@@ -1,0 +1,360 @@
+"""Races around recomputation and side effects, each staged by holding up a task or a link.
+
+The simulator explores their interleavings. Here one of each is put through the real drivers.
+"""
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import dask
+import pytest
+
+from tests.client.helpers import eventually, is_running
+from tests.faults.rig import AMPLE, BRIEF, PATIENCE
+from tidegraph import TaskError, at_most_once, current_task
+
+slow = pytest.mark.slow
+
+NO_SPARES = "--checkpoint-seconds=0"  # a checkpoint would spoil the loss that a test is staging
+
+
+def test_a_random_value_lost_between_two_readers_gives_one_answer(rig, diary):
+    rig.start(1, AMPLE, NO_SPARES)
+    graph = {
+        "random": (diary.draw,),
+        "first": (diary.note, "random"),
+        "pause": (diary.wait, "go", None, "first"),
+        "second": (diary.note, "random", "pause"),
+    }
+    job = rig.client.submit(graph, ["first", "second"])
+    rig.host_of(rig.started("pause")).kill()
+    diary.open("go")
+    rig.add_worker()
+    first, second = job.result(PATIENCE)
+    assert first == second
+    assert len(diary.runs("random")) == 2
+
+
+@slow
+def test_a_reader_of_a_superseded_run_is_superseded_with_it(rig, diary):
+    """A worker runs a random task and its reader, and both reports arrive after its death."""
+    rig.start(0, BRIEF, NO_SPARES)
+    late = rig.add_worker(link=True)
+    graph = {
+        "random": (lambda: diary.wait("drawn", os.urandom(16)),),
+        "first": (diary.note, "random"),
+        "second": (diary.wait, "go", "random", "first"),
+    }
+    job = rig.client.submit(graph, ["first", "second"])
+    rig.started("random")
+    late.link.up.allowance = 0
+    diary.open("drawn")
+    rig.await_state(late, "gone")
+    other = rig.add_worker()
+    eventually(lambda: any(run.worker == other.pid for run in diary.runs("second")))
+    late.link.heal()
+    rig.await_state(late, "active")
+    diary.open("go")
+    first, second = job.result(PATIENCE)
+    assert first == second
+
+
+@slow
+def test_only_an_answer_completes_a_steal(rig, diary):
+    rig.start()
+    victim = rig.add_worker(link=True)
+    graph = {("task", i): (diary.wait, "go", i) for i in range(2)}
+    job = rig.client.submit(graph, list(graph))
+    rig.started("task")
+    victim.link.down.allowance = 0
+    rig.add_worker()
+    eventually(lambda: rig.count("retractions"))
+    victim.link.up.allowance = 0
+    diary.open("go")
+    rig.started("task", 2)  # it has run what it was being asked to give back
+    victim.link.heal()
+    assert list(job.result(PATIENCE)) == [0, 1]
+    assert not diary.repeats()
+
+
+@slow
+def test_old_sinks_that_finish_during_a_long_rollback_do_not_complete_the_graph(rig, diary):
+    """Undoing 20,000 readers takes many slices, and the last old reader ends meanwhile."""
+
+    def draw():
+        if len(diary.runs("random")) == 1:
+            diary.open("go")
+        return diary.draw()
+
+    rig.start(1, AMPLE, NO_SPARES)
+    (holder,) = rig.workers
+    graph = {"random": (draw,), "seen": (bytes, "random")}
+    readers = [("reader", i) for i in range(20_000)]
+    graph |= dict.fromkeys(readers, (bytes, "random"))
+    graph["pause"] = (diary.wait, "paused", None, readers)
+    graph["old"] = (diary.wait, "go", "seen", readers)
+    graph["new"] = (diary.note, "random", "pause")
+    job = rig.client.submit(graph, ["old", "new", *readers])
+    eventually(lambda: diary.runs("pause") or diary.runs("old"))
+    rig.add_workers(2)
+    rig.started("pause")
+    rig.started("old")
+    holder.kill()
+    diary.open("paused")
+    assert len(set(job.result(PATIENCE))) == 1
+    assert rig.count("tasks rolled back") >= len(readers)
+
+
+@slow
+def test_a_copy_whose_report_crosses_its_release_does_not_leak(rig, diary):
+    rig.start(1, AMPLE, NO_SPARES)
+    (draining,) = rig.workers
+    graph = {
+        "big": (bytes, 1_000_000),
+        "reader": (diary.wait, "read", None, "big"),
+        "end": (diary.wait, "go", 7, "reader"),
+    }
+    job = rig.client.submit(graph, "end")
+    rig.started("reader")
+    heir = rig.add_worker(link=True)
+    name = rig.view(heir).worker
+    heir.link.up.allowance = 0
+    draining.process.terminate()
+    eventually(lambda: rig.core_of(name).stored >= 1_000_000)
+    diary.open("read")
+    draining.process.wait(PATIENCE)
+    heir.link.heal()
+    rig.started("end")
+    assert rig.count("stale Copied")
+    assert rig.core_of(name).stored < 1_000_000
+    diary.open("go")
+    assert job.result(PATIENCE) == 7
+
+
+@slow
+@pytest.mark.parametrize("seen", [True, False])
+def test_a_persisted_random_value_that_was_seen_cannot_change(rig, diary, seen):
+    rig.start(1, AMPLE, NO_SPARES)
+    kept = rig.client.persist(dask.delayed(diary.draw)(dask_key_name="random"))
+    reader = dask.delayed(bytes.hex)
+    if seen:
+        rig.client.compute(reader(kept))
+    rig.workers[0].kill()
+    rig.add_worker()
+    if seen:
+        with pytest.raises(TaskError, match=r"random.*different value"):
+            rig.client.compute(reader(kept))
+    else:
+        assert rig.client.compute(reader(kept)) == rig.client.compute(reader(kept))
+
+
+@slow
+@pytest.mark.parametrize("length", [3, 100_000])
+def test_a_retry_sees_neither_its_own_mutation_of_an_input_nor_of_a_literal(rig, diary, length):
+    def spoil_then_fail(made, literal):
+        lengths = len(made), len(literal)
+        made.append(0)
+        literal.append(0)
+        diary.note()
+        return lengths if len(diary.runs("spoiler")) == 3 else 1 / 0
+
+    rig.start(1)
+    graph = {
+        "made": (list, range(length)),
+        "spoiler": (spoil_then_fail, "made", bytearray(length)),
+    }
+    assert rig.client.get(graph, "spoiler", retries=2) == (length, length)
+
+
+@slow
+@pytest.mark.parametrize("kind", ["set of strings", "set of objects", "random"])
+def test_a_hot_unstable_value_survives_a_drizzle(rig, diary, kind):
+    """Whoever made the value last is killed again and again, and replaced."""
+
+    class Word:  # hashed by address, so the order of a set of these differs in every process
+        def __init__(self, text):
+            self.text = text
+
+    def make():
+        words = [os.urandom(4).hex() if kind == "random" else f"w{i}" for i in range(200)]
+        return diary.note(set(map(Word, words) if kind == "set of objects" else words))
+
+    def read(layer, words, before):
+        texts = tuple(sorted(getattr(word, "text", word) for word in words))
+        return diary.wait(f"layer-{layer}", before | {texts})
+
+    rig.start(3, AMPLE, NO_SPARES)
+    graph = {"hot": (make,)} | {("layer0", i): (frozenset,) for i in range(4)}
+    for layer in range(1, 7):
+        graph |= {
+            (f"layer{layer}", i): (read, layer, "hot", (f"layer{layer - 1}", (i + 1) % 4))
+            for i in range(4)
+        }
+    job = rig.client.submit(graph, [("layer6", i) for i in range(4)])
+    for layer in range(1, 7):
+        rig.started(f"layer{layer}")
+        living = [worker for worker in rig.workers if worker.process.poll() is None]
+        maker = rig.host_of(diary.runs("hot")[-1])
+        for victim in living if layer == 3 else [maker if maker in living else living[0]]:
+            victim.kill()
+            rig.launch_worker()
+        diary.open(f"layer-{layer}")
+    (texts,) = frozenset.union(*job.result(PATIENCE))
+    assert len(diary.runs("hot")) > 1
+    if kind == "set of strings":
+        assert not rig.count("fingerprint mismatches")
+        assert texts == tuple(sorted(f"w{i}" for i in range(200)))
+
+
+@slow
+def test_a_worker_that_wakes_past_its_lease_starts_nothing_and_its_write_is_fenced(rig, diary):
+    store = rig.folder / "store"
+
+    def write():
+        diary.wait("go")
+        with store.open("a") as file:
+            print(current_task().key[1], current_task().fencing_token, file=file)
+
+    def writes():
+        return [tuple(map(int, line.split())) for line in store.read_text().splitlines()]
+
+    rig.start(0, BRIEF)
+    sleeper = rig.add_worker(link=True)
+    graph = {("write", i): (write,) for i in range(2)}
+    job = rig.client.submit(graph, list(graph))
+    begun = rig.started("write")
+    sleeper.freeze()
+    sleeper.link.hold()  # so that on waking it cannot hear that it is dead
+    diary.open("go")
+    rig.await_state(sleeper, "gone")
+    rig.add_worker()
+    job.result(PATIENCE)
+    done = writes()
+    sleeper.thaw()
+    # A write that was under way cannot be stopped. But its token gives it away.
+    ((task, token),) = eventually(lambda: writes()[len(done) :])
+    assert task == begun.key[1] and token < dict(done)[task]
+    time.sleep(BRIEF)
+    assert [run for run in diary.runs() if run.worker == sleeper.pid] == [begun]
+    sleeper.link.heal()
+    eventually(lambda: not is_running(begun.executor))
+
+
+@slow
+def test_a_rollback_repeats_writes_and_only_once_the_old_run_has_stopped(rig, diary):
+    def quick(value):
+        diary.note()
+        (diary.folder / "quick").write_bytes(value)
+
+    def slow_write(value, _):
+        if len(diary.runs("random")) == 1:
+            diary.wait("never")
+        old = diary.runs("slow")[:2]
+        return diary.note([value, any(is_running(run.executor) for run in old)])
+
+    rig.start(1, AMPLE, NO_SPARES)
+    graph = {"random": (diary.draw,), "write": (quick, "random")}
+    graph |= {("slow", i): (slow_write, "random", "write") for i in range(2)}
+    job = rig.client.submit(graph, [("slow", 0), ("slow", 1)])
+    holder = rig.host_of(rig.started("slow"))
+    writer = rig.add_worker(link=True)
+    rig.started("slow", 2)
+    rig.add_worker()
+    writer.link.down.allowance = 0  # it will be late to hear that its run is cancelled
+    holder.kill()
+    eventually(lambda: job.progress().state == "rolling back")
+    time.sleep(1)
+    assert len(diary.runs("write")) == 1 and len(diary.runs("slow")) == 2
+    writer.link.heal()
+    answer = list(job.result(PATIENCE))
+    assert answer == [[(rig.folder / "quick").read_bytes(), False]] * 2
+    assert len(diary.runs("write")) == 2
+
+
+@slow
+def test_isolating_a_crash_never_reruns_a_neighbour_that_may_run_only_once(rig, diary):
+    def crash_once(i):
+        diary.note()
+        if i % 40 == 21 and len(diary.runs(("plain", i))) == 1:
+            os._exit(1)
+        return i
+
+    rig.start(1)
+    graph = {}
+    for i in range(200):
+        once = i % 2 == 0
+        graph["once" if once else "plain", i] = (
+            at_most_once(diary.note) if once else crash_once,
+            i,
+        )
+    assert list(rig.client.get(graph, list(graph))) == list(range(200))
+    assert diary.repeats() == {("plain", i): 2 for i in range(21, 200, 40)}
+
+
+@pytest.mark.parametrize(
+    "fault", ["killed", *(pytest.param(f, marks=slow) for f in ("frozen", "crashed", "preempted"))]
+)
+def test_a_task_that_may_run_only_once_fails_its_graph_rather_than_run_again(rig, diary, fault):
+    rig.start(2, BRIEF)
+    job = rig.client.submit({"pay": (at_most_once(diary.wait), "go")}, "pay", retries=5)
+    run = rig.started("pay")
+    worker = rig.host_of(run)
+    if fault == "preempted":
+        worker.process.terminate()
+        rig.await_state(worker, "draining")
+    if fault in ("crashed", "preempted"):
+        os.kill(run.executor, 9)
+    else:
+        worker.kill() if fault == "killed" else worker.freeze()
+    with pytest.raises(TaskError) as caught:
+        job.result(PATIENCE)
+    worker.kill()
+    assert caught.value.key == "pay" and not diary.repeats()
+
+
+@slow
+def test_the_result_of_a_task_that_may_run_only_once_outlives_its_worker(rig, diary):
+    rig.start(2, AMPLE, NO_SPARES)
+    graph = {
+        "pay": (at_most_once(diary.draw), 100_000),
+        "pause": (diary.wait, "go", None, "pay"),
+        "receipt": (diary.note, "pay", "pause"),
+    }
+    job = rig.client.submit(graph, "receipt")
+    rig.started("pause")
+    eventually(lambda: rig.client.status().driver.received.get("Copied"))
+    rig.host_of(rig.started("pay")).kill()
+    diary.open("go")
+    assert len(job.result(PATIENCE)) == 100_000
+    assert len(diary.runs("pay")) == 1
+
+
+@slow
+@pytest.mark.parametrize("lost", [False, True])
+def test_a_value_waits_for_readers_whose_recipes_have_not_arrived(rig, diary, lost):
+    def read(value, padding):
+        return value
+
+    rig.start(1, AMPLE, NO_SPARES)
+    link, cluster_file = rig.detour()
+    client = rig.connect(cluster_file)
+    client.status()
+    readers = [("reader", i) for i in range(20_000)]
+    graph = {"random": (diary.draw,)} | {key: (read, "random", os.urandom(100)) for key in readers}
+    link.up.allowance = 1_500_000  # the edges, and about half of the recipes
+    with ThreadPoolExecutor() as pool:
+        answer = pool.submit(client.get, graph, readers)
+        rig.started("random")
+
+        def caught_up():
+            (view,) = rig.client.status().cluster.graphs
+            return link.up.allowance <= 0 and 1 < view.done < len(readers) and not view.assigned
+
+        eventually(caught_up)
+        if lost:
+            rig.workers[0].kill()
+            rig.launch_worker()
+        link.heal()
+        assert len(set(answer.result(PATIENCE))) == 1
+    assert len(diary.runs("random")) == 1 + lost
