@@ -46,14 +46,18 @@ def _await_jobs(world: World, last_fault: float) -> None:
     start, work_before = world.now, world.work
     jobs = [job for job in world.jobs.values() if not job.removed]
     starts_before = [list(job.starts) for job in jobs]
+    deadline = start + GRACE
     waiting: dict[tuple[int, int], float] = {}
     pause = 0.05
     while any(not job.outcome for job in world.jobs.values()):
         world.run_for(pause)
+        if _memory_is_short(world):
+            world.tally["seconds excused for want of memory"] += int(pause)
+            start += pause
         pause = min(1.0, 2 * pause)
         if world.now >= last_fault + GRACE:
             waiting = _check_no_slot_idles(world, waiting)
-        if world.now < start + GRACE:
+        if world.now < deadline:
             continue
         # A greedy schedule takes at most the work over the slots, plus the critical path.
         slots = sum([worker.machine.slots for worker in _working(world)])
@@ -65,6 +69,18 @@ def _await_jobs(world: World, last_fault: float) -> None:
         if world.now - start > allowed:
             stuck = [job.plan for job in world.jobs.values() if not job.outcome]
             raise Violation(f"{stuck} did not end within {allowed:.0f} s of the last fault")
+        deadline = start + allowed
+
+
+def _memory_is_short(world: World) -> bool:
+    """Whether tasks are running while others are rightly kept from slots for lack of memory."""
+    workers = _working(world)
+    if not any(executor.running() for worker in workers for executor in worker.executors):
+        return False
+    graphs = world.scheduler.core.graphs.values()
+    return any(w.core.starved_at != NEVER for w in workers) or any(
+        _may_hold_roots(world, g) for g in graphs
+    )
 
 
 def _critical_path(world: World, job: Job, starts_before: list[int]) -> float:
@@ -82,10 +98,14 @@ def _critical_path(world: World, job: Job, starts_before: list[int]) -> float:
 def _check_no_slot_idles(
     world: World, waited: dict[tuple[int, int], float]
 ) -> dict[tuple[int, int], float]:
-    """Returns since when each task has been runnable and not running, while some slot idled."""
+    """Returns since when each task has been runnable and not running, while some slot idled.
+
+    A worker that is saving up memory for a large run could not run another task: letting small
+    ones past would starve the large one. The large one counts against every other idle worker.
+    """
     workers = _working(world)
     idle = [
-        (executor.idle_since, worker)
+        (max(executor.idle_since, worker.deferred_at), worker)
         for worker in workers
         for executor in worker.executors
         if executor.batch is None and not worker.draining
@@ -115,12 +135,21 @@ def _has_memory(worker: Worker, size: int) -> bool:
     return size + pinned <= worker.memory_limit * (0.4 if pinned else 1.0)
 
 
-def _runnable(world: World, g: Graph, plan: Plan) -> list[int]:
+def _may_hold_roots(world: World, g: Graph) -> bool:
+    """Memory is bounded by loading no more while much data waits behind an unfinished task."""
     s = world.scheduler.core
+    if not g.running or ROOT not in g.state:
+        return False
+    oldest = next(task for task, state in enumerate(g.state) if state < DONE)
+    beyond = range(oldest, g.state.index(ROOT))
+    held = sum([g.size[task] for task in beyond if g.state[task] == DONE and g.holder[task]])
+    return held > min(ROOT_BYTES_PER_SLOT * s.slots, s.memory_limit // 4)
+
+
+def _runnable(world: World, g: Graph, plan: Plan) -> list[int]:
     if not g.running:
         return []
-    # Holding roots back while much data waits for its readers is how memory is bounded.
-    roots_held = g.held_bytes > min(ROOT_BYTES_PER_SLOT * s.slots, s.memory_limit // 4)
+    roots_held = _may_hold_roots(world, g)
 
     def exists(task: int) -> bool:
         if task in g.links:

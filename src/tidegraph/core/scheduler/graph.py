@@ -136,6 +136,7 @@ class Graph:
         self.lineage = array("i")  # see ``checkpoints``
         self.outputs_left = 0
         self.announce = True  # tell the client when no output is left
+        self.collecting = False  # the client has been told, and has not asked again
 
         # Queues. Together they hold exactly the READY tasks.
         self.next_root = 0
@@ -145,6 +146,8 @@ class Graph:
         self.queued = 0
         self.tips: dict[int, int] = {}  # by worker: where assigning ahead ran out of room
         self.oldest_active = 0
+        self.roots_allowed = 0  # however far behind the oldest active task is
+        self.weigh_lead_at = 0.0
         self.loads: dict[int, Load] = {}  # for every live worker that has heard of this graph
         self.estimates = [0] * submit.groups  # microseconds; 0 until measured
         self.typical = 0
@@ -206,6 +209,15 @@ class Graph:
     def fenced(self) -> bool:
         """During a rollback nothing is assigned, announced or imported."""
         return bool(self.rollback or self.stopping)
+
+    @property
+    def halted(self) -> bool:
+        """Whether nothing may be assigned.
+
+        A client that is collecting may already have its answer. Remaking an output that has been
+        lost since could repeat a write behind its back, so that waits until the client asks.
+        """
+        return self.collecting or self.fenced
 
     def unassigned(self) -> int:
         return self.queued + len(self.roots) - self.next_root
