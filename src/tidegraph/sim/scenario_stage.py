@@ -106,10 +106,14 @@ class Stage:
     # Faults.
 
     def hold(self, from_: str = "", to: str = "") -> None:
-        """Delay a worker's messages to the scheduler, or the scheduler's to it."""
-        worker = self.world.workers[from_ or to]
-        worker.troubled = True
-        stream = self._held[from_, to] = worker.up if from_ else worker.down
+        """Delay a worker's messages to the scheduler, or the scheduler's to it or a client."""
+        if to == "client":
+            stream = self._clients["graph"].down
+        else:
+            worker = self.world.workers[from_ or to]
+            worker.troubled = True
+            stream = worker.up if from_ else worker.down
+        self._held[from_, to] = stream
         stream.hold()
 
     def deliver(self, from_: str = "", to: str = "") -> None:

@@ -55,7 +55,7 @@ class Transcript:
             kind, times = key.split()[-1], f" (x{count})" * (count > 1)
             self._add(driver, kind, f"{driver.name}: unchanged by a stale {kind}{times}")
         self._stale = driver.world.natural.copy()
-        for instruction in instructions:
+        for instruction in sorted(instructions, key=_recipient):
             if isinstance(driver, Scheduler):
                 self._scheduler_did(driver, instruction)
             elif isinstance(driver, Worker):
@@ -155,3 +155,10 @@ class Transcript:
 
 def _workers(s: Scheduler, workers: list[int]) -> str:
     return " ".join(s.workers[worker].name for worker in dict.fromkeys(workers))
+
+
+def _recipient(instruction: object) -> float:
+    """The order in which one step writes to different streams means nothing."""
+    if isinstance(instruction, io.ToClient):
+        return NEVER
+    return instruction.worker if isinstance(instruction, io.ToWorker) else 0
