@@ -8,7 +8,7 @@ JOBS ?= $(shell $(PYTHON) -c 'import os; print(min(12, max(2, os.cpu_count() // 
 CORES ?= $(shell $(PYTHON) -c 'import os; print(os.cpu_count())')
 TRANSITIONS ?= 1000000000
 
-.PHONY: help demo test lint format test-slow soak chaos bench smoke clean
+.PHONY: help demo test lint format test-slow test-dask soak mutants scenarios chaos bench smoke clean
 
 help: ## List these targets
 	@grep -E '^[a-z-]+:.*## ' Makefile | sed -E 's/:.*## /\t/' | expand -t 12
@@ -32,8 +32,17 @@ format: $(VENV)/.dev ## Fix what ruff can fix
 test-slow: $(VENV)/.dev ## The tests that `make test` leaves out
 	$(BIN)/pytest -n $$(( ($(JOBS) + 2) / 3 )) -m slow --timeout 900 $(ARGS)
 
+test-dask: $(VENV)/.dev ## Run Dask's own array and bag tests on Tidegraph (ARGS=--quick for a part)
+	$(BIN)/python -m tests.compat.dask_suites $(ARGS)
+
 soak: $(VENV)/.demo ## Simulate TRANSITIONS transitions of the production cores under faults
 	$(BIN)/tidegraph simulate --transitions $(TRANSITIONS) --jobs $(CORES) $(ARGS)
+
+mutants: $(VENV)/.demo ## Seed bugs into the cores, and show that the simulator catches each
+	$(BIN)/python tests/mutants/hunt.py --jobs $(CORES) $(ARGS)
+
+scenarios: $(VENV)/.demo ## Rewrite the transcripts in scenarios/, to be reviewed as a diff
+	$(BIN)/python -m tidegraph.sim.scenario --rewrite scenarios/*.txt
 
 chaos: $(VENV)/.dev ## Run clients against real processes under faults, and check the history
 	$(BIN)/python -m chaos run $(ARGS)

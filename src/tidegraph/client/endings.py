@@ -6,6 +6,7 @@ from collections.abc import Hashable, Sequence
 from dask.utils import format_bytes
 
 from tidegraph.errors import ClusterError, GraphLost, JobCancelled, TaskError
+from tidegraph.graph.fusion import Fusion
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.values import decode_failure
 
@@ -16,12 +17,13 @@ def explain(
     key: Hashable,
     input_keys: Sequence[Hashable],
     exception: bytes | None,
+    fusion: Fusion,
 ) -> Exception:
     """The error to raise. ``key`` names ``failed.task``, and ``exception`` is what it uploaded."""
     size = format_bytes(abs(failed.amount))
     match failed.ending:
         case Ending.RAISED if exception is not None:
-            return decode_failure(exception, key, input_keys)
+            return decode_failure(exception, key, input_keys, fusion.blame)
         case Ending.RAISED:
             return TaskError(key, "raised an exception, which the scheduler could not keep")
         case Ending.CRASHED:

@@ -15,7 +15,8 @@ from tidegraph.client.progress import Bar, Progress, open_bar
 from tidegraph.errors import ClusterError, GraphLost, JobCancelled, task_error
 from tidegraph.graph import blobs
 from tidegraph.graph.compiler import Answer, CompiledGraph
-from tidegraph.graph.persisted import Persisted
+from tidegraph.graph.fusion import Fusion
+from tidegraph.graph.persisted import Persisted, PersistedKey
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.views import GraphView
 from tidegraph.protocol.wire import AskProgress
@@ -186,9 +187,11 @@ class Job:
                     if isinstance(source, Keeper) and (error := source.failure()):
                         return error
             elif failed.task >= 0:
-                input_keys = self._compiled.input_keys(failed.task)
+                input_keys = list(map(_as_written, self._compiled.input_keys(failed.task)))
         blob = self._flight.blobs.get(failed.assignment)
-        return explain(failed, self.id, key, input_keys, None if blob is None else bytes(blob))
+        exception = None if blob is None else bytes(blob)
+        fusion = Fusion() if self._compiled is None else self._compiled.fusion
+        return explain(failed, self.id, key, input_keys, exception, fusion)
 
     def _values(self) -> list[Any]:
         values = []
@@ -227,9 +230,19 @@ class Keeper:
         graph, plan = self._job._flight.graph, self._job._plan
         return plan.answer.assemble([Persisted(graph, task, self) for task in plan.outputs])
 
+    def fetch(self, handle: Persisted) -> Any:
+        return self._job._client.get({"fetch": handle}, "fetch")
+
     def failure(self) -> Exception | None:
         """Why the data can no longer be read, if it cannot."""
         error = self._job._failure()
         if isinstance(error, JobCancelled):
             return GraphLost(f"the persisted data is gone: {error}")
         return error
+
+
+def _as_written(key: Hashable) -> Hashable:
+    """For a persisted value, the key of the task that made it."""
+    if isinstance(key, PersistedKey) and isinstance(key.owner, Keeper):
+        return key.owner._job._key(key.task)
+    return key

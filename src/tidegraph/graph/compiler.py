@@ -16,13 +16,15 @@ from typing import Any
 
 import numpy as np
 
-from tidegraph.graph import adapter, once
+from tidegraph.graph import adapter, once, traps
 from tidegraph.graph.answer import Answer, plan_answer
 from tidegraph.graph.edges import Edges, Indexes
+from tidegraph.graph.fusion import Fusion
 from tidegraph.graph.groups import group_tasks
 from tidegraph.graph.order import order_tasks
 from tidegraph.graph.recipes import RecipeChunk, write_recipes
 from tidegraph.graph.scan import Scan
+from tidegraph.graph.zarr_writes import separate_writers
 from tidegraph.protocol.jobs import Imports, Structure, Submit
 from tidegraph.protocol.names import AT_MOST_ONCE, CHUNK_ITEMS, OUTPUT
 
@@ -40,10 +42,14 @@ def compile_graph(dsk: Any, keys: Any, *, finalize_locally: bool = True) -> "Com
         source = adapter.materialize(dsk, keys)
         finalizers = adapter.finalizers(source, keys) if finalize_locally else {}
         wanted, answer = plan_answer(keys, finalizers)
-        scan = Scan(source.graph)
-        roots = scan.find(wanted)
-        nodes, edges, number = order_tasks(scan, roots)
-        return CompiledGraph(scan, nodes, edges, number, number[roots], answer, source.annotations)
+        while True:  # twice at most, since replaced writes share nothing
+            scan = Scan(source.graph)
+            roots = scan.find(wanted)
+            nodes, edges, number = order_tasks(scan, roots)
+            replacements = separate_writers(traps.refuse_traps(scan, nodes))
+            if not replacements:
+                return CompiledGraph(scan, nodes, edges, number, number[roots], answer, source)
+            source = source.replacing(replacements)
 
 
 @contextlib.contextmanager
@@ -73,6 +79,7 @@ class CompiledGraph:
     owners: list[object]  # of the ``Persisted`` handles that it reads
     imports: list[Imports]
     task_retries: list[tuple[int, int]]
+    fusion: Fusion
 
     def __init__(
         self,
@@ -82,7 +89,7 @@ class CompiledGraph:
         number: Indexes,
         wanted: Indexes,
         answer: Answer,
-        annotations: adapter.Annotations,
+        source: adapter.Source,
     ) -> None:
         self._scan: Scan | None = scan
         self._keys: list[Hashable] = scan.keys
@@ -100,7 +107,8 @@ class CompiledGraph:
 
         self._groups, self.group_names = group_tasks(scan, nodes)
         self._find_imports(scan, number)
-        self._annotate(scan, number, annotations)
+        self._annotate(scan, number, source.annotations)
+        self.fusion = source.fusion
 
     def submit(self, graph: int, **options: Any) -> Submit:
         """The opening message. ``options`` are its other fields, such as ``priority``."""
@@ -124,7 +132,11 @@ class CompiledGraph:
         """Pickle the tasks in order, once. Raises ``GraphError`` at one that cannot be pickled."""
         scan, self._scan = self._scan, None  # so that the graph is freed once it has been sent
         assert scan is not None, "recipes are written only once"
-        return write_recipes(scan, self._nodes)
+        nodes, flags = self._nodes, self._flags
+        private = np.zeros(len(scan.keys), bool)
+        if scan.has_collections:
+            private[nodes] = (self._edges.fan_out() == 1) & (flags & OUTPUT == 0)
+        return write_recipes(scan, nodes, nodes[flags & AT_MOST_ONCE > 0].tolist(), private)
 
     def key(self, task: int) -> Hashable:
         return self._keys[int(self._nodes[task])]

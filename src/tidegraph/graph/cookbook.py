@@ -8,16 +8,18 @@ they keep in their globals and closures lasts as long as it would in an imported
 import functools
 import marshal
 import mmap
+import operator
 import os
+import sys
 import tempfile
 import threading
 import types
 import weakref
 from collections import OrderedDict
 from collections.abc import Callable, Hashable
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
-from tidegraph.graph import blobs
+from tidegraph.graph import blobs, once
 from tidegraph.graph import instructions as op
 from tidegraph.values.codec import ARRAY, ATOMS, BUFFERED, decode
 
@@ -35,6 +37,13 @@ class RecipeError(Exception):
     """A recipe's function or literal could not be unpickled; ``__cause__`` says why."""
 
 
+class Selection(NamedTuple):
+    """A recipe's only use of its input is to index it."""
+
+    function: Callable[[Any, Any], Any]
+    alone: bool  # the part is the task's result, and no other code sees it
+
+
 class Cookbook:
     """What an executor knows about one graph. Drop it when the graph ends.
 
@@ -48,6 +57,7 @@ class Cookbook:
         self._constants: dict[int, Any] = {}  # by reference
         self._blobs: OrderedDict[int, tuple[Any, int]] = OrderedDict()  # parsed, and their sizes
         self._cached_bytes = 0
+        self._trail: list[Hashable] = []  # the fused steps that an exception has passed through
 
     def run(self, recipe: Blob, inputs: list[Any]) -> Any:
         """Call a task with its inputs' values, in the order of its edges. Consumes ``inputs``.
@@ -70,11 +80,36 @@ class Cookbook:
             function = self.shared(call[0])
         return function(*inputs)
 
+    def selection(self, recipe: Blob) -> Selection | None:
+        """Look at a recipe that has one input. Its function is known only once it has been run."""
+        match marshal.loads(recipe):
+            case list([reference, 1, _]):
+                alone = True
+            case (op.EXPRESSION, [op.CALL, [op.SHARED, reference], list([op.VARIABLE, 0]), index]):
+                if not _is_literal(index):
+                    return None
+                alone = True
+            case (op.EXPRESSION, list([op.ROUTINE, routine, list([op.VARIABLE, 0])])):
+                match self._constants.get(routine) if type(routine) is int else routine:
+                    case _, (list([op.CALL, [op.SHARED, reference], list([op.TAKE, 0]), _]), *_):
+                        alone = False
+                    case _:
+                        return None
+            case _:
+                return None
+        function = self._constants.get(reference)
+        return Selection(function, alone) if function is not None and _selects(function) else None
+
     def key(self, task: int) -> Hashable:
         """A task's key. This may pull a blob, so ask only when somebody wants to know."""
         names = self._blob(blobs.names_blob_id(task), blobs.decode_names)
         key: Hashable = names[task % blobs.NAMES_PER_BLOCK]
         return key
+
+    def take_trail(self) -> bytes:
+        """After ``run`` has raised: the keys of the fused steps that did, outermost first."""
+        trail, self._trail = self._trail[::-1], []
+        return blobs.encode_names(trail) if trail else b""
 
     def _run_form(self, recipe: tuple[int, Any], inputs: list[Any]) -> Any:
         form, body = recipe
@@ -82,6 +117,9 @@ class Cookbook:
             return self._evaluate(body, inputs) if type(body) is list else body
         if form == op.REPEATING:
             return self.run(body[1], [inputs[index] for index in body[0]])
+        if form == op.PROTECTED:
+            with once.permitted():
+                return self.run(body, inputs)
         return self.run(self.shared(body, keep=False), inputs)
 
     def _evaluate(self, expression: list[Any], variables: list[Any]) -> Any:
@@ -101,9 +139,15 @@ class Cookbook:
         if operation == op.CALL:
             return items.pop(0)(*items)
         if operation == op.ROUTINE:
-            steps = items.pop(0)
-            for step in self._routine(steps) if type(steps) is int else steps:
-                items.append(evaluate(step, items) if type(step) is list else step)
+            routine = items.pop(0)
+            names, steps = self._routine(routine) if type(routine) is int else routine
+            parameters = len(items)
+            try:
+                for step in steps:
+                    items.append(evaluate(step, items) if type(step) is list else step)
+            except BaseException:
+                self._trail.append(blobs.decode_names(names)[len(items) - parameters])
+                raise
             return items[-1]
         if operation == op.CALL_NAMED:
             names, function = items[:2]
@@ -115,6 +159,8 @@ class Cookbook:
             return tuple(items)
         if operation == op.SLICE:
             return slice(*items)
+        if operation == op.DRAIN:
+            return iter(list(items[0])) if type(items[0]) is types.GeneratorType else items[0]
         assert operation == op.DICT, operation
         return dict(zip(items[::2], items[1::2], strict=True))
 
@@ -176,6 +222,17 @@ class Cookbook:
 def load_shared(reference: int) -> Any:
     """Stands in pickles for an object that was sent separately."""
     return _decoding.cookbook.shared(reference)
+
+
+def _selects(function: Any) -> bool:
+    chunks = sys.modules.get("dask.array.chunk")
+    return function is operator.getitem or function is getattr(chunks, "getitem", None)
+
+
+def _is_literal(expression: Any) -> bool:
+    if type(expression) is not list or expression[0] in (op.SHARED, op.PICKLED, op.SLICE):
+        return True
+    return expression[0] in (op.TUPLE, op.LIST) and all(map(_is_literal, expression[1:]))
 
 
 def _is_constant(value: Any) -> bool:

@@ -6,7 +6,6 @@ from typing import Any, Final
 import numpy as np
 from numpy.typing import NDArray
 
-from tidegraph.graph import traps
 from tidegraph.graph.edges import Indexes
 from tidegraph.graph.scan import Scan
 
@@ -17,7 +16,7 @@ _SERIAL: Final = re.compile(r"[-_ ](\d+|[0-9a-f]{8,})([-_ ].*)?$|\d+$")
 
 
 def group_tasks(scan: Scan, nodes: Indexes) -> tuple[NDArray[np.uint16], list[str]]:
-    """Each task's group and each group's name. One task of every kind is checked for traps."""
+    """Each task's group and each group's name."""
     kinds = scan.kinds[nodes]
     examples = np.full(scan.kind_count, -1)
     examples[kinds] = nodes
@@ -26,23 +25,17 @@ def group_tasks(scan: Scan, nodes: Indexes) -> tuple[NDArray[np.uint16], list[st
     for kind, node in enumerate(examples.tolist()):
         if node < 0:
             continue
-        label = _inspect(scan, node) if kind else ("data", "")
+        label = _label(scan, node) if kind else ("data", "")
         if len(groups) >= _MAX_GROUPS and label not in groups:
             label = ("other", "")
         group_of_kind[kind] = groups.setdefault(label, len(groups))
     return np.array(group_of_kind, "<u2")[kinds], [name for name, _ in groups]
 
 
-def _inspect(scan: Scan, node: int) -> tuple[str, str]:
-    """Refuse a trap, or return the stem of the task's key and the name of its function."""
+def _label(scan: Scan, node: int) -> tuple[str, str]:
+    """The stem of the task's key and the name of its function."""
     key, task = scan.keys[node], scan.tasks[node]
-    function: Any
-    if type(task) is tuple:
-        traps.refuse_flat_call(key, task, scan.literal_at)
-        function = task[0]
-    else:
-        traps.refuse_node(key, task, scan.literal_at)
-        function = getattr(task, "func", task)
+    function: Any = task[0] if type(task) is tuple else getattr(task, "func", task)
     function = getattr(function, "func", function)
     called = str(getattr(function, "__name__", type(function).__name__))
     name = key[0] if type(key) is tuple and key else key

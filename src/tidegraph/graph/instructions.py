@@ -20,6 +20,7 @@ from typing import Final
 EXPRESSION: Final = 0  # the body is an expression over the inputs
 REPEATING: Final = 1  # (indexes, recipe): run the recipe on these of the inputs, some twice
 STORED: Final = 2  # the body is a reference to a recipe that was too long to send with its task
+PROTECTED: Final = 3  # the body is the recipe of a task that the scheduler will start at most once
 
 # Operations.
 VARIABLE: Final = 0  # index: an input, or in a routine a parameter or the result of a step
@@ -33,8 +34,10 @@ DICT: Final = 7  # key, value, key, value, ...
 SLICE: Final = 8  # start, stop, step: all constants
 ROUTINE: Final = 9  # routine, *arguments: a fused subgraph, given in place or by a reference
 TAKE: Final = 10  # index: the last use of a routine's variable, which frees it
+DRAIN: Final = 11  # value: if it is a generator, an iterator over what it yields, which can be sent
 
-# A routine is a tuple of expressions. Each adds a variable, and the last gives its result.
+# A routine is a pair: its steps' keys, encoded like a block of names, and its steps. Each step is
+# an expression that adds a variable, and the last gives the result.
 
 # A reference is ``page << PAGE_BITS | index``. Page 0 is the preamble, and any other is a blob's
 # id. A page is a marshalled list of encoded values, but index ``WHOLE`` names an entire blob.

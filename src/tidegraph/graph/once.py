@@ -1,10 +1,11 @@
 """Mark functions whose side effects must not be repeated, and find the tasks that use them."""
 
+import contextlib
 import functools
 import gc
 import types
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Final, Generic, ParamSpec, TypeVar
 
 P = ParamSpec("P")
@@ -12,6 +13,8 @@ R = TypeVar("R")
 
 _marked: Final["weakref.WeakSet[_AtMostOnce[..., Any]]"] = weakref.WeakSet()
 _OPAQUE: Final = (type, types.ModuleType, types.FrameType)
+
+_forbidden = False  # for the whole process, since a task may call from threads of its own
 
 
 class _AtMostOnce(Generic[P, R]):
@@ -21,6 +24,12 @@ class _AtMostOnce(Generic[P, R]):
         _marked.add(self)
 
     def __call__(self, *args: P.args, **kwargs: P.kwargs) -> R:
+        if _forbidden:
+            name = getattr(self, "__name__", None) or repr(self._function)
+            raise RuntimeError(
+                f"{name} is marked at_most_once, but the mark could not be seen from this task "
+                "when it was submitted, so the call was refused. Mark the task's own function too"
+            )
         return self._function(*args, **kwargs)
 
     def __get__(self, instance: object, owner: type | None = None) -> Any:
@@ -37,10 +46,26 @@ def at_most_once(function: Callable[P, R]) -> Callable[P, R]:
     """Never start a task that uses ``function`` twice: fail its graph instead.
 
     The mark is found wherever the task holds the function: fused with others, as an argument, in
-    a ``partial`` or a closure, or as a global that the task's own function names. It is not found
-    behind a class or a module, as in ``module.function()``; mark the caller then.
+    a ``partial`` or a closure, as a global that it names, or as ``module.function``. Where it is
+    not found, calling the function on a worker raises instead of running unprotected.
     """
     return _AtMostOnce(function)
+
+
+def forbid() -> None:
+    """From now on, marked functions run in this process only where they are ``permitted``."""
+    global _forbidden
+    _forbidden = True
+
+
+@contextlib.contextmanager
+def permitted() -> Iterator[None]:
+    global _forbidden
+    before, _forbidden = _forbidden, False
+    try:
+        yield
+    finally:
+        _forbidden = before
 
 
 def in_use() -> bool:
@@ -77,9 +102,14 @@ def find_marked(tasks: list[Any]) -> list[int]:
 def _parts(item: Any) -> Iterable[Any]:
     if isinstance(item, types.FunctionType):
         # Other globals are not followed: a library's cache may hold any function it has seen.
-        named = [item.__globals__.get(name) for name in _names(item.__code__)]
-        named = [value for value in named if isinstance(value, _CALLED)]
-        return [item.__closure__, item.__defaults__, item.__kwdefaults__, *named]
+        names = _names(item.__code__)
+        named = [item.__globals__.get(name) for name in names]
+        called = [value for value in named if isinstance(value, _CALLED)]
+        for holder in named:
+            if isinstance(holder, types.ModuleType | type):
+                members = map(vars(holder).get, names)
+                called += [member for member in members if type(member) is _AtMostOnce]
+        return [item.__closure__, item.__defaults__, item.__kwdefaults__, *called]
     if isinstance(item, _OPAQUE) or type(item).__name__ == "PersistedKey":
         return ()
     return gc.get_referents(item)

@@ -40,3 +40,8 @@ class Persisted(TaskRef):
 
     def __init__(self, graph: int, task: int, owner: object = None) -> None:
         super().__init__(PersistedKey(graph, task, owner))
+
+    def result(self) -> Any:
+        """Fetch the value. Dask expects this of whatever stands for a persisted chunk."""
+        key: Any = self.key
+        return key.owner.fetch(self)

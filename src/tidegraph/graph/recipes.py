@@ -2,7 +2,7 @@
 
 import marshal
 from array import array
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import TYPE_CHECKING, Any, Final, NamedTuple
 
 from tidegraph.errors import GraphError
@@ -11,6 +11,7 @@ from tidegraph.graph import instructions as op
 from tidegraph.graph.edges import Indexes
 from tidegraph.graph.scan import Scan
 from tidegraph.graph.shelf import Shelf
+from tidegraph.graph.streaming import Mask
 
 if TYPE_CHECKING:
     from tidegraph.graph.translate import Translator
@@ -35,8 +36,11 @@ class RecipeChunk(NamedTuple):
     preamble: bytes | None  # in the first chunk only; at most about 64 kB
 
 
-def write_recipes(scan: Scan, nodes: Indexes) -> Iterator[RecipeChunk]:
-    writer = _Writer(scan)
+def write_recipes(
+    scan: Scan, nodes: Indexes, protected: Iterable[int] = (), private: Mask | None = None
+) -> Iterator[RecipeChunk]:
+    """``protected`` nodes run at most once. The value of a ``private`` one has a single reader."""
+    writer = _Writer(scan, set(protected), private)
     first, named, size = 0, 0, _FIRST_CHUNK
     while first < len(nodes):
         recipes = writer.write(nodes[first : first + size])
@@ -53,22 +57,25 @@ def write_recipes(scan: Scan, nodes: Indexes) -> Iterator[RecipeChunk]:
 
 
 class _Writer:
-    def __init__(self, scan: Scan) -> None:
+    def __init__(self, scan: Scan, protected: set[int], private: Mask | None) -> None:
         self.shelf = Shelf()
         self._scan = scan
+        self._protected = protected
+        self._private = private
+        self._wrapped = protected.union(scan.repeats)
         self._references: dict[int, int] = {}  # of flat calls' functions, by their ids
         self._translator: Translator | None = None
 
     def write(self, nodes: Indexes) -> list[bytes]:
         """Recipes for these nodes, or for the first few if they hold a lot of data."""
         scan, references, dumps = self._scan, self._references, marshal.dumps
-        slots, repeats = scan.slots, scan.repeats
+        slots, wrapped = scan.slots, self._wrapped
         starts, ends = scan.slot_bounds[nodes].tolist(), scan.slot_bounds[nodes + 1].tolist()
         recipes: list[bytes] = []
         node = -1
         try:
             for node, start, end in zip(nodes.tolist(), starts, ends, strict=True):
-                if start < end and node not in repeats:
+                if start < end and node not in wrapped:
                     call = slots[start:end]
                     reference = references.get(id(call[0]))
                     if reference is not None:
@@ -104,9 +111,14 @@ class _Writer:
 
                 self._translator = Translator(self.shelf)
             expression = self._translator.translate(scan.tasks[node], scan.inlined)
+            # A Delayed may return a generator; a chunk, whose key is a tuple, never does.
+            if type(scan.keys[node]) is str and self._private is not None and self._private[node]:
+                expression = [op.DRAIN, expression]
             recipe = marshal.dumps((op.EXPRESSION, expression), _MARSHAL)
         if node in scan.repeats:
             recipe = marshal.dumps((op.REPEATING, (scan.repeats[node], recipe)), _MARSHAL)
+        if node in self._protected:
+            recipe = marshal.dumps((op.PROTECTED, recipe), _MARSHAL)
         if len(recipe) > _MAX_RECIPE:
             recipe = marshal.dumps((op.STORED, self.shelf.store(recipe)), _MARSHAL)
         return recipe

@@ -79,11 +79,6 @@ class Scan:
         node = self._index.get(key)
         return None if node is None else self._aliases.get(node, node)
 
-    def literal_at(self, key: Hashable) -> Any:
-        """A key's value, if the graph simply states it."""
-        node = self.position(key)
-        return self.tasks[node] if node is not None and node in self.literals else None
-
     def find(self, keys: list[Hashable]) -> list[int]:
         """The nodes that compute these keys, which must all exist."""
         nodes = []

@@ -130,6 +130,8 @@ class Shelf:
 class _Pickler(ValuePickler):
     """Sends apart the functions, classes and large arrays that small objects may have in common."""
 
+    redefines_classes = True
+
     def __init__(self, shelf: Shelf, root: object, *arguments: Any) -> None:
         super().__init__(*arguments)
         self._shelf = shelf

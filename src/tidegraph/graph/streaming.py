@@ -5,7 +5,8 @@ A post-order computes ``u.mean()`` in full before it starts ``(u * v).mean()``, 
 than finish old work. Everything is in terms of post-order numbers.
 
 A *hub* is one of a handful of values with very many readers: an open file, say, or a table of
-weights. Holding it is cheap and running all its readers is not, so it draws nothing forward.
+weights. Holding it is cheap and running all its readers is not, so it draws nothing forward,
+except work that was already begun and stopped for lack of it, such as one month's anomalies.
 """
 
 from collections import deque
@@ -97,6 +98,8 @@ class _Walk:
         self._bounds, self._inputs = edges.bounds.tolist(), edges.inputs.tolist()
         self._woken_bounds, self._woken = woken.bounds.tolist(), woken.inputs.tolist()
         self._scarce = scarce.tolist()
+        self._hubs = hubs.tolist()
+        self._stalled: dict[int, list[int]] = {}  # by the hub that they wait for
         self._missing = edges.counts.tolist()
         self._untried = (eager & (edges.counts <= _DETOUR)).tolist()
         self._done = [False] * count
@@ -123,6 +126,8 @@ class _Walk:
             task = ready.pop()
             self._done[task] = True
             self._order.append(task)
+            if task in self._stalled:
+                self._near.extend(self._stalled.pop(task))
             for reader in self._woken[bounds[task] : bounds[task + 1]]:
                 missing[reader] -= 1
                 if not missing[reader]:
@@ -138,6 +143,9 @@ class _Walk:
         for task in steps:
             start, end = bounds[task], bounds[task + 1]
             if end - start > _DETOUR or len(steps) > _DETOUR:
+                for hub in filter(self._hubs.__getitem__, steps[1:]):
+                    self._stalled.setdefault(hub, []).append(reader)
+                    break
                 return []
             for source in self._inputs[start:end]:
                 if not done[source] and source not in steps:

@@ -22,6 +22,7 @@ from dask._task_spec import (
 )
 
 from tidegraph.graph import instructions as op
+from tidegraph.graph.blobs import encode_names
 from tidegraph.graph.scan import reads
 from tidegraph.graph.shelf import Shelf
 
@@ -121,7 +122,7 @@ class Translator:
             steps.append(scope[result])
         for use in scope.last_uses.values():
             use[0] = op.TAKE
-        return tuple(steps)
+        return encode_names(list(scope.indexes)[len(parameters) :]), tuple(steps)
 
 
 class _Variables:

@@ -1,13 +1,18 @@
 """Refuse graphs that Dask built for one process, and that would go silently wrong on many.
 
-Libraries are recognised by name, so that none has to be imported.
+Every task is searched for a few of Dask's own functions, and those that call one are then read
+closely. Libraries are recognised by name, so that none has to be imported.
 """
 
 import functools
-from collections.abc import Callable, Hashable, Iterator, Mapping
-from typing import Any, Final
+from collections.abc import Callable, Hashable, Iterator
+from typing import Any, Final, NamedTuple
+
+import numpy as np
 
 from tidegraph.errors import GraphError
+from tidegraph.graph.edges import Indexes
+from tidegraph.graph.scan import Scan
 
 _DISK_SHUFFLE: Final = (
     "shuffles through files on one machine, so rows would be lost on a cluster. Build the "
@@ -22,99 +27,188 @@ _IN_MEMORY: Final = (
     "Use compute() and assign the result, or store to Zarr on shared storage"
 )
 _ONE_FILE: Final = (
-    "writes to one netCDF or HDF5 file, which several processes would corrupt. Use to_zarr(), "
-    "or call compute() first and write the result from here"
+    "writes to one netCDF, HDF5 or zip file, which several processes would corrupt. Use to_zarr() "
+    "with a folder, or call compute() first and write the result from here"
 )
-_LOCKED: Final = (
-    "writes under a lock that excludes only threads of one process. If every chunk goes to its "
-    "own part of the target, as in a Zarr array with matching chunks, pass lock=False; otherwise "
-    "use to_zarr(), which aligns the chunks"
+LOCKED: Final = (
+    "writes under a lock that excludes only threads of one process. If its chunks can safely be "
+    "written at the same time from different machines, pass lock=False; otherwise use to_zarr()"
 )
+_STORE: Final = "store"
 
-_DISK_SHUFFLERS: Final = frozenset(
-    {
-        ("dask.bag.core", "partition"),
-        ("dask.bag.core", "collect"),
-        ("dask.dataframe.shuffle", "collect"),
-        ("dask.dataframe.shuffle", "maybe_buffered_partd"),
-    }
-)
-_STORES: Final = frozenset({("dask.array.core", "load_store_chunk")})
+_SUSPECTS: Final = {
+    ("dask.bag.core", "partition"): _DISK_SHUFFLE,
+    ("dask.bag.core", "collect"): _DISK_SHUFFLE,
+    ("dask.dataframe.shuffle", "collect"): _DISK_SHUFFLE,
+    ("dask.dataframe.shuffle", "maybe_buffered_partd"): _DISK_SHUFFLE,
+    ("dask.array.core", "load_store_chunk"): _STORE,
+}
+_STORE_PARAMETERS: Final = ("x", "out", "index", "region", "lock", "return_stored", "load_stored")
 _LOCAL_LOCKS: Final = frozenset({"SerializableLock", "CombinedLock", "lock", "RLock"})
 _SINGLE_FILE_PACKAGES: Final = frozenset({"h5py", "h5netcdf", "netCDF4"})
-_SINGLE_FILE_TARGETS: Final = frozenset(
-    {"NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper", "ScipyArrayWrapper"}
+_SINGLE_FILE_CLASSES: Final = frozenset(
+    {"NetCDF4ArrayWrapper", "H5NetCDFArrayWrapper", "ScipyArrayWrapper", "ZipStore", "DBMStore"}
+)
+_MEMORY_PACKAGES: Final = frozenset({"numpy", "pandas", "scipy", "sparse"})
+_MEMORY_CLASSES: Final = frozenset(
+    {"dict", "list", "DataArray", "Variable", "MemoryStore", "KVStore", "MemoryFileSystem"}
 )
 
-Lookup = Callable[[Any], Any]  # the literal behind a key, or None
+UNKNOWN: Final = object()
+"""Stands for an argument that only running the graph would reveal."""
+
+Lookup = Callable[[Hashable], Any]
 
 
-def refuse_flat_call(key: Hashable, task: tuple[Any, ...], lookup: Lookup) -> None:
-    arguments = (lookup(part) if isinstance(part, str) else part for part in task[1:])
-    _refuse_call(key, task[0], arguments, {})
+class ZarrWrite(NamedTuple):
+    """A call of ``dask.array.store``'s function on a Zarr array that every worker can reach."""
+
+    key: Hashable
+    task: Any  # None if it holds other stores too
+    arguments: dict[str, Any]  # by parameter
+    locked: bool
 
 
-def refuse_node(key: Hashable, node: Any, lookup: Lookup) -> None:
-    """Check every call in one of Dask's tasks, however it is nested or fused."""
-    from dask._task_spec import Alias, DataNode, Task, TaskRef, _execute_subgraph
+def refuse_traps(scan: Scan, nodes: Indexes) -> list[ZarrWrite]:
+    """Raise ``GraphError``, or return the writes whose safety depends on each other."""
+    writes = []
+    advice_by_target: dict[int, str | None] = {}
 
-    def check(item: Any, lookup: Lookup) -> Any:
-        """Returns the item's value, if that is known before anything runs."""
+    def stated(key: Hashable) -> Any:
+        node = scan.position(key)
+        return scan.tasks[node] if node in scan.literals else UNKNOWN
+
+    for key, task in _suspect_tasks(scan, nodes):
+        calls = _suspect_calls(task, stated)
+        for suspicion, arguments in calls:
+            if suspicion is not _STORE:
+                raise GraphError(f"task {key!r} {suspicion}", key)
+            target = arguments.get("out")
+            if id(target) not in advice_by_target:
+                advice_by_target[id(target)] = _bad_target(target)
+            advice = advice_by_target[id(target)]
+            locked = not _LOCAL_LOCKS.isdisjoint(_class_names(arguments.get("lock")))
+            if advice is None and _is_zarr(target):
+                writes.append(ZarrWrite(key, task if len(calls) == 1 else None, arguments, locked))
+            elif advice is not None or locked:
+                raise GraphError(f"task {key!r} {advice or LOCKED}", key)
+    return writes
+
+
+def is_store(function: Any) -> bool:
+    return _suspicion(function) is _STORE
+
+
+def _suspicion(function: Any) -> str | None:
+    while isinstance(function, functools.partial):
+        function = function.func
+    if not isinstance(getattr(function, "__qualname__", None), str):
+        function = type(function)
+    module = str(getattr(function, "__module__", ""))
+    if module.startswith("distributed.shuffle"):
+        return _P2P
+    if module.startswith("partd."):
+        return _DISK_SHUFFLE
+    return _SUSPECTS.get((module, function.__qualname__))
+
+
+def _suspect_tasks(scan: Scan, nodes: Indexes) -> Iterator[tuple[Hashable, Any]]:
+    kinds = scan.kinds[nodes]
+    is_flat = scan.slot_bounds[nodes + 1] > scan.slot_bounds[nodes]
+    # Flat calls of one kind have one function, and nothing nested.
+    examples = np.full(scan.kind_count, -1)
+    examples[kinds[is_flat]] = nodes[is_flat]
+    suspect = [node >= 0 and bool(_suspicion(scan.tasks[node][0])) for node in examples.tolist()]
+    flat = nodes[is_flat & np.array(suspect)[kinds]].tolist() if any(suspect) else []
+    others = nodes[~is_flat & (kinds > 0)].tolist()
+    if not flat and not others:
+        return
+    from dask._task_spec import Task, _execute_subgraph, convert_legacy_task
+
+    verdicts: dict[int, bool] = {}  # by the id of a function or a fused subgraph
+
+    def calls_a_suspect(task: Any) -> bool:
+        function, arguments = task.func, task.args
+        subject = arguments[0] if function is _execute_subgraph else function
+        verdict = verdicts.get(id(subject))
+        if verdict is None:
+            if type(subject) is dict:
+                verdict = any(calls_a_suspect(n) for n in subject.values() if isinstance(n, Task))
+            else:
+                verdict = bool(_suspicion(function))
+            verdicts[id(subject)] = verdict
+        if verdict:
+            return True
+        for part in (*arguments, *task.kwargs.values()) if task.kwargs else arguments:
+            if isinstance(part, Task) and calls_a_suspect(part):
+                return True
+        return False
+
+    all_keys = set(scan.keys) if flat else set()
+    for node in flat:
+        yield scan.keys[node], convert_legacy_task(scan.keys[node], scan.tasks[node], all_keys)
+    for node in others:
+        if isinstance(task := scan.tasks[node], Task) and calls_a_suspect(task):
+            yield scan.keys[node], task
+
+
+def _suspect_calls(task: Any, lookup: Lookup) -> list[tuple[str, dict[str, Any]]]:
+    """Each suspicion about one of Dask's tasks, however nested or fused, with the arguments."""
+    from dask._task_spec import Alias, DataNode, Task, TaskRef, Tuple, _execute_subgraph
+
+    found = []
+
+    def value_of(item: Any, lookup: Lookup) -> Any:
         if isinstance(item, DataNode):
             return item.value
         if isinstance(item, TaskRef | Alias):
             return lookup(item.key if isinstance(item, TaskRef) else item.target)
         if not isinstance(item, Task):
             return item
-        arguments = [check(part, lookup) for part in item.args]
+        values = [value_of(part, lookup) for part in item.args]
         if item.func is _execute_subgraph:
-            subgraph, _, parameters, *values = arguments
-            known = {name: n.value for name, n in subgraph.items() if isinstance(n, DataNode)}
-            known.update(zip(parameters, values, strict=False))
-            for inner in subgraph.values():
-                check(inner, known.get)
-        else:
-            named = {name: check(part, lookup) for name, part in item.kwargs.items()}
-            _refuse_call(key, item.func, iter(arguments), named)
-        return None
+            subgraph, result, parameters, *given = values
+            known = dict(zip(parameters, given, strict=False))
 
-    check(node, lookup)
+            def inner(key: Hashable) -> Any:
+                if key not in known:
+                    known[key] = UNKNOWN  # in case it is on a cycle
+                    known[key] = value_of(subgraph.get(key, UNKNOWN), inner)
+                return known[key]
 
+            for key in subgraph:
+                inner(key)
+            return inner(result)
+        named = {name: value_of(part, lookup) for name, part in item.kwargs.items()}
+        function = item.func
+        if suspicion := _suspicion(function):
+            while isinstance(function, functools.partial):
+                values, named = [*function.args, *values], {**function.keywords, **named}
+                function = function.func
+            found.append((suspicion, dict(zip(_STORE_PARAMETERS, values, strict=False)) | named))
+        return tuple(values) if isinstance(item, Tuple) else UNKNOWN
 
-def _refuse_call(
-    key: Hashable, function: Any, arguments: Iterator[Any], named: Mapping[str, Any]
-) -> None:
-    while isinstance(function, functools.partial):
-        function, named = function.func, {**function.keywords, **named}
-    if not hasattr(function, "__qualname__"):
-        function = type(function)
-    module = str(getattr(function, "__module__", ""))
-    advice = None
-    if module.startswith("distributed.shuffle"):
-        advice = _P2P
-    elif module.startswith("partd.") or (module, function.__qualname__) in _DISK_SHUFFLERS:
-        advice = _DISK_SHUFFLE
-    elif (module, function.__qualname__) in _STORES:
-        _, target, _, _, lock, *_ = [*arguments, None, None, None, None, None]
-        advice = _bad_store(target, named.get("lock", lock))
-    if advice is not None:
-        raise GraphError(f"task {key!r} {advice}", key)
+    value_of(task, lookup)
+    return found
 
 
-def _bad_store(target: Any, lock: Any) -> str | None:
-    kinds = type(target).__mro__
-    packages = {kind.__module__.partition(".")[0] for kind in kinds}
-    if "numpy" in packages or ("zarr" in packages and _is_in_memory(target.store)):
-        return _IN_MEMORY
-    if packages & _SINGLE_FILE_PACKAGES or any(k.__name__ in _SINGLE_FILE_TARGETS for k in kinds):
+def _class_names(*things: Any) -> set[str]:
+    return {kind.__name__ for thing in things for kind in type(thing).__mro__}
+
+
+def _is_zarr(target: Any) -> bool:
+    return type(target).__module__.startswith("zarr.")
+
+
+def _bad_target(target: Any) -> str | None:
+    packages = {kind.__module__.partition(".")[0] for kind in type(target).__mro__}
+    names = _class_names(target)
+    if _is_zarr(target):
+        store = target.store
+        while hasattr(store, "_store"):  # a wrapper, for logging or caching
+            store = store._store
+        file_system = getattr(store, "fs", None)
+        names = _class_names(store, getattr(file_system, "sync_fs", file_system))
+    if packages & _SINGLE_FILE_PACKAGES or names & _SINGLE_FILE_CLASSES:
         return _ONE_FILE
-    return _LOCKED if type(lock).__name__ in _LOCAL_LOCKS else None
-
-
-def _is_in_memory(store: Any) -> bool:
-    while hasattr(store, "_store"):  # a wrapper, for logging or caching
-        store = store._store
-    file_system = getattr(store, "fs", None)
-    file_system = getattr(file_system, "sync_fs", file_system)
-    names = {kind.__name__ for holder in (store, file_system) for kind in type(holder).__mro__}
-    return bool(names & {"MemoryStore", "KVStore", "dict", "MemoryFileSystem"})
+    return _IN_MEMORY if packages & _MEMORY_PACKAGES or names & _MEMORY_CLASSES else None

@@ -24,7 +24,8 @@ from typing import Any, Final
 
 import cloudpickle
 
-from tidegraph.values import arrays
+from tidegraph.values import arrays, classes
+from tidegraph.values.foreign import reduce_foreign
 
 LARGE: Final = 1 << 16
 """``encode`` returns ``Parts`` for a blob of at least this many bytes, and otherwise ``bytes``."""
@@ -68,13 +69,20 @@ class Parts:
 class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Sends every array of plain elements out of band, whatever its strides or type."""
 
+    redefines_classes = False  # a recipe's copy of a class is current; a value's may be old
+
     def reducer_override(self, obj: Any) -> Any:
         if arrays.is_plain(obj):
             header, elements = arrays.flatten(obj)
             return arrays.rebuild, (header, pickle.PickleBuffer(elements))
         if arrays.is_read_only(obj):
             return obj.copy().__reduce_ex__(5)
-        return super().reducer_override(obj)
+        if (reduced := reduce_foreign(obj)) is not NotImplemented:
+            return reduced
+        reduced = super().reducer_override(obj)
+        if isinstance(obj, type) and reduced is not NotImplemented:
+            return classes.guard(obj, reduced, redefine=self.redefines_classes)
+        return reduced
 
 
 def encode(value: object, pickler: Callable[..., Any] = ValuePickler) -> bytes | Parts:

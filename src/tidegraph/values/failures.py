@@ -2,15 +2,14 @@
 
 import contextlib
 import enum
-import pickle
 import traceback
-from collections.abc import Hashable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from typing import Final
 
-import cloudpickle
 import msgspec
 
 from tidegraph.errors import TaskError, task_error
+from tidegraph.values.codec import decode, encode
 
 _MAX_TEXT: Final = 1 << 15
 _MAX_PICKLE: Final = 1 << 20
@@ -31,10 +30,16 @@ class _Failure(msgspec.Struct, array_like=True):
     summary: str
     traceback: str
     pickled: bytes  # empty if it could not be pickled
+    trail: bytes
 
 
-def encode_failure(error: BaseException, stage: Stage = Stage.RUNNING, position: int = -1) -> bytes:
-    """Never raises. With ``DECODING_INPUT``, ``position`` is the input's place in the list."""
+def encode_failure(
+    error: BaseException, stage: Stage = Stage.RUNNING, position: int = -1, trail: bytes = b""
+) -> bytes:
+    """Never raises. With ``DECODING_INPUT``, ``position`` is the input's place in the list.
+
+    ``trail`` says which part of a fused task failed.
+    """
     try:
         message = str(error)
     except Exception:
@@ -47,10 +52,10 @@ def encode_failure(error: BaseException, stage: Stage = Stage.RUNNING, position:
         from tblib import pickling_support
 
         pickling_support.install(error)
-        pickled = cloudpickle.dumps(error)
+        pickled = bytes(encode(error))
     if len(pickled) > _MAX_PICKLE:
         pickled = b""
-    failure = _Failure(stage, position, _shorten(summary), _shorten(text), pickled)
+    failure = _Failure(stage, position, _shorten(summary), _shorten(text), pickled, trail)
     return msgspec.msgpack.encode(failure)
 
 
@@ -60,12 +65,20 @@ def _shorten(text: str) -> str:
     return text.encode(errors="backslashreplace").decode()
 
 
-def decode_failure(blob: bytes, key: Hashable, input_keys: Sequence[Hashable] = ()) -> TaskError:
-    """The error to raise for task ``key``. ``input_keys`` name its inputs, in order."""
+def decode_failure(
+    blob: bytes,
+    key: Hashable,
+    input_keys: Sequence[Hashable] = (),
+    blame: Callable[[Hashable, bytes], Hashable] | None = None,
+) -> TaskError:
+    """The error to raise for task ``key``. ``input_keys`` name its inputs, in order.
+
+    ``blame`` turns the key of a fused task, and its trail, into the key of the part that failed.
+    """
     failure = msgspec.msgpack.decode(blob, type=_Failure)
     cause = None
     with contextlib.suppress(Exception):  # its class may not exist here
-        cause = pickle.loads(failure.pickled)
+        cause = decode(failure.pickled)
 
     if failure.stage is Stage.RUNNING:
         what = "raised"
@@ -80,7 +93,10 @@ def decode_failure(blob: bytes, key: Hashable, input_keys: Sequence[Hashable] = 
 
     if not isinstance(cause, BaseException):
         cause = None
-    error = task_error(key, f"{what} {failure.summary}", cause, failure.traceback)
+    culprit = blame(key, failure.trail) if blame and failure.trail else key
+    error = task_error(culprit, f"{what} {failure.summary}", cause, failure.traceback)
+    if culprit != key:  # the logs and ``tidegraph why`` know only this name
+        error.add_note(f"Dask had fused it into task {key!r}")
     if cause is None:  # no chained exception will show where it happened
         error.add_note(f"On the worker:\n{failure.traceback}")
     return error

@@ -9,6 +9,7 @@ import sys
 import traceback
 from typing import Final, NoReturn
 
+from tidegraph.graph import once
 from tidegraph.runtime.executor import current
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.journal import Journal
@@ -44,6 +45,7 @@ def _serve(socket: int, journal: int, lifeline: int, worker: int, epoch: int) ->
     channel = Channel(socket)
     runner = Runner(channel, Journal(journal), worker, epoch)
     current.describe = runner.describe
+    once.forbid()
 
     def disown() -> None:
         """A task has forked, and the child is not an executor."""

@@ -24,7 +24,9 @@ from tidegraph.runtime.executor.messages import (
     SegmentAt,
 )
 from tidegraph.runtime.executor.modules import Modules, Switchboard
+from tidegraph.runtime.executor.selecting import SHARED_FROM, Selecting
 from tidegraph.values import Parts, Stage, decode, encode, encode_failure, fingerprint
+from tidegraph.values.classes import Namespace
 from tidegraph.values.segments import fill_segment, read_segment, write_at
 
 _BATCH_SECONDS: Final = 0.005
@@ -38,6 +40,7 @@ class _Graph:
         self.id = graph
         self.preamble = preamble
         self.allowance = Allowance()
+        self.classes = Namespace()
         self.opened: tuple[Cookbook, Modules] | None = None
 
 
@@ -51,6 +54,7 @@ class Runner:
         self._graph = self._no_graph = _Graph(0, b"")
         self._task = self._assignment = 0
         self._switchboard = Switchboard()
+        self._selecting = Selecting()
         self.chatter = Chatter(
             channel.send, lambda: (self._graph.id, self._task, self._graph.allowance)
         )
@@ -69,9 +73,11 @@ class Runner:
             elif type(message) is OpenGraph:
                 self._graphs[message.graph] = _Graph(message.graph, message.preamble)
             elif type(message) is CloseGraph:
+                self._selecting.forget()
                 if self._graphs.pop(message.graph) is self._graph:
                     self._graph = self._no_graph
             elif type(message) is Rest:
+                self._selecting.forget()
                 gc.collect(1)
                 heap.trim()
             del message
@@ -87,7 +93,7 @@ class Runner:
 
         This loop is the executor's whole cost for a tiny task, which is why it is flat.
         """
-        journal, values = self._journal, batch.values
+        journal, values, selecting = self._journal, batch.values, self._selecting
         memory, lease = journal.memory, journal.lease
         no_ticket, publish, write_row = journal.no_ticket, journal.publish, ROW.pack_into
         values[0] = _NONE
@@ -110,7 +116,14 @@ class Runner:
                 for source in sources:
                     position += 1
                     blob = values[source]
-                    inputs.append(decode(blob if type(blob) is bytes else self._read(source, blob)))
+                    if type(blob) is bytes and len(blob) < SHARED_FROM:
+                        inputs.append(decode(blob))
+                    elif len(sources) == 1:
+                        inputs.append(self._sole_input(recipe, source, blob))
+                    else:
+                        inputs.append(self._decode(source, blob))
+                if selecting.name and sources != [selecting.name]:
+                    selecting.forget()
                 if clock() > lease[0]:
                     break
                 stage = _RUNNING
@@ -124,9 +137,9 @@ class Runner:
                     encoded = encode(result)
                     mark = fingerprint(result, encoded)
             except RecipeError as error:
-                return encode_failure(error.__cause__ or error, Stage.LOADING_RECIPE)
+                return self._failure(error.__cause__ or error, _LOADING, -1)
             except BaseException as error:
-                return encode_failure(error, stage, position)
+                return self._failure(error, stage, position)
 
             spare = 0
             size = len(encoded)
@@ -149,9 +162,14 @@ class Runner:
             began = now
         return None
 
+    def _failure(self, error: BaseException, stage: Stage, position: int) -> bytes:
+        opened = self._graph.opened
+        return encode_failure(error, stage, position, opened[0].take_trail() if opened else b"")
+
     def _enter(self, graph: _Graph) -> Cookbook:
         if graph is not self._graph:
             self._graph = graph
+            graph.classes.enter()
             with warnings.catch_warnings():
                 pass  # leaving it makes Python forget which warnings another graph has seen
         if graph.opened is None:
@@ -170,6 +188,16 @@ class Runner:
         while clock() > self._journal.lease[0]:
             time.sleep(0.01)
         return data if isinstance(data, bytes) else self._read(BLOB_STAMP, data)
+
+    def _decode(self, value: int, blob: bytes | SegmentAt) -> Any:
+        return decode(blob if type(blob) is bytes else self._read(value, blob))
+
+    def _sole_input(self, recipe: bytes, value: int, blob: bytes | SegmentAt) -> Any:
+        assert self._graph.opened is not None
+        selection = self._graph.opened[0].selection(recipe)
+        if selection is None:
+            return self._decode(value, blob)
+        return self._selecting.input_for(selection, value, lambda: self._decode(value, blob))
 
     def _read(self, value: int, place: Any) -> bytearray | memoryview:
         fd, size = place

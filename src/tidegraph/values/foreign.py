@@ -1,0 +1,29 @@
+"""Pickle a few library objects that refuse to be, but that Dask graphs often hold."""
+
+import functools
+import gc
+from typing import Any
+
+
+def reduce_foreign(obj: Any) -> Any:
+    """A reduction for ``obj``, or ``NotImplemented``."""
+    kind = type(obj)
+    if kind.__name__ == "ufunc" and kind.__module__ == "numpy":
+        if obj.__name__.endswith(" (vectorized)"):
+            import numpy
+
+            # Only the collector can see the function that ``frompyfunc`` wrapped.
+            function = next(filter(callable, gc.get_referents(obj)))
+            named = {} if obj.identity is None else {"identity": obj.identity}
+            return functools.partial(numpy.frompyfunc, **named), (function, obj.nin, obj.nout)
+    elif kind.__module__ == "h5py._hl.dataset" and kind.__name__ == "Dataset":
+        file = obj.file
+        if file.mode == "r" and file.driver == "sec2":  # an ordinary file, which nobody changes
+            return _open_hdf5, (file.filename, obj.name)
+    return NotImplemented
+
+
+def _open_hdf5(path: str, name: str) -> Any:
+    import h5py
+
+    return h5py.File(path, "r")[name]
