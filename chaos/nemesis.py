@@ -52,6 +52,7 @@ class Nemesis:
             "link_reset": (5, partial(self._disturb, _SHORT)),
             "link_stall": (3, partial(self._disturb, _SHORT)),
             "link_delay": (5, partial(self._disturb, (4, 14))),
+            "late_replies": (3, self._kill_behind_delays),
             "partition": (2, partial(self._disturb, _LONG)),
             "peers_stall": (2, partial(self._disturb, (2, 25))),
             "peers_reset": (2, partial(self._disturb, (0.1, 10))),
@@ -217,6 +218,19 @@ class Nemesis:
                 link.reset()
             await asyncio.sleep(rng.uniform(*lasts))
             link.heal()
+
+    async def _kill_behind_delays(self, kind: str, rng: Random) -> None:
+        """Lose values while their readers' reports are on the way, so that those arrive stale."""
+        victims = await self._choose(self._cluster.workers, 0.3, rng)
+        links = [victim.control for victim in victims if victim.control]
+        with self._recording(kind, victims):
+            for link in links:
+                link.out.delay = rng.uniform(1, 5)
+            await asyncio.sleep(rng.random())
+            await self._kill(0.15, "kill_wave", rng)
+            await asyncio.sleep(4)
+            for link in links:
+                link.heal()
 
     async def _kill_client(self, kind: str, rng: Random) -> None:
         (victim,) = await self._choose(self._cluster.clients, 0, rng)

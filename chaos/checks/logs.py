@@ -198,7 +198,7 @@ class _Worker:
             self._audit.stale["results of cancelled runs, on workers"] += len(late)
 
     def _learn(self, replayed: Replayed, instruction: Any) -> None:
-        acts = []
+        acts: list[Any] = []
         match instruction:
             case worker_io.Execute(slot=slot):
                 acts = [instruction]
