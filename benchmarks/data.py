@@ -17,6 +17,7 @@ import psutil
 from benchmarks import options
 from benchmarks.compare import best, failure, require_finished
 from benchmarks.engines import Engine
+from benchmarks.footprint import footprints
 from benchmarks.processes import Child, ChildError, Sampler, process_tree
 from benchmarks.report import Row, benchmark, figure
 from benchmarks.trials import require_right, warm_up
@@ -26,27 +27,6 @@ if TYPE_CHECKING:
 
 _GB = 1e9
 _SMALL_CHUNK = 10_000_000
-
-
-def _kilobyte_fields(path: str) -> dict[str, int]:
-    lines = (line.split() for line in Path(path).read_text().splitlines())
-    return {words[0].rstrip(":"): 1024 * int(words[1]) for words in lines if words[-1] == "kB"}
-
-
-def _shared_memory() -> int:
-    return _kilobyte_fields("/proc/meminfo")["Shmem"]
-
-
-def _memory(root: int, shared_before: int) -> Iterator[float]:
-    """Proportional set sizes, with shared memory counted once whether or not it is mapped."""
-    while True:
-        total = max(0, _shared_memory() - shared_before)
-        for process in process_tree(root):
-            with suppress(OSError, KeyError):  # it has just ended
-                if process.pid != os.getpid():
-                    sizes = _kilobyte_fields(f"/proc/{process.pid}/smaps_rollup")
-                    total += sizes["Pss"] - sizes["Pss_Shmem"]
-        yield total
 
 
 @dataclass(frozen=True)
@@ -68,11 +48,10 @@ class _Counters:
 
 
 def _run(engine: Engine, workload: "Workload", warm: "Workload", output: Path) -> Iterator[Row]:
-    shared_before = _shared_memory()
     with engine.start() as get:
         warm_up(get, engine.workers)
         warm.compute()
-        with Sampler(_memory, 0.1, os.getpid(), shared_before) as memory:
+        with Sampler(footprints, 0.1, os.getpid()) as memory:
             yield {}
             before, start = _Counters.read(), time.perf_counter()
             answer = workload.compute()

@@ -63,3 +63,14 @@ def test_a_shuffles_splits_follow_their_input(width):
     graph |= {("merge", j): (sum, [("split", i, j) for i in parts]) for j in parts}
     order = names(graph, [("merge", j) for j in parts])
     assert {key[:2] for key in order[1 : width + 1]} == {("split", order[0][1])}
+
+
+def test_each_groups_anomalies_follow_its_mean():
+    groups, days = range(12), range(40)
+    graph = {("day", g, d): (int,) for g in groups for d in days}
+    for g in groups:
+        graph["mean", g] = (sum, [("day", g, d) for d in days])
+        graph |= {("spread", g, d): (max, ("mean", g), d) for d in days}
+        graph |= {("anomaly", g, d): (max, ("day", g, d), ("spread", g, d)) for d in days}
+    order = names(graph, [("anomaly", g, d) for d in days for g in groups])
+    assert len({key[1] for key in order[: len(order) // len(groups)]}) == 1

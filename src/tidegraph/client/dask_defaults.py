@@ -10,6 +10,7 @@ from typing import Any, Final
 import dask.config
 
 from tidegraph.client.dask_collections import keep_argument_order
+from tidegraph.client.rechunking import plan_for_cheap_tasks
 
 TASK_BASED: Final = {"dataframe.shuffle.method": "tasks", "array.rechunk.method": "tasks"}
 """Dask's other methods pass data through local files or through its own cluster's plugins."""
@@ -25,6 +26,7 @@ def claim(claimant: object, settings: dict[str, Any]) -> None:
             _claims.setdefault(name, {})[claimant] = value
             _originals.setdefault(name, dask.config.set({name: value}))
         keep_argument_order(True)
+        plan_for_cheap_tasks(True)
 
 
 def withdraw(claimant: object) -> None:
@@ -37,3 +39,4 @@ def withdraw(claimant: object) -> None:
             else:
                 _originals.pop(name).__exit__(None, None, None)  # type: ignore[no-untyped-call]
         keep_argument_order(bool(_originals))
+        plan_for_cheap_tasks(bool(_originals))

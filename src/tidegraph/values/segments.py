@@ -196,6 +196,8 @@ class SegmentPool:
         self._closed = False
         self._warm: list[Spare] = []  # oldest first
         self._blank: list[Spare] = []
+        self._period = 0
+        self._released_in: dict[int, int] = {}  # the period, by descriptor
 
     def hold(self, fd: int, size: int) -> Segment:
         """A lent spare has been filled."""
@@ -238,11 +240,13 @@ class SegmentPool:
 
     def take_back(self, spares: Iterable[Spare]) -> None:
         for spare in spares:
-            if spare[1]:
+            if not spare[1]:
+                self._blank.append(spare)
+            elif self._released_in[spare[0]] < self._period - 1:
+                self.discard([spare])
+            else:
                 self._warm.append(spare)
                 self.idle_bytes += spare[1]
-            else:
-                self._blank.append(spare)
 
     def discard(self, spares: Iterable[Spare]) -> None:
         fds = [fd for fd, _ in spares]
@@ -256,6 +260,7 @@ class SegmentPool:
         while self.released:
             spare = self.released.popleft()
             if spare[1] <= self._idle_limit and self._recycle(spare[0]):
+                self._released_in[spare[0]] = self._period
                 self.take_back([spare])
             else:
                 unwanted.append(spare)
@@ -265,6 +270,13 @@ class SegmentPool:
             oldest += 1
         self.discard(unwanted + self._warm[:oldest])
         del self._warm[:oldest]
+
+    def age(self) -> None:
+        """Begin a new period, and free the spares that nothing found a use for in the last one."""
+        self._period += 1
+        spares, self._warm, self.idle_bytes = self._warm, [], 0
+        self.take_back(spares)
+        self.collect()
 
     def trim(self) -> None:
         """Free every segment that is not in use."""

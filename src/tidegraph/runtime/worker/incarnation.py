@@ -314,7 +314,7 @@ class Incarnation:
         if quiet:
             pool.trim()
         else:
-            pool.collect()
+            pool.age()
         self._store.trim_heap()
         for slot in self._slots:
             slot.tick(now)
@@ -324,7 +324,8 @@ class Incarnation:
 
     def _sample_memory(self) -> None:
         own = max(private_bytes(os.getpid()) - self._store.heap_bytes, 0)
-        overhead = own + self._store.pool.idle_bytes + self._blobs.segment_bytes()
+        spares = self._store.pool.idle_bytes + sum([slot.spare_bytes() for slot in self._slots])
+        overhead = own + spares + self._blobs.segment_bytes()
         executors = [slot.private_bytes() for slot in self._slots]
         sample = io.MemorySampled(overhead, executors, [slot.generation for slot in self._slots])
         if differs(sample, self._sample, self._limit):

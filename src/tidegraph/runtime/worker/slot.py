@@ -126,6 +126,9 @@ class Slot:
     def private_bytes(self) -> int:
         return private_bytes(self._child.pid) if self._child else 0
 
+    def spare_bytes(self) -> int:
+        return sum([size for _, size in self._out.spares]) if self._out else 0
+
     def tick(self, now: float) -> None:
         if self._child is None:
             return
