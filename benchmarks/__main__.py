@@ -11,8 +11,11 @@ _MODULES = {
     "scale": ["efficiency", "busy", "growth", "stalls"],
     "scheduler_alone": ["messages", "uploads", "detection"],
     "faults": ["faults", "late-loss", "last-worker"],
+    "storm": ["storm"],
+    "late_replies": ["late-replies"],
     "sharing": ["latency", "fairness"],
     "night": ["night"],
+    "watching": ["watching"],
     "data": ["data", "streaming"],
 }
 _HOMES = {command: module for module, commands in _MODULES.items() for command in commands}
