@@ -42,7 +42,12 @@ class Nemesis:
             self._kinds += rng.choices(_DISK_FAULTS, k=rng.randint(0, 2))
         self._ambushes = rng.choice((0, 0, 1, 2, 6))
         self._eagerness = rng.choice((0.05, 0.3, 1.0))
-        world.temptations = dict.fromkeys(rng.sample(_MOMENTS, rng.randint(1, 4)), self._ambush)
+        moments = rng.sample(_MOMENTS, rng.randint(1, 4))
+        if workload.theme:
+            kinds, moments = _THEMED[workload.theme]
+            self._kinds = [*rng.choices(kinds, k=3), self._kinds[0]]
+            self._ambushes += 1
+        world.temptations = dict.fromkeys(moments, self._ambush)
 
     def run(self, clients_until: float) -> None:
         world = self._world
@@ -271,6 +276,15 @@ def submit_a_cycle(nemesis: Nemesis, world: World, rng: Random, victim: Worker) 
 
 
 _DISK_FAULTS: Final[list[Fault]] = [damage_spills, fill_disk, slow_disk]
+
+_LOSSES: Final[list[Fault]] = [kill, kill, kill, kill_host, drain, delay_link, freeze]
+_THEMED: Final[dict[str, tuple[list[Fault], list[str]]]] = {
+    "rollback": (_LOSSES, ["cancel", "rerun"]),
+    "imports": (_LOSSES, ["announcement", "cancel", "rerun"]),
+    "memory": ([*_DISK_FAULTS, kill, drain, serve_nobody], ["spill", "replica"]),
+    "once": ([*_LOSSES, kill_executor, drop_link], ["grant", "cancel"]),
+    "delivery": ([*_LOSSES, serve_nobody, trouble_client], ["announcement"]),
+}
 
 FAULTS: Final[dict[Fault, float]] = {
     kill: 8,

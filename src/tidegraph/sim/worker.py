@@ -203,8 +203,10 @@ class Worker(Driver):
         self.operations.add(operation)
 
     def _kill_executor(self, kill: io.KillExecutor) -> None:
-        executor = self.executors[kill.slot]
-        if kill.generation == executor.generation:
+        self.after(self.world.turn(), self._signal, self.executors[kill.slot], kill.generation)
+
+    def _signal(self, executor: Executor, generation: int) -> None:
+        if generation == executor.generation:
             executor.kill()
 
     def _extend_lease(self, lease: io.ExtendLease) -> None:

@@ -31,6 +31,14 @@ _FEATURES: Final = {
     "uneven": 0.3,
     "far_clients": 0.15,
 }
+# Combinations that chance alone brings together too seldom. Each has its own faults as well.
+THEMES: Final = {
+    "rollback": ["random", "writes"],
+    "imports": ["persist", "random"],
+    "memory": ["tight", "uneven"],
+    "once": ["at_most_once", "random"],
+    "delivery": ["random", "writes", "far_clients"],
+}
 _FOREVER: Final = 1 << 30
 
 
@@ -41,10 +49,18 @@ def log_uniform(rng: Random, low: float, high: float) -> float:
 class Workload:
     def __init__(self, rng: Random) -> None:
         self._rng = rng
-        self.features = [name for name, chance in _FEATURES.items() if rng.random() < chance]
-        scale = rng.choices(((3, 40), (40, 500), (3000, 6000)), (70, 28.5, 1.5))[0]
-        self._tasks = int(log_uniform(rng, *scale))
-        self._seconds = rng.choices((2e-5, 1e-3, 0.05, 1.0, 10.0), (40, 25, 20, 10, 5))[0]
+        self.theme = rng.choice(list(THEMES)) if rng.random() < 0.5 else ""
+        rarity = 3 if self.theme else 1
+        self.features = [
+            name
+            for name, chance in _FEATURES.items()
+            if rarity * rng.random() < chance or name in THEMES.get(self.theme, ())
+        ]
+        scales = (85, 15, 0) if self.theme else (55, 37, 8)
+        low, high = rng.choices(((3, 40), (40, 500), (3000, 6000)), scales)[0]
+        self._tasks = int(log_uniform(rng, low, high))
+        paces = (85, 6, 5, 4, 0) if low > 500 else (40, 25, 20, 10, 5)
+        self._seconds = rng.choices((2e-5, 1e-3, 0.05, 1.0, 10.0), paces)[0]
         self._seconds = min(self._seconds, 400 / self._tasks)
         self._size = rng.choice((8, 2000, 100_000, 4 << 20))
         self._memory = 16 << 30
@@ -52,6 +68,8 @@ class Workload:
             self._size = max(self._size, 2000)
             self._memory = self._size * rng.choice((12, 30, 100))
         self._workers = rng.choice((1, 2, 2, 3, 3, 4, 5, 8)) + rng.choice((0, self._tasks // 300))
+        if self._tasks > 100 and rng.random() < 0.01:
+            self._workers = 70  # more than a worker fetches from at once
         self._machines = 0
         self.plans: list[Plan] = []
         for _ in range(rng.choice((1, 1, 2, 3)) + ("persist" in self.features)):

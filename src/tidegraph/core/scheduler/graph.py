@@ -51,6 +51,8 @@ TASK_TABLE: Final = Table(
     },
     {
         (ROOT, ASSIGNED): "its turn comes",
+        (ROOT, UNCHECKED): "an import that is an output",
+        (ROOT, DONE): "an import that only stands for its source",
         (WAITING, READY): "last input finishes",
         (WAITING, AHEAD): "its worker is making its last inputs",
         (WAITING, PARKED): "an input's holder is silent",
@@ -163,6 +165,7 @@ class Graph:
         self.checkpoint_from = float("inf")
         self.checkpoints: OrderedDict[int, int] = OrderedDict()  # their bytes, oldest first
         self.checkpoint_bytes = 0
+        self.churned_bytes = 0  # of checkpoints taken when there was no room for more
         self.behind: dict[int, list[int]] = {}  # the checkpoints that one is made from
         self.unprotected: list[int] = []  # no worker could take a copy; try again later
 

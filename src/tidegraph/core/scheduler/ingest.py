@@ -150,7 +150,8 @@ def link_imports(g: Graph) -> None:
     state = view(g.state)
     require((state[tasks] == ROOT).all(), "an import with inputs")
     wanted = view(g.flags)[tasks] & OUTPUT != 0
-    state[tasks] = np.where(wanted, UNCHECKED, DONE)
+    g.state.move_all(tasks[wanted], UNCHECKED)
+    g.state.move_all(tasks[~wanted], DONE)
     roots = view(g.roots)
     g.roots = array("i", roots[state[roots] == ROOT].tobytes())
     g.links = set(tasks[~wanted].tolist())
