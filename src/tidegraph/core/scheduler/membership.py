@@ -16,7 +16,7 @@ from tidegraph.core.scheduler.state import (
     SchedulerState,
     Worker,
 )
-from tidegraph.protocol.control import PeersGone, Ping, Pong, Status, StatusChanged
+from tidegraph.protocol.control import Grant, PeersGone, Ping, Pong, Status, StatusChanged
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.scheduler_io import Dismiss, LinkChanged, Probe, WorkerJoined
 from tidegraph.protocol.views import DeathView
@@ -109,7 +109,7 @@ def _evacuate(s: SchedulerState, w: Worker) -> None:
 def dismiss(s: SchedulerState, w: Worker, reason: str) -> None:
     """End an incarnation. Nothing here depends on how much it held."""
     del s.workers[w.id]
-    s.to_workers.pop(w.id, None)
+    unsent = {m.assignment for m in s.to_workers.pop(w.id, ()) if type(m) is Grant}
     s.touched.pop(w.id, None)
     s.gone.append(w.id)
     s.instructions.append(Dismiss(w.id, reason))
@@ -122,6 +122,8 @@ def dismiss(s: SchedulerState, w: Worker, reason: str) -> None:
     for g in s.graphs.values():
         g.loads.pop(w.id, None)
         g.tips.pop(w.id, None)
+        if unsent:  # a run whose grant never left cannot have started
+            g.granted = {task for task in g.granted if g.assignment[task] not in unsent}
         if g.stopping:
             g.stopping = {ticket: other for ticket, other in g.stopping.items() if other != w.id}
             repair.reconsider_fence(s, g)
