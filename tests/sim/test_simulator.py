@@ -1,0 +1,64 @@
+"""The cores pass the simulator, and a seed means the same run wherever it is played."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from tidegraph import sim
+from tidegraph.sim import report
+from tidegraph.sim.run import Failure, run_seed
+from tidegraph.sim.trace import Trace
+
+STORY = """
+from tidegraph.sim.run import run_seed
+from tidegraph.sim.trace import Trace
+
+for seed in range(12):
+    trace = Trace(300)
+    print(run_seed(seed, trace), *trace.lines, sep="\\n")
+"""
+
+
+def test_a_short_soak_passes_and_reports_what_it_reached() -> None:
+    results = sim.simulate(seed=0, transitions=400_000)
+    text = sim.describe(results)
+    assert not results.failures, text
+    assert results.tally["graph answered"] and results.tally["snapshots restored"]
+    assert results.natural and results.injected
+    for name in [*report.all_moves(), "scheduler: values lost", "worker: Grant"]:
+        assert name in text
+
+
+@pytest.mark.slow
+def test_a_longer_soak_reaches_every_move_rare_path_and_type_of_stale_message() -> None:
+    results = sim.simulate(seed=0, transitions=20_000_000, jobs=min(8, os.cpu_count() or 1))
+    assert not results.failures, sim.describe(results)
+    assert report.never_reached(results) == []
+
+
+def test_a_seed_tells_the_same_story_under_any_hash_seed() -> None:
+    stories = {
+        subprocess.check_output(
+            [sys.executable, "-c", STORY], env={**os.environ, "PYTHONHASHSEED": s}
+        )
+        for s in ("1", "2")
+    }
+    assert len(stories) == 1
+
+
+def test_watching_a_run_does_not_change_it() -> None:
+    for seed in range(8):
+        assert run_seed(seed, Trace(10)) == run_seed(seed)
+
+
+def test_results_do_not_depend_on_the_number_of_jobs() -> None:
+    assert sim.simulate(5, 30_000, jobs=2) == sim.simulate(5, 30_000, jobs=1)
+
+
+def test_a_failure_is_told_with_its_trace_and_how_to_repeat_it() -> None:
+    text = report.describe_failure(Failure(3, 1.0, "a complaint", ""))
+    assert "scheduler ->" in text
+    assert "a complaint" in text
+    assert "--seed 3" in text

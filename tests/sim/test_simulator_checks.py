@@ -1,0 +1,111 @@
+"""Each of the simulator's checks objects when the world is doctored behind the cores' backs."""
+
+from collections.abc import Callable
+
+import pytest
+
+from tidegraph.core.scheduler.graph import ABSENT, Graph
+from tidegraph.protocol.jobs import Ending, GraphFailed
+from tidegraph.protocol.scheduler_io import CancelRequested
+from tidegraph.sim.liveness import settle
+from tidegraph.sim.plans import Datum, Job, Plan
+from tidegraph.sim.timeline import Violation
+from tidegraph.sim.worker import Machine
+from tidegraph.sim.world import Conditions, World
+
+
+def diamond_under_way() -> tuple[World, Job]:
+    """A random task has finished, and the first of its two readers is running."""
+    world = World(Conditions())
+    world.add_worker(Machine("w1", "host1"))
+    plan = Plan("diamond", [[], [0], [0], [1, 2]], [1.0] * 4, [8] * 4, [0] * 4, random={0})
+    job = world.add_client().submit(plan)
+    world.run_for(1.5)
+    return world, job
+
+
+def graph_of(world: World, job: Job) -> Graph:
+    return world.scheduler.core.graphs[job.graph]
+
+
+def test_an_undoctored_run_settles() -> None:
+    world, job = diamond_under_way()
+    settle(world)
+    assert job.outcome == "answered"
+
+
+def swap_the_random_value(world: World, job: Job) -> None:
+    other = Datum(job.plan, 0, 7, [], job.plan.content(0, 7, []), 8)
+    world.workers["w1"].store.memory[1] = other
+
+
+def corrupt_a_value(world: World, job: Job) -> None:
+    world.workers["w1"].store.memory[1].content += 1
+
+
+def miscount_readers(world: World, job: Job) -> None:
+    graph_of(world, job).needed[0] += 1
+
+
+def miscount_memory(world: World, job: Job) -> None:
+    world.workers["w1"].core.stored += 1
+
+
+def empty_the_store(world: World, job: Job) -> None:
+    world.workers["w1"].store.memory.clear()
+
+
+def leak_a_file(world: World, job: Job) -> None:
+    world.workers["w1"].store.disk[99] = None
+
+
+def skip_a_state(world: World, job: Job) -> None:
+    graph_of(world, job).state[3] = ABSENT
+
+
+def fail_for_no_reason(world: World, job: Job) -> None:
+    graph_of(world, job).failure = GraphFailed(job.graph, Ending.RAISED, 1)
+    world.scheduler.core.changed[job.graph] = graph_of(world, job)
+
+
+def call_a_live_graph_stale(world: World, job: Job) -> None:
+    world.scheduler.spools.remove(job.graph)
+    world.scheduler.post(CancelRequested(job.graph))
+
+
+def hang_the_executor(world: World, job: Job) -> None:
+    batch = world.workers["w1"].executors[0].batch
+    assert batch is not None
+    batch.running = False
+
+
+def hide_a_ready_task_from_an_idle_worker(world: World, job: Job) -> None:
+    job.plan.seconds[2:] = [100.0, 1.0]
+    world.scheduler.core.workers[1].retract_after = 1e9
+    world.workers["w1"].executors[0].kill(crash=True)
+    job.plan.seconds[1] = 100.0
+    world.run_for(1.0)
+    world.add_worker(Machine("w2", "host2"))
+
+
+@pytest.mark.parametrize(
+    ("doctor", "complaint"),
+    [
+        (swap_the_random_value, "mixes two values"),
+        (corrupt_a_value, "wrong answer"),
+        (miscount_readers, "needed is"),
+        (miscount_memory, "stored, incoming"),
+        (empty_the_store, "cannot be in state|not in memory"),
+        (leak_a_file, "left over"),
+        (skip_a_state, "illegal move"),
+        (fail_for_no_reason, "unjustified failure"),
+        (call_a_live_graph_stale, "stale message changed"),
+        (hang_the_executor, "did not end"),
+        (hide_a_ready_task_from_an_idle_worker, "w2 idles"),
+    ],
+)
+def test_a_doctored_run_is_rejected(doctor: Callable[[World, Job], None], complaint: str) -> None:
+    world, job = diamond_under_way()
+    with pytest.raises(Violation, match=complaint):
+        doctor(world, job)
+        settle(world)
