@@ -20,7 +20,7 @@ from dask.utils import parse_bytes
 Chunks = tuple[tuple[int, ...], ...]
 
 PIECE_BYTES: Final = 256 << 10
-MOST_PIECES: Final = 1_000_000
+MOST_PIECES: Final = 500_000  # at some 30 µs each, the client alone spends 15 s on them
 _TOO_SMALL_TO_MATTER: Final = 64 << 20  # bytes in the whole array
 
 
