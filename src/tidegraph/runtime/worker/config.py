@@ -15,6 +15,7 @@ class WorkerConfig:
     ports: tuple[int, int] = (0, 0)  # the first and last to try; 0 lets the kernel choose
     advertise: str = ""  # the host that peers should dial, if it is not ``host``
     machine: str = ""  # equal for workers that fail together; by default the host name
+    label: str = ""  # shown in status reports
     spill_dir: Path | None = None  # by default the system's folder for temporary files
     share_memory: bool = True  # False, like TIDEGRAPH_SHARE_MEMORY=0, forces the network path
     drain_grace: float = 30.0  # seconds from SIGTERM to exit

@@ -1,0 +1,63 @@
+"""The parts of scaling that need no Slurm."""
+
+import pytest
+
+from tidegraph.deploy import SlurmJob
+from tidegraph.deploy.demand import Demand
+from tidegraph.deploy.slurm import parse_duration
+from tidegraph.protocol.views import ClusterView, GraphView
+
+
+def cluster(state="running", tasks=10_000, **figures):
+    return ClusterView(0.0, [], [GraphView(1, "ada", state, tasks, **figures)], [], [], {})
+
+
+def demand(idle_seconds=0):
+    return Demand(slots=4, memory=1000, target_seconds=60, idle_seconds=idle_seconds)
+
+
+@pytest.mark.parametrize(
+    ("view", "jobs"),
+    [
+        (cluster(state="arriving"), 1),
+        (cluster(ready=10_000), 1),  # until it is known how long they take
+        (cluster(done=400, busy_seconds=0.4, ready=9000), 1),
+        (cluster(done=400, busy_seconds=400, ready=9000), 40),
+        (cluster(done=400, busy_seconds=400, assigned=2), 1),  # more could not run at once
+        (cluster(state="done"), 0),
+        (cluster(state="done", held_bytes=1), 1),
+        (cluster(state="done", held_bytes=1500), 3),
+    ],
+)
+def test_demand(view, jobs):
+    assert demand().jobs(0, view) == jobs
+
+
+def test_long_tasks_raise_demand_before_any_finishes():
+    gauge, view = demand(), cluster(tasks=100, ready=96, assigned=4)
+    assert [gauge.jobs(now, view) for now in (0, 24, 600)] == [1, 10, 25]
+
+
+def test_waiting_for_a_first_job_does_not_raise_demand():
+    gauge, view = demand(), cluster(ready=10_000)
+    assert [gauge.jobs(now, view) for now in (0, 3600)] == [1, 1]
+
+
+def test_demand_falls_only_after_a_while():
+    gauge = demand(idle_seconds=100)
+    assert gauge.jobs(0, cluster(done=400, busy_seconds=400, ready=9000)) == 40
+    assert [gauge.jobs(now, cluster(state="done")) for now in (99, 101)] == [40, 0]
+
+
+@pytest.mark.parametrize(
+    ("text", "seconds"),
+    [("90", 5400), ("2:30", 150), ("4:00:01", 14_401), ("1-12", 129_600), ("1-0:02", 86_520)],
+)
+def test_walltimes(text, seconds):
+    assert parse_duration(text) == seconds
+
+
+@pytest.mark.parametrize("walltime", ["", "4h", "-1", "1:2:3:4", "1"])
+def test_a_walltime_must_be_readable_and_leave_time_to_work(walltime):
+    with pytest.raises(ValueError, match="walltime"):
+        SlurmJob(walltime=walltime)
