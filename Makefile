@@ -8,7 +8,7 @@ JOBS ?= $(shell $(PYTHON) -c 'import os; print(min(12, max(2, os.cpu_count() // 
 CORES ?= $(shell $(PYTHON) -c 'import os; print(os.cpu_count())')
 TRANSITIONS ?= 1000000000
 
-.PHONY: help demo test lint format test-slow test-dask soak mutants scenarios chaos bench smoke clean
+.PHONY: help demo test lint format test-slow test-dask soak mutants scenarios chaos bench docs smoke clean
 
 help: ## List these targets
 	@grep -E '^[a-z-]+:.*## ' Makefile | sed -E 's/:.*## /\t/' | expand -t 12
@@ -50,17 +50,20 @@ chaos: $(VENV)/.dev ## Run clients against real processes under faults, and chec
 bench: $(VENV)/.bench ## Compare with Dask distributed and Ray
 	$(BIN)/python -m benchmarks $(ARGS)
 
-smoke: ## Install a wheel into a clean environment of PYTHON, and run a graph with it
-	bash .ci/smoke $(PYTHON)
+docs: $(VENV)/.docs ## Build the documentation in site/
+	PATH="$(abspath $(BIN)):$$PATH" NO_MKDOCS_2_WARNING=1 mkdocs build --strict
+
+smoke: ## Run a graph from a wheel, in a clean environment of each Python from 3.11 to 3.13
+	bash .ci/smoke $(ARGS)
 
 clean: ## Remove the environment and the caches
-	rm -rf $(VENV) build src/*.egg-info .mypy_cache .pytest_cache .ruff_cache .import_linter_cache
+	rm -rf $(VENV) build site src/*.egg-info .mypy_cache .pytest_cache .ruff_cache .import_linter_cache
 
 $(BIN)/python:
 	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or sys.exit("Python 3.11+ is needed")'
 	$(PYTHON) -m venv $(VENV)
 
 # One stamp for each extra in pyproject.toml.
-$(VENV)/.demo $(VENV)/.dev $(VENV)/.bench: $(VENV)/.%: pyproject.toml constraints.txt | $(BIN)/python
+$(VENV)/.demo $(VENV)/.dev $(VENV)/.docs $(VENV)/.bench: $(VENV)/.%: pyproject.toml constraints.txt | $(BIN)/python
 	$(BIN)/pip install --quiet --disable-pip-version-check -c constraints.txt -e '.[$*]'
 	@touch $@

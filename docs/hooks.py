@@ -1,0 +1,31 @@
+"""MkDocs hooks that let the pages read well both in the repository and on the site."""
+
+import re
+from pathlib import Path
+
+_DOCS = Path(__file__).resolve().parent
+_FIRST = ["index", "tutorial", "from-dask", "guarantees", "deploying", "operating"]
+_LAST = ["architecture", "api", "contributing", "changelog"]
+_LINK_OUT = re.compile(r"(?<!!)\[([^\]]+)\]\((\.\./[^)#]*)[^)]*\)")
+
+
+def on_config(config):
+    """List every page, with those that have no set place in the middle."""
+    pages = {page.stem for page in _DOCS.glob("*.md")}
+    order = [*_FIRST, *sorted(pages - {*_FIRST, *_LAST}), *_LAST]
+    config.nav = [f"{name}.md" for name in order if name in pages]
+
+
+def on_page_markdown(markdown, **_):
+    """The rest of the repository is not on the site, so a link into it becomes a path.
+
+    A link to something that does not exist is left for the build to complain of.
+    """
+
+    def as_path(link):
+        text, path = link[1], link[2].removeprefix("../")
+        if not (_DOCS.parent / path).exists():
+            return link[0]
+        return f"`{path}`" if text.strip("`/") in path else f"{text} (`{path}`)"
+
+    return _LINK_OUT.sub(as_path, markdown)

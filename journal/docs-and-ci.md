@@ -1,0 +1,16 @@
+# Keeping the documentation and deployment files true
+
+Nothing here was a matter of speed. The problem is that such files rot without anyone noticing.
+
+- **The pages are the examples.** Tests cut the code out of the tutorial, the README and the Slurm
+  guide and run it, shell blocks included. Including scripts into pages was the alternative, but
+  would leave them empty when read in the repository.
+- **MkDocs**, because the pages were already Markdown with Mermaid diagrams. A hook lists whatever
+  pages exist, and turns links into the rest of the repository into paths, after checking them.
+  Its theme is maintained only until May 2027; a move to the successor must replace that hook.
+- **A schema passes a manifest that cannot start.** So tests also check each `TIDEGRAPH_*` variable
+  against the command line, check grace periods against the drain, and run the pods' commands as
+  plain processes. That caught a wrong command in the first draft of the guide. No container engine or
+  running systemd was to hand, and `docs/deploying.md` says what was only validated.
+- **Slurm runs in namespaces of its own.** It binds to whatever the host's name resolves to, so the
+  sandbox renames the host to keep it on loopback. Process ids are private too, so no job outlives it.
