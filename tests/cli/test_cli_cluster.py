@@ -57,7 +57,7 @@ def test_status_why_cancel_and_drain(shell):
         [listed] = shell.status()["graphs"]
         table = shell.succeed("status")
         assert "Workers: 2 active" in table
-        assert str(listed["graph"]) in table
+        assert listed["job"] == job.id and job.id in table
 
         assert "waits for ('slow', 0)" in shell.succeed("why", "total", "--brief")
         story = shell.succeed("why", "('slow', 0)")

@@ -21,6 +21,7 @@ from tidegraph.version import VERSION
         serve.scheduler,
         serve.worker,
         operate.status,
+        operate.dashboard,
         operate.cancel,
         operate.drain,
         forensics.why,
@@ -28,6 +29,7 @@ from tidegraph.version import VERSION
         forensics.timeline,
         simulate.simulate,
         users.user,
+        users.worker_file,
     ],
     context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
 )

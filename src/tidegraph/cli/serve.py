@@ -51,7 +51,12 @@ _scheduler = settings(
         default="127.0.0.1:0",
         help="Port 0 keeps the port in an existing cluster file, or else takes any.",
     ),
-    setting("--http", type=address, metavar="HOST:PORT", help="Where to answer /healthz."),
+    setting(
+        "--http",
+        type=address,
+        metavar="HOST:PORT",
+        help="Where to serve the dashboard, /metrics and /healthz.",
+    ),
     setting("--tls/--no-tls", default=None, help="Encrypt links.  [default: unless on loopback]"),
     setting(
         "--lease",
@@ -176,7 +181,7 @@ def _services(options: dict[str, Any]) -> list["Service"]:
         return []
     from tidegraph.dashboard import serving
 
-    return [lambda driver: serving(options["http"])]
+    return [lambda driver: serving(driver, options["http"])]
 
 
 def _worker_config(options: dict[str, Any], host: str, ports: tuple[int, int]) -> "WorkerConfig":

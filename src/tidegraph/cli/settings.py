@@ -175,7 +175,7 @@ def address(text: str) -> str:
 
 
 class Job(NamedTuple):
-    """A job's id, or just the graph's number as ``status`` shows it."""
+    """A job's id, or just the graph's number, which means the running scheduler's."""
 
     epoch: int | None
     graph: int

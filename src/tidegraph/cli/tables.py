@@ -8,11 +8,12 @@ from rich.console import Console
 from rich.filesize import decimal as amount
 from rich.table import Column, Table
 
+from tidegraph.client.job_ids import format_job_id
 from tidegraph.protocol.views import ClusterView, GraphView
 from tidegraph.protocol.wire import StatusReport
 
 _ROWS: Final = 20
-_WORDS: Final = {"user", "state", "host", "address", "reason"}  # other columns are numbers
+_WORDS: Final = {"job", "user", "state", "host", "address", "reason"}  # other columns are numbers
 
 _Row = dict[str, object]
 
@@ -24,16 +25,17 @@ def print_status(report: StatusReport, everything: bool) -> None:
     console = Console(markup=False, emoji=False, highlight=False, width=width)
     states = Counter(worker.state for worker in cluster.workers)
     workers = ", ".join(f"{count} {state}" for state, count in sorted(states.items()))
+    graphs = sum(user.graphs for user in cluster.users)
     slots = sum(worker.slots for worker in cluster.workers)
     console.print(
         f"Scheduler at {driver.address}, up {_duration(driver.uptime)}, "
         f"using {amount(driver.memory)}."
     )
-    console.print(f"Workers: {workers or 'none'}. Slots: {slots}. Graphs: {len(cluster.graphs)}.")
+    console.print(f"Workers: {workers or 'none'}. Slots: {slots}. Graphs: {graphs}.")
     if driver.log_error:
         console.print(f"Event log: {driver.log_error}", style="bold red")
     for title, rows in (
-        ("Graphs", [_graph(graph) for graph in cluster.graphs]),
+        ("Graphs", [_graph(graph, driver.epoch) for graph in cluster.graphs]),
         ("Users", _users(cluster)),
         ("Workers", _workers(cluster)),
         ("Recently gone", _deaths(cluster)),
@@ -57,9 +59,9 @@ def _table(rows: list[_Row]) -> Table:
     return table
 
 
-def _graph(graph: GraphView) -> _Row:
+def _graph(graph: GraphView, epoch: int) -> _Row:
     return {
-        "graph": graph.graph,
+        "job": format_job_id(epoch, graph.graph),
         "user": graph.user,
         "state": graph.state,
         "tasks": f"{graph.tasks:,}",

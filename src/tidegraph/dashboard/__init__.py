@@ -1,30 +1,65 @@
-"""The scheduler's HTTP port. It tells a supervisor's probe whether the event loop is turning."""
+"""The scheduler's HTTP port: the dashboard, ``/metrics`` and ``/healthz``. It can only look.
+
+* ``server`` speaks HTTP, and ``site`` says who may have which page.
+* ``overview`` is what the page polls for, with rates and estimates from ``history``.
+* ``lookup`` finds a task by its key, and ``metrics`` is for Prometheus.
+* ``ration`` bounds the share of the scheduler's event loop that all of these may take.
+* ``static/`` is the page, served as it is written.
+"""
 
 import asyncio
 import contextlib
+import logging
+import socket
 from collections.abc import AsyncIterator
-from typing import Final
+from pathlib import Path
 
-from tidegraph.net.sockets import listen, split_address
+import msgspec
 
-_REQUEST_BYTES: Final = 8192
-_REQUEST_SECONDS: Final = 5.0
+from tidegraph.dashboard.history import History
+from tidegraph.dashboard.server import Server
+from tidegraph.dashboard.site import Site
+from tidegraph.net.clusterfile import write_private
+from tidegraph.net.sockets import is_loopback, is_wildcard, join_address, listen, split_address
+from tidegraph.net.tls import Certificate, generate_certificate, listening_context
+from tidegraph.runtime.scheduler.driver import Driver
+
+logger = logging.getLogger(__name__)
 
 
 @contextlib.asynccontextmanager
-async def serving(address: str) -> AsyncIterator[None]:
-    """Answer ``GET /healthz`` at ``HOST:PORT``. That reveals nothing, so anyone may ask."""
+async def serving(driver: Driver, address: str) -> AsyncIterator[None]:
+    """Serve at ``HOST:PORT``. Like the other ports, it is encrypted unless it is on loopback."""
+    config = driver.config
     host, port = split_address(address)
-    server = await asyncio.start_server(_answer, sock=listen(host, [port]), limit=_REQUEST_BYTES)
-    with contextlib.closing(server):
-        yield
+    with listen(host, [port]) as sock:
+        bound, port = sock.getsockname()[:2]
+        if is_wildcard(bound):
+            host = config.advertise or socket.gethostname()
+        tls = None
+        if config.tls or (config.tls is None and not is_loopback(bound)):
+            certificate = _certificate(config.cluster_file, host)
+            driver.dashboard_certificate, tls = certificate.pem, listening_context(certificate)
+        driver.dashboard = f"{'https' if tls else 'http'}://{join_address(host, port)}/"
+        logger.info("dashboard at %s; `tidegraph dashboard` prints your link", driver.dashboard)
+
+        history = History(driver.core)
+        recording = asyncio.create_task(history.record())
+        try:
+            with contextlib.closing(Server(sock, tls, Site(driver, history))):
+                yield
+        finally:
+            recording.cancel()
 
 
-async def _answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-    with (
-        contextlib.closing(writer),
-        contextlib.suppress(OSError, EOFError, asyncio.LimitOverrunError),
-    ):
-        request = await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), _REQUEST_SECONDS)
-        status = b"200 OK" if request.startswith(b"GET /healthz ") else b"404 Not Found"
-        writer.write(b"HTTP/1.1 %b\r\nContent-Length: 0\r\nConnection: close\r\n\r\n" % status)
+def _certificate(cluster_file: Path, host: str) -> Certificate:
+    """The same one after a restart, so that browsers and Prometheus go on trusting it."""
+    path = cluster_file.with_name(cluster_file.name + ".https")
+    by_host: dict[str, Certificate] = {}
+    with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+        by_host = msgspec.json.decode(path.read_bytes(), type=dict[str, Certificate])
+    if host not in by_host:
+        hosts = list(dict.fromkeys([host, "localhost", "127.0.0.1"]))
+        by_host[host] = generate_certificate("Tidegraph dashboard", hosts)
+        write_private(path, by_host)
+    return by_host[host]

@@ -33,15 +33,14 @@ class KeyNames:
         """The task whose key is ``text``, or is written as ``text`` in Python."""
         if text.startswith("#") and text[1:].isdecimal():
             return int(text[1:])
-        readings = [text, *_literal(text)]
+        readings = readings_of(text)
         for blob, data in self._blobs.items():
             # Decoding two million names takes a second, and a night has a hundred million.
             if any(_telltale(key) in data for key in readings):
                 keys = self._decode(blob)
                 for key in readings:
                     if key in keys:
-                        first = (blob - _FIRST_BLOB) // _BLOB_STRIDE * NAMES_PER_BLOCK
-                        return first + keys.index(key)
+                        return first_task_of(blob) + keys.index(key)
         return None
 
     def _decode(self, blob: int) -> list[Hashable]:
@@ -60,11 +59,16 @@ def saved_names(log: Log, only: int | None = None) -> dict[int, KeyNames]:
     return dict(names)
 
 
-def _literal(text: str) -> list[Hashable]:
+def first_task_of(blob: int) -> int:
+    return (blob - _FIRST_BLOB) // _BLOB_STRIDE * NAMES_PER_BLOCK
+
+
+def readings_of(text: str) -> list[Hashable]:
+    """The keys that someone who typed this may have meant."""
     try:
-        return [ast.literal_eval(text)]
-    except (ValueError, SyntaxError, TypeError):
-        return []
+        return [text, ast.literal_eval(text)]
+    except (ValueError, SyntaxError, TypeError, MemoryError, RecursionError):
+        return [text]
 
 
 def _telltale(key: Hashable) -> bytes:

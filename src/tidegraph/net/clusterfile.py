@@ -62,7 +62,11 @@ class ClusterFile(msgspec.Struct, frozen=True):
         context = dialing_context(self.tls.workers) if self.tls else None
         return Ticket(self.credential.principal, self.credential.peer_key, context)
 
-    def worker_door(self, identity: Callable[[], Identity]) -> Door:
+    def worker_door(
+        self,
+        identity: Callable[[], Identity],
+        is_welcome: Callable[[Principal], bool] = lambda principal: True,
+    ) -> Door:
         """For a worker's own port. ``identity`` gives its current epoch and incarnation.
 
         When that changes, the worker must close the connections that it accepted before.
@@ -70,7 +74,8 @@ class ClusterFile(msgspec.Struct, frozen=True):
         if self.credential.principal.role is Role.ANALYST:
             raise ClusterFileError("an analyst's cluster file cannot be used to run a worker")
         context = listening_context(self.tls.workers) if self.tls else None
-        return Door(self.credential.peer_key_of, identity, context)
+        key_of = self.credential.peer_key_of
+        return Door(lambda who: key_of(who) if is_welcome(who) else None, identity, context)
 
 
 def write_private(path: Path, content: object) -> None:

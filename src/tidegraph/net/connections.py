@@ -1,23 +1,18 @@
 """Listening and dialing on an event loop. Callers see only authenticated connections."""
 
 import asyncio
-import logging
 import socket
 import ssl
 from collections.abc import Callable
-from typing import Final, TypeVar, cast
+from typing import TypeVar, cast
 
 from tidegraph.net import handshake
 from tidegraph.net.credentials import Principal
 from tidegraph.net.failures import HandshakeError, HandshakeTimeout, Rejected
 from tidegraph.net.handshake import Door, Exchange, Identity, Ticket
+from tidegraph.net.porch import MAX_STRANGERS, Porch
 from tidegraph.net.sockets import split_address, tune
 
-logger = logging.getLogger(__name__)
-
-MAX_STRANGERS: Final = 1024
-_ACCEPTS_PER_TURN = 32
-_HANDSHAKES_PER_TURN = 16  # with TLS, the first step of each takes about half a millisecond
 _MOST_UNREAD = 1024
 
 _T = TypeVar("_T")
@@ -64,12 +59,8 @@ async def dial(
         raise
 
 
-class Listener:
-    """Accepts connections on a listening socket, and gives each a protocol once it is trusted.
-
-    Strangers are bounded in time and in number. At the limit the oldest is dropped, not the
-    newest, so idle connections cannot shut out a real one, which needs only two round trips.
-    """
+class Listener(Porch):
+    """Gives each connection a protocol once it has passed the handshake."""
 
     def __init__(
         self,
@@ -80,102 +71,22 @@ class Listener:
         timeout: float = handshake.TIMEOUT,
         max_strangers: int = MAX_STRANGERS,
     ) -> None:
+        super().__init__(sock, self._challenge, timeout, max_strangers)
         self.door = door  # may be replaced, when the credentials change
-        self._sock = sock
         self._protocol = protocol
-        self._timeout = timeout
-        self._max_strangers = max_strangers
-        self._strangers: dict[asyncio.Task[None], None] = {}  # oldest first
-        self._turnstile = asyncio.Semaphore(_HANDSHAKES_PER_TURN)
-        self._loop = asyncio.get_running_loop()
-        sock.setblocking(False)
-        self._watch()
 
-    @property
-    def strangers(self) -> int:
-        return len(self._strangers)
-
-    def close(self) -> None:
-        """Stop listening. Connections that were handed over stay open."""
-        if self._sock.fileno() >= 0:
-            self._loop.remove_reader(self._sock.fileno())
-            self._sock.close()
-        while self._strangers:
-            self._drop_oldest()
-
-    def _watch(self) -> None:
-        if self._sock.fileno() >= 0:
-            self._loop.add_reader(self._sock.fileno(), self._accept)
-
-    def _accept(self) -> None:
-        for _ in range(_ACCEPTS_PER_TURN):
-            try:
-                sock, origin = self._sock.accept()
-            except (BlockingIOError, ConnectionAbortedError):
-                return
-            except OSError as error:
-                self._back_off(error)
-                return
-            if len(self._strangers) >= self._max_strangers:
-                self._drop_oldest()
-            self._greet(sock, origin[0])
-
-    def _back_off(self, error: OSError) -> None:
-        """Out of descriptors, most likely: free some, and do not spin meanwhile."""
-        logger.warning("cannot accept a connection: %s", error)
-        for _ in range(min(len(self._strangers), _ACCEPTS_PER_TURN)):
-            self._drop_oldest()
-        self._loop.remove_reader(self._sock.fileno())
-        self._loop.call_later(0.05, self._watch)
-
-    def _drop_oldest(self) -> None:
-        task = next(iter(self._strangers))
-        del self._strangers[task]
-        # By then the task has started, so it is the one to close its socket.
-        self._loop.call_soon(task.cancel)
-
-    def _greet(self, sock: socket.socket, origin: str) -> None:
-        task = self._loop.create_task(self._admit(sock, origin))
-        self._strangers[task] = None
-        task.add_done_callback(lambda task: self._strangers.pop(task, None))
-
-    async def _admit(self, sock: socket.socket, origin: str) -> None:
+    async def _challenge(self, sock: socket.socket) -> None:
         door, greeter = self.door, _Greeter()
-        transport = None
+        transport, _ = await self._loop.connect_accepted_socket(lambda: greeter, sock, ssl=door.tls)
         try:
-            async with asyncio.timeout(self._timeout):
-                await self._wait_in_line(sock)
-                transport, _ = await self._loop.connect_accepted_socket(
-                    lambda: greeter, sock, ssl=door.tls
-                )
-                principal = await greeter.drive(transport, handshake.answer(door))
+            principal = await greeter.drive(transport, handshake.answer(door))
             greeter.hand_over(transport, self._protocol(principal))
-            transport = None
-        except OSError as error:
-            level = logging.INFO if isinstance(error, Rejected) else logging.DEBUG
-            logger.log(level, "refused a connection from %s: %r", origin, error)
-            if transport is not None and isinstance(error, Rejected):
-                # Let the reason leave: TLS may hold it until the end of this turn.
-                self._loop.call_later(0.05, transport.abort)
-                transport = None
-        finally:
-            if transport is not None:
-                transport.abort()
-
-    async def _wait_in_line(self, sock: socket.socket) -> None:
-        """Wait until the stranger has spoken, then for a turn that is not already crowded."""
-        spoke = asyncio.Event()
-        try:
-            tune(sock)
-            self._loop.add_reader(sock.fileno(), spoke.set)
-            try:
-                await spoke.wait()
-            finally:
-                self._loop.remove_reader(sock.fileno())
-            async with self._turnstile:
-                await asyncio.sleep(0)
+        except Rejected:
+            # Let the reason leave: TLS may hold it until the end of this turn.
+            self._loop.call_later(0.05, transport.abort)
+            raise
         except BaseException:
-            sock.close()
+            transport.abort()
             raise
 
 

@@ -7,12 +7,16 @@ Every key derives from the administrator's, so nobody keeps a table of secrets::
 
 Workers hold the peer key, so they can check an analyst without asking the scheduler. It opens
 nothing at the scheduler, where a worker therefore cannot pass for anyone else.
+
+Each key for the scheduler's port also gives a token for its HTTP port, which can only look.
 """
 
 import enum
 import hmac
+import re
 import secrets
 import struct
+from collections.abc import Callable
 from typing import Final, Self
 
 import msgspec
@@ -20,6 +24,7 @@ import msgspec
 NAME_BYTES: Final = 64
 _PRINCIPAL = struct.Struct(f"<BQ{NAME_BYTES}s")
 PRINCIPAL_BYTES: Final = _PRINCIPAL.size
+_TOKEN = re.compile(rf"([13])-([0-9a-f]{{1,16}})-([!-~]{{0,{NAME_BYTES}}})-[0-9a-f]{{32}}")
 
 
 class Role(enum.IntEnum):
@@ -40,6 +45,10 @@ class Principal(msgspec.Struct, frozen=True):
     def may_read(self, owner: str) -> bool:
         """Whether it may have the values of a graph whose ``Preamble`` names this owner."""
         return self.role is not Role.ANALYST or self.id == owner
+
+    def may_watch(self, user: str) -> bool:
+        """Whether it may list, explain and cancel the graphs that run on this user's share."""
+        return self.role is Role.ADMIN or (self.role is Role.ANALYST and self.name == user)
 
     def pack(self) -> bytes:
         return _PRINCIPAL.pack(self.role, self.serial, self.name.encode())
@@ -82,6 +91,20 @@ class Credential(msgspec.Struct, frozen=True):
         if principal.role is Role.ANALYST:
             return _derive(self.peer_key, principal.pack())
         return self.peer_key
+
+
+def http_token(principal: Principal, key: bytes) -> str:
+    proof = _derive(key, b"http")[:16].hex()
+    return f"{principal.role:d}-{principal.serial:x}-{principal.name}-{proof}"
+
+
+def bearer_of(token: str, key_of: Callable[[Principal], bytes | None]) -> Principal | None:
+    """Whose token this is. A worker has none, since any task can read a worker's key."""
+    if (match := _TOKEN.fullmatch(token)) is None:
+        return None
+    principal = Principal(Role(int(match[1])), match[3], int(match[2], 16))
+    key = key_of(principal)
+    return principal if key and hmac.compare_digest(token, http_token(principal, key)) else None
 
 
 def _derive(key: bytes, purpose: bytes) -> bytes:

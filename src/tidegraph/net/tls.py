@@ -5,8 +5,11 @@ listener and protects the traffic; the handshake, which runs inside it, proves t
 """
 
 import functools
+import hashlib
+import ipaddress
 import ssl
 import tempfile
+from collections.abc import Sequence
 
 import msgspec
 
@@ -21,8 +24,13 @@ class Certificate(msgspec.Struct, frozen=True, omit_defaults=True):
     def public(self) -> "Certificate":
         return Certificate(self.pem)
 
+    def fingerprint(self) -> str:
+        """The SHA-256 digest that a browser shows."""
+        return hashlib.sha256(ssl.PEM_cert_to_DER_cert(self.pem)).hexdigest()
 
-def generate_certificate(name: str) -> Certificate:
+
+def generate_certificate(name: str, hosts: Sequence[str] = ()) -> Certificate:
+    """``hosts`` are for HTTPS, whose clients do check names."""
     # Imported here because only a new cluster's scheduler needs them, and they are slow to load.
     from datetime import UTC, datetime
 
@@ -32,7 +40,7 @@ def generate_certificate(name: str) -> Certificate:
 
     key = ec.generate_private_key(ec.SECP256R1())
     subject = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, name)])
-    certificate = x509.CertificateBuilder(
+    builder = x509.CertificateBuilder(
         issuer_name=subject,
         subject_name=subject,
         public_key=key.public_key(),
@@ -40,7 +48,16 @@ def generate_certificate(name: str) -> Certificate:
         # Valid at all times, so that a wrong clock cannot shut a machine out.
         not_valid_before=datetime(1970, 1, 1, tzinfo=UTC),
         not_valid_after=datetime(9999, 12, 31, tzinfo=UTC),
-    ).sign(key, hashes.SHA256())
+    )
+    names: list[x509.GeneralName] = []
+    for host in hosts:
+        try:
+            names.append(x509.IPAddress(ipaddress.ip_address(host)))
+        except ValueError:
+            names.append(x509.DNSName(host))
+    if names:
+        builder = builder.add_extension(x509.SubjectAlternativeName(names), critical=False)
+    certificate = builder.sign(key, hashes.SHA256())
     pem = serialization.Encoding.PEM
     private = key.private_bytes(
         pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()

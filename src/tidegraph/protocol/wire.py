@@ -60,6 +60,12 @@ class WorkerVersions(Record):
     versions: dict[str, str]
 
 
+class Roster(Record):
+    """Every analyst whom a worker may let in at its port, by ``Principal.id``. At first, none."""
+
+    analysts: list[str]
+
+
 class WorkerCounters(Record):
     """Sent about once a second while they change. Those named ``bytes_*`` are running totals."""
 
@@ -193,7 +199,7 @@ class AskProgress(Query):
 
 
 class AskStatus(Query):
-    """Answered with a ``StatusReport``."""
+    """Answered with a ``StatusReport``, which lists only their own graphs to an analyst."""
 
 
 class AskWhy(Query):
@@ -244,6 +250,8 @@ class DriverView(msgspec.Struct):
     sent: dict[str, int]
     worker_pids: dict[int, int]
     worker_counters: dict[str, int] = {}  # summed over workers; bytes include those that have gone
+    dashboard: str = ""  # its URL, if there is one
+    dashboard_certificate: str = ""  # as PEM, if it is encrypted
 
 
 class StatusReport(msgspec.Struct, tag=True):
@@ -271,7 +279,14 @@ WorkerToScheduler = (
 )
 
 SchedulerToWorker = (
-    SchedulerMessage | Preamble | Recipes | BlobPiece | RelayPull | RelayPiece | RelayRefused
+    SchedulerMessage
+    | Roster
+    | Preamble
+    | Recipes
+    | BlobPiece
+    | RelayPull
+    | RelayPiece
+    | RelayRefused
 )
 
 ClientToScheduler = (

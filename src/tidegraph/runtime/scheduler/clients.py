@@ -129,7 +129,8 @@ class ClientSession(Party):
         self.room_made()
 
     def ended(self, reason: str) -> None:
-        logger.info("client %d of %s is gone: %s", self.id, self.user, reason)
+        fields = {"client": self.id, "user": self.user, "reason": reason}
+        logger.info("client %d of %s is gone: %s", self.id, self.user, reason, extra=fields)
         self.room_made()
         self.driver.members.remove_client(self)
         self.driver.inbox.post(ClientLeft(self.id))

@@ -57,6 +57,7 @@ class Driver:
         self.log_dir = str(config.log.folder.absolute()) if config.log.folder else ""
         self.logged = LoggedCore(SchedulerCore, config.settings, cluster.epoch, config.log)
         self.core = self.logged.core
+        self.dashboard = self.dashboard_certificate = ""  # set by the service that serves it
         self.stopped: asyncio.Future[None] = self._loop.create_future()
 
         self.inbox = Inbox(self._turn_soon)
@@ -122,6 +123,8 @@ class Driver:
             sent=_by_name(self.sent),
             worker_pids={number: w.hello.pid for number, w in self.members.workers.items()},
             worker_counters=dict(self.members.worker_counters),
+            dashboard=self.dashboard,
+            dashboard_certificate=self.dashboard_certificate,
         )
         return StatusReport(views.status(self.core), process)
 

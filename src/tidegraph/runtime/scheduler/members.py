@@ -10,7 +10,7 @@ from tidegraph.net.failures import Rejected
 from tidegraph.net.users import list_users, users_path
 from tidegraph.protocol.control import Peer
 from tidegraph.protocol.scheduler_io import CancelRequested, ClientJoined, WorkerJoined
-from tidegraph.protocol.wire import ClientHello, Hello, Welcome, WorkerHello, WorkerVersions
+from tidegraph.protocol.wire import ClientHello, Hello, Roster, Welcome, WorkerHello, WorkerVersions
 from tidegraph.runtime.scheduler.clients import ClientSession
 from tidegraph.runtime.scheduler.outbox import Party
 from tidegraph.runtime.scheduler.workers import WorkerSession, check_worker
@@ -37,6 +37,7 @@ class Members:
         self._versions: Counter[_Versions] = Counter()  # living workers that run each set
         self._weights: dict[Principal, float] = {}  # of the analysts who are not revoked
         self._users_stamp: tuple[int, int] | None = None
+        self._warned = False
 
     def key_of(self, principal: Principal) -> bytes | None:
         if principal.role is Role.ANALYST:
@@ -76,7 +77,11 @@ class Members:
         peer = Peer(worker.id, hello.address, hello.host)
         joined = WorkerJoined(peer, hello.slots, hello.memory_limit, hello.sent)
         self._driver.inbox.post(joined, _JOIN_COST)
-        logger.info("worker %d joined from %s", worker.id, hello.address)
+        logger.info(
+            "worker %d joined from %s", worker.id, hello.address, extra={"worker": worker.id}
+        )
+        if self._weights:
+            self._send_roster(worker)
 
         versions = _versions_of(hello)
         if versions not in self._versions:
@@ -102,6 +107,16 @@ class Members:
             client.send([WorkerVersions(dict(versions)) for versions in self._versions])
         return client
 
+    def _send_roster(self, worker: WorkerSession) -> None:
+        worker.send([Roster([principal.id for principal in self._weights])])
+        if worker.principal == ADMIN and self._weights and not self._warned:
+            self._warned = True
+            logger.warning(
+                "worker %d has the administrator's cluster file, which analysts' tasks can read; "
+                "`tidegraph worker-file` writes one with fewer powers",
+                worker.id,
+            )
+
     def _welcome(self, number: int, user: str) -> Welcome:
         driver = self._driver
         lease = float(driver.config.settings.lease)
@@ -121,6 +136,8 @@ class Members:
             return
         revoked = self._weights.keys() - weights.keys()
         self._users_stamp, self._weights = stamp, weights
+        for worker in self.workers.values():
+            self._send_roster(worker)
         for client in list(self.clients.values()):
             if client.principal in revoked:
                 client.end("its credentials were revoked")

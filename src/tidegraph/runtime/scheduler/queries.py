@@ -73,7 +73,10 @@ def _look_up(
     view: GraphView | TaskView | None
     match query:
         case AskStatus():
-            return client.driver.status()
+            report = client.driver.status()
+            graphs = report.cluster.graphs
+            report.cluster.graphs = [g for g in graphs if client.principal.may_watch(g.user)]
+            return report
         case AskKeyBlobs(graph=graph):
             return KeyBlobs(_visible(client, graph).key_blobs)
         case AskProgress(graph=graph):
@@ -91,6 +94,6 @@ def _look_up(
 
 def _visible(client: "ClientSession", graph: int) -> GraphData:
     data = client.driver.graphs.get(graph)
-    if data is None or not (client.principal.role is Role.ADMIN or data.user == client.user):
+    if data is None or not client.principal.may_watch(data.user):
         raise _Refused(f"there is no graph {graph}")
     return data

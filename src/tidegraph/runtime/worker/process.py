@@ -20,7 +20,7 @@ from tidegraph.net.failures import Rejected
 from tidegraph.net.handshake import Identity
 from tidegraph.net.sockets import is_wildcard, join_address, listen, raise_file_limit, split_address
 from tidegraph.net.transfer_server import TransferServer
-from tidegraph.protocol.wire import SchedulerToWorker, Welcome, WorkerHello
+from tidegraph.protocol.wire import Roster, SchedulerToWorker, Welcome, WorkerHello
 from tidegraph.protocol.worker_io import DrainRequested
 from tidegraph.runtime.executor.journal import clock
 from tidegraph.runtime.worker.config import WorkerConfig
@@ -50,7 +50,9 @@ class _Worker:
     def __init__(self, config: WorkerConfig) -> None:
         self.holdings: Incarnation | None = None
         self._config = config
-        self._servers: weakref.WeakSet[TransferServer] = weakref.WeakSet()
+        self._servers: weakref.WeakKeyDictionary[TransferServer, Principal]
+        self._servers = weakref.WeakKeyDictionary()
+        self._analysts: set[str] = set()  # those who are not revoked
         self._closing: set[asyncio.Task[object]] = set()
         self._has_joined = False
         self._complaint = ""
@@ -86,7 +88,7 @@ class _Worker:
             if (await asyncio.wait([self._status], timeout=0.1))[0]:
                 return False
         cluster = ClusterFile.read(config.cluster_file)
-        door = cluster.worker_door(self._identity)
+        door = cluster.worker_door(self._identity, self._is_welcome)
         host = config.host or _route_to(cluster.address)
         sock = listen(host, range(config.ports[0], config.ports[1] + 1))
         advertised = config.advertise or (_route_to(cluster.address) if is_wildcard(host) else host)
@@ -97,9 +99,18 @@ class _Worker:
     def _identity(self) -> Identity:
         return Identity(self.holdings.epoch, self.holdings.worker) if self.holdings else Identity()
 
+    def _is_welcome(self, principal: Principal) -> bool:
+        return principal.role is not Role.ANALYST or principal.id in self._analysts
+
+    def _heed(self, roster: Roster) -> None:
+        self._analysts = set(roster.analysts)
+        for server, principal in list(self._servers.items()):
+            if not self._is_welcome(principal):
+                server.hang_up()
+
     def _serve(self, principal: Principal) -> TransferServer:
         server = TransferServer(self, principal.id if principal.role is Role.ANALYST else "")
-        self._servers.add(server)
+        self._servers[server] = principal
         return server
 
     def _drain(self) -> None:
@@ -161,12 +172,15 @@ class _Worker:
             return
         assert self._dialer.cluster is not None
         self._has_joined, self._complaint = True, ""
-        self._listener.door = self._dialer.cluster.worker_door(self._identity)
+        self._listener.door = self._dialer.cluster.worker_door(self._identity, self._is_welcome)
+        self._analysts = set()
         self.holdings = Incarnation(self._config, self._dialer, welcome, self._stop, self._broke)
         logger.info("Joined as worker %d, at %s", welcome.id, self._address)
 
     def received(self, messages: list[SchedulerToWorker]) -> None:
-        if self.holdings is not None:
+        if messages and type(messages[0]) is Roster:  # which travels alone
+            self._heed(messages[0])
+        elif self.holdings is not None:
             try:
                 self.holdings.received(messages)
             except Exception as error:

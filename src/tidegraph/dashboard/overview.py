@@ -1,0 +1,86 @@
+"""The document that the page polls for.
+
+It is made at most once a second, however many ask. The part that everyone may see is encoded
+then, and only the list of graphs is chosen for each viewer.
+"""
+
+import math
+import time
+from collections import Counter
+from typing import Any, Final
+
+import msgspec
+
+from tidegraph.client.job_ids import format_job_id
+from tidegraph.dashboard.history import CHART_SECONDS, RATE_SECONDS, History
+from tidegraph.net.credentials import Principal
+from tidegraph.protocol.views import ClusterView, GraphView, WorkerView
+from tidegraph.runtime.scheduler.driver import Driver
+
+_FRESH_SECONDS: Final = 1.0
+
+_encode: Final = msgspec.json.Encoder().encode
+
+
+class Overview:
+    def __init__(self, driver: Driver, history: History) -> None:
+        self._driver = driver
+        self._history = history
+        self._made_at = -math.inf
+        self._cluster = msgspec.Raw()
+        self._graphs: list[dict[str, Any]] = []
+
+    def seen_by(self, principal: Principal) -> bytes:
+        if time.monotonic() - self._made_at >= _FRESH_SECONDS:
+            self._refresh()
+        graphs = [graph for graph in self._graphs if principal.may_watch(graph["user"])]
+        return _encode({"viewer": principal.name, "graphs": graphs, "cluster": self._cluster})
+
+    def _refresh(self) -> None:
+        report = self._driver.status()
+        cluster, process = report.cluster, report.driver
+        self._graphs = [self._graph(graph, process.epoch) for graph in cluster.graphs]
+        shared = {
+            "now": cluster.now,
+            "address": process.address,
+            "uptime": process.uptime,
+            "memory": process.memory,
+            "log_error": process.log_error,
+            "graphs": Counter(graph.state for graph in cluster.graphs),
+            "finished": cluster.counters["tasks finished"],
+            "recomputed": cluster.counters.get("tasks recomputed", 0),
+            "gone": cluster.counters.get("workers gone", 0),
+            "busy_seconds": sum(graph.busy_seconds for graph in cluster.graphs),
+            "recomputed_seconds": sum(graph.recomputed_seconds for graph in cluster.graphs),
+            "users": self._users(cluster),
+            "rate_seconds": RATE_SECONDS,
+            "chart": self._history.chart(),
+            "chart_seconds": CHART_SECONDS,
+            # As rows, since the names of the fields would be half of the document.
+            "worker_fields": WorkerView.__struct_fields__,
+            "workers": [msgspec.structs.astuple(worker) for worker in cluster.workers],
+            "deaths": cluster.deaths,
+        }
+        self._cluster, self._made_at = msgspec.Raw(_encode(shared)), time.monotonic()
+
+    def _graph(self, graph: GraphView, epoch: int) -> dict[str, Any]:
+        pace = self._history.pace(graph.graph)
+        return msgspec.structs.asdict(graph) | {
+            "job": format_job_id(epoch, graph.graph),
+            "pace": pace,
+            "seconds_left": (graph.tasks - graph.done) / pace if pace else None,
+        }
+
+    def _users(self, cluster: ClusterView) -> list[dict[str, Any]]:
+        held: Counter[str] = Counter()
+        for graph in cluster.graphs:
+            held[graph.user] += graph.held_bytes
+        return [
+            msgspec.structs.asdict(user)
+            | {
+                "recent_seconds": self._history.recent_seconds(user.user),
+                "held_bytes": held[user.user],
+            }
+            for user in cluster.users
+            if user.graphs or user.busy_seconds
+        ]

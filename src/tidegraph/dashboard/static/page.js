@@ -1,0 +1,96 @@
+// Signing in, polling, and the finder's clicks.
+
+import { byId, el, show } from "./elements.js";
+import { drawOverview, drawTask } from "./panels.js";
+
+const POLL_MS = 2000;
+const PATIENCE_MS = 15000;
+
+let workers = [];
+let watched = null; // the job and number of the task that the finder shows
+let questions = 0; // so that a slow answer cannot replace a later one
+let timer;
+
+/** Move a token out of the address bar, where it would be bookmarked or seen on a shared screen. */
+function signIn() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (token) {
+    localStorage.setItem("token", token);
+    history.replaceState(null, "", location.pathname);
+  }
+}
+
+function get(path, signal) {
+  const headers = { Authorization: `Bearer ${localStorage.getItem("token")}` };
+  return fetch(path, { headers, signal });
+}
+
+function warn(text, stale = false) {
+  show("alert", text);
+  byId("alert").hidden = !text;
+  document.body.classList.toggle("stale", stale);
+}
+
+async function refresh() {
+  const response = await get("api/overview", AbortSignal.timeout(PATIENCE_MS));
+  const refused = response.status === 401;
+  byId("signed-out").hidden = !refused;
+  document.querySelector("main").hidden = refused;
+  if (refused) return warn("");
+  const overview = await response.json();
+  const { worker_fields, log_error } = overview.cluster;
+  workers = overview.cluster.workers.map((row) =>
+    Object.fromEntries(worker_fields.map((field, i) => [field, row[i]])),
+  );
+  drawOverview(overview, workers);
+  warn(log_error && `The event log is not being written: ${log_error}`);
+  if (watched) await explain(`#${watched.task}`, watched.job);
+}
+
+async function poll() {
+  try {
+    if (!document.hidden) await refresh();
+  } catch (error) {
+    console.warn(error);
+    warn("The scheduler is not answering. This is what it last said.", true);
+  }
+  clearTimeout(timer);
+  timer = setTimeout(poll, POLL_MS);
+}
+
+/** Look in each of `jobs` until one has the key. "" stands for all of them. */
+async function explain(key, ...jobs) {
+  const question = ++questions;
+  let response;
+  for (const job of new Set(jobs)) {
+    response = await get(`api/task?${new URLSearchParams({ key, job })}`);
+    if (response.ok) break;
+  }
+  const answer = await (response.ok ? response.json() : response.text());
+  if (question !== questions) return;
+  watched = response.ok ? answer : null;
+  if (watched) drawTask(watched, workers);
+  else show("task", el("p.verdict", answer));
+}
+
+function ask(key, ...jobs) {
+  watched = null;
+  byId("finder").scrollIntoView({ block: "nearest" });
+  explain(key, ...jobs).catch(() => show("task", el("p.verdict", "There was no answer.")));
+}
+
+byId("search").addEventListener("submit", (event) => {
+  event.preventDefault();
+  show("task", el("p.dim", "Searching…"));
+  ask(byId("key").value, watched?.job ?? "", "");
+});
+document.addEventListener("click", ({ target }) => {
+  if (target.dataset.task) ask(`#${target.dataset.task}`, target.dataset.job);
+});
+document.addEventListener("visibilitychange", poll);
+window.addEventListener("hashchange", () => {
+  signIn();
+  poll();
+});
+signIn();
+poll();
