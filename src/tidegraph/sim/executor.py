@@ -106,6 +106,7 @@ class Executor:
             if starts[task] and task in plan.at_most_once:
                 raise Violation(f"{plan} task {task} is at_most_once, and started twice")
             if starts[task]:
+                self._check_alone(job, task)
                 world.tempt("rerun", worker)
             starts[task] += 1
             seconds = plan.seconds[task]
@@ -122,6 +123,12 @@ class Executor:
             worker.after(owed, self._end, batch, 0)
         if world.starts >= world.alarm_at:
             world.sound_alarm()
+
+    def _check_alone(self, job: Job, task: int) -> None:
+        """A task is repeated only once its old run has stopped, or its worker is declared dead."""
+        for worker in self._worker.scheduler.members():
+            if worker.alive and any(other.running() == (job, task) for other in worker.executors):
+                raise Violation(f"{job.plan} task {task} started while it runs on {worker.name}")
 
     def _take_time(self, batch: Batch, task: int, seconds: float) -> None:
         worker = self._worker

@@ -47,6 +47,9 @@ class Nemesis:
             kinds, moments = _THEMED[workload.theme]
             self._kinds = [*rng.choices(kinds, k=3), self._kinds[0]]
             self._ambushes += 1
+        if workload.theme == "rot":
+            self._kinds.pop()
+        self._ambush_kinds = self._kinds + [kill] * (workload.theme != "rot")
         world.temptations = dict.fromkeys(moments, self._ambush)
 
     def run(self, clients_until: float) -> None:
@@ -83,7 +86,7 @@ class Nemesis:
         rng = self._rng
         if self._ambushes and rng.random() < self._eagerness:
             self._ambushes -= 1
-            fault = rng.choice(_DISK_FAULTS if moment == "spill" else [kill, *self._kinds])
+            fault = rng.choice(_DISK_FAULTS if moment == "spill" else self._ambush_kinds)
             delay = rng.choice((0.0, 1.0, 4.0)) * self._world.latency() * rng.random()
             self.later(delay, self._strike, fault, worker if rng.random() < 0.7 else None)
 
@@ -137,6 +140,13 @@ def kill_host(nemesis: Nemesis, world: World, rng: Random, victim: Worker) -> No
     for worker in world.living_workers():
         if worker.machine.host == victim.machine.host:
             kill(nemesis, world, rng, worker)
+
+
+def kill_in_succession(nemesis: Nemesis, world: World, rng: Random, victim: Worker) -> None:
+    """The second death comes while the scheduler is still dealing with the first."""
+    kill(nemesis, world, rng, victim)
+    if others := world.living_workers():
+        nemesis.later(world.turn() * rng.uniform(0, 4), rng.choice(others).kill)
 
 
 def freeze_for_good(nemesis: Nemesis, world: World, rng: Random, victim: Worker) -> None:
@@ -193,21 +203,22 @@ def cut_from_peers(nemesis: Nemesis, world: World, rng: Random, victim: Worker) 
     cuts = [(name, victim.name) for name in others]
     if rng.random() < 0.5:
         cuts += [(victim.name, name) for name in others]
-    seconds = nemesis.spell()
-    for cut in cuts:
-        world.network.cuts.append(cut)
-        nemesis.later(seconds, world.network.cuts.remove, cut)
+    world.network.cuts += cuts
+    if rng.random() < 0.5:  # otherwise it lasts, and the relay has to do
+        seconds = nemesis.spell()
+        for cut in cuts:
+            nemesis.later(seconds, world.network.cuts.remove, cut)
 
 
 def serve_nobody(nemesis: Nemesis, world: World, rng: Random, victim: Worker) -> None:
-    world.lossy = True
+    world.lossy = world.copies_spoilt = True
     manner = rng.choice(("refusing", "stonewalling"))
     setattr(victim, manner, True)
     nemesis.later(2 * nemesis.spell(), setattr, victim, manner, False)
 
 
 def corrupt_transfers(nemesis: Nemesis, world: World, rng: Random, victim: Worker) -> None:
-    world.lossy = True  # a holder whose every answer is corrupt gets written off
+    world.lossy = world.copies_spoilt = True  # a holder whose answers fail is written off
     world.network.corruption = rng.choice((0.1, 0.5, 0.9))
     nemesis.later(nemesis.spell(), setattr, world.network, "corruption", 0.0)
 
@@ -217,7 +228,7 @@ def kill_executor(nemesis: Nemesis, world: World, rng: Random, victim: Worker) -
 
 
 def damage_spills(nemesis: Nemesis, world: World, rng: Random, victim: Worker) -> None:
-    world.lossy = True
+    world.lossy = world.copies_spoilt = True
     disk = max(world.living_workers(), key=lambda worker: len(worker.store.disk)).store.disk
     share = rng.choice((0.3, 1.0))
     disk.update({name: None for name in disk if rng.random() < share})
@@ -284,11 +295,14 @@ _THEMED: Final[dict[str, tuple[list[Fault], list[str]]]] = {
     "memory": ([*_DISK_FAULTS, kill, drain, serve_nobody], ["spill", "replica"]),
     "once": ([*_LOSSES, kill_executor, drop_link], ["grant", "cancel"]),
     "delivery": ([*_LOSSES, serve_nobody, trouble_client], ["announcement"]),
+    "deaths": ([kill_in_succession], ["replica"]),
+    "rot": ([damage_spills, damage_spills, serve_nobody], ["fetch", "spill"]),  # but nobody dies
 }
 
 FAULTS: Final[dict[Fault, float]] = {
     kill: 8,
     kill_host: 1,
+    kill_in_succession: 1,
     freeze_for_good: 1.5,
     freeze: 2,
     drain: 3,

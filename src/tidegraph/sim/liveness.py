@@ -15,6 +15,9 @@ from tidegraph.sim.world import World
 GRACE: Final = 60.0
 _IDLE_SECONDS: Final = 3.0  # moving a task takes round trips, and retractions back off by 1 s
 _MOST_REPEATS: Final = 64  # starts of one task with no fault to explain them
+# A cut that lasts is a failure that has not stopped, so slots may idle: the direct path is tried
+# again now and then, and times out. But the graph must still end.
+_SECONDS_PER_CUT: Final = 30.0
 _HOPS_PER_TASK: Final = 8
 _SLOWEST_RATE: Final = 1e8
 
@@ -46,6 +49,7 @@ def _await_jobs(world: World, last_fault: float) -> None:
     start, work_before = world.now, world.work
     jobs = [job for job in world.jobs.values() if not job.removed]
     starts_before = [list(job.starts) for job in jobs]
+    cuts = len(set(world.network.cuts))
     deadline = start + GRACE
     waiting: dict[tuple[int, int], float] = {}
     pause = 0.05
@@ -55,13 +59,13 @@ def _await_jobs(world: World, last_fault: float) -> None:
             world.tally["seconds excused for want of memory"] += int(pause)
             start += pause
         pause = min(1.0, 2 * pause)
-        if world.now >= last_fault + GRACE:
+        if world.now >= last_fault + GRACE and not cuts:
             waiting = _check_no_slot_idles(world, waiting)
         if world.now < deadline:
             continue
         # A greedy schedule takes at most the work over the slots, plus the critical path.
         slots = sum([worker.machine.slots for worker in _working(world)])
-        allowed = GRACE + (world.work - work_before) / max(1, slots)
+        allowed = GRACE + cuts * _SECONDS_PER_CUT + (world.work - work_before) / max(1, slots)
         for job, before in zip(jobs, starts_before, strict=True):
             repeats = max(map(int.__sub__, job.starts, before))
             check(repeats <= _MOST_REPEATS, "a task runs again and again in", job.plan)

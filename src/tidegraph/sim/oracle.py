@@ -95,7 +95,8 @@ class Oracle:
                 return task in job.granted and world.lossy
             case Ending.UNSTABLE:
                 imported = any(plan in other.plan.sources() for other in world.jobs.values())
-                recurring = job.starts[task] > _MISMATCHES_FORGIVEN + 1
+                changes = min(job.starts[task] - 1, world.scheduler.losses())
+                recurring = changes > _MISMATCHES_FORGIVEN
                 return world.lossy and _may_differ(plan, task) and (imported or recurring)
             case Ending.NO_SPACE:
                 budget = world.conditions.scheduler.memory_budget

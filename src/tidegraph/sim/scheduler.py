@@ -1,7 +1,8 @@
 """One epoch of the scheduler: its core, and a driver that keeps to ``protocol.scheduler_io``."""
 
+from collections import Counter
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Final
 
 from tidegraph.core.scheduler.graph import Graph
 from tidegraph.protocol import control, jobs
@@ -13,12 +14,14 @@ from tidegraph.sim.driver import Driver
 from tidegraph.sim.ledger import Ledger
 from tidegraph.sim.moves import CheckedScheduler
 from tidegraph.sim.plans import Datum, Job
-from tidegraph.sim.timeline import Violation, check
+from tidegraph.sim.timeline import NEVER, Violation, check
 
 if TYPE_CHECKING:
     from tidegraph.sim.client import Client
     from tidegraph.sim.worker import Worker
     from tidegraph.sim.world import World
+
+_MOST_COMPLAINTS: Final = 10
 
 
 @dataclass
@@ -47,10 +50,16 @@ class Scheduler(Driver):
         self.spools: set[int] = set()  # graphs not yet forgotten
         self.assigns: list[tuple[int, control.Assign]] = []
         self.last_ticket = 0
+        # By holder, since its last release: how often each task has come back for want of it.
+        self._complaints: dict[int, Counter[tuple[int, int]]] = {}
         self._graphs: dict[int, Graph] = {}  # to see how each one ended, even if nobody is told
 
     def members(self) -> "list[Worker]":
         return [self.workers[worker] for worker in self.ledgers]
+
+    def losses(self) -> float:
+        """The most times that one value can have been lost. Rolling back must end with them."""
+        return NEVER if self.world.copies_spoilt else len(self.workers) - len(self.ledgers)
 
     def crash(self) -> None:
         self.end()
@@ -101,7 +110,10 @@ class Scheduler(Driver):
 
     def note(self, stimulus: Any) -> None:
         if type(stimulus) is io.FromWorker:
-            self.ledgers[stimulus.worker].note_report(stimulus.messages[0])
+            report = stimulus.messages[0]
+            self.ledgers[stimulus.worker].note_report(report)
+            if type(report) is control.Unreachable:
+                self._count_complaints(report)
             return
         match stimulus:
             case io.WorkerJoined(peer):
@@ -128,11 +140,24 @@ class Scheduler(Driver):
             case io.CancelRequested(graph):
                 self.jobs[graph].cancelled = True
 
+    def _count_complaints(self, report: control.Unreachable) -> None:
+        """A holder that answers us but serves nobody must lose its copies, and soon."""
+        for peer in filter(self.core.responsive.__getitem__, report.peers):
+            counts = self._complaints.setdefault(peer, Counter())
+            counts.update((part.graph, task) for part in report.returned for task in part.tasks)
+            patient = max(counts.values()) <= _MOST_COMPLAINTS
+            check(patient, "a task is sent again and again to fetch from worker", peer)
+
     def forge(self) -> io.SchedulerStimulus | None:
         return forgery.for_scheduler(self, self.world.rng)
 
     def audit(self) -> None:
         audit_scheduler(self.core, self.ledgers, self.wake_at)
+        for g in self.core.graphs.values():
+            changes = max(g.mismatches.values(), default=0)
+            check(
+                changes <= self.losses(), "a value changed more often than any was lost:", changes
+            )
 
     def perform(self, instructions: list[io.SchedulerInstruction]) -> None:
         for instruction in instructions:
@@ -165,6 +190,8 @@ class Scheduler(Driver):
                 spooled = self.jobs[message.graph].spooled
                 check(max(message.tasks) < spooled, "an assignment without a recipe:", message)
                 self.assigns.append((worker, message))
+            elif type(message) is control.Release:
+                self._complaints.pop(worker, None)
             elif type(message) is control.Grant:
                 graph, task = self.workers[worker].asked[message.assignment]
                 self.jobs[graph].granted.add(task)

@@ -38,6 +38,8 @@ THEMES: Final = {
     "memory": ["tight", "uneven"],
     "once": ["at_most_once", "random"],
     "delivery": ["random", "writes", "far_clients"],
+    "deaths": [],
+    "rot": ["tight"],
 }
 _FOREVER: Final = 1 << 30
 
@@ -57,6 +59,8 @@ class Workload:
             if rarity * rng.random() < chance or name in THEMES.get(self.theme, ())
         ]
         scales = (85, 15, 0) if self.theme else (55, 37, 8)
+        if self.theme == "deaths":
+            scales = (0, 100, 0)
         low, high = rng.choices(((3, 40), (40, 500), (3000, 6000)), scales)[0]
         self._tasks = int(log_uniform(rng, low, high))
         paces = (85, 6, 5, 4, 0) if low > 500 else (40, 25, 20, 10, 5)
@@ -87,10 +91,12 @@ class Workload:
 
     def _conditions(self) -> Conditions:
         rng = self._rng
+        # A sweep gets through 64 tasks for each unit of a slice, so only tiny slices divide one.
+        slices = 500 if self.theme == "deaths" else 20
         settings = SchedulerSettings(
             lease=rng.choice((15.0, 15.0, 6.0)),
             memory_budget=rng.choice((12 << 30, 500_000, 1_000_000)),
-            slice_size=max(rng.choice((1, 2, 5, 30, 4000, 4000)), self._tasks // 20),
+            slice_size=max(rng.choice((1, 2, 5, 30, 4000, 4000)), self._tasks // slices),
             bulk=rng.choice((1, 3, 8, 64, 64)),
             wide=rng.choice((2, 4, 16, 512, 512)),
             checkpoint_seconds=rng.choice((0.0, 0.5, 0.5, 4 * self._seconds, 1e-3)),
@@ -154,6 +160,8 @@ class Workload:
         rng, features = self._rng, self.features
         if "random" in features:
             plan.random = self._some(tasks[: rng.choice((3, len(tasks)))], 50)
+        if self.theme == "rollback" and rng.random() < 0.4:
+            plan.random = set(tasks[:60])  # so that one rollback sets off others
         if "unstable" in features:
             plan.unstable = self._some(tasks, 50)
         if "writes" in features:

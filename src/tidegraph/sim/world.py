@@ -68,6 +68,7 @@ class World:
 
         # What has gone wrong so far, which decides what errors are justified.
         self.lossy = False
+        self.copies_spoilt = False  # values may have been lost without a death
         self.disk_filled = False
 
         self.starts = 0
