@@ -74,3 +74,15 @@ def test_each_groups_anomalies_follow_its_mean():
         graph |= {("anomaly", g, d): (max, ("day", g, d), ("spread", g, d)) for d in days}
     order = names(graph, [("anomaly", g, d) for d in days for g in groups])
     assert len({key[1] for key in order[: len(order) // len(groups)]}) == 1
+
+
+@pytest.mark.parametrize("width", [12, 40])
+def test_one_side_of_a_join_is_not_merged_before_the_other_is_split(width):
+    parts = range(width)
+    graph = {("join", j): (max, ("merge", 0, j), ("merge", 1, j)) for j in parts}
+    for side in (0, 1):
+        graph |= {("in", side, i): (int,) for i in parts}
+        graph |= {("split", side, i, j): (max, ("in", side, i), j) for i in parts for j in parts}
+        graph |= {("merge", side, j): (sum, [("split", side, i, j) for i in parts]) for j in parts}
+    kinds = [key[0] for key in names(graph, [("join", j) for j in parts])]
+    assert kinds[: kinds.index("join")].count("merge") == 2

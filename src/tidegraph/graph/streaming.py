@@ -78,6 +78,27 @@ def _follow_sole_inputs(edges: Edges, hubs: Mask) -> Indexes | None:
     return places & 0xFFFFFFFF
 
 
+def _merges_that_would_wait(edges: Edges, fan_out: Indexes) -> list[int]:
+    """Tasks that put a shuffle's pieces together for one side of a join.
+
+    Running one before the other side is ready frees no bytes, and would send them to disk twice.
+    """
+    counts, readers, inputs = edges.counts, edges.readers(), edges.inputs
+    pieces = np.zeros(len(edges), bool)
+    pieces[readers[(counts[readers] == 1) & (fan_out[inputs] > _FEW_READERS)]] = True
+    whole = np.bincount(readers[pieces[inputs]], minlength=len(edges)) == counts
+    reader = np.zeros(len(edges), np.int64)
+    reader[inputs] = readers
+    waiting = []
+    for merge in (whole & (counts > _FEW_READERS)).nonzero()[0].tolist():
+        task = merge
+        while fan_out[task] == 1 and counts[reader[task]] == 1:
+            task = reader[task]
+        if fan_out[task] == 1 and counts[reader[task]] == 2:
+            waiting.append(merge)
+    return waiting
+
+
 class _Walk:
     """Take tasks in post-order, but after each one finish whatever it has brought within reach."""
 
@@ -88,6 +109,7 @@ class _Walk:
         ordinary = np.bincount(readers[~hubs[inputs]], minlength=count)
         scarce = fan_out <= _FEW_READERS
         eager = (ordinary == 1) | (np.bincount(readers[scarce[inputs]], minlength=count) > 0)
+        eager[_merges_that_would_wait(edges, fan_out)] = False
         kept = eager[readers]
         readers, inputs = readers[kept], inputs[kept]
         # The last reader listed runs first. Among a few, that is the side branch, which releases

@@ -34,6 +34,7 @@ _STAMP: Final = struct.Struct("<QQQ40x")  # epoch, value, size; padded to keep a
 _HEADER: Final = _STAMP.size
 _COPY_BELOW: Final = 256 << 10  # reading this little is cheaper than mapping it
 _MOST_SEGMENTS: Final = 50_000  # one task may map them all, and Linux allows 65,530 mappings
+_ALIKE: Final = 16 << 10  # sizes this close are equally good fits
 _POPULATE_WRITE: Final = 23  # MADV_POPULATE_WRITE, which older kernels refuse harmlessly
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -139,6 +140,11 @@ def fill_segment(
 
 Spare = tuple[int, int]
 """A segment that holds no value: its descriptor, and how many bytes of pages it has."""
+
+
+def best_spare(spares: list[Spare], size: int) -> Spare:
+    """The nearest in size. Ties always go the same way, so that those we can do without expire."""
+    return min(spares, key=lambda spare: (abs(spare[1] - size) // _ALIKE, spare[0]))
 
 
 class Segment:
@@ -307,7 +313,7 @@ class SegmentPool:
 
     def _best_fit(self, size: int) -> int | None:
         self.collect()
-        best = min(self._warm, key=lambda spare: abs(spare[1] - size), default=None)
+        best = best_spare(self._warm, size) if self._warm else None
         if best is not None and best[1] < 2 * size:
             self._warm.remove(best)
             self.idle_bytes -= best[1]

@@ -30,6 +30,7 @@ from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, OUTPUT
 
 _SWEEP_PER_UNIT: Final = 64
 _EDGES_PER_UNIT: Final = 16
+_FEW_INPUTS: Final = 4
 
 
 def work_off(s: SchedulerState, g: Graph, budget: int) -> int:
@@ -184,6 +185,8 @@ def best_holder(s: SchedulerState, g: Graph, task: int, default: int) -> int:
     """The worker with the most bytes of a task's inputs, where that matters."""
     if not g.bulky:
         return default
+    if g.copies and (worker := _partners_holder(g, task)):
+        return worker
     weights: dict[int, float] = {}
     for owner, x in inputs_to_weigh(s, g, task):
         if worker := owner.holder[x]:
@@ -191,6 +194,23 @@ def best_holder(s: SchedulerState, g: Graph, task: int, default: int) -> int:
             share = owner.size[x] / owner.needed[x] if x in owner.copies else owner.size[x]
             weights[worker] = weights.get(worker, 0.0) + share
     return max(weights, key=weights.__getitem__, default=default)
+
+
+def _partners_holder(g: Graph, task: int) -> int:
+    """For a task that reads only a hot value: where its result will meet a value as large.
+
+    Such a task can run anywhere. Left with the hot value, all of them would queue at one worker,
+    and each result would then have to move.
+    """
+    inputs = g.inputs_of(task)
+    if len(inputs) != 1 or inputs[0] not in g.copies or g.reader_count(task) != 1:
+        return NO_WORKER
+    reader = g.readers[g.reader_start[task]]
+    if g.input_start[reader + 1] - g.input_start[reader] > _FEW_INPUTS:
+        return NO_WORKER
+    partner = max(g.inputs_of(reader), key=g.size.__getitem__)
+    large = g.state[partner] == DONE and 2 * g.size[partner] >= g.size[inputs[0]]
+    return g.holder[partner] if large else NO_WORKER
 
 
 def enqueue(s: SchedulerState, g: Graph, task: int, worker: int) -> None:

@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from tidegraph.core.scheduler import repair, replicas
+from tidegraph.core.scheduler import checkpoints, repair, replicas
 from tidegraph.core.scheduler.graph import DONE, Graph
 from tidegraph.core.scheduler.state import SchedulerState, Worker
 from tidegraph.protocol.control import Copied, Dropped, Failed, Failure, Grant, MayStart, Returned
@@ -93,6 +93,8 @@ def on_copied(s: SchedulerState, w: Worker, g: Graph, report: Copied) -> None:
             s.schedule_review(g, task)
         elif not s.responsive[g.holder[task]]:
             repair.unpark_all(s)
+    if g.behind:
+        checkpoints.on_copied(s, g, report.tasks)
     if g.spreading:
         s.offer(g)
 

@@ -35,7 +35,7 @@ from tidegraph.protocol.worker_io import (
 )
 
 # Shares of the memory limit.
-SPILL_ABOVE: Final = 0.65
+SPILL_ABOVE: Final = 0.6
 CROWDED_ABOVE: Final = 0.8
 SWOLLEN_ABOVE: Final = 0.5  # all executors together
 SPILL_BATCH: Final = 1 / 16

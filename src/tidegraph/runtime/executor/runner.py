@@ -27,7 +27,7 @@ from tidegraph.runtime.executor.modules import Modules, Switchboard
 from tidegraph.runtime.executor.selecting import SHARED_FROM, Selecting
 from tidegraph.values import Parts, Stage, decode, encode, encode_failure, fingerprint
 from tidegraph.values.classes import Namespace
-from tidegraph.values.segments import fill_segment, read_segment, write_at
+from tidegraph.values.segments import best_spare, fill_segment, read_segment, write_at
 
 _BATCH_SECONDS: Final = 0.005
 _NONE: Final = bytes(encode(None))
@@ -214,7 +214,7 @@ class Runner:
         size = len(encoded)
         try:
             if isinstance(encoded, Parts) and batch.spares:
-                spare: SegmentAt = min(batch.spares, key=lambda spare: abs(spare[1] - size))
+                spare = best_spare(batch.spares, size)
                 batch.spares.remove(spare)
                 fill_segment(self._worker_pid, spare[0], self._epoch, self._assignment, size, parts)
                 batch.values[self._assignment] = spare[0], size

@@ -10,7 +10,7 @@ import ctypes
 import os
 import tempfile
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -71,14 +71,14 @@ class SpillWriter:
         self._dispose = dispose
         self._newest: Callable[[], _File | None] = lambda: None
 
-    def write(self, values: dict[int, Stored]) -> dict[int, Place]:
-        """Write all of them, or raise ``OSError``."""
+    def write(self, values: dict[int, Stored], held: Container[int]) -> dict[int, Place]:
+        """Write all of them, or raise ``OSError``. One that leaves ``held`` is given up."""
         file = self._newest()
         if file is None or file.end >= _FILE_BYTES:
             file = _File(self._folder, self._dispose)
             self._newest = weakref.ref(file)
         try:
-            return _append(file, values)
+            return _append(file, values, held)
         except OSError:
             # The trouble may be this file's, such as a limit on its size, so try another next.
             self._newest = lambda: None
@@ -87,12 +87,14 @@ class SpillWriter:
             raise
 
 
-def _append(file: _File, values: dict[int, Stored]) -> dict[int, Place]:
+def _append(file: _File, values: dict[int, Stored], held: Container[int]) -> dict[int, Place]:
     places = {}
     written, gathered = file.end, bytearray()
     for value, stored in values.items():
         view, start, checksums = view_of(stored), written + len(gathered), []
         for offset in range(0, len(view), PIECE_BYTES):
+            if value not in held:
+                break
             piece = view[offset : offset + PIECE_BYTES]
             checksums.append(xxh3_64_intdigest(piece))
             if len(gathered) + len(piece) < PIECE_BYTES // 4:
@@ -100,6 +102,7 @@ def _append(file: _File, values: dict[int, Stored]) -> dict[int, Place]:
             else:
                 written = write_at(file.fd, piece, write_at(file.fd, gathered, written))
                 gathered = bytearray()
-        places[value] = Place(file, start, len(view), tuple(checksums))
+        else:
+            places[value] = Place(file, start, len(view), tuple(checksums))
     file.end = write_at(file.fd, gathered, written)
     return places

@@ -132,7 +132,8 @@ class Store:
             self._post(Spilled(spill, error is None))
 
         new = {value: self.memory[value] for value in values if value not in self._disk}
-        self._loop.run_in_executor(self._writer, self._files.write, new).add_done_callback(written)
+        writing = self._loop.run_in_executor(self._writer, self._files.write, new, self.memory)
+        writing.add_done_callback(written)
 
     def load(self, load: int, values: list[int]) -> None:
         def read(reading: asyncio.Future[set[int]]) -> None:
