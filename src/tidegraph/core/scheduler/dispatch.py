@@ -14,25 +14,30 @@ from tidegraph.protocol.control import Retract
 
 BALANCE_INTERVAL: Final = 0.01
 RETRACT_WAIT: Final = 0.02  # a queued task that will start sooner than this is left where it is
+REHOMING: Final = 0.02  # long enough for the reviews of what was handed back
+STAND_ASIDE: Final = 2.0
 
 
 def dispatch(s: SchedulerState) -> None:
     for w in s.touched.values():
         s.classify(w)
     unfilled = []
+    # Tasks just handed back go first to the workers that have gone longest without refusing any.
+    # Otherwise they would return to their inputs, or pass to and fro between two full workers.
+    rehoming = s.now < s.returned_at + REHOMING
     while s.touched and s.runnable and s.budget > 0:
         w = s.touched.pop(next(iter(s.touched)))
         if w.id in s.idle or w.id in s.roomy:
             sharing = len(s.idle) > (w.id in s.idle)
-            if not (sharing and s.now < w.yields_until):
+            if not (rehoming and sharing and s.now < w.returned_at + STAND_ASIDE):
                 _serve(s, w, sharing)
-            elif w.id in s.idle:
-                s.idle[w.id] = s.idle.pop(w.id)
             if sharing:
                 unfilled.append(w)
     if not s.runnable:
         s.touched.clear()
         return
+    if s.now == s.returned_at:
+        s.idle = dict(sorted(s.idle.items(), key=lambda item: item[1].returned_at))
     _serve_in_turn(s, s.idle, sharing=True)
     # Whatever idle workers did not want, those it suits may have.
     for w in unfilled:

@@ -11,12 +11,11 @@ from tidegraph.protocol.names import ALONE, AT_MOST_ONCE, NO_WORKER
 
 MAX_CRASHES: Final = 3
 MAX_BOUNCES: Final = 3
-YIELD_SECONDS: Final = 0.02  # long enough for the reviews of what was handed back
 
 
 def on_returned(s: SchedulerState, w: Worker, g: Graph, report: Returned) -> None:
     s.counters["tasks handed back"] += len(report.tasks)
-    w.yields_until = s.now + YIELD_SECONDS
+    s.returned_at = w.returned_at = s.now
     for task in report.tasks:
         g.granted.discard(task)
         repair.unassign(s, g, task)

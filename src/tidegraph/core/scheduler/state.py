@@ -49,7 +49,7 @@ class Worker:
         self.retract_after = 0.0
         self.buddy = 0  # where its values are being copied to, and for how many more bytes
         self.buddy_bytes = 0
-        self.yields_until = -NEVER  # it has just handed tasks back, so idle workers choose first
+        self.returned_at = -NEVER  # when it last handed tasks back
         self.peers_known = 0  # it has been told of every live worker up to this one
 
 
@@ -99,6 +99,7 @@ class SchedulerState:
         self.deaths: dict[int, DeathView] = {}  # the most recent
         self.targets: list[Worker] | None = None  # ``accepting`` as a list, made when needed
         self.replica_cursor = 0
+        self.returned_at = -NEVER  # when any worker last handed tasks back
 
         self.users: dict[str, User] = {}
         self.user_clock = 0.0
