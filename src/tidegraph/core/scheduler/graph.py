@@ -178,7 +178,7 @@ class Graph:
         self.rollback = array("i")
         self.stopping: dict[int, int] = {}  # ticket: the worker that owes a ``Stopped``
         self.mismatches: dict[int, int] = {}
-        self.bounces: dict[int, int] = {}
+        self.bounces: dict[tuple[int, int], int] = {}  # by task, and the holder that failed it
         self.attempts: dict[int, int] = {}
         self.crashes: dict[int, int] = {}
         self.granted: set[int] = set()

@@ -42,14 +42,16 @@ def on_bounced(s: SchedulerState, g: Graph, tasks: list[int], peers: list[int]) 
             for peer in replicas.sources(s, owner, x)
             if peer in answering
         ]
-        if useless:
-            g.bounces[task] = g.bounces.get(task, 0) + 1
-        if g.bounces.get(task, 0) >= MAX_BOUNCES:
-            del g.bounces[task]
-            s.counters["copies written off"] += len(useless)
-            for owner, x, peer in useless:
-                if owner.state[x] == DONE and replicas.is_at(owner, x, peer):
-                    _remove_copy(s, owner, x, peer)
+        condemned = set()
+        for peer in dict.fromkeys(peer for _, _, peer in useless):
+            g.bounces[task, peer] = g.bounces.get((task, peer), 0) + 1
+            if g.bounces[task, peer] >= MAX_BOUNCES:
+                del g.bounces[task, peer]
+                condemned.add(peer)
+        for owner, x, peer in useless:
+            if peer in condemned and owner.state[x] == DONE and replicas.is_at(owner, x, peer):
+                s.counters["copies written off"] += 1
+                _remove_copy(s, owner, x, peer)
 
 
 def on_failed(s: SchedulerState, w: Worker, g: Graph, report: Failed) -> None:
