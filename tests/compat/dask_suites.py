@@ -16,6 +16,8 @@ from pathlib import Path
 from typing import NamedTuple
 from xml.etree import ElementTree
 
+import dask
+
 from tests.compat import known_failures
 
 WHOLE = ["dask.array.tests", "dask.bag.tests"]
@@ -37,6 +39,7 @@ def run(modules: list[str], jobs: int, *options: str) -> dict[str, Outcome]:
     with tempfile.TemporaryDirectory() as folder:  # away from this project's pytest settings
         command = [sys.executable, "-m", "pytest", f"-n{jobs}", "--timeout=600", *options]
         command += ["-qq", "--tb=no", "-rN", "--disable-warnings", "-p", "no:cacheprovider"]
+        command += [f"--rootdir={Path(dask.__file__).parent}"]  # or the report omits modules' names
         command += ["--junitxml=report.xml", "--pyargs", *modules]
         if subprocess.run(command, cwd=folder, env=environment).returncode > 1:
             sys.exit("pytest could not run the suites")
