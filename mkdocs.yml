@@ -39,6 +39,8 @@ plugins:
             members_order: source
             merge_init_into_class: true
             separate_signature: true
+            line_length: 88
+            show_attribute_values: false
             show_if_no_docstring: true
             show_root_full_path: false
             show_root_heading: true

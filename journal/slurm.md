@@ -47,3 +47,6 @@ The test of a sudden death first used `scancel --signal=KILL --full JOB`, and fa
 was lost. Both workers had drained: for a whole job, Slurm treats SIGKILL as an ordinary cancel. The
 test now names the step, `JOB.0`, with the same assertions. In a trial that lost 45 values, and the
 answer was right.
+
+The sandbox first stopped its daemons with SIGTERM and waited. Once, with a job still ending, `slurmd`
+never exited and a test's teardown timed out. They now end with their process namespace instead.
