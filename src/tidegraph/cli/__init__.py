@@ -10,7 +10,7 @@ from typing import NoReturn
 
 import click
 
-from tidegraph.cli import forensics, operate, serve, simulate, users
+from tidegraph.cli import forensics, operate, serve, simulate, slurm, users
 from tidegraph.errors import TidegraphError
 from tidegraph.version import VERSION
 
@@ -20,6 +20,7 @@ from tidegraph.version import VERSION
         serve.up,
         serve.scheduler,
         serve.worker,
+        slurm.slurm,
         operate.status,
         operate.dashboard,
         operate.cancel,

@@ -123,6 +123,7 @@ def scheduler(**options: Any) -> None:
 )
 @_advertise
 @setting("--machine", help="The same for workers that fail together.  [default: the host name]")
+@setting("--label", help="Any text, such as a batch job's id, for status --json to show.")
 @_event_log
 def worker(count: int, listen: tuple[str, int, int] | None, **options: Any) -> int:
     """Run workers. They wait for the scheduler, and follow it across its restarts."""
@@ -195,6 +196,7 @@ def _worker_config(options: dict[str, Any], host: str, ports: tuple[int, int]) -
         ports=ports,
         advertise=options["advertise"] or "",
         machine=options.get("machine") or "",
+        label=options.get("label") or "",
         spill_dir=options["spill_dir"],
         share_memory=options["share_memory"],
         drain_grace=options["drain_grace"],

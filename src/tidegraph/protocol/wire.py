@@ -37,6 +37,7 @@ class WorkerHello(Record):
     sent: float  # on the worker's clock
     pid: int
     versions: dict[str, str]  # of "python" and of libraries, by name
+    label: str = ""  # by which whatever started it can tell it in a status report
 
 
 class ClientHello(Record):
@@ -252,6 +253,7 @@ class DriverView(msgspec.Struct):
     worker_counters: dict[str, int] = {}  # summed over workers; bytes include those that have gone
     dashboard: str = ""  # its URL, if there is one
     dashboard_certificate: str = ""  # as PEM, if it is encrypted
+    worker_labels: dict[int, str] = {}
 
 
 class StatusReport(msgspec.Struct, tag=True):

@@ -122,6 +122,7 @@ class Driver:
             received=_by_name(self.received),
             sent=_by_name(self.sent),
             worker_pids={number: w.hello.pid for number, w in self.members.workers.items()},
+            worker_labels={number: w.hello.label for number, w in self.members.workers.items()},
             worker_counters=dict(self.members.worker_counters),
             dashboard=self.dashboard,
             dashboard_certificate=self.dashboard_certificate,

@@ -73,6 +73,7 @@ class _Worker:
             return 1
         self._dialer = worker_dialer(self._config.cluster_file, self)
         status = await self._status
+        self._dialer.retire()  # or it could join as new while its executors are ending
         self._end_incarnation()
         if self._closing:
             await asyncio.wait(self._closing, timeout=_EXIT_SECONDS)
@@ -165,6 +166,7 @@ class _Worker:
             clock(),
             os.getpid(),
             library_versions(),
+            config.label,
         )
 
     def joined(self, welcome: Welcome) -> None:
