@@ -37,7 +37,7 @@ from tidegraph.protocol.wire import (
 )
 from tidegraph.runtime.scheduler.inbox import MESSAGE_COST
 from tidegraph.runtime.scheduler.outbox import WINDOW, Party
-from tidegraph.runtime.scheduler.probe import has_exited
+from tidegraph.runtime.scheduler.probe import has_exited, refuses
 
 if TYPE_CHECKING:
     from tidegraph.runtime.scheduler.driver import Driver
@@ -54,7 +54,7 @@ def check_worker(principal: Principal, hello: WorkerHello) -> None:
         raise Rejected("an analyst's credentials cannot be used to join as a worker")
     if not (0 < hello.slots <= _MOST_SLOTS and 0 < hello.memory_limit < 1 << 62):
         raise Rejected(f"a worker needs 1 to {_MOST_SLOTS} slots, and a memory limit")
-    if not math.isfinite(hello.sent) or len(hello.address) + len(hello.host) > 1000:
+    if not math.isfinite(hello.sent) or len(hello.address + hello.host + hello.label) > 1000:
         raise Rejected("a malformed hello")
     try:
         split_address(hello.address)
@@ -70,7 +70,8 @@ class WorkerSession(Party):
         self.hello = hello
         self.counters: dict[str, int] = {}
         self._dismissed = False
-        self._probe: asyncio.Task[None] | None = None
+        self._always_refuses = False  # if so, a probe would mistake a broken link for a death
+        self._probe: asyncio.Task[None] | None = asyncio.create_task(self._try_port())
 
     # From the worker.
 
@@ -130,7 +131,8 @@ class WorkerSession(Party):
             self.driver.relay.holder_lost(self.id)
 
     def ended(self, reason: str) -> None:
-        logger.info("worker %d at %s is gone: %s", self.id, self.hello.address, reason)
+        address, fields = self.hello.address, {"worker": self.id, "reason": reason}
+        logger.info("worker %d at %s is gone: %s", self.id, address, reason, extra=fields)
         self._stop_probing()
         self.room_made()
         self.driver.relay.holder_lost(self.id)
@@ -167,9 +169,12 @@ class WorkerSession(Party):
 
     def probe(self) -> None:
         # While its link is up, a refused connection says more about a firewall than about it.
-        if self.stream.link is None:
+        if self.stream.link is None and not self._always_refuses:
             self._stop_probing()
             self._probe = asyncio.create_task(self._look())
+
+    async def _try_port(self) -> None:
+        self._always_refuses = await refuses(self.hello.address) and self.stream.link is not None
 
     async def _look(self) -> None:
         identity = Identity(self.welcome.epoch, self.id)
