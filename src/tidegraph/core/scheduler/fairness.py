@@ -20,11 +20,14 @@ def rank(g: Graph) -> tuple[float, int, float]:
 def charge(s: SchedulerState, g: Graph, micros: int) -> None:
     """Bill an estimate when work is assigned, so that the very next choice takes it in."""
     user, head_start = g.user, HEAD_START_MICROS * s.slots
+    # The front moves on whoever is served. Otherwise a stream of newcomers, each starting behind
+    # it, would keep the older graphs waiting for ever.
+    share = micros / max(1, len(s.runnable))
     user.clock = max(user.clock, s.user_clock - head_start)
-    s.user_clock = max(s.user_clock, user.clock)
+    s.user_clock = max(s.user_clock + share / user.weight, user.clock)
     user.clock += micros / user.weight
     g.clock = max(g.clock, user.graph_clock - head_start)
-    user.graph_clock = max(user.graph_clock, g.clock)
+    user.graph_clock = max(user.graph_clock + share, g.clock)
     g.clock += micros
 
 
