@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import signal
 from collections.abc import Callable
 from itertools import chain
 from typing import Final
@@ -10,7 +11,13 @@ from typing import Final
 import msgspec
 
 from tidegraph.protocol.wire import Printed
-from tidegraph.protocol.worker_io import Execute, Executed, ExecutorDied, WorkerStimulus
+from tidegraph.protocol.worker_io import (
+    DrainRequested,
+    Execute,
+    Executed,
+    ExecutorDied,
+    WorkerStimulus,
+)
 from tidegraph.runtime.executor.journal import DATA_AT, MAPPED, MOST_RUNS, ROW_WORDS, Journal, clock
 from tidegraph.runtime.executor.messages import (
     Batch,
@@ -36,6 +43,8 @@ _HARVEST_SECONDS: Final = 0.01
 _SPARES: Final = 8
 _REST_SECONDS: Final = 0.25
 _RESTART_SECONDS: Final = 0.5
+_MOST_FALSE_STARTS: Final = 10
+_DRAIN_SECONDS: Final = 30.0
 
 _decode: Final = msgspec.msgpack.Decoder(FromExecutor).decode
 
@@ -77,6 +86,7 @@ class Slot:
         self._harvest: asyncio.TimerHandle | None = None
         self._worked_at: float | None = None  # None once it has been told to rest
         self._closed = False
+        self._false_starts = 0
         self.ended: asyncio.Future[None] = self._loop.create_future()
         self._child: Child | None = None
         self._start()
@@ -154,7 +164,15 @@ class Slot:
             )
         except OSError as error:
             logger.warning("Cannot start an executor: %s", error)
-            self._loop.call_later(_RESTART_SECONDS, self._replace, 0, os.EX_OSERR)
+            self._false_start(os.EX_OSERR)
+
+    def _false_start(self, status: int) -> None:
+        """Try again soon. A worker that can run nothing must leave, or its tasks would hang."""
+        self._false_starts += 1
+        if self._false_starts == _MOST_FALSE_STARTS and not self._closed:
+            logger.error("Executors keep failing to start here, so this worker is draining")
+            self._post(DrainRequested(_DRAIN_SECONDS))
+        self._loop.call_later(_RESTART_SECONDS, self._replace, 0, status)
 
     def _received(self, data: bytes) -> None:
         if self._closed:
@@ -184,6 +202,7 @@ class Slot:
             self._store.add({raised: error.failure})
         self._report(out, finished, out.assignments[finished + bool(raised) : out.allowed], raised)
         self._store.pool.take_back(out.spares)
+        self._false_starts = 0
         self._forget_batch()
 
     def _harvest_early(self) -> None:
@@ -242,10 +261,12 @@ class Slot:
             self._store.pool.discard(out.spares)  # one of them may be half written
             os.ftruncate(self._journal.fd, MAPPED)
             self._forget_batch()
-        if status > 0 and not culprit and clock() - self._started_at < 10 * _RESTART_SECONDS:
+        young = clock() - self._started_at < 10 * _RESTART_SECONDS
+        if young and not culprit and status != -signal.SIGKILL:
             logger.warning("An executor ended with status %d as it started", status)
-            self._loop.call_later(_RESTART_SECONDS, self._replace, culprit, status)
+            self._false_start(status)
         else:
+            self._false_starts = 0
             self._replace(culprit, status)
 
     def _replace(self, culprit: int, status: int) -> None:
