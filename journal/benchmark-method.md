@@ -91,7 +91,8 @@ authentication stays on, as Tidegraph's does.
 Each engine's own counters mean different things, so both are measured from outside. Summed resident
 sizes would count shared pages many times, and proportional sizes miss shared memory that nothing
 has mapped, which is where a store may keep idle values. The figure is therefore proportional size
-without shared memory, plus the growth of the machine's shared memory.
+without shared memory, plus each segment that the processes have open or mapped, counted once.
+At first it used the growth of the machine's shared memory, which included other people's.
 
-That growth and loopback traffic belong to the whole machine. Beside other work, one climatology
-appeared to move 1.0 GB in one run and 9.0 GB in another: these columns need an idle machine.
+Loopback traffic still belongs to the whole machine. Beside other work, one climatology appeared to
+move 1.0 GB in one run and 9.0 GB in another: that column needs an idle machine.

@@ -1,6 +1,7 @@
 """Values crossing real sockets: whole or not at all, and never from the wrong holder."""
 
 import asyncio
+import os
 import random
 import time
 
@@ -150,6 +151,9 @@ async def test_silence_times_out_but_our_own_stall_and_a_slow_disk_do_not():
         assert contents(await fetching) == values
 
         await holder.spill([1])
+        fd = holder.store._disk[1].file.fd
+        os.fsync(fd)
+        os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED)  # or the read would need no thread
         for _ in range(2):
             holder.store._readers.submit(time.sleep, 1.8)
         assert contents(await fetcher.fetch(holder.peer, [1], 1)) == values

@@ -1,4 +1,4 @@
-"""Values on disk. Everything here blocks, and is called from the store's threads.
+"""Values on disk. Whatever can block is called from the store's threads.
 
 Spill files have no name, so they vanish with the worker however it ends. Each takes many values,
 one after another, and is closed when the last of them has been forgotten. Checksums stay in
@@ -44,12 +44,12 @@ class Place(NamedTuple):
     size: int
     checksums: tuple[int, ...]
 
-    def read_into(self, room: memoryview, offset: int = 0) -> bool:
+    def read_into(self, room: memoryview, offset: int = 0, flags: int = 0) -> bool:
         """Fill ``room`` from a piece's boundary onwards. False if the bytes are not as written."""
         for done in range(0, len(room), PIECE_BYTES):
             piece, at = room[done : done + PIECE_BYTES], offset + done
             try:
-                count = os.preadv(self.file.fd, [piece], self.start + at)
+                count = os.preadv(self.file.fd, [piece], self.start + at, flags)
             except OSError:
                 return False
             if count != len(piece) or xxh3_64_intdigest(piece) != self.checksums[at // PIECE_BYTES]:

@@ -172,7 +172,9 @@ class Store:
             else:
                 assert place is not None
                 data = memoryview(bytearray(min(size - offset, room)))
-                reads.append((value, place, offset, data))
+                # What the kernel still caches is read in less time than a thread takes to wake.
+                if not place.read_into(data, offset, os.RWF_NOWAIT):
+                    reads.append((value, place, offset, data))
             parts.append((size, data))
             room -= len(data)
             if offset or not room:
