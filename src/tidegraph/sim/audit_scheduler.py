@@ -130,6 +130,9 @@ def _audit_graph(s: SchedulerState, g: Graph, runs: Holdings, values: Holdings) 
     left = [state[task] for task in g.outputs if state[task] != DONE]
     check(len(left) == g.outputs_left and ABSENT not in left, "outputs left:", g.outputs_left, left)
     _audit_queues(s, g, ready, state.count(ROOT))
+    for task in g.mismatches:
+        safe = state[task] != DONE or not holder[task] or task in g.protected
+        check(needed[task] and safe, "a value that has changed is not kept and copied:", task)
     if g.copies or g.protected or g.spreading:
         _audit_copies(s, g, values, reviews)
 

@@ -41,7 +41,10 @@ def for_scheduler(scheduler: "Scheduler", rng: Random) -> io.SchedulerStimulus |
     if rng.random() < 0.3:
         worker = rng.choice(list(scheduler.ledgers) or [worker])  # never its assignment
     graph, index = assign.graph, rng.randrange(len(assign.tasks))
-    row = graph, [assign.tasks[index]], [assign.first + index]
+    name = assign.first + index
+    if rng.random() < 0.3:
+        name = rng.randrange(name)  # the right task and worker, under an older assignment
+    row = graph, [assign.tasks[index]], [name]
     ticket = rng.randint(0, scheduler.last_ticket)
     client = rng.choice(list(scheduler.clients))
     about_tasks: list[control.WorkerMessage] = [

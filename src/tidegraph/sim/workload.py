@@ -160,8 +160,6 @@ class Workload:
         rng, features = self._rng, self.features
         if "random" in features:
             plan.random = self._some(tasks[: rng.choice((3, len(tasks)))], 50)
-        if self.theme == "rollback" and rng.random() < 0.4:
-            plan.random = set(tasks[:60])  # so that one rollback sets off others
         if "unstable" in features:
             plan.unstable = self._some(tasks, 50)
         if "writes" in features:

@@ -1,0 +1,104 @@
+"""Show that the random simulator catches every bug in ``bugs.toml``.
+
+Each bug goes into a temporary copy of the package, so production code has no hooks. Every copy
+gets the soak's own seeds, from 0 up. A failure counts only if that seed passes without the bug.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from pathlib import Path
+
+from seeding import PACKAGE, Bug, catalogue, copy_package
+
+SEEDS_PER_PROCESS = 200
+COMPLAINT_WIDTH = 100
+
+Catch = tuple[int, str]  # a seed, and the complaint
+
+
+class Hunt:
+    def __init__(self, bugs: list[Bug], folder: Path, options: list[str]) -> None:
+        self.bugs = bugs
+        self.catches: dict[Bug, Catch] = {}
+        self.unsound: set[int] = set()  # seeds that fail with no bug seeded
+        self._folder = folder
+        self._options = options
+        sound = copy_package(PACKAGE, folder / "sound")
+        for bug in bugs:
+            bug.plant(sound, folder / bug.name)
+
+    def run(self, seeds: int, jobs: int) -> None:
+        """Whatever ``jobs`` is, each bug ends up with the lowest seed that catches it."""
+        searches = self._searches(seeds)
+        running: dict[Future[Catch | None], Bug] = {}
+        with ThreadPoolExecutor(jobs) as pool:
+            while True:
+                while len(running) < jobs and (search := next(searches, None)):
+                    running[pool.submit(self._search, *search)] = search[0]
+                if not running:
+                    return
+                for future in wait(running, return_when=FIRST_COMPLETED).done:
+                    bug = running.pop(future)
+                    if catch := future.result():
+                        self.catches[bug] = min(catch, self.catches.get(bug, catch))
+                        print(f"caught {bug.name}: {catch[0]}", file=sys.stderr)
+
+    def _searches(self, seeds: int) -> Iterator[tuple[Bug, int, int]]:
+        for first in range(0, seeds, SEEDS_PER_PROCESS):
+            for bug in self.bugs:
+                if bug not in self.catches:
+                    yield bug, first, min(seeds, first + SEEDS_PER_PROCESS)
+
+    def _search(self, bug: Bug, first: int, stop: int) -> Catch | None:
+        while catch := self._try(bug.name, first, stop):
+            seed = catch[0]
+            if seed not in self.unsound and not self._try("sound", seed, seed + 1):
+                return catch
+            self.unsound.add(seed)
+            first = seed + 1
+        return None
+
+    def _try(self, copy: str, first: int, stop: int) -> Catch | None:
+        script = Path(__file__).with_name("try_seeds.py")
+        command = [sys.executable, script, self._folder / copy, first, stop, *self._options]
+        output = subprocess.check_output(list(map(str, command)))
+        return tuple(json.loads(output)) if output else None
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="bugs to seed; by default, all")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--seeds", type=int, default=40_000, help="how many to try on each bug")
+    parser.add_argument(
+        "--no-audits",
+        action="store_true",
+        help="leave out the audits of the cores' state, to see what the promises alone catch",
+    )
+    arguments = parser.parse_args()
+    bugs = [bug for bug in catalogue() if bug.name in arguments.names or not arguments.names]
+    if unknown := set(arguments.names) - {bug.name for bug in bugs}:
+        parser.error(f"no such bugs: {sorted(unknown)}")
+
+    started = time.monotonic()
+    with tempfile.TemporaryDirectory(prefix="tidegraph-mutants-") as folder:
+        hunt = Hunt(bugs, Path(folder), ["--no-audits"] * arguments.no_audits)
+        hunt.run(arguments.seeds, arguments.jobs)
+    for bug in bugs:
+        seed, complaint = hunt.catches.get(bug, ("-", f"NOT CAUGHT: {bug.story}"))
+        print(f"{bug.name:<38}{seed:>6}  {complaint[:COMPLAINT_WIDTH]}")
+    print(f"{len(hunt.catches)} of {len(bugs)} caught in {time.monotonic() - started:.0f} s")
+    if hunt.unsound:
+        print(f"These seeds fail with no bug seeded: {sorted(hunt.unsound)}")
+    return int(len(hunt.catches) < len(bugs) or bool(hunt.unsound))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

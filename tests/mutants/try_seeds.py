@@ -1,0 +1,34 @@
+"""Run seeds against one copy of the package, and print the first that fails, as JSON.
+
+Usage: try_seeds.py FOLDER FIRST STOP [--no-audits]
+"""
+
+import json
+import signal
+import sys
+
+# A seeded bug can spin inside one step, where virtual time sees nothing.
+CPU_SECONDS_PER_SEED = 120
+
+
+def give_up(*_: object) -> None:
+    raise TimeoutError(f"the run took {CPU_SECONDS_PER_SEED} s of CPU")
+
+
+def main(folder: str, first: str, stop: str, *options: str) -> None:
+    sys.path.insert(0, folder)
+    from tidegraph.sim import run, scheduler, worker
+
+    assert run.__file__.startswith(folder), "the installed package was imported instead"
+    if "--no-audits" in options:
+        scheduler.Scheduler.audit = worker.Worker.audit = lambda _: None
+    signal.signal(signal.SIGVTALRM, give_up)
+    for seed in range(int(first), int(stop)):
+        signal.setitimer(signal.ITIMER_VIRTUAL, CPU_SECONDS_PER_SEED)
+        for failure in run.run_seed(seed).failures:
+            print(json.dumps([seed, failure.complaint]))
+            return
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
