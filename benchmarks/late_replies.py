@@ -153,6 +153,11 @@ async def _be_fickle_client(path: Path) -> None:
         await asyncio.sleep(2)
 
 
+async def _compute(client: _Client, tasks: int) -> Outputs:
+    await client.upload_tree(tasks)
+    return await client.expect(Outputs)
+
+
 async def _measure(tasks: int, workers: int, late: float, deaths: int, seed: int) -> list[Row]:
     draw = random.Random(seed)
 
@@ -171,12 +176,11 @@ async def _measure(tasks: int, workers: int, late: float, deaths: int, seed: int
         await asyncio.sleep(11)  # the joins' stalls are forgotten, and late pongs have begun
         rig.start(_on_loop, _be_fickle_client, rig.path)
         watcher, began = _Client(rig.path), time.monotonic()
-        graph = await client.upload_tree(tasks)
-        answer = asyncio.ensure_future(client.expect(Outputs))
+        answer = asyncio.ensure_future(_compute(client, tasks))
         samples, killed_at = [await watcher.status()], []
         while not (await asyncio.wait([answer], timeout=1))[0]:
             samples.append(status := await watcher.status())
-            done = next(view.done for view in status.cluster.graphs if view.graph == graph)
+            done = max([view.done for view in status.cluster.graphs], default=0)
             while doomed and done > 0.8 * tasks * (deaths - len(doomed) + 1) / deaths:
                 os.kill(doomed.pop(), signal.SIGKILL)
                 killed_at.append(len(samples) - 1)
