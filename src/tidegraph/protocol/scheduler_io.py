@@ -12,7 +12,7 @@ from tidegraph.protocol.names import Record
 class SchedulerSettings(Record):
     lease: float = 15.0
     memory_budget: int = 12 << 30  # for graphs' columns; past it, large graphs queue
-    slice_size: int = 4000  # about how many tasks one step may repair, and how many assign
+    slice_size: int = 3000  # about how many tasks one step may repair, and how many assign
     wide: int = 512  # from this many edges, one task's edges are handled by numpy
     bulk: int = 64  # and so is a batch of this many tasks
     checkpoint_seconds: float = 0.5  # lineage worth a copy on another machine; 0 for never

@@ -14,7 +14,7 @@ from typing import Final
 
 from tidegraph.core.scheduler import bulk, fairness, repair, replicas
 from tidegraph.core.scheduler.bulk import view
-from tidegraph.core.scheduler.finishing import is_shared
+from tidegraph.core.scheduler.finishing import OVERHEAD_MICROS, is_shared
 from tidegraph.core.scheduler.graph import (
     AHEAD,
     ASSIGNED,
@@ -36,6 +36,7 @@ ROOT_BYTES_PER_SLOT: Final = 128 << 20
 ROOT_LEAD_PER_SLOT: Final = 4
 FAMILY_SIZE: Final = 4
 _EDGES_PER_UNIT: Final = 16
+_MESSAGE_UNITS: Final = 12  # building and sending an ``Assign`` costs as much as this many tasks
 _WEIGHING_PAUSE: Final = 1e-7  # seconds a task weighed, to keep that a small share of our time
 
 
@@ -47,6 +48,7 @@ class Filling:
         self.tasks: list[int] = []
         self.ahead = 0
         self.micros = 0
+        self.unready_edges = 0
         self.careful = bool(g.damaged or g.spreading or g.imports or s.silent)
 
     def take(self, heap: list[int] | None, roots_end: int, limit: int) -> int:
@@ -108,11 +110,8 @@ class Filling:
                     task = heappop(heap)
                     g.queued -= 1
                     if self.careful and not self._inputs_usable(task):
-                        s.counters["ready tasks found unready"] += 1
-                        s.budget -= 1
-                        state[task] = UNCHECKED
-                        s.schedule_review(g, task)
-                        if s.budget <= 0:
+                        self._send_for_review(task)
+                        if self.spent:
                             break
                         follower = spooled
                         continue
@@ -128,6 +127,23 @@ class Filling:
 
         self.ahead, self.micros = ahead, micros
         return taken
+
+    def _send_for_review(self, task: int) -> None:
+        """Its lost inputs will be remade now. That is billed, and rationed, like assigning them."""
+        s, g = self.s, self.g
+        edges = g.input_start[task + 1] - g.input_start[task]
+        s.counters["ready tasks found unready"] += 1
+        g.state[task] = UNCHECKED
+        s.schedule_review(g, task)
+        s.budget -= 1 + edges
+        self.unready_edges += edges
+        fairness.charge(s, g, edges * OVERHEAD_MICROS)
+
+    @property
+    def spent(self) -> bool:
+        return self.unready_edges > 0 and (
+            self.s.budget <= 0 or self.unready_edges >= self.s.settings.wide
+        )
 
     def _can_follow(self, task: int) -> bool:
         """Is everything that this waiting task lacks being made by this worker?"""
@@ -222,7 +238,7 @@ class Filling:
         if not w.load.runs:
             w.progress_at = s.now
         s.last_assignment += len(tasks)
-        s.budget -= len(tasks) + len(edges) // _EDGES_PER_UNIT
+        s.budget -= _MESSAGE_UNITS + len(tasks) + len(edges) // _EDGES_PER_UNIT
         s.charge(w, g, len(tasks), self.ahead, self.micros)
         fairness.charge(s, g, self.micros)
 
@@ -261,6 +277,8 @@ def fill(s: SchedulerState, w: Worker, g: Graph, limit: int) -> int:
     for heap in heaps:
         if limit > 0:
             limit -= filling.take(heap, 0, limit)
+        if filling.spent:
+            limit = 0
     if local is not None and not local:
         del g.local[w.id]
     if limit > 0 and g.next_root < len(g.roots):

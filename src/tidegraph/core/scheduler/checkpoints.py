@@ -30,6 +30,8 @@ from tidegraph.protocol.names import NO_WORKER
 TASKS_PER_CHECKPOINT: Final = 32
 # Far slower than a real copy, so that copying stays a small share of the work it insures.
 BYTES_PER_MICRO: Final = 20
+FULL_SCALE_SLOTS: Final = 1000
+LEAST_SCALE: Final = 0.15
 MEMORY_SHARE: Final = 0.1
 MAX_KEPT: Final = 50_000
 LARGE_BYTES: Final = 32 << 10
@@ -41,7 +43,7 @@ _UNKNOWN: Final = -(1 << 31)
 
 def consider(s: SchedulerState, g: Graph, tasks: list[int], micros: list[int]) -> None:
     """Work out the lineage of tasks that have just finished, and keep those that are worth it."""
-    threshold = int(s.settings.checkpoint_seconds * 1e6)
+    threshold = _threshold(s, g)
     nominal = threshold // TASKS_PER_CHECKPOINT
     if len(tasks) >= s.settings.bulk or not g.wide.isdisjoint(tasks):
         tasks, micros = _consider_in_bulk(s, g, tasks, micros, threshold, nominal)
@@ -61,6 +63,12 @@ def consider(s: SchedulerState, g: Graph, tasks: list[int], micros: list[int]) -
         lineage[task] = total if g.reader_count(task) == 1 else -total
         if total >= threshold and total >= threshold + g.size[task] // BYTES_PER_MICRO:
             _take(s, g, task, threshold)
+
+
+def _threshold(s: SchedulerState, g: Graph) -> int:
+    """Copying a small value costs only the scheduler's time, which a small cluster has to spare."""
+    scale = 1.0 if g.bulky else max(LEAST_SCALE, s.slots / FULL_SCALE_SLOTS)
+    return int(s.settings.checkpoint_seconds * scale * 1e6)
 
 
 def _pieces(g: Graph, task: int) -> int:
@@ -104,7 +112,7 @@ def _take(s: SchedulerState, g: Graph, task: int, threshold: int) -> None:
         return
     if len(s.workers) < 2:
         return
-    room = MEMORY_SHARE * s.memory_limit / len(s.graphs) / 2
+    room = _room(s)
     if large and g.checkpoint_bytes + size > room:
         # Each new one now pushes out another, and many may be insuring the same work.
         if g.churned_bytes + size > g.busy_micros * BYTES_PER_MICRO or size > room:
@@ -112,16 +120,25 @@ def _take(s: SchedulerState, g: Graph, task: int, threshold: int) -> None:
         g.churned_bytes += size
     s.counters["checkpoints"] += 1
     replicas.protect(s, g, task)
-    if task not in g.checkpoints:
-        g.needed[task] += 1
-        g.checkpoints[task] = size
-        g.checkpoint_bytes += size
     # Only large ones are worth looking for. Small ones leave by age.
     if g.bulky and (nearest := _superseded(s, g, task)):
         g.behind[task] = nearest
     if large and g.reader_count(task) == 1:
         g.lineage[task] = min((threshold + size // BYTES_PER_MICRO) // MERGED_FROM, _LONGEST)
-    expired = []
+    retain(s, g, task)
+
+
+def _room(s: SchedulerState) -> float:
+    return MEMORY_SHARE * s.memory_limit / len(s.graphs) / 2
+
+
+def retain(s: SchedulerState, g: Graph, task: int) -> None:
+    """Keep a value after its readers are done, until newer ones push it out."""
+    if task not in g.checkpoints and g.holder[task] != NO_WORKER:
+        g.needed[task] += 1
+        g.checkpoints[task] = g.size[task]
+        g.checkpoint_bytes += g.size[task]
+    expired, room = [], _room(s)
     while g.checkpoints and (len(g.checkpoints) > MAX_KEPT or g.checkpoint_bytes > room):
         expired.append(next(iter(g.checkpoints)))
         _expire(g, expired[-1])

@@ -82,6 +82,10 @@ def balance(s: SchedulerState) -> None:
     A retraction needs no thief. What comes back is ready like any other task, and idle workers
     are served first. The answer is owed within the victim's lease, like every message.
     """
+    if s.budget <= 0:
+        # Workers are idle only until we get to them, and the next step is due at once.
+        s.balance_at = NEVER
+        return
     if s.now >= s.balance_at:
         s.balance_at = NEVER
         wanted = len(s.idle)

@@ -96,6 +96,8 @@ def _see_to_unusual(
             replicas.pin(g, task)
         if old_fingerprint:
             repeated.add(task)
+            if not g.bulky and g.reader_count(task) >= replicas.HOT_READERS:
+                checkpoints.retain(s, g, task)  # more of its lapsed readers may be wanted later
             if old_fingerprint != g.fingerprint[task]:
                 _on_changed_value(s, g, task)
         if flags & OUTPUT:

@@ -10,8 +10,10 @@ from array import array
 from heapq import heappush
 from typing import Final
 
+import numpy as np
+
 from tidegraph.core.scheduler import replicas
-from tidegraph.core.scheduler.bulk import view
+from tidegraph.core.scheduler.bulk import Ints, view
 from tidegraph.core.scheduler.graph import (
     ABSENT,
     AHEAD,
@@ -28,7 +30,7 @@ from tidegraph.protocol.control import Cancel
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, OUTPUT
 
-_SWEEP_PER_UNIT: Final = 64
+_SWEEP_PER_UNIT: Final = 48
 _EDGES_PER_UNIT: Final = 16
 _FEW_INPUTS: Final = 4
 
@@ -60,10 +62,13 @@ def start_sweep(s: SchedulerState, g: Graph, worker: int) -> None:
 def _sweep(s: SchedulerState, g: Graph, budget: int) -> int:
     start = g.sweep_cursor
     stop = min(len(g.holder), start + budget * _SWEEP_PER_UNIT)
-    found = view(s.leaving).take(view(g.holder)[start:stop]).nonzero()[0] + start
+    found: Ints = view(s.leaving).take(view(g.holder)[start:stop]).nonzero()[0] + start
+    count = len(found)
+    if count > s.settings.wide and not g.bulky:
+        found = _let_lapse(s, g, found)
     g.reviews.frombytes(found[::-1].astype("i4").tobytes())
     g.sweep_cursor = stop
-    examined = stop - start
+    examined = stop - start + 8 * count
     if stop == len(g.holder):
         g.sweep_cursor = -1
         departed, g.departed = g.departed, set()
@@ -71,6 +76,29 @@ def _sweep(s: SchedulerState, g: Graph, budget: int) -> int:
         g.reviews[:0] = array("i", copied)  # replicas can wait until the losses are seen to
         examined += 2 * len(g.copies)
     return 1 + examined // _SWEEP_PER_UNIT
+
+
+def _let_lapse(s: SchedulerState, g: Graph, found: Ints) -> Ints:
+    """Write off a crowd of small values, to be remade only when their readers' turn comes.
+
+    Remaking them now would be wasted if their readers are far off and deaths are frequent: a large
+    shuffle could spend all its time replacing pieces. Returns the tasks that still need a review.
+    """
+    holders = view(g.holder).take(found)
+    lapsing = (view(g.state).take(found) == DONE) & (view(g.flags).take(found) & OUTPUT == 0)
+    lapsing &= np.isin(
+        holders, [worker for worker in sorted(g.departed) if worker not in s.workers]
+    )
+    if g.copies:
+        lapsing &= ~np.fromiter(map(g.copies.__contains__, found.tolist()), bool, len(found))
+    lapsing[: s.settings.wide] = False  # the lowest are wanted soonest
+    workers, counts = np.unique(holders[lapsing], return_counts=True)
+    for worker, count in zip(workers.tolist(), counts.tolist(), strict=True):
+        s.record_loss(worker, values=count)
+        s.counters["values lost"] += count
+        s.counters["values left to lapse"] += count
+    replicas.discard(s, g, found[lapsing].tolist())
+    return found.compress(~lapsing)
 
 
 def review(s: SchedulerState, g: Graph, task: int) -> None:

@@ -11,7 +11,7 @@ from typing import Final
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.scheduler_io import SchedulerStimulus
 
-BATCH_COST: Final = 4000
+BATCH_COST: Final = 3000
 """The unit of cost is one task in a worker's report."""
 
 MESSAGE_COST: Final = 4
