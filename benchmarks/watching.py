@@ -93,7 +93,7 @@ def watching(
     timeout: float,
     seed: int,
 ) -> Iterator[Row]:
-    """One graph in the clear, encrypted, and encrypted and watched, by turns."""
+    """One graph in the clear, encrypted, and encrypted and watched, in a random order."""
     graph = SHAPES[shape](Graph(seed, size), tasks)
     expected = graph.serial_answer()
     with _cluster(workers, "--no-tls") as plain, _cluster(workers, "--tls") as encrypted:
@@ -101,7 +101,8 @@ def watching(
         variants |= {f"{count} watching": (*encrypted, count) for count in viewers if count}
         times: dict[str, list[float]] = {name: [] for name in variants}
         for _ in range(repeats):
-            for name, (client, site, count) in variants.items():
+            for name in graph.random.sample(list(variants), len(variants)):
+                client, site, count = variants[name]
                 scheduler, over = psutil.Process(client.status().driver.pid), threading.Event()
                 views = [partial(site.view, _POLL_SECONDS * i / count, over) for i in range(count)]
                 spent, busy = site.seconds_spent(), sum(scheduler.cpu_times()[:2])

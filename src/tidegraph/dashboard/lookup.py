@@ -17,8 +17,8 @@ import msgspec
 from tidegraph.client.job_ids import format_job_id, parse_job_id
 from tidegraph.core.scheduler import views
 from tidegraph.dashboard.ration import Ration
-from tidegraph.eventlog.keys import first_task_of, readings_of
-from tidegraph.graph.blobs import NAMES_PER_BLOCK, decode_names, encode_names, names_blob_id
+from tidegraph.eventlog.keys import first_task_of, readings_of, telltale
+from tidegraph.graph.blobs import NAMES_PER_BLOCK, decode_names, names_blob_id
 from tidegraph.net.credentials import Principal
 from tidegraph.protocol.wire import PullBlob
 from tidegraph.runtime.scheduler.driver import Driver
@@ -65,7 +65,7 @@ async def _find(data: GraphData, ration: Ration, text: str) -> int | None:
     if text.startswith("#") and text[1:].isdecimal():
         return int(text[1:])
     keys = readings_of(text)
-    encodings = [encode_names([key])[1:] for key in keys]  # less the list's header
+    telltales = [telltale(key) for key in keys]
     fragment, likely = text.encode(errors="replace"), None
     blobs = deque(data.key_blobs)
     while blobs:
@@ -75,7 +75,7 @@ async def _find(data: GraphData, ration: Ration, text: str) -> int | None:
                 block = _block(data, blob := blobs.popleft())
                 if likely is None and fragment in block:
                     likely = blob
-                if any(encoding in block for encoding in encodings):
+                if any(sign in block for sign in telltales):
                     names = _decode(block)
                     for key in keys:
                         if key in names:

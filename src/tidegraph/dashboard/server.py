@@ -22,6 +22,9 @@ logger = logging.getLogger(__name__)
 
 _REQUEST_BYTES: Final = 16 << 10
 _IDLE_SECONDS: Final = 75.0
+# What it takes to wake, decrypt, parse and check a request. Most of that is in the event loop,
+# where it cannot be timed, so this was measured from outside.
+_RECEIVING_SECONDS: Final = 0.00035
 _TLS_HANDSHAKE: Final = b"\x16"
 _HEADERS: Final = [
     ("Cache-Control", "no-store"),
@@ -76,7 +79,7 @@ class Server:
                 reply = await self._site.private(request.target.decode(), principal)
                 began = time.thread_time()
                 connection.send(reply, keep_open=True)
-                self._site.ration.charge(time.thread_time() - began)
+                self._site.ration.charge(time.thread_time() - began + _RECEIVING_SECONDS)
                 async with asyncio.timeout(_IDLE_SECONDS):
                     request = await connection.request()
             connection.send(self._site.public(request.target.decode()))

@@ -6,7 +6,7 @@ from collections.abc import Hashable
 from typing import Final
 
 from tidegraph.eventlog.reader import Log
-from tidegraph.graph.blobs import NAMES_PER_BLOCK, decode_names, names_blob_id
+from tidegraph.graph.blobs import NAMES_PER_BLOCK, decode_names, encode_names, names_blob_id
 
 _FIRST_BLOB: Final = names_blob_id(0)
 _BLOB_STRIDE: Final = names_blob_id(NAMES_PER_BLOCK) - _FIRST_BLOB
@@ -34,9 +34,10 @@ class KeyNames:
         if text.startswith("#") and text[1:].isdecimal():
             return int(text[1:])
         readings = readings_of(text)
+        telltales = [telltale(key) for key in readings]
         for blob, data in self._blobs.items():
             # Decoding two million names takes a second, and a night has a hundred million.
-            if any(_telltale(key) in data for key in readings):
+            if any(sign in data for sign in telltales):
                 keys = self._decode(blob)
                 for key in readings:
                     if key in keys:
@@ -71,7 +72,6 @@ def readings_of(text: str) -> list[Hashable]:
         return [text]
 
 
-def _telltale(key: Hashable) -> bytes:
-    """Bytes that any block which holds this key must contain."""
-    name = key[0] if isinstance(key, tuple) and key else key
-    return name.encode(errors="replace") if isinstance(name, str) else b""
+def telltale(key: Hashable) -> bytes:
+    """Bytes that any block which holds this key must contain, and few others do."""
+    return encode_names([key])[1:]  # less the list's header
