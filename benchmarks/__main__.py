@@ -17,6 +17,7 @@ _MODULES = {
     "night": ["night"],
     "watching": ["watching"],
     "data": ["data", "streaming"],
+    "fleet": ["fleet", "fleet-crowd", "fleet-storm"],
     "spreading": ["spread"],
 }
 _HOMES = {command: module for module, commands in _MODULES.items() for command in commands}

@@ -34,7 +34,7 @@ from tidegraph.protocol.worker_io import Fetch, Keep, Report
 FAULTS = {"killed": signal.SIGKILL, "frozen": signal.SIGSTOP}
 
 _HOLDER = 1  # the first to join
-_READERS_PER_PEER = 2
+READERS_PER_PEER = 2
 _SERVED_BEFORE_FAULT = 0.2
 _STALL_WINDOW = 11  # seconds that the scheduler's ``recent_stall`` looks back
 
@@ -96,7 +96,17 @@ def _bytes_written(pid: int) -> int:
     return psutil.Process(pid).io_counters().write_chars
 
 
-def _graph(keys: int, size: int, readers: int, trace: Path, go: Path) -> tuple[dict, list[bytes]]:
+def await_serving(holder: int, held: int, go: Path) -> None:
+    """Let the readers start, and return once the holder has sent them a part of what it has."""
+    enough = _bytes_written(holder) + _SERVED_BEFORE_FAULT * held
+    go.touch()
+    while _bytes_written(holder) < enough:
+        time.sleep(0.002)
+
+
+def storm_graph(
+    keys: int, size: int, readers: int, trace: Path, go: Path
+) -> tuple[dict, list[bytes]]:
     """Each reader takes its own share of the keys, once the file ``go`` exists."""
     names = [("x", i) for i in range(keys)]
     graph: dict = {name: (sleep_and_mix, name[1], size, 0, str(trace)) for name in names}
@@ -114,14 +124,14 @@ def _read(label: int, _: None, *inputs: object) -> bytes:
 
 
 def _storm(peers: int, keys: int, held: int, fault: str, timeout: float) -> Iterator[Row]:
-    size, readers = held // keys // DIGEST_SIZE * DIGEST_SIZE, _READERS_PER_PEER * peers
+    size, readers = held // keys // DIGEST_SIZE * DIGEST_SIZE, READERS_PER_PEER * peers
     with (
         trace_file() as trace,
         LocalCluster(1, memory_limit=4 * held, share_memory=False) as cluster,
         Client(cluster, progress=False) as client,
     ):
         go, (holder,) = trace.with_name("go"), cluster.worker_pids
-        graph, expected = _graph(keys, size, readers, trace, go)
+        graph, expected = storm_graph(keys, size, readers, trace, go)
         with deadline(timeout):
             job = client.submit(graph, [("reader", r) for r in range(readers)])
             while job.progress().done < keys:
@@ -134,10 +144,7 @@ def _storm(peers: int, keys: int, held: int, fault: str, timeout: float) -> Iter
             time.sleep(_STALL_WINDOW)
             assert count_runs(trace) == keys
 
-            enough = _bytes_written(holder) + _SERVED_BEFORE_FAULT * held
-            go.touch()
-            while _bytes_written(holder) < enough:
-                time.sleep(0.002)
+            await_serving(holder, held, go)
             fault_at, wall_offset = time.monotonic(), time.time() - time.monotonic()
             os.kill(holder, FAULTS[fault])
             signal_tree(holder, FAULTS[fault])

@@ -1,0 +1,220 @@
+"""Runs on a cluster of many machines, which somebody else starts and breaks.
+
+Each command appends one line of JSON to ``--record``, whether or not the run succeeds.
+"""
+
+# mypy: allow-untyped-calls
+
+import gc
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from typing import Any
+
+import click
+
+from benchmarks import options
+from benchmarks.graphs import SHAPES, Graph, stencil
+from benchmarks.lookout import lookout
+from benchmarks.processes import SPAWN, Child, signal_tree
+from benchmarks.report import Row
+from benchmarks.storm import FAULTS, READERS_PER_PEER, await_serving, storm_graph
+from benchmarks.tasks import DIGEST_SIZE
+from benchmarks.trials import Get, deadline, require_right, timed_get, warm_up
+from tidegraph import Client
+
+_TASK_REPORTS = ("Unreachable", "Returned", "Dropped", "RelayPull")
+
+
+def _command(function: Callable[..., None]) -> click.Command:
+    for option in (
+        click.option("--record", type=Path, required=True, help="The file to append to."),
+        click.option("--note", "notes", multiple=True, metavar="KEY=VALUE", help="To record too."),
+        options.one("--workers", int, "800", "Wait for this many, of one slot each."),
+        options.cluster_file,
+        options.timeout(),
+        options.seed,
+    ):
+        function = option(function)
+    name = function.__name__.replace("_", "-")
+    return click.command(name, context_settings={"show_default": True})(function)
+
+
+@contextmanager
+def _recording(file: Path, notes: tuple[str, ...], **known: object) -> Iterator[Row]:
+    row: Row = {"engine": "tidegraph", "fault": "none", **known, "seconds": None, "correct": False}
+    for key, _, value in (note.partition("=") for note in notes):
+        row[key] = int(value) if value.isdigit() and key != "commit" else value
+    try:
+        yield row
+        row["correct"] = True
+    except Exception as error:
+        row["error"] = f"{type(error).__name__}: {error}"[:300]
+        raise
+    finally:
+        with file.open("a") as lines:
+            lines.write(json.dumps(row) + "\n")
+        click.echo({key: value for key, value in row.items() if key not in ("timeline", "deaths")})
+
+
+def _await_workers(client: Client, workers: int) -> None:
+    while sum(w.state == "active" for w in client.status().cluster.workers) < workers:
+        time.sleep(0.25)
+
+
+@contextmanager
+def _dask(address: str, workers: int) -> Iterator[Get]:
+    import distributed
+
+    with distributed.Client(address, timeout=60) as client:
+        client.wait_for_workers(workers)
+        gc.disable()
+        client.run_on_scheduler(gc.disable)
+        yield client.get
+
+
+@_command
+@options.tasks("2M")
+@options.shape
+@options.one("--width", int, "4000", "Of a stencil. It should be several times the slots.")
+@options.one("--size", options.size, "1kB", "Of each value.")
+@options.task_ms(100)
+@click.option("--dask", metavar="ADDRESS", help="Use this Dask distributed scheduler instead.")
+def fleet(
+    record: Path,
+    notes: tuple[str, ...],
+    workers: int,
+    cluster_file: str,
+    timeout: float,
+    seed: int,
+    tasks: int,
+    shape: str,
+    width: int,
+    size: int,
+    task_ms: float,
+    dask: str | None,
+) -> None:
+    """One graph. Run it on the scheduler's machine, to record the scheduler's use of its core."""
+    blank = Graph(seed, size=size, seconds=task_ms / 1000)
+    graph = stencil(blank, tasks, width) if shape == "stencil" else SHAPES[shape](blank, tasks)
+    expected, tasks = graph.serial_answer(), len(graph.tasks)
+    case = {"workers": workers, "tasks": tasks, "shape": shape, "task_ms": task_ms, "size": size}
+    with _recording(record, notes, **case) as row, ExitStack() as stack:
+        with deadline(timeout):
+            if dask:
+                row["engine"] = "dask"
+                get = stack.enter_context(_dask(dask, workers))
+            else:
+                client = stack.enter_context(Client(cluster_file, progress=False))
+                _await_workers(client, workers)
+                get = client.get
+            warm_up(get, workers)
+        if not dask:
+            stack.enter_context(lookout(cluster_file, row))
+        row["began"] = time.time()
+        click.echo("submitting", err=True)
+        with deadline(timeout):
+            row["seconds"] = timed_get(get, graph, expected)
+        row["slots_busy"] = tasks * graph.seconds / workers / row["seconds"]
+
+
+def _analyst(
+    cluster_file: str, start: Any, number: int, seed: int, tasks: int
+) -> Iterator[tuple[int, float]]:
+    shape = list(SHAPES.values())[number % len(SHAPES)]
+    graph = shape(Graph(seed + number), tasks)
+    expected = graph.serial_answer()
+    with Client(cluster_file, user=f"analyst-{number}", progress=False) as client:
+        start.wait()
+        yield len(graph.tasks), timed_get(client.get, graph, expected)
+
+
+@_command
+@options.one("--clients", int, "60", "Client processes, each a different user.")
+@options.tasks("100k")
+def fleet_crowd(
+    record: Path,
+    notes: tuple[str, ...],
+    workers: int,
+    cluster_file: str,
+    timeout: float,
+    seed: int,
+    clients: int,
+    tasks: int,
+) -> None:
+    """Many clients submit a zero-work graph each at the same moment, in all four shapes."""
+    with _recording(record, notes, workers=workers, clients=clients) as row, ExitStack() as stack:
+        stack.enter_context(deadline(timeout))
+        _await_workers(stack.enter_context(Client(cluster_file)), workers)
+        start = SPAWN.Barrier(clients + 1)
+        analysts = [
+            stack.enter_context(Child(_analyst, cluster_file, start, number, seed, tasks))
+            for number in range(clients)
+        ]
+        stack.enter_context(lookout(cluster_file, row))
+        start.wait()
+        row["began"] = time.time()
+        sizes, waits = zip(*(analyst.receive() for analyst in analysts), strict=True)
+        row["seconds"] = time.time() - row["began"]
+        row |= {"tasks": sum(sizes), "waits": [round(wait, 1) for wait in waits]}
+
+
+@_command
+@options.one("--keys", options.count, "40k", "How many values the holder has.")
+@options.one("--held", options.size, "4GB", "Their size together.")
+@options.one("--fault", click.Choice(FAULTS), "killed", "What happens to the holder.")
+def fleet_storm(
+    record: Path,
+    notes: tuple[str, ...],
+    workers: int,
+    cluster_file: str,
+    timeout: float,
+    seed: int,
+    keys: int,
+    held: int,
+    fault: str,
+) -> None:
+    """The storm, with the holder on this machine. Start the peers only when it asks for them."""
+    size, readers = held // keys // DIGEST_SIZE * DIGEST_SIZE, READERS_PER_PEER * workers
+    go = record.with_name(f"go-{seed}-{time.time_ns()}")
+    graph, expected = storm_graph(keys, size, readers, Path(os.devnull), go)
+    case = {"workers": workers + 1, "tasks": len(graph), "fault": f"holder {fault}"}
+    with _recording(record, notes, **case) as row, ExitStack() as stack:
+        stack.enter_context(deadline(timeout))
+        arguments = ["worker", "--cluster-file", cluster_file, f"--memory-limit={4 * held}"]
+        holder = subprocess.Popen([sys.executable, "-m", "tidegraph", *arguments]).pid
+        stack.callback(signal_tree, holder, signal.SIGKILL)
+        client = stack.enter_context(Client(cluster_file, progress=False))
+        job = client.submit(graph, [("reader", r) for r in range(readers)])
+        while job.progress().done < keys:
+            time.sleep(0.1)
+        if len(client.status().cluster.workers) > 1:
+            raise RuntimeError("peers joined before the holder had every key")
+        click.echo("start the peers", err=True)
+        _await_workers(client, workers + 1)
+        warm_up(client.get, workers)
+        stack.enter_context(lookout(cluster_file, row))
+
+        before = client.status()
+        pid = next(iter(before.driver.worker_pids.values()))
+        row["began"] = time.time()
+        await_serving(pid, held, go)
+        row["fault_at"] = time.time()
+        signal_tree(holder, FAULTS[fault])
+        while not (job.done() or client.status().cluster.deaths != before.cluster.deaths):
+            time.sleep(0.02)
+        row["fault_to_detection"] = time.time() - row["fault_at"]
+        while not (job.done() or job.progress().recomputed):
+            time.sleep(0.02)
+        row["fault_to_recomputation"] = time.time() - row["fault_at"]
+        require_right(list(job.result()) == expected)
+        row["seconds"] = time.time() - row["fault_at"]
+        heard = Counter(client.status().driver.received) - Counter(before.driver.received)
+        row["reports"] = {kind: heard[kind] for kind in _TASK_REPORTS}
