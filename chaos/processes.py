@@ -22,7 +22,7 @@ class Process:
         self.doomed = False  # its end would be no surprise
         roots = _ROOTS if module.startswith("chaos") else _ROOTS[:1]
         environment = os.environ | {
-            "PYTHONPATH": os.pathsep.join(roots),
+            "PYTHONPATH": os.pathsep.join([*roots, *_libraries()]),
             "TIDEGRAPH_SHARE_MEMORY": "0",
             "TMPDIR": str(folder / "tmp"),
             "OPENBLAS_NUM_THREADS": "1",
@@ -72,3 +72,9 @@ def is_running(process: psutil.Process) -> bool:
     with contextlib.suppress(psutil.NoSuchProcess):
         return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
     return False
+
+
+def _libraries() -> list[str]:
+    """Where our own environment finds its dependencies, if they are not installed."""
+    paths = os.environ.get("PYTHONPATH", "").split(os.pathsep)
+    return [path for path in paths if path and os.path.realpath(path) not in _ROOTS]
