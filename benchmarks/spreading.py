@@ -56,12 +56,13 @@ def _spread(workers: int, size: int, timeout: float) -> tuple[float, float]:
 @options.timeout()
 def spread(workers: list[int], size: int, timeout: float) -> Iterator[Row]:
     """Time for a value that every task reads to reach all workers, over the network path."""
-    seconds = {}
+    seconds, copies = {}, {}
     for count in workers:
-        seconds[count], copies = _spread(count, size, timeout)
-        yield {"workers": count, "seconds": seconds[count], "most copies sent by one": copies}
+        seconds[count], copies[count] = _spread(count, size, timeout)
+        yield {"workers": count, "seconds": seconds[count], "most sent by one": copies[count]}
     few, many = workers[0], workers[-1]
     # "About logarithmic" is read as within twice what doubling the holders each round would take.
     bound = 2 * math.log2(many) / math.log2(few)
     what = f"{many} workers over {few} (one sender would take {(many - 1) / (few - 1):g})"
     yield figure(what, seconds[many] / seconds[few], "<=", bound)
+    yield figure(f"{many} workers: most copies from one", copies[many], "<=", 2 * math.log2(many))

@@ -28,7 +28,7 @@ heap has shrunk.
 | 100 MB | 55-60 | 81-102 |
 
 So released segments are kept: up to an eighth of the memory limit or 1 GB, counted as in use, and
-freed after a second without a new batch or fetch. Each reader holds a shared `flock`, which a
+freed when they have found no use for two ticks of 0.2 s. Each reader holds a shared `flock`, which a
 mapping keeps alive after its descriptor is closed, and a segment is reused only by a process that
 wins the exclusive lock. A stamp at its start stops a late reader from taking the next value for
 the one it wanted.

@@ -37,4 +37,5 @@ also counts worse (1,095 against 204), since it cuts a block's halos as soon as 
 
 An anomaly from a climatology over the same axis held all 6,000 chunks, in our order and in Dask's:
 every chunk is needed both before and after the climatology. Only loading twice would avoid it,
-which is not safe in general, because a load need not give the same value again.
+which is not safe in general, because a load need not give the same value again. Where chunks
+do not span groups, each group can finish before the next begins: see [memory](memory.md).
