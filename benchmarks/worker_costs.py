@@ -56,7 +56,8 @@ class Chain:
             keys = list(dsk)[start : start + batch]
             columns = (self.graph.tasks, self.graph.names, self.graph.inputs)
             self.batches.append([[column[key] for key in keys] for column in columns])
-        self.cookbook = Cookbook(unpack_preamble(self.graph.preamble)[0], self.graph.blobs.get)
+        preamble, _ = unpack_preamble(self.graph.preamble)
+        self.cookbook = Cookbook(preamble, self.graph.blobs.get, lambda: 0)
 
     async def in_executor(self) -> None:
         bench, graph = self.bench, self.graph

@@ -54,7 +54,7 @@ class Run:
             assert chunk.first == len(self.values)
             assert (chunk.preamble is not None) == (chunk.first == 0)
             if chunk.preamble is not None:
-                self.cookbook = Cookbook(chunk.preamble, self.pull)
+                self.cookbook = Cookbook(chunk.preamble, self.pull, lambda: len(self.values))
             assert self.blobs.keys().isdisjoint(dict(chunk.blobs))
             self.blobs.update(chunk.blobs)
             start = 0

@@ -112,4 +112,4 @@ def test_an_undecodable_literal_is_told_apart_from_a_failed_pull():
     graph = {"a": (functools.partial(len, np.zeros(9000)),)}
     (chunk,) = compile_graph(graph, "a").recipes()
     with pytest.raises(ConnectionError):
-        Cookbook(chunk.preamble, refuse).run(chunk.data, [])
+        Cookbook(chunk.preamble, refuse, lambda: 0).run(chunk.data, [])

@@ -65,12 +65,16 @@ class Connection:
         """The session, once its link is up. Raises ``SchedulerUnavailable``."""
         if self._closed:
             raise ClusterError("the client is closed")
-        if os.getpid() != self._pid:
-            raise ClusterError("a client cannot be used in a forked process: make another there")
+        self.refuse_forks()
         while (session := self._session) is None or not self._linked.is_set():
             if isinstance(self._trouble, Rejected) or not patience.wait(self._linked):
                 raise self.unavailable()
         return session
+
+    def refuse_forks(self) -> None:
+        """A forked process has no background thread, so it would wait for ever."""
+        if os.getpid() != self._pid:
+            raise ClusterError("a client cannot be used in a forked process: make another there")
 
     def unavailable(self) -> SchedulerUnavailable:
         why = self._trouble or f"no answer within {PATIENCE:g} s"

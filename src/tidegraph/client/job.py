@@ -85,6 +85,7 @@ class Job:
     def cancel(self) -> bool:
         """Stop its tasks and free its values. Returns False if it had already ended."""
         flight = self._flight
+        self._connection.refuse_forks()
         self._connection.post(flight.cancel)
         flight.settled.wait()
         if flight.detached:  # nothing else would end it if this process exited now
@@ -122,6 +123,8 @@ class Job:
     def wait(self, timeout: float | None = None) -> None:
         """Like ``result``, but without unpickling the answer."""
         flight = self._flight
+        if not self.done():
+            self._connection.refuse_forks()
         try:
             ended = self._watch(timeout)
         except KeyboardInterrupt:

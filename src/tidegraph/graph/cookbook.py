@@ -1,8 +1,9 @@
 """Run one graph's recipes in an executor. Neither dask nor numpy is imported unless they use it.
 
 Only objects that cannot change are kept decoded between tasks. Any other literal is decoded
-afresh for each use, so that a task may mutate its arguments. Functions count as unchanging: what
-they keep in their globals and closures lasts as long as it would in an imported module.
+afresh for each use, so that a task may mutate its arguments. A function that several tasks call
+counts as unchanging, like one in an imported module. A closure that only one task calls is decoded
+for each run, so a rerun cannot see what the last run did to it.
 """
 
 import functools
@@ -49,11 +50,16 @@ class Cookbook:
 
     ``pull(blob_id)`` blocks until it can return that blob. Whatever it raises passes through
     ``run`` unwrapped, and may follow user code of the same task if the task is fused.
+    ``task()`` says which task is running.
     """
 
-    def __init__(self, preamble: bytes, pull: Callable[[int], Blob]) -> None:
+    def __init__(
+        self, preamble: bytes, pull: Callable[[int], Blob], task: Callable[[], int]
+    ) -> None:
         self._preamble: list[bytes] = marshal.loads(preamble)
         self._pull = pull
+        self._task = task
+        self._first_callers: dict[int, int] = {}  # of closures, by reference
         self._constants: dict[int, Any] = {}  # by reference
         self._blobs: OrderedDict[int, tuple[Any, int]] = OrderedDict()  # parsed, and their sizes
         self._cached_bytes = 0
@@ -120,7 +126,7 @@ class Cookbook:
         if form == op.PROTECTED:
             with once.permitted():
                 return self.run(body, inputs)
-        return self.run(self.shared(body, keep=False), inputs)
+        return self.run(self.copy(body), inputs)
 
     def _evaluate(self, expression: list[Any], variables: list[Any]) -> Any:
         operation = expression[0]
@@ -167,14 +173,24 @@ class Cookbook:
     def _routine(self, reference: int) -> Any:
         steps = self._constants.get(reference)
         if steps is None:
-            steps = self._constants[reference] = marshal.loads(self.shared(reference, keep=False))
+            steps = self._constants[reference] = marshal.loads(self.copy(reference))
         return steps
 
-    def shared(self, reference: int, *, keep: bool = True) -> Any:
+    def shared(self, reference: int) -> Any:
         """The object behind a reference: a private copy, unless it cannot be changed."""
         value = self._constants.get(reference)
         if value is not None:
             return value
+        value = self.copy(reference)
+        is_data = reference & op.WHOLE == op.WHOLE and not callable(value)
+        if not is_data and self._may_keep(reference, value):
+            if len(self._constants) >= _CACHE_OBJECTS:
+                self._constants.clear()
+            self._constants[reference] = value
+        return value
+
+    def copy(self, reference: int) -> Any:
+        """The object behind a reference, decoded anew."""
         page, index = reference >> op.PAGE_BITS, reference & op.WHOLE
         if index == op.WHOLE:
             encoded = self._blob(page, _for_many_readers)
@@ -182,12 +198,17 @@ class Cookbook:
                 encoded = encoded.private_view()
         else:
             encoded = (self._blob(page, marshal.loads) if page else self._preamble)[index]
-        value = self._decode(encoded)
-        if keep and _is_constant(value) and (index != op.WHOLE or callable(value)):
-            if len(self._constants) >= _CACHE_OBJECTS:
-                self._constants.clear()
-            self._constants[reference] = value
-        return value
+        return self._decode(encoded)
+
+    def _may_keep(self, reference: int, value: Any) -> bool:
+        if _is_constant(value, closures=False):
+            return True
+        if not _is_constant(value, closures=True):
+            return False
+        if len(self._first_callers) >= _CACHE_OBJECTS:
+            self._first_callers.clear()
+        task = self._task()
+        return self._first_callers.setdefault(reference, task) != task
 
     def _decode(self, encoded: Blob) -> Any:
         outer, _decoding.cookbook = getattr(_decoding, "cookbook", None), self
@@ -224,6 +245,17 @@ def load_shared(reference: int) -> Any:
     return _decoding.cookbook.shared(reference)
 
 
+def load_copy(reference: int, _serial: int) -> Any:
+    """Stands for a closure that looks like an earlier one, but whose state is its own."""
+    return _decoding.cookbook.copy(reference)
+
+
+def has_state(function: types.FunctionType) -> bool:
+    """Whether calling it could change it, other than through its globals."""
+    defaults = (*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values())
+    return bool(function.__closure__) or not ATOMS.issuperset(map(type, defaults))
+
+
 def _selects(function: Any) -> bool:
     chunks = sys.modules.get("dask.array.chunk")
     return function is operator.getitem or function is getattr(chunks, "getitem", None)
@@ -235,20 +267,23 @@ def _is_literal(expression: Any) -> bool:
     return expression[0] in (op.TUPLE, op.LIST) and all(map(_is_literal, expression[1:]))
 
 
-def _is_constant(value: Any) -> bool:
+def _is_constant(value: Any, closures: bool) -> bool:
+    """``closures`` says whether a function with state of its own counts."""
     kind = type(value)
-    if kind in ATOMS or kind is types.FunctionType or isinstance(value, type):
+    if kind in ATOMS or isinstance(value, type):
         return True
+    if kind is types.FunctionType:
+        return closures or not has_state(value)
     if kind is tuple or kind is frozenset:
-        return all(map(_is_constant, value))
+        return all(_is_constant(item, closures) for item in value)
     if kind is types.BuiltinFunctionType:  # which includes bound methods, such as ``[].pop``
         return value.__self__ is None or isinstance(value.__self__, types.ModuleType | type)
     if kind is functools.partial:
-        return _is_constant((value.func, value.args, *value.keywords.values()))
+        return _is_constant((value.func, value.args, *value.keywords.values()), closures)
     if kind is slice:
-        return _is_constant((value.start, value.stop, value.step))
+        return _is_constant((value.start, value.stop, value.step), closures)
     if kind.__name__ == "Compose" and kind.__module__.endswith("toolz.functoolz"):
-        return _is_constant((value.first, value.funcs))  # every step of an array's reduction
+        return _is_constant((value.first, value.funcs), closures)  # a step of an array's reduction
     if kind.__module__ == "numpy.dtypes":
         return value.names is None  # the fields of a structured type can be renamed
     return kind.__module__ == "numpy" and kind.__name__ in ("ufunc", "_ArrayFunctionDispatcher")

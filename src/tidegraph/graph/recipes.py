@@ -22,6 +22,7 @@ _MAX_CHUNK: Final = 4096
 _MAX_BLOB_BYTES: Final = 16 << 20  # a chunk ends early rather than gather more than this
 _MARSHAL: Final = 2  # later formats spend time looking for repeated objects
 
+_STRINGS: Final = (str, bytes)
 _IDENTITY: Final = marshal.dumps((op.EXPRESSION, [op.VARIABLE, 0]), _MARSHAL)
 
 
@@ -80,10 +81,13 @@ class _Writer:
                     reference = references.get(id(call[0]))
                     if reference is not None:
                         call[0] = reference
-                        recipe = dumps(call, _MARSHAL)
-                        if len(recipe) <= _MAX_RECIPE:
-                            recipes.append(recipe)
-                            continue
+                        try:
+                            recipe = dumps(call, _MARSHAL)
+                            if len(recipe) <= _MAX_RECIPE:
+                                recipes.append(recipe)
+                                continue
+                        except ValueError:  # a string of over 2 GB
+                            pass
                 recipes.append(self._write_slowly(node, slots[start:end]))
                 if self.shelf.pending_bytes > _MAX_BLOB_BYTES:
                     break
@@ -98,8 +102,13 @@ class _Writer:
         if call:
             function = call[0]
             call[0] = self._references[id(function)] = self.shelf.share(function)
-            recipe = marshal.dumps(call, _MARSHAL)
-            if len(recipe) > _MAX_RECIPE:  # its long strings may be in many other tasks too
+            recipe = b""
+            if any(type(part) in _STRINGS and len(part) > _MAX_RECIPE for part in call):
+                # The fast path would copy that string for each task, only to find it too long.
+                del self._references[id(function)]
+            else:
+                recipe = marshal.dumps(call, _MARSHAL)
+            if not 0 < len(recipe) <= _MAX_RECIPE:  # its literals may be in many other tasks too
                 recipe = marshal.dumps((op.EXPRESSION, self._spell_out(node, call)), _MARSHAL)
         elif node in scan.imports:
             return _IDENTITY

@@ -7,14 +7,15 @@ Small things on the shelf are packed into pages, so that one pull fetches many.
 
 import functools
 import marshal
+import pickle
 import types
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 from xxhash import xxh3_128
 
 from tidegraph.graph import blobs
 from tidegraph.graph import instructions as op
-from tidegraph.graph.cookbook import load_shared
+from tidegraph.graph.cookbook import has_state, load_copy, load_shared
 from tidegraph.values.arrays import is_plain
 from tidegraph.values.codec import SCALARS, Parts, ValuePickler, encode
 
@@ -84,7 +85,13 @@ class Shelf:
         """Put an object on the shelf, unless it is there already, and return its reference."""
         reference = self._references.get(id(value))
         if reference is None:
-            reference = self._references[id(value)] = self._put(self._encode(value))
+            encoded = self._encode(value)
+            known = len(self._by_content)
+            reference = self._put(encoded)
+            is_twin = len(self._by_content) == known
+            if is_twin and type(value) is types.FunctionType and has_state(value):
+                reference = self._put(pickle.dumps(_Twin(reference, known), 5))
+            self._references[id(value)] = reference
         return reference
 
     def store(self, data: bytes) -> int:
@@ -125,6 +132,16 @@ class Shelf:
     def _next_blob_id(self) -> int:
         self._blob_count += 1
         return blobs.object_blob_id(self._blob_count)
+
+
+class _Twin(NamedTuple):
+    """Two closures with equal contents are sent once, but must not become one function."""
+
+    original: int
+    serial: int
+
+    def __reduce__(self) -> Any:
+        return load_copy, tuple(self)
 
 
 class _Pickler(ValuePickler):

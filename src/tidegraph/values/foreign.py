@@ -1,8 +1,17 @@
-"""Pickle a few library objects that refuse to be, but that Dask graphs often hold."""
+"""Pickle a few library objects that Dask graphs often hold, and that pickle badly or never."""
 
 import functools
 import gc
-from typing import Any
+import pkgutil
+import sys
+from typing import Any, Final
+
+# ``random.random`` and ``numpy.random.normal`` are methods of one generator in each process. Given
+# a copy of the client's, every task would draw the same numbers.
+_SHARED_GENERATORS: Final = {
+    "Random": ("random", "_inst"),
+    "RandomState": ("numpy.random.mtrand", "_rand"),
+}
 
 
 def reduce_foreign(obj: Any) -> Any:
@@ -16,6 +25,10 @@ def reduce_foreign(obj: Any) -> Any:
             function = next(filter(callable, gc.get_referents(obj)))
             named = {} if obj.identity is None else {"identity": obj.identity}
             return functools.partial(numpy.frompyfunc, **named), (function, obj.nin, obj.nout)
+    elif kind.__name__ in _SHARED_GENERATORS:
+        module, name = _SHARED_GENERATORS[kind.__name__]
+        if obj is getattr(sys.modules.get(module), name, None):
+            return pkgutil.resolve_name, (f"{module}:{name}",)
     elif kind.__module__ == "h5py._hl.dataset" and kind.__name__ == "Dataset":
         file = obj.file
         if file.mode == "r" and file.driver == "sec2":  # an ordinary file, which nobody changes

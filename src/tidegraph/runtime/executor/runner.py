@@ -176,7 +176,8 @@ class Runner:
             preamble, environment = unpack_preamble(graph.preamble)
             name = graph.id
             modules = self._switchboard.open(environment, lambda: self._pull(name, MODULES_BLOB))
-            graph.opened = Cookbook(preamble, lambda blob: self._pull(name, blob)), modules
+            cookbook = Cookbook(preamble, lambda blob: self._pull(name, blob), lambda: self._task)
+            graph.opened = cookbook, modules
         self._switchboard.switch(graph.opened[1])
         return graph.opened[0]
 
