@@ -34,6 +34,7 @@ VICTIMS_TRIED: Final = 4
 # Past this much held data for each slot, roots may not run far ahead of the oldest active task.
 ROOT_BYTES_PER_SLOT: Final = 128 << 20
 ROOT_LEAD_PER_SLOT: Final = 4
+QUICK_MICROS: Final = 500  # for slower tasks, a round trip matters less than an even spread
 FAMILY_SIZE: Final = 4
 _EDGES_PER_UNIT: Final = 16
 _MESSAGE_UNITS: Final = 12  # building and sending an ``Assign`` costs as much as this many tasks
@@ -127,6 +128,43 @@ class Filling:
 
         self.ahead, self.micros = ahead, micros
         return taken
+
+    def take_readers(self) -> None:
+        """Fill the room that is left with tasks that wait only for those taken so far.
+
+        Where few tasks are ready at a time, as in a stencil, this turns a message for each layer
+        into one for a wedge of many layers.
+        """
+        s, w, g, tasks = self.s, self.w, self.g, self.tasks
+        state, missing, holder, assignment = g.state, g.missing, g.holder, g.assignment
+        readers, reader_start, estimates, group = g.readers, g.reader_start, g.estimates, g.group
+        count = before = len(tasks)
+        micros, base = self.micros, s.last_assignment + 1
+        at_most = min(s.runs_per_slot * w.slots - w.load.runs, s.budget)
+        window = s.window(w) - w.load.micros
+        me, spooled, charged, careful = w.id, g.spooled, g.charged, self.careful
+        unmet: dict[int, int] = {}
+        for task in tasks:  # which grows
+            if count >= at_most or micros >= window:
+                break
+            start, end = reader_start[task], reader_start[task + 1]
+            if end - start >= replicas.HOT_READERS:
+                continue
+            for reader in readers[start:end]:
+                unmet[reader] = left = unmet.get(reader, missing[reader]) - 1
+                if left or state[reader] != WAITING or reader >= spooled:
+                    continue
+                if (careful or g.flags[reader] or g.needs_memory) and not self._can_follow(reader):
+                    continue
+                state[reader] = AHEAD
+                holder[reader] = me
+                assignment[reader] = base + count
+                charged[reader] = cost = estimates[group[reader]] or g.typical
+                micros += cost
+                count += 1
+                tasks.append(reader)
+        self.ahead += count - before
+        self.micros = micros
 
     def _send_for_review(self, task: int) -> None:
         """Its lost inputs will be remade now. That is billed, and rationed, like assigning them."""
@@ -286,6 +324,9 @@ def fill(s: SchedulerState, w: Worker, g: Graph, limit: int) -> int:
     if limit > 0 and g.local and (not filling.tasks or len(filling.tasks) < w.slots - w.load.runs):
         _steal(filling, limit)
     if filling.tasks:
+        scarce = g.unassigned() < s.slots * s.runs_per_slot // 4
+        if scarce and not g.bulky and 0 < g.typical <= QUICK_MICROS:
+            filling.take_readers()
         filling.send()
     return len(filling.tasks)
 

@@ -156,7 +156,8 @@ def start_runs(w: WorkerState) -> None:
 
 def _take_batch(w: WorkerState, lane: Lane, share: int) -> dict[int, Run]:
     """Take up to ``share`` ready runs, each followed by readers that the batch makes ready."""
-    runs, ready, limit = w.runs, lane.ready, lane.batch_limit
+    runs, values, ready, limit = w.runs, w.values, lane.ready, lane.batch_limit
+    unmet: dict[int, int] = {}
     batch: dict[int, Run] = {}
     while ready and share and len(batch) < limit:
         run = runs.get(ready[0][1])
@@ -169,17 +170,27 @@ def _take_batch(w: WorkerState, lane: Lane, share: int) -> dict[int, Run]:
         if run.flags & _SOLITARY:
             break
         share -= 1
-        # The scheduler numbers a reader that it assigns ahead right after its last input.
-        while (
-            len(batch) < limit
-            and (run := runs.get(run.name + 1)) is not None
-            and run.state == GATHERING
-            and run.missing <= len(batch)
-            and not run.flags & _SOLITARY
-            and run.missing == sum([value.name in batch for value in run.inputs])
-        ):
-            batch[run.name] = run
+        if run.name in values:
+            _add_readers(w, run, batch, unmet, limit)
     return batch
+
+
+def _add_readers(
+    w: WorkerState, run: Run, batch: dict[int, Run], unmet: dict[int, int], limit: int
+) -> None:
+    """``unmet`` counts, for each reader seen, the inputs that are neither here nor in the batch."""
+    makers = [run]
+    while makers:
+        result = w.values.get(makers.pop().name)
+        if result is None:
+            continue
+        for name, reader in result.readers.items():
+            unmet[name] = left = unmet.get(name, reader.missing) - 1
+            if not left and reader.state == GATHERING and not reader.flags & _SOLITARY:
+                if len(batch) >= limit:
+                    return
+                batch[name] = reader
+                makers.append(reader)
 
 
 def _execute(w: WorkerState, slot: Slot, batch: dict[int, Run]) -> None:
