@@ -9,6 +9,9 @@ from tidegraph.protocol.views import ClusterView, GraphView, TaskView, UserView,
 
 _INPUTS_EXAMINED: Final = 10_000
 _INPUTS_SHOWN: Final = 5
+_FEW_IDLE: Final = 8  # fewer than one worker in this many
+_GATHERINGS_PER_WINDOW: Final = 40
+_LONGEST_GATHERING: Final = 0.01
 
 _REASONS: Final = {
     tasks.WAITING: "it waits for inputs that do not exist yet",
@@ -49,6 +52,13 @@ def owner(s: SchedulerState, graph: int) -> str | None:
 
 def is_responsive(s: SchedulerState, worker: int) -> bool:
     return worker in s.workers and bool(s.responsive[worker])
+
+
+def leisure(s: SchedulerState) -> float:
+    """Seconds for which reports can gather before a step, at little risk of a slot running dry."""
+    if _FEW_IDLE * len(s.idle) >= len(s.accepting):
+        return 0.0
+    return min(s.window_micros / _GATHERINGS_PER_WINDOW / 1e6, _LONGEST_GATHERING)
 
 
 def explain(s: SchedulerState, graph: int, task: int) -> TaskView | None:

@@ -76,6 +76,7 @@ class Driver:
         self._started = time.monotonic()
         self._steps = 0
         self._turn_due = False
+        self._gather_until = 0.0
         self._wake_at = math.inf
         self._alarm: asyncio.TimerHandle | None = None
         self._alarm_at = math.inf
@@ -136,8 +137,12 @@ class Driver:
                 self._forget(data.id)
 
     def _turn_soon(self) -> None:
-        if not self._turn_due:
-            self._turn_due = True
+        if self._turn_due:
+            return
+        self._turn_due = True
+        if (wait := self._gather_until - time.monotonic()) > _TIMER_GRAIN:
+            self._loop.call_later(wait, self._turn)
+        else:
             self._loop.call_soon(self._turn)
 
     def _turn(self) -> None:
@@ -157,6 +162,10 @@ class Driver:
             logger.critical("the scheduler's core failed; its event log can reproduce this")
             self.stopped.set_exception(error)
             return
+        # A step costs as much as several reports. While a large cluster has work queued, reports
+        # that trickle in are left to gather, unless there is already more to do.
+        unhurried = not (self.inbox or self._wake_at <= now)
+        self._gather_until = now + views.leisure(self.core) if unhurried else 0.0
         self._set_alarm(now)
         for action in actions:
             try:
