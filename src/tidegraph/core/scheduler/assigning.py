@@ -12,7 +12,7 @@ from bisect import bisect_left
 from heapq import heappop
 from typing import Final
 
-from tidegraph.core.scheduler import bulk, fairness, repair, replicas
+from tidegraph.core.scheduler import fairness, orders, repair, replicas
 from tidegraph.core.scheduler.bulk import view
 from tidegraph.core.scheduler.finishing import OVERHEAD_MICROS, is_shared
 from tidegraph.core.scheduler.graph import (
@@ -248,57 +248,23 @@ class Filling:
     def send(self) -> None:
         s, w, g, tasks = self.s, self.w, self.g, self.tasks
         s.introduce(w, g)
-        if len(tasks) >= s.settings.bulk // 4 or not g.wide.isdisjoint(tasks):
-            index, numbers = bulk.rows(g.input_start, g.inputs, bulk.ints(tasks))
-            edges, counts = index.tolist(), numbers.tolist()
-            names, holders, sizes = (
-                view(column).take(index).tolist() for column in (g.assignment, g.holder, g.size)
-            )
+        message = Assign(g.id, s.last_assignment + 1, tasks, [], [], [], [], [])
+        if g.spreading:  # the copies that this orders decide who may be served next
+            orders.complete(s, g, [(w, message)])
         else:
-            edges, counts, names, holders, sizes = [], [], [], [], []
-            for task in tasks:
-                row = g.inputs[g.input_start[task] : g.input_start[task + 1]]
-                counts.append(len(row))
-                edges += row
-            for x in edges:
-                names.append(g.assignment[x])
-                holders.append(g.holder[x])
-                sizes.append(g.size[x])
-        if g.copies and (copied := list(filter(g.copies.__contains__, edges))):
-            chosen = {x: replicas.source_for(s, g, x, w) for x in dict.fromkeys(copied)}
-            holders = list(map(chosen.get, edges, holders))
-        flags = list(map(g.flags.__getitem__, tasks))
-        message = Assign(g.id, s.last_assignment + 1, tasks, flags, counts, names, holders, sizes)
-        if g.imports:
-            _fill_in_imports(s, w, g, message)
+            s.blank_orders.setdefault(g.id, []).append((w, message))
         s.outbox(w.id).append(message)
 
         if not w.load.runs:
             w.progress_at = s.now
         s.last_assignment += len(tasks)
-        s.budget -= _MESSAGE_UNITS + len(tasks) + len(edges) // _EDGES_PER_UNIT
+        edges = len(tasks) * len(g.inputs) // len(g.state)
+        if g.wide:
+            starts = g.input_start
+            edges += sum([starts[task + 1] - starts[task] for task in g.wide.intersection(tasks)])
+        s.budget -= _MESSAGE_UNITS + len(tasks) + edges // _EDGES_PER_UNIT
         s.charge(w, g, len(tasks), self.ahead, self.micros)
         fairness.charge(s, g, self.micros)
-
-
-def _fill_in_imports(s: SchedulerState, w: Worker, g: Graph, message: Assign) -> None:
-    position = 0
-    for index, task in enumerate(message.tasks):
-        edges = list(g.inputs_of(task))
-        if task in g.imports:
-            message.input_counts[index] = 1
-            for column in (message.inputs, message.holders, message.sizes):
-                column.insert(position, NO_WORKER)
-            edges = [task]
-        for x in edges:
-            if x in g.links or x == task:
-                source, output = g.imports[x]
-                source.sealed.add(output)
-                holders = replicas.sources(s, source, output)
-                message.inputs[position] = source.assignment[output]
-                message.holders[position] = w.id if w.id in holders else holders[0]
-                message.sizes[position] = source.size[output]
-            position += 1
 
 
 def fill(s: SchedulerState, w: Worker, g: Graph, limit: int) -> int:

@@ -14,6 +14,7 @@ from tidegraph.core.scheduler import (
     gate,
     lifecycle,
     membership,
+    orders,
     repair,
     setbacks,
 )
@@ -151,6 +152,8 @@ class SchedulerCore(SchedulerState):
             lifecycle.settle(self)
         self.held_back = False
         dispatch.dispatch(self)
+        if self.blank_orders:
+            orders.complete_all(self)
         dispatch.balance(self)
 
     def _repair_some(self) -> None:

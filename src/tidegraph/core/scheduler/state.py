@@ -5,7 +5,15 @@ from typing import Final
 
 from tidegraph.core.scheduler.bulk import StateColumn
 from tidegraph.core.scheduler.graph import Graph, Load, User
-from tidegraph.protocol.control import Peer, Peers, Release, Replicate, SchedulerMessage, Status
+from tidegraph.protocol.control import (
+    Assign,
+    Peer,
+    Peers,
+    Release,
+    Replicate,
+    SchedulerMessage,
+    Status,
+)
 from tidegraph.protocol.jobs import Ending, GraphFailed, JobMessage
 from tidegraph.protocol.scheduler_io import (
     ForgetGraph,
@@ -122,6 +130,7 @@ class SchedulerState:
         # What the current step has decided so far.
         self.budget = 0
         self.held_back = False  # a worker with room was refused a task that it may get later
+        self.blank_orders: dict[int, list[tuple[Worker, Assign]]] = {}  # by graph
         self.gone: list[int] = []
         self.reachability_changed = False
         self.admission_due = False

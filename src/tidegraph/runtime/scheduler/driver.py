@@ -20,6 +20,7 @@ from tidegraph.net.connections import Listener
 from tidegraph.net.handshake import Door, Identity
 from tidegraph.net.sessions import Sessions
 from tidegraph.net.tls import listening_context
+from tidegraph.protocol.control import Release
 from tidegraph.protocol.names import split_graph_id
 from tidegraph.protocol.scheduler_io import (
     Dismiss,
@@ -40,10 +41,14 @@ from tidegraph.runtime.scheduler.members import Members
 from tidegraph.runtime.scheduler.outbox import Rotation
 from tidegraph.runtime.scheduler.relay import Relay
 from tidegraph.runtime.scheduler.stalls import StallMeter
+from tidegraph.runtime.scheduler.workers import WorkerSession
 
 logger = logging.getLogger(__name__)
 
 _TIMER_GRAIN = 0.001  # the loop's timers count whole milliseconds
+# In a step with this much to send, a lone ``Release`` waits a little for company.
+_BUSY_INSTRUCTIONS = 48
+_POSTPONE_SECONDS = 0.1
 
 
 class Driver:
@@ -75,6 +80,7 @@ class Driver:
         self._stalls = StallMeter()
         self._started = time.monotonic()
         self._steps = 0
+        self._postponing: set[WorkerSession] = set()
         self._turn_due = False
         self._gather_until = 0.0
         self._wake_at = math.inf
@@ -176,10 +182,19 @@ class Driver:
     def _carry_out(self, instructions: list[SchedulerInstruction]) -> None:
         # A session may have ended while the stimulus that says so is still in the inbox.
         workers, clients = self.members.workers, self.members.clients
+        busy = len(instructions) >= _BUSY_INSTRUCTIONS
         for instruction in instructions:
             if type(instruction) is ToWorker:
-                if (worker := workers.get(instruction.worker)) is not None:
-                    worker.forward(instruction.messages)
+                messages = instruction.messages
+                if (worker := workers.get(instruction.worker)) is None:
+                    continue
+                if busy and len(messages) == 1 and type(messages[0]) is Release:
+                    if not self._postponing:
+                        self._loop.call_later(_POSTPONE_SECONDS, self._send_postponed)
+                    self._postponing.add(worker)
+                    worker.postpone(messages)
+                else:
+                    worker.forward(messages)
                 continue
             match instruction:
                 case WakeAt():
@@ -194,6 +209,10 @@ class Driver:
                     workers[instruction.worker].dismiss(instruction.reason)
                 case Expel() if instruction.client in clients:
                     clients[instruction.client].end(instruction.reason)
+
+    def _send_postponed(self) -> None:
+        while self._postponing:
+            self._postponing.pop().forward([])
 
     def _forget(self, graph: int) -> None:
         self.graphs.forget(graph)

@@ -70,6 +70,7 @@ class WorkerSession(Party):
         self.hello = hello
         self.counters: dict[str, int] = {}
         self._dismissed = False
+        self._postponed: list[Record] = []
         self._always_refuses = False  # if so, a probe would mistake a broken link for a death
         self._probe: asyncio.Task[None] | None = asyncio.create_task(self._try_port())
 
@@ -142,9 +143,13 @@ class WorkerSession(Party):
 
     # From the core.
 
+    def postpone(self, releases: list[SchedulerMessage]) -> None:
+        """Let these wait for the next ``forward``, which saves a system call."""
+        self._postponed += releases
+
     def forward(self, messages: list[SchedulerMessage]) -> None:
         graphs = self.driver.graphs
-        outgoing: list[Record] = []
+        outgoing, self._postponed = self._postponed, []
         for message in messages:
             if type(message) is Assign or type(message) is Replicate:
                 data = graphs.get(message.graph)
@@ -161,7 +166,8 @@ class WorkerSession(Party):
             elif type(message) is DropGraph and (data := graphs.get(message.graph)) is not None:
                 data.briefed.discard(self.id)
             outgoing.append(message)
-        self.send(outgoing)
+        if outgoing:
+            self.send(outgoing)
 
     def dismiss(self, reason: str) -> None:
         self._dismissed = True
