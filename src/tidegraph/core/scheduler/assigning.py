@@ -19,6 +19,7 @@ from tidegraph.core.scheduler.graph import (
     AHEAD,
     ASSIGNED,
     DONE,
+    READY,
     UNCHECKED,
     WAITING,
     Graph,
@@ -35,6 +36,7 @@ VICTIMS_TRIED: Final = 4
 ROOT_BYTES_PER_SLOT: Final = 128 << 20
 ROOT_LEAD_PER_SLOT: Final = 4
 QUICK_MICROS: Final = 500  # for slower tasks, a round trip matters less than an even spread
+RESERVED_ROOTS: Final = 128
 FAMILY_SIZE: Final = 4
 _EDGES_PER_UNIT: Final = 16
 _MESSAGE_UNITS: Final = 12  # building and sending an ``Assign`` costs as much as this many tasks
@@ -283,10 +285,15 @@ def fill(s: SchedulerState, w: Worker, g: Graph, limit: int) -> int:
             limit -= filling.take(heap, 0, limit)
         if filling.spent:
             limit = 0
+    if limit > 0 and g.next_root < len(g.roots):
+        roots_end = _roots_end(s, g)
+        if not local and _reserve_roots(s, w, g, roots_end):
+            local = g.local[w.id]
+            limit -= filling.take(local, 0, limit)
+        else:
+            limit -= filling.take(None, roots_end, limit)
     if local is not None and not local:
         del g.local[w.id]
-    if limit > 0 and g.next_root < len(g.roots):
-        limit -= filling.take(None, _roots_end(s, g), limit)
     if limit > 0 and g.local and (not filling.tasks or len(filling.tasks) < w.slots - w.load.runs):
         _steal(filling, limit)
     if filling.tasks:
@@ -308,6 +315,24 @@ def _take_oversized(filling: Filling) -> int:
             return taken
     filling.s.held_back = True
     return 0
+
+
+def _reserve_roots(s: SchedulerState, w: Worker, g: Graph, roots_end: int) -> bool:
+    """Give a worker first refusal of a run of roots, when its window holds only a few of them.
+
+    Neighbouring roots share readers. Dealt out singly, each reader would fetch every input from a
+    different peer. Large values are left to ``_has_sibling``, as a run of them would cost memory.
+    """
+    count = min(RESERVED_ROOTS, (roots_end - g.next_root) // (FAMILY_SIZE * s.slots))
+    if g.bulky or count * g.typical <= s.window(w):
+        return False
+    roots = g.roots[g.next_root : g.next_root + count].tolist()
+    for root in roots:
+        g.state[root] = READY
+    g.local[w.id] = roots  # in order, and so a heap
+    g.next_root += count
+    g.queued += count
+    return True
 
 
 def _roots_end(s: SchedulerState, g: Graph) -> int:

@@ -53,6 +53,7 @@ TASK_TABLE: Final = Table(
         (ROOT, ASSIGNED): "its turn comes",
         (ROOT, UNCHECKED): "an import that is an output",
         (ROOT, DONE): "an import that only stands for its source",
+        (ROOT, READY): "set aside for a worker",
         (WAITING, READY): "last input finishes",
         (WAITING, AHEAD): "its worker is making its last inputs",
         (WAITING, PARKED): "an input's holder is silent",
