@@ -65,6 +65,16 @@ def test_dataframe_shuffles_and_joins(client):
     assert len(frame.merge(frame, on="k").compute()) == len(expected.merge(expected, on="k"))
 
 
+def test_a_failure_next_to_a_shuffle_names_its_own_task(client):
+    def spoil(part):
+        raise ValueError("spoilt")
+
+    spoilt = dd.from_pandas(table(), npartitions=3).map_partitions(spoil, meta=table())
+    with pytest.raises(ValueError, match="spoilt") as raised:
+        spoilt.shuffle("k").compute()
+    assert raised.value.key[0].startswith("spoil-")
+
+
 def test_bag_shuffles(client):
     groups = db.range(30, npartitions=4).groupby(lambda n: n % 3).compute()
     assert {k: sorted(v) for k, v in groups} == {k: list(range(k, 30, 3)) for k in range(3)}

@@ -18,6 +18,7 @@ class Source(NamedTuple):
     annotations: Annotations
     is_expression: bool
     fusion: Fusion = Fusion()
+    is_dataframe: bool = False
 
     def replacing(self, replacements: Mapping[Hashable, Mapping[Hashable, Any]]) -> "Source":
         """With some tasks each replaced by several, which inherit its annotations."""
@@ -45,7 +46,7 @@ def materialize(dsk: Any, keys: Any) -> Source:
     parts = _layered_parts(dsk)
     if parts is None:
         graph = dsk.__dask_graph__()
-        return Source(ensure_dict(graph), _dataframe_annotations(dsk, graph), True)
+        return Source(ensure_dict(graph), _dataframe_annotations(dsk, graph), True, Fusion(), True)
     layered = list(map(_layered_graph, parts))
     if any(_honoured(layer.annotations) for part in layered for layer in part.layers.values()):
         graph = _keeping_annotations(parts, keys)

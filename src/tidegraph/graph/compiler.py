@@ -42,6 +42,9 @@ def compile_graph(dsk: Any, keys: Any, *, finalize_locally: bool = True) -> "Com
         source = adapter.materialize(dsk, keys)
         finalizers = adapter.finalizers(source, keys) if finalize_locally else {}
         wanted, answer = plan_answer(keys, finalizers)
+        # Annotations and marked functions speak of single tasks, which fusing would blur.
+        if source.is_dataframe and not source.annotations and not once.in_use():
+            source = _with_chains_fused(source, wanted)
         while True:  # twice at most, since replaced writes share nothing
             scan = Scan(source.graph)
             roots = scan.find(wanted)
@@ -50,6 +53,13 @@ def compile_graph(dsk: Any, keys: Any, *, finalize_locally: bool = True) -> "Com
             if not replacements:
                 return CompiledGraph(scan, nodes, edges, number, number[roots], answer, source)
             source = source.replacing(replacements)
+
+
+def _with_chains_fused(source: adapter.Source, wanted: list[Hashable]) -> adapter.Source:
+    from tidegraph.graph.chains import fuse_chains
+
+    scan = Scan(source.graph)
+    return source.replacing(fuse_chains(source.graph, scan, scan.find(wanted)))
 
 
 @contextlib.contextmanager

@@ -250,6 +250,11 @@ def load_copy(reference: int, _serial: int) -> Any:
     return _decoding.cookbook.copy(reference)
 
 
+def is_private(recipe: Blob) -> bool:
+    """Whether its value is known to have one reader, and not to be an output."""
+    return bool(recipe[0] & op.PRIVATE)
+
+
 def has_state(function: types.FunctionType) -> bool:
     """Whether calling it could change it, other than through its globals."""
     defaults = (*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values())

@@ -16,6 +16,10 @@ preamble or a blob, and named by a reference.
 
 from typing import Final
 
+# Set in a recipe's first byte if only one task will see its value. To marshal, that bit says that
+# the object may be referred to later, which it never is.
+PRIVATE: Final = 0x80
+
 # Forms.
 EXPRESSION: Final = 0  # the body is an expression over the inputs
 REPEATING: Final = 1  # (indexes, recipe): run the recipe on these of the inputs, some twice

@@ -45,6 +45,9 @@ def write_recipes(
     first, named, size = 0, 0, _FIRST_CHUNK
     while first < len(nodes):
         recipes = writer.write(nodes[first : first + size])
+        if private is not None:
+            for at in private[nodes[first : first + len(recipes)]].nonzero()[0].tolist():
+                recipes[at] = bytes([recipes[at][0] | op.PRIVATE]) + recipes[at][1:]
         preamble, new_blobs = writer.shelf.flush()
         while named < first + len(recipes):
             block = nodes[named : named + blobs.NAMES_PER_BLOCK].tolist()

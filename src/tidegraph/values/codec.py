@@ -24,7 +24,7 @@ from typing import Any, Final
 
 import cloudpickle
 
-from tidegraph.values import arrays, classes
+from tidegraph.values import arrays, classes, frames
 from tidegraph.values.foreign import reduce_foreign
 
 LARGE: Final = 1 << 16
@@ -75,6 +75,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if arrays.is_plain(obj):
             header, elements = arrays.flatten(obj)
             return arrays.rebuild, (header, pickle.PickleBuffer(elements))
+        if (reduced := frames.reduce_frame(obj)) is not NotImplemented:
+            return reduced
         if arrays.is_read_only(obj):
             return obj.copy().__reduce_ex__(5)
         if (reduced := reduce_foreign(obj)) is not NotImplemented:
@@ -135,6 +137,14 @@ def _join(parts: list[Piece], buffers: list[memoryview]) -> bytes | Parts:
         parts += (bytes(padding), buffer)
         size += padding + len(buffer)
     return b"".join(parts) if size < LARGE else Parts(parts, size)
+
+
+def pickle_within(blob: bytes) -> bytes:
+    """The pickle of a blob that has one, without any buffers that follow it."""
+    if blob[0] != BUFFERED:
+        return blob
+    start = _PREFIX.size + 8 * _PREFIX.unpack_from(blob)[1]
+    return blob[start : start + struct.unpack_from("<Q", blob, _PREFIX.size)[0]]
 
 
 def decode(blob: bytes | bytearray | memoryview) -> Any:

@@ -20,6 +20,7 @@ from tidegraph.values.codec import (
     Parts,
     ValuePickler,
     is_short_and_flat,
+    pickle_within,
 )
 
 # How a set and a frozenset show in a pickle. Matching other bytes by chance only wastes time.
@@ -43,7 +44,7 @@ def fingerprint(value: object, encoded: bytes | Parts) -> int:
             return xxh3_64_intdigest(encoded)
         if is_short_and_flat(value):
             return xxh3_64_intdigest(marshal.dumps(value, _UNSHARED_MARSHAL), 1)  # type: ignore[arg-type]
-        parts, pickled = [encoded], encoded
+        parts, pickled = [encoded], pickle_within(encoded)
     if _SET in pickled or _FROZENSET in pickled:
         try:
             return xxh3_64_intdigest(_canonical(value, set()), 2)

@@ -6,7 +6,7 @@ import time
 import warnings
 from typing import Any, Final, NoReturn
 
-from tidegraph.graph.cookbook import Cookbook, RecipeError
+from tidegraph.graph.cookbook import Cookbook, RecipeError, is_private
 from tidegraph.graph.environment import MODULES_BLOB, unpack_preamble
 from tidegraph.protocol.names import NONE_SIZE, fencing_token
 from tidegraph.runtime.executor import heap
@@ -32,6 +32,7 @@ from tidegraph.values.segments import best_spare, fill_segment, read_segment, wr
 _BATCH_SECONDS: Final = 0.005
 _NONE: Final = bytes(encode(None))
 _NONE_FINGERPRINT: Final = fingerprint(None, _NONE)
+_UNCOMPARED: Final = 1  # a value that one task alone sees may differ when it is recomputed
 _SYSTEM_FAULT: Final = 70  # EX_SOFTWARE
 
 
@@ -135,7 +136,10 @@ class Runner:
                     mark = _NONE_FINGERPRINT
                 else:
                     encoded = encode(result)
-                    mark = fingerprint(result, encoded)
+                    if type(encoded) is Parts and is_private(recipe):
+                        mark = _UNCOMPARED
+                    else:
+                        mark = fingerprint(result, encoded)
             except RecipeError as error:
                 return self._failure(error.__cause__ or error, _LOADING, -1)
             except BaseException as error:

@@ -1,0 +1,138 @@
+"""Pickle a pandas ``DataFrame`` as its blocks and axes.
+
+Pandas' own pickle passes a dozen objects through their checking constructors, which costs more
+than copying a few hundred kilobytes, and a shuffle makes thousands of smaller frames than that.
+This relies on pandas' internals, so it is used only with the major version that it was tested on.
+"""
+
+import functools
+import pickle
+import sys
+from types import SimpleNamespace
+from typing import Any, Final
+
+from tidegraph.values import arrays
+
+_TESTED_WITH: Final = "3."
+_USUAL_STATE: Final = {"_mgr", "_attrs", "_flags"}
+_NUMERIC: Final = "fiubc"
+_FEW_LABELS: Final = 256
+_RANGE, _NUMBERS, _LABELS = range(3)
+
+
+def reduce_frame(frame: Any) -> Any:
+    """A reduction, or ``NotImplemented`` for a subclass or a frame with anything attached."""
+    pandas = sys.modules.get("pandas")
+    if (
+        pandas is None
+        or type(frame) is not pandas.DataFrame
+        or not pandas.__version__.startswith(_TESTED_WITH)
+        or frame.__dict__.keys() != _USUAL_STATE
+        or frame._attrs
+        or not frame._flags.allows_duplicate_labels
+    ):
+        return NotImplemented
+    manager = frame._mgr
+    columns, index = manager.axes
+    blocks = []
+    for block in manager.blocks:
+        places, values = block.mgr_locs.indexer, block.values
+        if type(places) is slice:
+            places = places.start, places.stop, places.step
+        blocks.append((places, _flatten(values) if _is_numeric(values) else values))
+    return rebuild, (_flatten_labels(columns), _flatten_axis(index), blocks)
+
+
+def rebuild(columns: Any, index: Any, blocks: list[tuple[Any, Any]]) -> Any:
+    pandas = _internals()
+    built = []
+    for places, values in blocks:
+        placement = pandas.BlockPlacement(slice(*places) if type(places) is tuple else places)
+        if type(values) is tuple:
+            built.append(pandas.NumpyBlock(_restore(*values), placement, 2))
+        else:
+            built.append(pandas.new_block(values, placement, ndim=2))
+    axes = [_restore_axis(columns), _restore_axis(index)]
+    return pandas.DataFrame._from_mgr(pandas.BlockManager(tuple(built), axes, False), axes)
+
+
+@functools.cache
+def _internals() -> SimpleNamespace:
+    import numpy
+    import pandas
+    from pandas._libs.internals import BlockPlacement
+    from pandas.core.internals.blocks import NumpyBlock, new_block
+    from pandas.core.internals.managers import BlockManager
+
+    return SimpleNamespace(
+        ndarray=numpy.ndarray,
+        DataFrame=pandas.DataFrame,
+        Index=pandas.Index,
+        RangeIndex=pandas.RangeIndex,
+        ArrowStringArray=pandas.arrays.ArrowStringArray,
+        NA=pandas.NA,
+        BlockManager=BlockManager,
+        BlockPlacement=BlockPlacement,
+        NumpyBlock=NumpyBlock,
+        new_block=new_block,
+    )
+
+
+def _is_numeric(values: Any) -> bool:
+    if type(values) is not _internals().ndarray:
+        return False
+    dtype = values.dtype
+    return dtype.kind in _NUMERIC and dtype.metadata is None and dtype.isbuiltin != 2
+
+
+def _flatten(values: Any) -> tuple[arrays.Header, pickle.PickleBuffer | None]:
+    if not values.size:
+        return (values.dtype.str, values.shape, None), None
+    header, elements = arrays.flatten(values)
+    return header, pickle.PickleBuffer(elements)
+
+
+def _restore(header: arrays.Header, elements: Any) -> Any:
+    if elements is None:
+        return _internals().ndarray(header[1], header[0])
+    return arrays.rebuild(header, elements)
+
+
+def _flatten_axis(axis: Any) -> Any:
+    """A tuple if it is of a common kind, and otherwise the axis itself."""
+    pandas = _internals()
+    if type(axis) is pandas.RangeIndex:
+        span = axis._range
+        return _RANGE, (span.start, span.stop, span.step), axis._name
+    if type(axis) is pandas.Index and _is_numeric(axis._data):
+        return _NUMBERS, _flatten(axis._data), axis._name
+    return axis
+
+
+def _flatten_labels(axis: Any) -> Any:
+    pandas = _internals()
+    if type(axis) is pandas.Index and type(axis._data) is pandas.ArrowStringArray:
+        strings = axis._data
+        if strings.dtype.na_value is not pandas.NA and len(strings) <= _FEW_LABELS:
+            return _LABELS, tuple(strings._pa_array.to_pylist()), axis._name
+    return _flatten_axis(axis)
+
+
+def _restore_axis(flat: Any) -> Any:
+    if type(flat) is not tuple:
+        return flat
+    pandas = _internals()
+    kind, contents, name = flat
+    if kind == _RANGE:
+        return pandas.RangeIndex._simple_new(range(*contents), name)
+    # Arrow's memory cannot change, so a copy of the labels is only a new wrapper.
+    data = _restore(*contents) if kind == _NUMBERS else _labels(contents).copy()
+    return pandas.Index._simple_new(data, name)
+
+
+@functools.lru_cache(64)
+def _labels(labels: tuple[str | None, ...]) -> Any:
+    import numpy
+    import pandas
+
+    return pandas.array(list(labels), pandas.StringDtype("pyarrow", numpy.nan))
