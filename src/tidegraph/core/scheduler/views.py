@@ -5,6 +5,7 @@ from typing import Final
 from tidegraph.core.scheduler import graph as tasks
 from tidegraph.core.scheduler.graph import DONE, TASK_TABLE, Graph
 from tidegraph.core.scheduler.state import SchedulerState, Worker
+from tidegraph.protocol.control import Release, Replicate, SchedulerMessage
 from tidegraph.protocol.views import ClusterView, GraphView, TaskView, UserView, WorkerView
 
 _INPUTS_EXAMINED: Final = 10_000
@@ -59,6 +60,16 @@ def leisure(s: SchedulerState) -> float:
     if _FEW_IDLE * len(s.idle) >= len(s.accepting):
         return 0.0
     return min(s.window_micros / _GATHERINGS_PER_WINDOW / 1e6, _LONGEST_GATHERING)
+
+
+def can_wait(s: SchedulerState, worker: int, messages: list[SchedulerMessage]) -> bool:
+    """Whether these only free or copy small values, and can go with the next assignment or ping."""
+    for message in messages:
+        if type(message) is not Release and type(message) is not Replicate:
+            return False
+        if (g := s.graphs.get(message.graph)) is None or g.bulky:
+            return False
+    return worker in s.accepting
 
 
 def explain(s: SchedulerState, graph: int, task: int) -> TaskView | None:

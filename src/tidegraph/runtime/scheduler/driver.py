@@ -183,12 +183,15 @@ class Driver:
         # A session may have ended while the stimulus that says so is still in the inbox.
         workers, clients = self.members.workers, self.members.clients
         busy = len(instructions) >= _BUSY_INSTRUCTIONS
+        thrifty = views.leisure(self.core) > _TIMER_GRAIN  # a large cluster, with work queued
         for instruction in instructions:
             if type(instruction) is ToWorker:
                 messages = instruction.messages
                 if (worker := workers.get(instruction.worker)) is None:
                     continue
-                if busy and len(messages) == 1 and type(messages[0]) is Release:
+                if thrifty and views.can_wait(self.core, worker.id, messages):
+                    worker.postpone(messages)
+                elif busy and len(messages) == 1 and type(messages[0]) is Release:
                     if not self._postponing:
                         self._loop.call_later(_POSTPONE_SECONDS, self._send_postponed)
                     self._postponing.add(worker)

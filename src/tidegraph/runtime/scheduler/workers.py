@@ -70,7 +70,7 @@ class WorkerSession(Party):
         self.hello = hello
         self.counters: dict[str, int] = {}
         self._dismissed = False
-        self._postponed: list[Record] = []
+        self._postponed: list[SchedulerMessage] = []
         self._always_refuses = False  # if so, a probe would mistake a broken link for a death
         self._probe: asyncio.Task[None] | None = asyncio.create_task(self._try_port())
 
@@ -135,6 +135,7 @@ class WorkerSession(Party):
         address, fields = self.hello.address, {"worker": self.id, "reason": reason}
         logger.info("worker %d at %s is gone: %s", self.id, address, reason, extra=fields)
         self._stop_probing()
+        self._postponed.clear()
         self.room_made()
         self.driver.relay.holder_lost(self.id)
         self.driver.members.remove_worker(self)
@@ -143,13 +144,15 @@ class WorkerSession(Party):
 
     # From the core.
 
-    def postpone(self, releases: list[SchedulerMessage]) -> None:
+    def postpone(self, messages: list[SchedulerMessage]) -> None:
         """Let these wait for the next ``forward``, which saves a system call."""
-        self._postponed += releases
+        self._postponed += messages
 
     def forward(self, messages: list[SchedulerMessage]) -> None:
         graphs = self.driver.graphs
-        outgoing, self._postponed = self._postponed, []
+        if self._postponed:
+            messages, self._postponed = self._postponed + messages, []
+        outgoing: list[Record] = []
         for message in messages:
             if type(message) is Assign or type(message) is Replicate:
                 data = graphs.get(message.graph)
