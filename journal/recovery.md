@@ -39,7 +39,7 @@ graph, one run each.
 ## Recomputing at once can diverge
 
 A rehearsal of the night, with 24 graphs on 16 workers and a death every 3 s, spent a growing share
-on recomputation: 38% of all tasks after 90 s. A shuffle holds all its pieces until the merges
+on recomputation: two in five of the tasks finishing after 90 s. A shuffle holds all its pieces until the merges
 start. If it holds L values and workers live for T, it loses L/T a second, and replacing each at
 once stops all progress when that equals its share of the cluster.
 
@@ -59,7 +59,7 @@ A million zero-work tasks on 16 workers, with a death every 0.4 s, so that a wor
 | random | unfinished at 40 | 100 | 150% so far |
 
 The shuffle ends although its pieces outlive their workers several times over. The random graph is
-the weak case: a third of its values are live at once and their readers are far apart, so nearly
+the weak case: about a fifth of its values are live at once and their readers are far apart, so nearly
 every read finds its input gone. The rehearsal above also failed to finish in 240 s after this
 change. Graphs that take several times longer than a worker lives, and hold most of their values,
 remain expensive. Large values are always remade at once, so they have the old weakness too. Copying

@@ -74,7 +74,7 @@ workers and batched reports, the scheduler's whole cost went from 8.2 to 5.9.
 each worker 1.3 ms. Slow tasks are dealt one at a time, so a reader's eight inputs were on eight
 workers, and nearly every fetch began with a handshake. A worker now gets first refusal of a run of
 up to 128 roots, which stay in the scheduler's queue where anyone may steal them. With 200 workers,
-a worker's cost fell to 0.85 ms, lone releases by four fifths, and busy slots rose from 92% to 95%.
+a worker's cost fell to 0.85 ms, `Release` messages by four fifths, and busy slots rose from 92% to 95%.
 
 ## Fairness starved old graphs
 
