@@ -138,7 +138,8 @@ class Client(Process):
 
     def _failed(self, job: Job, failure: jobs.GraphFailed) -> None:
         if failure.ending == jobs.Ending.UNKNOWN:
-            gone = job.plan.keep_seconds and (job.removed or job.closed or job.sought_early)
+            early = job.sought_early and job not in self.submitted
+            gone = job.plan.keep_seconds and (job.removed or job.closed or early)
             check(gone, "a graph was disowned while it lives:", job.plan)
         else:
             check(failure == job.failure, "a client was told of the wrong failure:", failure)

@@ -17,7 +17,7 @@ _IDLE_SECONDS: Final = 3.0  # moving a task takes round trips, and retractions b
 _MOST_REPEATS: Final = 64  # starts of one task with no fault to explain them
 # A cut that lasts is a failure that has not stopped, so slots may idle: the direct path is tried
 # again now and then, and times out. But the graph must still end.
-_SECONDS_PER_CUT: Final = 30.0
+_SECONDS_PER_CUT: Final = 30.0  # for each living holder that somebody cannot reach
 _HOPS_PER_TASK: Final = 8
 _SLOWEST_RATE: Final = 1e8
 
@@ -49,23 +49,25 @@ def _await_jobs(world: World, last_fault: float) -> None:
     start, work_before = world.now, world.work
     jobs = [job for job in world.jobs.values() if not job.removed]
     starts_before = [list(job.starts) for job in jobs]
-    cuts = len(set(world.network.cuts))
+    living = {worker.name for worker in world.living_workers()}
+    cut_off = len(living & {holder for _, holder in world.network.cuts})
     deadline = start + GRACE
     waiting: dict[tuple[int, int], float] = {}
-    pause = 0.05
+    pause, excused = 0.05, 0.0
     while any(not job.outcome for job in world.jobs.values()):
         world.run_for(pause)
-        if _memory_is_short(world):
-            world.tally["seconds excused for want of memory"] += int(pause)
-            start += pause
+        unused = pause * _slots_idle_for_memory(world)
+        excused += unused
+        world.tally["slot seconds excused for want of memory"] += int(unused)
         pause = min(1.0, 2 * pause)
-        if world.now >= last_fault + GRACE and not cuts:
+        if world.now >= last_fault + GRACE and not cut_off:
             waiting = _check_no_slot_idles(world, waiting)
         if world.now < deadline:
             continue
         # A greedy schedule takes at most the work over the slots, plus the critical path.
         slots = sum([worker.machine.slots for worker in _working(world)])
-        allowed = GRACE + cuts * _SECONDS_PER_CUT + (world.work - work_before) / max(1, slots)
+        work = world.work - work_before + excused
+        allowed = GRACE + cut_off * _SECONDS_PER_CUT + work / max(1, slots)
         for job, before in zip(jobs, starts_before, strict=True):
             repeats = max(map(int.__sub__, job.starts, before))
             check(repeats <= _MOST_REPEATS, "a task runs again and again in", job.plan)
@@ -76,15 +78,14 @@ def _await_jobs(world: World, last_fault: float) -> None:
         deadline = start + allowed
 
 
-def _memory_is_short(world: World) -> bool:
-    """Whether tasks are running while others are rightly kept from slots for lack of memory."""
+def _slots_idle_for_memory(world: World) -> int:
+    """How many slots are rightly kept from tasks, while other tasks run, for lack of memory."""
     workers = _working(world)
     if not any(executor.running() for worker in workers for executor in worker.executors):
-        return False
-    graphs = world.scheduler.core.graphs.values()
-    return any(w.core.starved_at != NEVER for w in workers) or any(
-        _may_hold_roots(world, g) for g in graphs
-    )
+        return 0
+    if not any(_may_hold_roots(world, g) for g in world.scheduler.core.graphs.values()):
+        workers = [worker for worker in workers if worker.is_saving_memory()]
+    return sum(executor.batch is None for worker in workers for executor in worker.executors)
 
 
 def _critical_path(world: World, job: Job, starts_before: list[int]) -> float:
@@ -109,7 +110,7 @@ def _check_no_slot_idles(
     """
     workers = _working(world)
     idle = [
-        (max(executor.idle_since, worker.deferred_at), worker)
+        (max(executor.idle_since, worker.saved_at), worker)
         for worker in workers
         for executor in worker.executors
         if executor.batch is None and not worker.draining

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import TYPE_CHECKING, Any, Final
 
+from tidegraph.core.worker.running import STAGING_SHARE
 from tidegraph.protocol import control
 from tidegraph.protocol import worker_io as io
 from tidegraph.protocol.scheduler_io import LinkChanged, WakeAt, WorkerJoined
@@ -54,7 +55,7 @@ class Worker(Driver):
         self.up = Stream(scheduler, partial(scheduler.from_worker, self.id), world.latency)
         self.down = Stream(self, self._receive, world.latency)
         self.lease_until = -NEVER
-        self.deferred_at = -NEVER  # when a run last waited for memory
+        self.saved_at = -NEVER  # when it was last saving memory
 
         self.troubled = False  # a fault has given the scheduler cause to think it dead
         self.dismissed = False
@@ -194,8 +195,16 @@ class Worker(Driver):
     def perform(self, instructions: list[io.WorkerInstruction]) -> None:
         for instruction in instructions:
             _PERFORM[type(instruction)](self, instruction)
-        if self.core.deferred:
-            self.deferred_at = self.timeline.now
+        if self.is_saving_memory():
+            self.saved_at = self.timeline.now
+
+    def is_saving_memory(self) -> bool:
+        """Whether its oldest waiting run truly has no room beside the inputs of other runs."""
+        if not self.core.deferred or not self.core.pinned:
+            return False
+        run = next(iter(self.core.deferred.values()))
+        needed = self.core.pinned + sum([value.size for value in run.inputs if not value.pins])
+        return needed > STAGING_SHARE * self.memory_limit
 
     def begin(self, operation: int) -> None:
         check(operation > self.last_operation, "an operation's name was reused:", operation)
