@@ -32,6 +32,7 @@ class Batch(Record):
     inputs: list[list[int]]
     values: dict[int, bytes | SegmentAt]  # every input that the batch does not make itself
     spares: list[SegmentAt]  # for large results; the batch ends when they run out
+    workspace: int  # how many freed bytes may be kept for the next task
 
 
 class Blob(Record):

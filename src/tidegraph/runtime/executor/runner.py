@@ -9,10 +9,10 @@ from typing import Any, Final, NoReturn
 from tidegraph.graph.cookbook import Cookbook, RecipeError, is_private
 from tidegraph.graph.environment import MODULES_BLOB, unpack_preamble
 from tidegraph.protocol.names import NONE_SIZE, fencing_token
-from tidegraph.runtime.executor import heap
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.chatter import Allowance, Chatter
 from tidegraph.runtime.executor.current import CurrentTask
+from tidegraph.runtime.executor.heap import Workspace
 from tidegraph.runtime.executor.journal import DATA_AT, MAPPED, ROW, ROWS_AT, Journal, clock
 from tidegraph.runtime.executor.messages import (
     BLOB_STAMP,
@@ -56,6 +56,7 @@ class Runner:
         self._task = self._assignment = 0
         self._switchboard = Switchboard()
         self._selecting = Selecting()
+        self._workspace = Workspace()
         self.chatter = Chatter(
             channel.send, lambda: (self._graph.id, self._task, self._graph.allowance)
         )
@@ -71,6 +72,8 @@ class Runner:
                     channel.ring()
                 else:
                     channel.send(Raised(failure))
+                if self._workspace.size:
+                    self._workspace.expire()
             elif type(message) is OpenGraph:
                 self._graphs[message.graph] = _Graph(message.graph, message.preamble)
             elif type(message) is CloseGraph:
@@ -80,7 +83,7 @@ class Runner:
             elif type(message) is Rest:
                 self._selecting.forget()
                 gc.collect(1)
-                heap.trim()
+                self._workspace.release()
             del message
 
     def describe(self) -> CurrentTask:
@@ -157,6 +160,8 @@ class Runner:
             if result is None:
                 size = NONE_SIZE
             del result, encoded
+            if spare:
+                self._workspace.note_result(size, batch.workspace)
             now = clock()
             write_row(memory, row, size, mark, int((now - began) * 1e6), end, spare)
             publish()

@@ -74,7 +74,7 @@ class Incarnation:
         self._dropped: set[int] = set()  # graphs to forget once the core has stepped
         self._blobs = Blobs(self._send, store.pool, limit // 16)
         self._slots = [
-            Slot(index, store, self._blobs, self.post, self._printed)
+            Slot(index, store, self._blobs, self.post, self._printed, limit // 4 // config.slots)
             for index in range(config.slots)
         ]
 

@@ -70,13 +70,16 @@ class Slot:
         blobs: Blobs,
         post: Callable[[WorkerStimulus], None],
         printed: Callable[[Printed], None],
+        workspace: int = 0,
     ) -> None:
+        """``workspace`` is how many freed bytes an executor may keep for its next task."""
         self.generation = 0
         self._index = index
         self._store = store
         self._blobs = blobs
         self._post = post
         self._printed = printed
+        self._workspace = workspace
         self._loop = asyncio.get_running_loop()
         self._journal = Journal.create()
         self._encoder = msgspec.msgpack.Encoder(enc_hook=self._pin)
@@ -110,6 +113,8 @@ class Slot:
             inputs,
             {value: memory[value] for value in wanted},  # type: ignore[misc]  # see ``_pin``
             spares,
+            # Kept memory would raise the peak, unless spilling has already put a lid on that.
+            self._workspace if self._store.has_spilled else 0,
         )
         self._out = _Out(assignments, spares)
         self._journal.begin(min(len(assignments), MOST_RUNS))

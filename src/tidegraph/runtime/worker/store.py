@@ -80,6 +80,11 @@ class Store:
         self._readers = ThreadPoolExecutor(2, "tidegraph-load")
         self._spill_failing = False
 
+    @property
+    def has_spilled(self) -> bool:
+        """Whether any value is on disk now."""
+        return bool(self._disk)
+
     def add(self, values: dict[int, Stored]) -> None:
         self.memory.update(values)
         self.heap_bytes += sum([len(v) for v in values.values() if type(v) is not Segment])
