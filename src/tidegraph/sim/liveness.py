@@ -5,8 +5,8 @@ This only watches. Nothing here nudges a core, so a run that is stuck stays stuc
 
 from typing import Final
 
-from tidegraph.core.scheduler.assigning import ROOT_BYTES_PER_SLOT
 from tidegraph.core.scheduler.graph import DONE, ROOT, Graph
+from tidegraph.core.scheduler.roots import ROOT_BYTES_PER_SLOT
 from tidegraph.sim.plans import Job, Plan
 from tidegraph.sim.timeline import NEVER, Violation, check
 from tidegraph.sim.worker import Worker

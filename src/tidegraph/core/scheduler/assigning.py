@@ -8,39 +8,27 @@ After each task, the next index is tried too. If all that it still waits for is 
 is assigned *ahead*, and the worker goes on to it without a round trip.
 """
 
-from bisect import bisect_left
 from heapq import heappop
 from typing import Final
 
-from tidegraph.core.scheduler import fairness, orders, repair, replicas
-from tidegraph.core.scheduler.bulk import view
+from tidegraph.core.scheduler import fairness, imports, orders, placement, replicas, roots
 from tidegraph.core.scheduler.finishing import OVERHEAD_MICROS, is_shared
 from tidegraph.core.scheduler.graph import (
     AHEAD,
     ASSIGNED,
     DONE,
-    READY,
     UNCHECKED,
     WAITING,
     Graph,
 )
 from tidegraph.core.scheduler.state import SchedulerState, Worker
 from tidegraph.protocol.control import Assign
-from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER
+from tidegraph.protocol.names import AT_MOST_ONCE
 
-# Bytes a microsecond, taken on the low side.
-LOCAL_RATE: Final = 2000
-NETWORK_RATE: Final = 200
 VICTIMS_TRIED: Final = 4
-# Past this much held data for each slot, roots may not run far ahead of the oldest active task.
-ROOT_BYTES_PER_SLOT: Final = 128 << 20
-ROOT_LEAD_PER_SLOT: Final = 4
 QUICK_MICROS: Final = 500  # for slower tasks, a round trip matters less than an even spread
-RESERVED_ROOTS: Final = 128
-FAMILY_SIZE: Final = 4
 _EDGES_PER_UNIT: Final = 16
 _MESSAGE_UNITS: Final = 12  # building and sending an ``Assign`` costs as much as this many tasks
-_WEIGHING_PAUSE: Final = 1e-7  # seconds a task weighed, to keep that a small share of our time
 
 
 class Filling:
@@ -62,7 +50,7 @@ class Filling:
         """
         s, w, g, tasks = self.s, self.w, self.g, self.tasks
         state, missing, holder, assignment = g.state, g.missing, g.holder, g.assignment
-        estimates, group, charged, roots = g.estimates, g.group, g.charged, g.roots
+        estimates, group, charged = g.estimates, g.group, g.charged
         inputs, input_start = g.inputs, g.input_start
         # A group not yet measured gets a few tasks to try; a graph not yet measured, two a slot.
         full = s.window(w)
@@ -101,10 +89,10 @@ class Filling:
                 if heap is None:
                     if g.next_root >= roots_end:
                         break
-                    task = roots[g.next_root]
+                    task = g.roots[g.next_root]
                     g.next_root += 1
                     if g.bulky:
-                        sibling = self._has_sibling(task, roots_end)
+                        sibling = roots.has_sibling(s, g, task, roots_end)
                 else:
                     if not heap or heap[0] >= spooled:
                         break
@@ -205,21 +193,10 @@ class Filling:
             return False
         if self.careful and (self._must_wait(task) or not self._inputs_usable(task)):
             return False
-        if g.bulky and repair.best_holder(s, g, task, me) != me:
+        if g.bulky and placement.best_holder(s, g, task, me) != me:
             return False
         g.missing[task] = unmade
         return True
-
-    def _has_sibling(self, root: int, roots_end: int) -> bool:
-        """Should the next root go to this worker too, room or not, as they share a reader?"""
-        g = self.g
-        if roots_end - g.next_root < FAMILY_SIZE * self.s.slots or not g.reader_count(root):
-            return False
-        reader = g.readers[g.reader_start[root]]
-        return root + 1 == g.roots[g.next_root] and (
-            root + 1 < reader <= root + FAMILY_SIZE
-            and g.input_start[reader + 1] - g.input_start[reader] <= FAMILY_SIZE
-        )
 
     def _inputs_usable(self, task: int) -> bool:
         s, g = self.s, self.g
@@ -232,8 +209,8 @@ class Filling:
             elif not responsive[holder[x]] and not replicas.sources(s, g, x):
                 return False
         return not g.imports or all(
-            repair.importable(source, x) and replicas.reachable(s, source, x)
-            for source, x in repair.imported_inputs(g, task)
+            imports.importable(source, x) and replicas.reachable(s, source, x)
+            for source, x in imports.imported_inputs(g, task)
         )
 
     def _must_wait(self, task: int) -> bool:
@@ -286,8 +263,8 @@ def fill(s: SchedulerState, w: Worker, g: Graph, limit: int) -> int:
         if filling.spent:
             limit = 0
     if limit > 0 and g.next_root < len(g.roots):
-        roots_end = _roots_end(s, g)
-        if not local and _reserve_roots(s, w, g, roots_end):
+        roots_end = roots.assignable_end(s, g)
+        if not local and roots.reserve(s, w, g, roots_end):
             local = g.local[w.id]
             limit -= filling.take(local, 0, limit)
         else:
@@ -317,84 +294,16 @@ def _take_oversized(filling: Filling) -> int:
     return 0
 
 
-def _reserve_roots(s: SchedulerState, w: Worker, g: Graph, roots_end: int) -> bool:
-    """Give a worker first refusal of a run of roots, when its window holds only a few of them.
-
-    Neighbouring roots share readers. Dealt out singly, each reader would fetch every input from a
-    different peer. Large values are left to ``_has_sibling``, as a run of them would cost memory.
-    """
-    count = min(RESERVED_ROOTS, (roots_end - g.next_root) // (FAMILY_SIZE * s.slots))
-    if g.bulky or count * g.typical <= s.window(w):
-        return False
-    roots = g.roots[g.next_root : g.next_root + count].tolist()
-    for root in roots:
-        g.state[root] = READY
-    g.local[w.id] = roots  # in order, and so a heap
-    g.next_root += count
-    g.queued += count
-    return True
-
-
-def _roots_end(s: SchedulerState, g: Graph) -> int:
-    """How far into the roots assignment may go.
-
-    Loaders can outrun the tasks that consume their data. But a graph that must hold everything,
-    such as a transpose, has to go on loading. The two differ in whether the oldest active task
-    keeps up with the roots. If it does not, but little is held beyond it, it is only a straggler.
-    """
-    end = len(g.roots) if g.spooled >= len(g.state) else bisect_left(g.roots, g.spooled)
-    plenty = min(ROOT_BYTES_PER_SLOT * s.slots, s.memory_limit // 4)
-    if g.held_bytes <= plenty:
-        return end
-    state, oldest = g.state, g.oldest_active
-    stop = oldest + _EDGES_PER_UNIT * s.settings.slice_size
-    while oldest < stop and state[oldest] >= DONE:
-        oldest += 1
-    g.oldest_active = oldest
-    lead = ROOT_LEAD_PER_SLOT * s.slots
-    allowed = max(bisect_left(g.roots, oldest) + lead, g.roots_allowed)
-    if allowed <= g.next_root and s.now >= g.weigh_lead_at:
-        beyond = slice(oldest, g.roots[g.next_root])
-        g.weigh_lead_at = s.now + (beyond.stop - oldest) * _WEIGHING_PAUSE
-        held = (view(g.state)[beyond] == DONE) & (view(g.holder)[beyond] != NO_WORKER)
-        if view(g.size)[beyond][held].sum() <= plenty:
-            allowed = g.roots_allowed = g.next_root + lead
-    if allowed <= g.next_root:
-        s.counters["roots held back"] += 1
-        s.held_back = True
-    return min(end, allowed)
-
-
 def _steal(filling: Filling, limit: int) -> None:
     """Take tasks that were waiting for another worker, if they would start sooner here."""
     s, w, g = filling.s, filling.w, filling.g
     for _ in range(min(len(g.local), VICTIMS_TRIED)):
         victim = next(iter(g.local))
         heap = g.local.pop(victim)
-        if victim != w.id and heap[0] < g.spooled and _worth_moving(s, w, g, victim, heap):
+        if victim != w.id and heap[0] < g.spooled and placement.worth_moving(s, w, g, victim, heap):
             filling.take(heap, 0, min(limit, (len(heap) + 1) // 2))
         if heap:
             g.local[victim] = heap
         if filling.tasks:
             return
     s.held_back = True
-
-
-def _worth_moving(s: SchedulerState, w: Worker, g: Graph, victim: int, heap: list[int]) -> bool:
-    other = s.accepting.get(victim)
-    if other is None:
-        return True
-    if victim in s.touched and s.has_room(other):
-        return False  # its own turn comes in this step
-    task = heap[0]
-    queued = len(heap) * (g.estimates[g.group[task]] or g.typical) + other.load.micros
-    wait = queued / other.slots + (s.now - other.progress_at) * 1e6
-    if w.id not in s.idle:
-        wait -= s.window(w) / w.slots + w.load.micros / w.slots
-    if wait < 0 or not g.bulky:
-        return wait >= 0
-    extra = sum(
-        owner.size[x] * (replicas.is_at(owner, x, victim) - replicas.is_at(owner, x, w.id))
-        for owner, x in repair.inputs_to_weigh(s, g, task)
-    )
-    return wait >= extra / (LOCAL_RATE if other.peer.host == w.peer.host else NETWORK_RATE)

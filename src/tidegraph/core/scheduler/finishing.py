@@ -4,7 +4,14 @@ from collections import Counter
 from heapq import heappush
 from typing import Final
 
-from tidegraph.core.scheduler import checkpoints, counting, fairness, repair, replicas
+from tidegraph.core.scheduler import (
+    checkpoints,
+    counting,
+    fairness,
+    imports,
+    placement,
+    replicas,
+)
 from tidegraph.core.scheduler.graph import Graph
 from tidegraph.core.scheduler.results import Results
 from tidegraph.core.scheduler.state import SchedulerState
@@ -121,9 +128,9 @@ def _on_output(s: SchedulerState, g: Graph, task: int) -> None:
         if g.doubted.pop(task) != g.fingerprint[task]:
             s.fail(g, Ending.UNSTABLE, task)
         elif not g.doubted:
-            repair.wake_watchers(s, g, list(g.watchers))
+            imports.wake_watchers(s, g, list(g.watchers))
     if g.watchers:
-        repair.wake_watchers(s, g, [task])
+        imports.wake_watchers(s, g, [task])
 
 
 def is_shared(g: Graph, task: int) -> bool:
@@ -150,7 +157,7 @@ def _on_changed_value(s: SchedulerState, g: Graph, task: int) -> None:
 def _enqueue(s: SchedulerState, g: Graph, worker: int, ready: list[int]) -> None:
     if g.bulky or g.needs_memory or worker not in s.accepting:
         for task in ready:
-            repair.enqueue(s, g, task, repair.best_holder(s, g, task, worker))
+            placement.enqueue(s, g, task, placement.best_holder(s, g, task, worker))
         return
     # With small values, any holder of an input is as good as another.
     heap = g.local.setdefault(worker, [])

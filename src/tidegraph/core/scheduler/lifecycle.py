@@ -4,7 +4,7 @@ from typing import Final
 
 import numpy as np
 
-from tidegraph.core.scheduler import ingest, repair
+from tidegraph.core.scheduler import imports, ingest
 from tidegraph.core.scheduler.bulk import view
 from tidegraph.core.scheduler.graph import Graph, User
 from tidegraph.core.scheduler.ingest import MalformedError, require
@@ -64,19 +64,19 @@ def on_submit(s: SchedulerState, client: Client, submit: Submit) -> None:
     g = s.graphs[submit.graph] = Graph(submit, client.user, client.id, s.state_column())
     g.submitted_at = s.now
     s.counters["graphs submitted"] += 1
-    for imports in submit.imports:
-        require(len(imports.tasks) == len(imports.source_tasks) > 0, "ragged imports")
-        require(min(imports.tasks) >= 0 and max(imports.tasks) < submit.tasks, "a stray import")
-        source = s.graphs.get(imports.source)
+    for listed in submit.imports:
+        require(len(listed.tasks) == len(listed.source_tasks) > 0, "ragged imports")
+        require(min(listed.tasks) >= 0 and max(listed.tasks) < submit.tasks, "a stray import")
+        source = s.graphs.get(listed.source)
         if source is None or source.user is not g.user or not source.submit.persist or source is g:
-            s.fail(g, Ending.SOURCE_LOST, imports.tasks[0])
+            s.fail(g, Ending.SOURCE_LOST, listed.tasks[0])
             return
-        known = min(imports.source_tasks) >= 0 and max(imports.source_tasks) < source.submit.tasks
+        known = min(listed.source_tasks) >= 0 and max(listed.source_tasks) < source.submit.tasks
         require(known, "an import of a task that does not exist")
-        require(g.imports.keys().isdisjoint(imports.tasks), "a task that imports twice")
+        require(g.imports.keys().isdisjoint(listed.tasks), "a task that imports twice")
         g.sources[source.id] = source
         source.importers[g.id] = g
-        pairs = zip(imports.tasks, imports.source_tasks, strict=True)
+        pairs = zip(listed.tasks, listed.source_tasks, strict=True)
         g.imports.update((task, (source, output)) for task, output in pairs)
     if submit.tasks + submit.edges <= SMALL_GRAPH:
         _admit(s, g)
@@ -152,7 +152,7 @@ def _start(s: SchedulerState, g: Graph) -> None:
         # A graph that ends sooner than this has too little to lose to pay for the bookkeeping.
         g.checkpoint_from = s.now + s.settings.checkpoint_seconds
     s.runnable[g.id] = g
-    repair.wake_watchers(s, g, list(g.watchers))
+    imports.wake_watchers(s, g, list(g.watchers))
 
 
 def on_recipes_spooled(s: SchedulerState, g: Graph, spooled: RecipesSpooled) -> None:

@@ -7,12 +7,11 @@ handled in between.
 """
 
 from array import array
-from heapq import heappush
 from typing import Final
 
 import numpy as np
 
-from tidegraph.core.scheduler import replicas
+from tidegraph.core.scheduler import imports, placement, replicas
 from tidegraph.core.scheduler.bulk import Ints, view
 from tidegraph.core.scheduler.graph import (
     ABSENT,
@@ -32,7 +31,6 @@ from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, OUTPUT
 
 _SWEEP_PER_UNIT: Final = 48
 _EDGES_PER_UNIT: Final = 16
-_FEW_INPUTS: Final = 4
 
 
 def work_off(s: SchedulerState, g: Graph, budget: int) -> int:
@@ -143,7 +141,7 @@ def _check_inputs(s: SchedulerState, g: Graph, task: int) -> None:
         _park(s, g, task)
     elif not (g.imports and _park_for_imports(s, g, task)):
         state[task] = READY
-        enqueue(s, g, task, best_holder(s, g, task, NO_WORKER))
+        placement.enqueue(s, g, task, placement.best_holder(s, g, task, NO_WORKER))
 
 
 def _park(s: SchedulerState, g: Graph, task: int) -> None:
@@ -161,28 +159,13 @@ def unpark_all(s: SchedulerState) -> None:
             s.repairing[g.id] = g
 
 
-def imported_inputs(g: Graph, task: int) -> list[tuple[Graph, int]]:
-    if task in g.imports:
-        return [g.imports[task]]
-    return [g.imports[x] for x in g.inputs_of(task) if x in g.links]
-
-
-def importable(source: Graph, task: int) -> bool:
-    return (
-        source.running
-        and source.state[task] == DONE
-        and bool(source.flags[task] & OUTPUT)
-        and not (source.fenced or source.doubted or source.failure)
-    )
-
-
 def _park_for_imports(s: SchedulerState, g: Graph, task: int) -> bool:
-    for source, x in reversed(imported_inputs(g, task)):
+    for source, x in reversed(imports.imported_inputs(g, task)):
         if source.running and not source.flags[x] & OUTPUT:
             s.fail(g, Ending.SOURCE_LOST, task)
         elif source.running and source.state[x] == DONE and source.holder[x] not in s.workers:
             review(s, source, x)
-        if not importable(source, x):
+        if not imports.importable(source, x):
             s.counters["tasks waiting for an import"] += 1
             g.state[task] = PARKED
             source.watchers.setdefault(x, []).append((g, task))
@@ -191,67 +174,6 @@ def _park_for_imports(s: SchedulerState, g: Graph, task: int) -> bool:
             _park(s, g, task)
             return True
     return False
-
-
-def wake_watchers(s: SchedulerState, source: Graph, outputs: list[int]) -> None:
-    for output in outputs:
-        for g, task in source.watchers.pop(output, ()):
-            if g.id in s.graphs:
-                s.schedule_review(g, task)
-
-
-def inputs_to_weigh(s: SchedulerState, g: Graph, task: int) -> list[tuple[Graph, int]]:
-    """A bounded sample for placement. A source that is still arriving has no columns to read."""
-    inputs = [(g, x) for x in g.inputs_of(task)[-s.settings.wide :]]
-    if g.imports:
-        imported = imported_inputs(g, task)[-s.settings.wide :]
-        inputs += [(source, x) for source, x in imported if source.running]
-    return inputs
-
-
-def best_holder(s: SchedulerState, g: Graph, task: int, default: int) -> int:
-    """The worker with the most bytes of a task's inputs, where that matters."""
-    if not g.bulky:
-        return default
-    if g.copies and (worker := _partners_holder(g, task)):
-        return worker
-    weights: dict[int, float] = {}
-    for owner, x in inputs_to_weigh(s, g, task):
-        if worker := owner.holder[x]:
-            # A value that many tasks read will be copied about anyway.
-            share = owner.size[x] / owner.needed[x] if x in owner.copies else owner.size[x]
-            weights[worker] = weights.get(worker, 0.0) + share
-    return max(weights, key=weights.__getitem__, default=default)
-
-
-def _partners_holder(g: Graph, task: int) -> int:
-    """For a task that reads only a hot value: where its result will meet a value as large.
-
-    Such a task can run anywhere. Left with the hot value, all of them would queue at one worker,
-    and each result would then have to move.
-    """
-    inputs = g.inputs_of(task)
-    if len(inputs) != 1 or inputs[0] not in g.copies or g.reader_count(task) != 1:
-        return NO_WORKER
-    reader = g.readers[g.reader_start[task]]
-    if g.input_start[reader + 1] - g.input_start[reader] > _FEW_INPUTS:
-        return NO_WORKER
-    partner = max(g.inputs_of(reader), key=g.size.__getitem__)
-    large = g.state[partner] == DONE and 2 * g.size[partner] >= g.size[inputs[0]]
-    return g.holder[partner] if large else NO_WORKER
-
-
-def enqueue(s: SchedulerState, g: Graph, task: int, worker: int) -> None:
-    """Queue a ``READY`` task, with first refusal for ``worker``."""
-    if task in g.needs_memory:
-        g.oversized.append(task)
-    elif worker in s.accepting:
-        heappush(g.local.setdefault(worker, []), task)
-        s.touched[worker] = s.accepting[worker]
-    else:
-        heappush(g.shared, task)
-    g.queued += 1
-    s.runnable[g.id] = g
 
 
 def unassign(s: SchedulerState, g: Graph, task: int) -> None:
@@ -337,4 +259,4 @@ def reconsider_fence(s: SchedulerState, g: Graph) -> None:
         return
     s.changed[g.id] = g
     s.offer(g)
-    wake_watchers(s, g, list(g.watchers))
+    imports.wake_watchers(s, g, list(g.watchers))

@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from tidegraph.core.scheduler import checkpoints, repair, replicas
+from tidegraph.core.scheduler import checkpoints, imports, repair, replicas
 from tidegraph.core.scheduler.graph import DONE, Graph
 from tidegraph.core.scheduler.state import SchedulerState, Worker
 from tidegraph.protocol.control import Copied, Dropped, Failed, Failure, Grant, MayStart, Returned
@@ -34,7 +34,7 @@ def on_bounced(s: SchedulerState, g: Graph, tasks: list[int], peers: list[int]) 
     for task in tasks:
         inputs = [(g, x) for x in g.inputs_of(task)]
         if g.imports:
-            inputs += repair.imported_inputs(g, task)
+            inputs += imports.imported_inputs(g, task)
         useless = [
             (owner, x, peer)
             for owner, x in inputs
