@@ -48,3 +48,11 @@ def test_only_a_value_that_one_task_alone_sees_is_private(twice):
     reads = [source for sources in edges for source in sources]
     expected = [reads.count(t) == 1 and t not in compiled.outputs for t in range(len(edges))]
     assert list(map(is_private, Run(compiled).recipes)) == expected
+
+
+@pytest.mark.parametrize("ignore_index", [False, True])
+def test_a_shuffle_into_more_partitions_gives_dasks_own(ignore_index):
+    frame = shuffled(max_branch=3, npartitions=20, ignore_index=ignore_index).optimize()
+    expected = dask.get(dict(frame.dask), frame.__dask_keys__())
+    for ours, theirs in zip(Run(compiled_from(frame)).answer, expected, strict=True):
+        pd.testing.assert_frame_equal(ours, theirs)

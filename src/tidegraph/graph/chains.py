@@ -30,13 +30,18 @@ def fuse_chains(
     def task(node: int) -> Any:
         if node not in tasks:
             key = scan.keys[node]
-            tasks[node] = convert_legacy_task(key, graph.get(key), graph)
+            given: Any = graph.get(key)
+            if _calls(given, "dask.dataframe.shuffle", "shuffle_group_2"):
+                given = _without_empty_pieces, given
+            tasks[node] = convert_legacy_task(key, given, graph)
         return tasks[node]
 
     absorbs: dict[int, list[int]] = {}
     for source, reader in np.stack((edges.inputs, readers), 1)[candidates].tolist():
         # A concatenation is as cheap as storing its result, so it need not run side by side.
-        if edges.counts[reader] == 1 or _concatenates(scan.tasks[source]):
+        if edges.counts[reader] == 1 or _calls(
+            scan.tasks[source], "dask.dataframe.core", "_concat"
+        ):
             first, second = task(source), task(reader)
             if (
                 _is_call(first, scan.keys[source])
@@ -60,10 +65,19 @@ def _is_call(task: Any, key: Hashable) -> bool:
     return type(task) is Task and key is not None and task.key == key
 
 
-def _concatenates(task: Any) -> bool:
-    """Whether it puts a shuffled partition together. Dask writes those as plain tuples."""
+def _calls(task: Any, module: str, name: str) -> bool:
+    """Dask writes a shuffle's tasks as plain tuples."""
     function = task[0] if type(task) is tuple and task else None
     return (
-        getattr(function, "__name__", None) == "_concat"
-        and getattr(function, "__module__", None) == "dask.dataframe.core"
+        getattr(function, "__name__", None) == name
+        and getattr(function, "__module__", None) == module
     )
+
+
+def _without_empty_pieces(cut: tuple[dict[int, Any], Any]) -> tuple[dict[int, Any], Any]:
+    """A shuffle that changes the number of partitions ends by cutting a piece for every output.
+
+    Nearly all are empty, and a reader that finds its piece missing takes the spare empty frame.
+    """
+    pieces, empty = cut
+    return {output: piece for output, piece in pieces.items() if len(piece)}, empty
