@@ -64,3 +64,12 @@ every read finds its input gone. The rehearsal above also failed to finish in 24
 change. Graphs that take several times longer than a worker lives, and hold most of their values,
 remain expensive. Large values are always remade at once, so they have the old weakness too. Copying
 long-lived values would not mend it, since the copies must be replaced at the same rate.
+
+## Recomputation must not overtake discovery
+
+Soak seed 6758 ran one task 118 times after the last fault. We blamed lapsing, wrongly: nothing had
+lapsed. Reviews are a stack, so that recomputation starts at once, and with tiny slices a lost
+value's whole ancestry was remade and released before the next lost value was even looked at.
+Lapsing has the same weakness at any slice size. A recomputed value with several readers is now kept,
+like a checkpoint, if reviews or lapsed values are outstanding; and if there is no room for that,
+all lapsed values are remade together. The seed's recomputations fell from 9,434 to 719.

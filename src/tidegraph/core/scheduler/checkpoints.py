@@ -139,6 +139,11 @@ def retain(s: SchedulerState, g: Graph, task: int) -> None:
         g.checkpoints[task] = g.size[task]
         g.checkpoint_bytes += g.size[task]
     expired, room = [], _room(s)
+    if g.lapsed and g.checkpoint_bytes > room:
+        # There is no room to keep what lapsed values are made from, so remake them all together.
+        g.reviews += g.lapsed
+        del g.lapsed[:]
+        s.repairing[g.id] = g
     while g.checkpoints and (len(g.checkpoints) > MAX_KEPT or g.checkpoint_bytes > room):
         expired.append(next(iter(g.checkpoints)))
         _expire(g, expired[-1])

@@ -103,8 +103,10 @@ def _see_to_unusual(
             replicas.pin(g, task)
         if old_fingerprint:
             repeated.add(task)
-            if not g.bulky and g.reader_count(task) >= replicas.HOT_READERS:
-                checkpoints.retain(s, g, task)  # more of its lapsed readers may be wanted later
+            if (g.lapsed or g.reviews) and g.reader_count(task) > 1:
+                # Losses that are yet to be looked at may need it too. If it were released, it
+                # and all behind it could be remade for each of them in turn.
+                checkpoints.retain(s, g, task)
             if old_fingerprint != g.fingerprint[task]:
                 _on_changed_value(s, g, task)
         if flags & OUTPUT:

@@ -95,7 +95,9 @@ def _let_lapse(s: SchedulerState, g: Graph, found: Ints) -> Ints:
         s.record_loss(worker, values=count)
         s.counters["values lost"] += count
         s.counters["values left to lapse"] += count
-    replicas.discard(s, g, found[lapsing].tolist())
+    lapsed = found[lapsing].tolist()
+    replicas.discard(s, g, lapsed)
+    g.lapsed.fromlist(lapsed)
     return found.compress(~lapsing)
 
 
@@ -115,6 +117,8 @@ def review(s: SchedulerState, g: Graph, task: int) -> None:
             s.charge(s.workers[g.holder[task]], g, 0, -1, 0)
     elif state in (UNCHECKED, WAITING):
         _check_inputs(s, g, task)
+    elif state == ABSENT and _is_awaited(s, g, task):
+        activate(s, g, task)
     elif state == PARKED:
         g.state[task] = UNCHECKED
         _check_inputs(s, g, task)
@@ -195,13 +199,15 @@ def lose(s: SchedulerState, g: Graph, task: int) -> None:
     """
     s.counters["values lost"] += 1
     replicas.forget(s, g, task)
+    if g.flags[task] & OUTPUT or _is_awaited(s, g, task):
+        activate(s, g, task)
+
+
+def _is_awaited(s: SchedulerState, g: Graph, task: int) -> bool:
     readers, state = g.readers_of(task), g.state
     if len(readers) >= s.settings.wide:
-        awaited = bool((view(state)[view(readers)] < AHEAD).any())
-    else:
-        awaited = any(state[reader] < AHEAD for reader in readers)
-    if awaited or g.flags[task] & OUTPUT:
-        activate(s, g, task)
+        return bool((view(state)[view(readers)] < AHEAD).any())
+    return any(state[reader] < AHEAD for reader in readers)
 
 
 def activate(s: SchedulerState, g: Graph, task: int) -> None:
