@@ -70,9 +70,10 @@ them. Both trade a slot for memory.
   runs past would starve the large one. The large run still counts against every other idle worker.
 - Roots wait while much data is held beyond an unfinished task.
 
-While either holds and some task is running, the 60 s do not run down. The report counts those
-seconds: 2,257 of 590,430 in the soak above. A task must have been runnable, and a slot idle, for
-3 s before the first form objects, since a retraction takes round trips and backs off.
+While either holds and some task is running, the slots that idle count as if they were working, and
+the report counts those seconds (see [changed-checks.md](changed-checks.md)). A task must have been
+runnable, and a slot idle, for 3 s before the first form objects, since a retraction takes round
+trips and backs off.
 
 ## What it cannot see
 

@@ -89,10 +89,9 @@ def test_outputs_that_are_lost_before_they_are_fetched_are_recomputed(cluster, t
     cluster.add_workers(1)
     with Client(cluster) as second:
         second.status()
-        # All stop before any dies, or one could rerun another's task and then lose that too.
-        for sent in (signal.SIGSTOP, fault):
-            for victim in victims:
-                os.kill(victim, sent)
+        for victim in victims:
+            os.kill(victim, fault)
+            time.sleep(0.2)  # time enough to remake its outputs, which nobody has asked for yet
         assert second.job(submitted.id).result() == expected
     assert runs(tally) == 12
 

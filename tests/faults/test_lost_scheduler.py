@@ -49,6 +49,7 @@ def test_after_a_restart_nothing_from_the_old_epoch_counts(rig, diary):
         rig.await_state(worker, "active")
     before = diary.runs()
     new = Stencil(rig, salt="new")
+    assert old.job.id.split("-")[1] == new.job.id.split("-")[1]
     new.reach(7)
     behind.link.heal()
     rig.await_state(behind, "active")
@@ -89,7 +90,7 @@ def test_clocks_that_jump_change_nothing(rig, diary, rerun, tmp_path):
 
     rig.scheduler.kill()
     rig.start_scheduler()  # a month in the past
-    rig.client = rig.connect()
-    rig.client.get({"later": (diary.note,)}, "later")
-    *earlier, last = diary.runs()
-    assert last.token > max(run.token for run in earlier)
+    for client in (rig.client, rig.connect()):
+        client.get({"later": (diary.note,)}, "later")
+        *earlier, last = diary.runs()
+        assert last.token > max(run.token for run in earlier)

@@ -1,0 +1,72 @@
+# Checks that were changed after they failed
+
+A fault test that fails is answered by fixing the system. These were changed instead, so each was
+judged again, against the promises, by a reviewer who had not made the change.
+
+| Check | The change | Verdict |
+|---|---|---|
+| Outputs lost before they are fetched (6a76f19) | Every holder was stopped before any was killed | **No longer needed; undone** |
+| `scancel`, kill | Names the step, `JOB.0` | Right |
+| A gap in a stream (11c0653) | Costs the link, not the session | Right |
+| Restart and clock tests | Staged differently before their first commit | Sound; both tightened |
+| Two rollback tests | The same | One sound, **one weaker than its name** |
+| Simulator: a worker saves memory (e9e9980) | Its idle slot is excused | Inherent; **narrowed** |
+| Simulator: memory stops the clock (f46be58) | The 60 s paused | Inherent, but too wide; **narrowed** |
+| Simulator: lasting cuts (81c4418) | 30 s more for each pair of ends, and no look for idle slots | Too wide; **narrowed** |
+| Simulator: an early `Attach` (e9e9980) | May be told `UNKNOWN` | Right; **narrowed** |
+| Simulator: 3 s before a slot counts as idle | None: it has been there from the first commit | Kept |
+
+## On real processes
+
+**Simultaneous deaths.** The test counts exactly 12 runs. While a lost output was remade at once, the
+second victim could remake the first one's and then die, which no promise forbids. But since 9414e7d
+nothing is remade until a client asks. So the deaths are one after another again, now 0.2 s apart,
+which also holds the system to that rule. It passed 9 runs of 9.
+
+**`scancel`.** The old command made Slurm drain the workers, so the test failed on its own evidence
+that no death had happened. The assertions are the same, and the fault is now the harsher one that
+was meant. This was judged by reading, without running Slurm.
+
+**The gap.** The old expectation made a healthy worker pay with its data for frames lost on the way,
+although a link that returns is to lose nothing. The test still requires that the link closes and
+that nothing after the gap is delivered. `test_damaged_control_streams_lose_nothing` requires the
+recovery, with no death and no repeated task.
+
+**Restart, clock and rollback.** Their earlier forms were never committed, so they could only be
+judged as they stand. The restart test now asserts what it had assumed, that the new graph has the
+old one's number. The clock test used only a new client after the restart, and now uses the old one too.
+
+Each rollback test was run against a core with its protection taken out. The one about repeated
+writes failed, as it should. `test_old_sinks_that_finish_during_a_long_rollback...` **passed with no
+fence at all**, 3 runs of 3, and also with only the two sinks as outputs. It shows that a rollback of
+20,000 readers gives one answer, but does not hit the race in its name. For that race the evidence
+is the simulator, with the seeded bug `announced-during-rollback`.
+
+## In the simulator
+
+Bounded memory and "no slot idles" cannot both hold always, so some exception is inherent. It is
+stated in `docs/guarantees.md` as a limit of promise 4. But the exceptions were wider than their reasons.
+
+- The clock stopped for the whole cluster if any worker was starved or any graph might hold roots,
+  even with every slot busy, and the work done meanwhile was credited as well. Now the clock never
+  stops. The slot seconds that really went unused are added to the work, and nothing more.
+- Any deferred run excused its worker's idle slots, so a run deferred by mistake excused itself. Now
+  the oldest must really not fit beside the inputs that are pinned.
+- The allowance for a lasting cut grew with every peer and client, dead ones included, and outlived
+  the worker that was cut off. It is now 30 s for each living holder that somebody cannot reach. A
+  lasting cut is a failure that has not stopped, so promise 4 itself is not relaxed.
+- Only a client other than the submitter may be told `UNKNOWN` of a graph that is still arriving.
+  The real client asks again.
+
+With all four narrowed, 30 million transitions in 6,930 runs passed, and 892 slot seconds were
+excused in 309,198 virtual seconds. The cores needed no change.
+
+The 3 s are what it takes to move a task, with a retraction's back-off. No scheduler could meet 0,
+and they add nothing to the deadline for the whole graph.
+
+## The rest of the history
+
+Up to f992bfb nothing else was loosened. Four scenarios' transcripts changed only in the order of
+messages to different workers. Storing to a Zarr array with a lock left the list of refusals when it
+was made to work. A blocking listener's test was removed with the change in 837d676. The audit that
+a graph with ready tasks is offered exempts one that is being collected, which is the fix in 9414e7d.
