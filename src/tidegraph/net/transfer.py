@@ -14,6 +14,7 @@ from __future__ import annotations
 
 import asyncio
 import os
+import resource
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -42,6 +43,8 @@ TICK: Final = 0.25
 """Patience is spent a tick at a time, so a stall of our own costs one tick, however long it is."""
 
 _NO_HURRY: Final = 3600.0
+_SMALLEST_POOL: Final = 256
+_LARGEST_POOL: Final = 1024
 
 _decode_small: Final = msgspec.msgpack.Decoder(dict[int, bytes]).decode
 _decode_shared: Final = msgspec.msgpack.Decoder(Shared).decode
@@ -49,6 +52,12 @@ _decode_shared: Final = msgspec.msgpack.Decoder(Shared).decode
 
 def sharing_enabled() -> bool:
     return os.environ.get("TIDEGRAPH_SHARE_MEMORY", "1").lower() not in ("0", "false", "no", "off")
+
+
+def _pool_size() -> int:
+    """An encrypted connection takes milliseconds to open but only 60 kB to keep, so keep many."""
+    files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    return min(max(files // 8, _SMALLEST_POOL), _LARGEST_POOL)
 
 
 class Landing(Protocol[V]):
@@ -137,7 +146,7 @@ class Fetcher(Generic[V]):
         landing: Landing[V],
         *,
         share_memory: bool = True,
-        connections: int = 256,
+        connections: int | None = None,
     ) -> None:
         self.bytes_received = 0
         self.bytes_shared = 0
@@ -145,7 +154,7 @@ class Fetcher(Generic[V]):
         self.landing = landing
         self.machine = machine_id() if share_memory and sharing_enabled() else ""
         self._ticket = ticket
-        self._limit = connections
+        self._limit = connections or _pool_size()
         self._loop = asyncio.get_running_loop()
         self._busy: set[_Connection[V]] = set()
         self._idle: dict[_Connection[V], None] = {}  # least recently used first
