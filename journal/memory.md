@@ -7,6 +7,8 @@ hardly depend on that. Seconds do, so trust only large differences.
 
 ## Where it stands
 
+[Later work on speed](data-speed.md) has overtaken the figures for the join and the rechunk.
+
 Seconds (peak GB), at load 17 to 31. Dask is `distributed` with P2P where it chooses it.
 
 | | Limit a worker | Tidegraph | ... network path | Dask |
