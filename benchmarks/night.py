@@ -36,6 +36,28 @@ def _analyst(
     yield size
 
 
+def _submit_and_leave(
+    cluster_file: str, shape: str, blank: Graph, tasks: int
+) -> Iterator[tuple[str, list[bytes], int]]:
+    graph = SHAPES[shape](blank, tasks)
+    with Client(cluster_file) as client:
+        job = client.submit(graph.tasks, graph.outputs, detach=True)
+    yield job.id, graph.serial_answer(), len(graph.tasks)
+
+
+def _detached_analyst(
+    cluster_file: str, turn: Semaphore, shape: str, blank: Graph, tasks: int
+) -> Iterator[int]:
+    """Like ``_analyst``, but the gigabyte that a graph leaves behind goes with a child process."""
+    with turn, Child(_submit_and_leave, cluster_file, shape, blank, tasks) as submitter:
+        job_id, expected, size = submitter.receive()
+    with Client(cluster_file) as client:
+        job = client.job(job_id)
+        yield size
+        require_right(list(job.result()) == expected)
+    yield size
+
+
 def _wait_until_parked(cluster_file: object) -> float:
     """Uploads may go on after ``submit`` returns. Return the bytes spooled once they stop."""
     before, spooled = -1, 0
@@ -80,7 +102,8 @@ def night(
         began, analysts = time.time(), []
         for i, (theirs, trace) in enumerate(zip(files, traces, strict=True)):
             blank = Graph(seed + i, trace=trace, trace_every=max(1, tasks // _TRACED_TASKS))
-            analyst = Child(_analyst, theirs, turn, shapes[i % len(shapes)], blank, tasks)
+            role = _detached_analyst if parked else _analyst
+            analyst = Child(role, theirs, turn, shapes[i % len(shapes)], blank, tasks)
             analysts.append(stack.enter_context(analyst))
 
         def hear_from_all() -> int:
