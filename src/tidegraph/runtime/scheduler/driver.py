@@ -20,7 +20,6 @@ from tidegraph.net.connections import Listener
 from tidegraph.net.handshake import Door, Identity
 from tidegraph.net.sessions import Sessions
 from tidegraph.net.tls import listening_context
-from tidegraph.protocol.control import Release
 from tidegraph.protocol.names import split_graph_id
 from tidegraph.protocol.scheduler_io import (
     Dismiss,
@@ -39,16 +38,13 @@ from tidegraph.runtime.scheduler.graphs import Graphs
 from tidegraph.runtime.scheduler.inbox import Inbox
 from tidegraph.runtime.scheduler.members import Members
 from tidegraph.runtime.scheduler.outbox import Rotation
+from tidegraph.runtime.scheduler.postponing import Postponer
 from tidegraph.runtime.scheduler.relay import Relay
 from tidegraph.runtime.scheduler.stalls import StallMeter
-from tidegraph.runtime.scheduler.workers import WorkerSession
 
 logger = logging.getLogger(__name__)
 
 _TIMER_GRAIN = 0.001  # the loop's timers count whole milliseconds
-# In a step with this much to send, a lone ``Release`` waits a little for company.
-_BUSY_INSTRUCTIONS = 48
-_POSTPONE_SECONDS = 0.1
 
 
 class Driver:
@@ -80,7 +76,7 @@ class Driver:
         self._stalls = StallMeter()
         self._started = time.monotonic()
         self._steps = 0
-        self._postponing: set[WorkerSession] = set()
+        self._postponer = Postponer(self.core)
         self._turn_due = False
         self._gather_until = 0.0
         self._wake_at = math.inf
@@ -182,22 +178,11 @@ class Driver:
     def _carry_out(self, instructions: list[SchedulerInstruction]) -> None:
         # A session may have ended while the stimulus that says so is still in the inbox.
         workers, clients = self.members.workers, self.members.clients
-        busy = len(instructions) >= _BUSY_INSTRUCTIONS
-        thrifty = views.leisure(self.core) > _TIMER_GRAIN  # a large cluster, with work queued
+        self._postponer.begin_step(len(instructions), views.leisure(self.core) > _TIMER_GRAIN)
         for instruction in instructions:
             if type(instruction) is ToWorker:
-                messages = instruction.messages
-                if (worker := workers.get(instruction.worker)) is None:
-                    continue
-                if thrifty and views.can_wait(self.core, worker.id, messages):
-                    worker.postpone(messages)
-                elif busy and len(messages) == 1 and type(messages[0]) is Release:
-                    if not self._postponing:
-                        self._loop.call_later(_POSTPONE_SECONDS, self._send_postponed)
-                    self._postponing.add(worker)
-                    worker.postpone(messages)
-                else:
-                    worker.forward(messages)
+                if (worker := workers.get(instruction.worker)) is not None:
+                    self._postponer.send(worker, instruction.messages)
                 continue
             match instruction:
                 case WakeAt():
@@ -212,10 +197,6 @@ class Driver:
                     workers[instruction.worker].dismiss(instruction.reason)
                 case Expel() if instruction.client in clients:
                     clients[instruction.client].end(instruction.reason)
-
-    def _send_postponed(self) -> None:
-        while self._postponing:
-            self._postponing.pop().forward([])
 
     def _forget(self, graph: int) -> None:
         self.graphs.forget(graph)
