@@ -1,16 +1,14 @@
-"""What compiling costs the client, how much its order holds in memory, and the alternatives.
+"""What compiling costs the client, and how much its order holds in memory beside Dask's.
 
 Run as ``python -m benchmarks.compile_costs [TASKS]``. Times are microseconds a task.
 """
 
-import multiprocessing
 import sys
 import tempfile
 import time
 from collections.abc import Callable
 from typing import Any
 
-import cloudpickle
 import dask
 import dask.array as da
 import numpy as np
@@ -25,12 +23,10 @@ from dask.order import order
 from benchmarks.graphs import SHAPES, Graph
 from tidegraph.graph.compiler import compile_graph
 from tidegraph.graph.order import _post_order
-from tidegraph.graph.recipes import write_recipes
 from tidegraph.graph.scan import Scan
 from tidegraph.graph.streaming import peak_held
 
 DAYS = 3000
-FORKS = 4
 
 
 def timed(action: Callable[[], Any]) -> tuple[Any, float]:
@@ -72,20 +68,6 @@ def collections(folder: str) -> dict[str, list[Any]]:
     }
 
 
-def forked_recipes(scan: Scan, nodes: Any) -> None:
-    """A ceiling for parallel pickling: the children neither agree on blobs nor send anything."""
-    children = [
-        multiprocessing.get_context("fork").Process(
-            target=lambda part=part: list(write_recipes(scan, part))
-        )
-        for part in np.array_split(nodes, FORKS)
-    ]
-    for child in children:
-        child.start()
-    for child in children:
-        child.join()
-
-
 def real(name: str, arrays: list[Any]) -> None:
     expression = FinalizeCompute(collections_to_expr(arrays)).optimize()
     keys = list(flatten(expression.__dask_keys__()))
@@ -105,13 +87,10 @@ def real(name: str, arrays: list[Any]) -> None:
         peak_held(scan.edges.renumbered(np.array(nodes))[0])
         for nodes in (ours, plain_order, dask_order)
     ]
-    pickled, pickling = timed(lambda: sum(len(cloudpickle.dumps(graph[key])) for key in names))
-    _, forked = timed(lambda: forked_recipes(scan, ours))
     print(
         f"{name:12} {count:8} tasks, structure {structure / count:.1f}"
         f" ({with_dask / count:.0f} with Dask's part; dask.order {ordering / count:.0f}),"
-        f" recipes {recipes / count:.1f} of {sum(len(c.data) for c in chunks) // count} B"
-        f" (forked {forked / count:.1f}; pickles {pickling / count:.0f} of {pickled // count} B),"
+        f" recipes {recipes / count:.1f} of {sum(len(c.data) for c in chunks) // count} B,"
         f" values held {peaks[0]} (post-order {peaks[1]}; dask.order {peaks[2]})"
     )
 

@@ -1,8 +1,7 @@
 """What a worker's parts cost, without a scheduler: executors, shared memory and transfers.
 
 Run as ``python -m benchmarks.worker_costs [tiny] [chunks] [transfers]``. Each figure is the
-median of five runs. "Thread" is the alternative to an executor: the same recipes run by a thread
-of the worker, on live objects that are fingerprinted but never copied.
+median of five runs.
 """
 
 import asyncio
@@ -23,13 +22,10 @@ import uvloop
 
 from tests.net.support import new_cluster
 from tests.worker.rig import EPOCH, MEMORY, Bench, Holder, Loaded, put
-from tidegraph.graph.cookbook import Cookbook
-from tidegraph.graph.environment import unpack_preamble
 from tidegraph.net.clusterfile import ClusterFile
 from tidegraph.net.transfer import Fetcher
 from tidegraph.protocol.worker_io import Execute
 from tidegraph.runtime.worker.store import Store
-from tidegraph.values import encode, fingerprint
 
 MB = 1_000_000
 
@@ -56,8 +52,6 @@ class Chain:
             keys = list(dsk)[start : start + batch]
             columns = (self.graph.tasks, self.graph.names, self.graph.inputs)
             self.batches.append([[column[key] for key in keys] for column in columns])
-        preamble, _ = unpack_preamble(self.graph.preamble)
-        self.cookbook = Cookbook(preamble, self.graph.blobs.get, lambda: 0)
 
     async def in_executor(self) -> None:
         bench, graph = self.bench, self.graph
@@ -71,18 +65,6 @@ class Chain:
                 columns = [column[len(done) :] for column in columns]
         bench.store.delete(done)
 
-    async def in_thread(self) -> None:
-        values: dict[int, Any] = {}
-
-        def run(names: list[int], inputs: list[list[int]]) -> None:
-            for name, sources in zip(names, inputs, strict=True):
-                recipe = self.graph.recipes[name]
-                result = values[name] = self.cookbook.run(recipe, [values.pop(s) for s in sources])
-                fingerprint(result, encode(result))
-
-        for _, names, inputs in self.batches:
-            await asyncio.get_running_loop().run_in_executor(None, run, names, inputs)
-
 
 async def tiny() -> None:
     for batch, length in ((1, 2000), (16, 20_000), (256, 100_000)):
@@ -92,11 +74,10 @@ async def tiny() -> None:
             theirs, ours = sum(child.cpu_times()[:2]), time.process_time()
             wall = await median_seconds(chain.in_executor)
             theirs, ours = sum(child.cpu_times()[:2]) - theirs, time.process_time() - ours
-            thread = await median_seconds(chain.in_thread)
         each = 1e6 / length
         print(
             f"batches of {batch}: {wall * each:.1f} us a task (CPU: executor "
-            f"{theirs / 6 * each:.1f}, driver {ours / 6 * each:.1f}); thread {thread * each:.1f}"
+            f"{theirs / 6 * each:.1f}, driver {ours / 6 * each:.1f})"
         )
 
 
@@ -114,7 +95,6 @@ async def chunks() -> None:
                         bench.store.pool._idle_limit = 0
                     chain = Chain(bench, (np.ones, size // 8), step, length, 1)
                     times[variant] = await median_seconds(chain.in_executor)
-            times["thread"] = await median_seconds(chain.in_thread)
             figures = ", ".join(f"{how} {1e3 * t / length:.2f}" for how, t in times.items())
             print(f"{size // MB} MB, {name}, ms a task: {figures}")
 

@@ -42,7 +42,8 @@ executor the `dask.order` call that Dask makes inside every fused task.
 
 **Forking lost.** The column is a ceiling, as the children neither agree on blobs nor send anything
 back, and it gains at most 2.5 times on work that already overlaps with the graph running. The
-client has an I/O thread, which makes a fork unsafe. It lives only in the benchmark.
+client has an I/O thread, which makes a fork unsafe. Both losers were measured by
+`benchmarks/compile_costs.py` as it is in 86ac25e, and have since been removed.
 
 **The collector was a surprise.** Most of the time is Dask materialising and fusing its layers, and
 30-45% of that went on collections. Pausing the collector took three array graphs from 27-39 to 19,

@@ -10,9 +10,9 @@ stops heartbeats and serving, a segfault takes every stored value with it, a run
 cancelled, and a task that mutates its input harms other readers. The promises rule all that out,
 so the question was only what they cost.
 
-The thread in this comparison is a stand-in that stays in the benchmark, not a second worker: it
-runs the same recipes in the same batches and fingerprints each result, with no store, no copies
-and no protection. It is a floor for any threaded design.
+The thread in this comparison was a stand-in in the benchmark, not a second worker: it ran the same
+recipes in the same batches and fingerprinted each result, with no store, no copies and no
+protection. It is a floor for any threaded design. It is in 86ac25e, and has since been removed.
 
 | A chain of tasks, time for each | Executor | Thread |
 |---|---|---|
