@@ -9,7 +9,8 @@ judged again, against the promises, by a reviewer who had not made the change.
 | `scancel`, kill | Names the step, `JOB.0` | Right |
 | A gap in a stream (11c0653) | Costs the link, not the session | Right |
 | Restart and clock tests | Staged differently before their first commit | Sound; both tightened |
-| Two rollback tests | The same | One sound, **one weaker than its name** |
+| Two rollback tests | The same | One sound, **one weaker than its name**; renamed, and the race has a new test |
+| A slow disk (9582669) | Evicts the page cache first | **Could pass without a slow read; mended** |
 | Simulator: a worker saves memory (e9e9980) | Its idle slot is excused | Inherent; **narrowed** |
 | Simulator: memory stops the clock (f46be58) | The 60 s paused | Inherent, but too wide; **narrowed** |
 | Simulator: lasting cuts (81c4418) | 30 s more for each pair of ends, and no look for idle slots | Too wide; **narrowed** |
@@ -41,6 +42,22 @@ writes failed, as it should. `test_old_sinks_that_finish_during_a_long_rollback.
 fence at all**, 3 runs of 3, and also with only the two sinks as outputs. It shows that a rollback of
 20,000 readers gives one answer, but does not hit the race in its name. For that race the evidence
 is the simulator, with the seeded bug `announced-during-rollback`.
+
+That test is now `test_a_rollback_of_many_slices_gives_one_answer`, with its body unchanged. The new
+`test_outputs_that_all_exist_are_not_announced_while_a_rollback_is_due` leaves nothing to timing: the
+changed value is itself the last output, and waits for the only slot behind a sink made from its old
+self. It passed 7 runs of 7, and with `announced-during-rollback` seeded it got a wrong answer in 4
+of 4. That bug has two edits because announcing has two guards: the fence, and the rule that a graph
+under repair is not announced. With only the fence's guard gone the system is still right, and the
+test passes. A sink that ends *between* two slices is still staged only by the scenario.
+
+**The slow disk.** The test keeps the store's reading threads busy for longer than a fetch's timeout,
+and requires that the fetch still succeeds. Once cached values were served without a thread, it had
+to evict the page cache, or it would have tested nothing. The delays and the assertion were kept, but
+it was not as strict as before: eviction is only advice, and nothing checked that the read had
+waited. On ext4, 1 read in 200 that followed the same eviction still succeeded without blocking, and
+the test would then have passed without a slow read. Now the non-blocking read is made to answer
+"not cached", and the test asserts that the fetch outlasted the delay.
 
 ## In the simulator
 

@@ -79,8 +79,33 @@ def test_only_an_answer_completes_a_steal(rig, diary):
 
 
 @slow
-def test_old_sinks_that_finish_during_a_long_rollback_do_not_complete_the_graph(rig, diary):
-    """Undoing 20,000 readers takes many slices, and the last old reader ends meanwhile."""
+def test_outputs_that_all_exist_are_not_announced_while_a_rollback_is_due(rig, diary):
+    """The changed value is the last output to be made, and the others come of its old self."""
+    rig.start(1, AMPLE, NO_SPARES)
+    (holder,) = rig.workers
+    graph = {
+        "random": (diary.draw, 1_000_000),  # too large to be uploaded, so it dies with its holder
+        "seen": (lambda value: value[:16], "random"),
+        ("sink", 0): (diary.wait, "go-0", "seen"),
+        ("sink", 1): (diary.wait, "go-1", "seen"),
+    }
+    job = rig.client.submit(graph, ["random", ("sink", 0), ("sink", 1)])
+    near = rig.started("sink").key[1]
+    survivor = rig.add_worker()
+    assert rig.started("sink", 2).worker == survivor.pid
+    diary.open(f"go-{near}")
+    eventually(lambda: job.progress().done == 3)
+    holder.kill()
+    eventually(lambda: job.progress().done == 2)
+    diary.open(f"go-{1 - near}")  # this sink has the only slot, so it ends before the new draw
+    random, *sinks = job.result(PATIENCE)
+    assert sinks == [random[:16]] * 2
+    assert rig.count("fingerprint mismatches") == 1
+
+
+@slow
+def test_a_rollback_of_many_slices_gives_one_answer(rig, diary):
+    """Undoing 20,000 readers takes many steps, and an old reader ends at about the same time."""
 
     def draw():
         if len(diary.runs("random")) == 1:

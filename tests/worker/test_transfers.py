@@ -141,8 +141,15 @@ async def test_damage_anywhere_fails_the_fetch(damage):
                     await fetcher.fetch(through(proxy), [*values], 0.5)
 
 
+def read_uncached(fd, buffers, offset, flags, preadv=os.preadv):
+    """The kernel's answer when nothing is cached. Evicting pages does not always bring it about."""
+    if flags & os.RWF_NOWAIT:
+        raise BlockingIOError
+    return preadv(fd, buffers, offset, flags)
+
+
 @on_loop
-async def test_silence_times_out_but_our_own_stall_and_a_slow_disk_do_not():
+async def test_silence_times_out_but_our_own_stall_and_a_slow_disk_do_not(monkeypatch):
     with Holder() as holder:
         values = fill(holder, [1000])
         fetcher = holder.fetcher(PRIVATE)
@@ -151,12 +158,10 @@ async def test_silence_times_out_but_our_own_stall_and_a_slow_disk_do_not():
         assert contents(await fetching) == values
 
         await holder.spill([1])
-        fd = holder.store._disk[1].file.fd
-        os.fsync(fd)
-        os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED)  # or the read would need no thread
-        for _ in range(2):
-            holder.store._readers.submit(time.sleep, 1.8)
+        monkeypatch.setattr(os, "preadv", read_uncached)
+        delays = [holder.store._readers.submit(time.sleep, 1.8) for _ in range(2)]
         assert contents(await fetcher.fetch(holder.peer, [1], 1)) == values
+        assert any(delay.done() for delay in delays), "the read did not wait for the disk"
 
         async with Proxy(holder.peer.address) as proxy:
             fetcher = holder.fetcher(PRIVATE)
