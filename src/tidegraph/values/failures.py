@@ -13,6 +13,8 @@ from tidegraph.values.codec import decode, encode
 
 _MAX_TEXT: Final = 1 << 15
 _MAX_PICKLE: Final = 1 << 20
+# What Dask's local schedulers say of a ``PersistedKey``, which is not in any graph.
+_PERSISTED_IN_A_TASK: Final = "Missing dependency persisted-"
 
 
 class Stage(enum.IntEnum):
@@ -96,7 +98,12 @@ def decode_failure(
     culprit = blame(key, failure.trail) if blame and failure.trail else key
     error = task_error(culprit, f"{what} {failure.summary}", cause, failure.traceback)
     if culprit != key:  # the logs and ``tidegraph why`` know only this name
-        error.add_note(f"Dask had fused it into task {key!r}")
+        error.add_note(f"Dask had fused it into task {key!r}, the name to give `tidegraph why`")
+    if _PERSISTED_IN_A_TASK in failure.summary:
+        error.add_note(
+            "A task cannot compute a persisted collection: only the client can reach its chunks. "
+            "Pass the collection to the task as an argument, which then receives its value."
+        )
     if cause is None:  # no chained exception will show where it happened
         error.add_note(f"On the worker:\n{failure.traceback}")
     return error
