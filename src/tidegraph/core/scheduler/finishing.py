@@ -54,14 +54,14 @@ def on_finished(s: SchedulerState, g: Graph, results: Results) -> None:
 def _account(s: SchedulerState, g: Graph, results: Results, caught_up: list[int]) -> None:
     tasks, micros, charge_of = results.tasks, results.micros, g.charged.__getitem__
     charged = 0
-    for w, report in results.reports:
-        estimate = sum(map(charge_of, report.tasks))
+    for w, start, end in results.spans:
+        estimate = sum(map(charge_of, tasks[start:end]))
         charged += estimate
-        s.charge(w, g, -len(report.tasks), 0, -estimate)
-        w.finished += len(report.tasks)
+        s.charge(w, g, start - end, 0, -estimate)
+        w.finished += end - start
         w.progress_at = s.now
         if s.leaving[w.id]:
-            g.reviews.extend(report.tasks)
+            g.reviews.extend(tasks[start:end])
             s.repairing[g.id] = g
     if caught_up:
         for worker, count in Counter(caught_up).items():

@@ -5,6 +5,7 @@ whole batch, the scheduler acts: it repairs, settles and assigns, each up to a b
 runs out it asks to be stepped again at once, so no step takes long and messages get in between.
 """
 
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from typing import Any, Final
 
@@ -26,6 +27,8 @@ from tidegraph.protocol import control, jobs
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.scheduler_io import SchedulerInstruction, SchedulerStimulus
 
+_Batches = dict[int, list[tuple[Worker, control.Finished]]]  # by graph
+
 
 class SchedulerCore(SchedulerState):
     def step(self, now: float, stimuli: Iterable[SchedulerStimulus]) -> list[SchedulerInstruction]:
@@ -38,7 +41,7 @@ class SchedulerCore(SchedulerState):
 
     def _record(self, stimuli: Iterable[SchedulerStimulus]) -> None:
         """Record stimuli in order. Consecutive ``Finished`` reports are taken as one batch."""
-        batches: dict[int, Results] = {}
+        batches: _Batches = defaultdict(list)
         for stimulus in stimuli:
             if type(stimulus) is not io.FromWorker:
                 self._finish(batches)
@@ -47,9 +50,7 @@ class SchedulerCore(SchedulerState):
             w = self.workers.get(stimulus.worker)
             for message in stimulus.messages:
                 if type(message) is control.Finished and w is not None and gate.is_whole(message):
-                    if message.graph not in batches:
-                        batches[message.graph] = Results()
-                    batches[message.graph].add(w, message)
+                    batches[message.graph].append((w, message))
                     continue
                 if type(message) not in _OVERTAKING:
                     self._finish(batches)
@@ -57,14 +58,15 @@ class SchedulerCore(SchedulerState):
                 w = self.workers.get(stimulus.worker)
         self._finish(batches)
 
-    def _finish(self, batches: dict[int, Results]) -> None:
-        for graph, results in batches.items():
+    def _finish(self, batches: _Batches) -> None:
+        for graph, reports in batches.items():
+            results = Results(reports)
             g = gate.live_graph(self, graph)
-            alive = not self.gone or all(w.id in self.workers for w, _ in results.reports)
+            alive = not self.gone or all(w.id in self.workers for w, _ in reports)
             if g is not None and alive and gate.wholly_current(self, g, results):
                 finishing.on_finished(self, g, results)
             else:
-                for w, report in results.reports:
+                for w, report in reports:
                     self._hear_worker(w.id, report)
         batches.clear()
 
@@ -216,7 +218,7 @@ def _on_drain_ordered(s: SchedulerState, w: Worker, order: io.DrainOrdered) -> N
 _OVERTAKING: Final = frozenset({control.Pong, control.Copied, control.Retracted})
 
 _TASK_REPORTS: Final[dict[type, Callable[[SchedulerState, Worker, Graph, Any], None]]] = {
-    control.Finished: lambda s, w, g, report: finishing.on_finished(s, g, Results().add(w, report)),
+    control.Finished: lambda s, w, g, report: finishing.on_finished(s, g, Results([(w, report)])),
     control.Failed: setbacks.on_failed,
     control.Returned: setbacks.on_returned,
     control.MayStart: setbacks.on_may_start,

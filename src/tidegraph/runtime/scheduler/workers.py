@@ -22,7 +22,7 @@ from tidegraph.protocol.control import (
     WorkerMessage,
 )
 from tidegraph.protocol.names import Record
-from tidegraph.protocol.scheduler_io import FromWorker, LinkChanged, WorkerExited
+from tidegraph.protocol.scheduler_io import LinkChanged, WorkerExited
 from tidegraph.protocol.wire import (
     Printed,
     PullBlob,
@@ -94,7 +94,7 @@ class WorkerSession(Party):
             elif kind is Unreachable:
                 cost += sum(len(returned.tasks) for returned in message.returned)
         if reports:
-            driver.inbox.post(FromWorker(self.id, reports), cost)
+            driver.inbox.post_reports(self.id, reports, cost)
 
     def _handle(self, message: Record) -> None:
         match message:
