@@ -91,3 +91,14 @@ every service. The simulator had missed it, since its clients stop submitting.
 * **A native module.** The profile is flat, and the project must install without a compiler.
 * **Partitioning the graph in the client.** It would add to the compile, which is already 25 to 45%
   of the wall time, and wedges and runs of roots find much of the same locality for nothing.
+
+## Later
+
+**One task to a message** stayed at 41-46,000 a second on a quiet machine, against a target of
+50,000, with the time split evenly between the core and the driver and no single cost above a
+seventh. Frames that arrive in one read now become one stimulus, and a worker's consecutive reports
+are accounted for together. Two runs on a shared machine gave 45,000 and 59,000.
+
+**800 real workers joining** stalled the scheduler for 226 ms, but scripted ones for 45. It was
+waiting for a core behind 1,600 starting processes. Workers that are started in a crowd of more than
+twice the machine's cores now lower their own priority.
