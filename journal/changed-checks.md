@@ -24,6 +24,14 @@ second victim could remake the first one's and then die, which no promise forbid
 nothing is remade until a client asks. So the deaths are one after another again, now 0.2 s apart,
 which also holds the system to that rule. It passed 9 runs of 9.
 
+It then failed `make test` on two busy cores, with the right answer but 10 runs, and 9 times of 9 when
+three copies shared one core. Each time there had been two checkpoints: on a slow machine a worker's
+first task takes over 0.5 s, which earns its value a copy, and the 0.2 s lets that be copied again to
+the survivor. Two tasks that sleep 0.6 s do the same on any machine. The system was right, and the
+test had assumed that there were no spare copies. It has moved to `tests/faults`, where checkpoints
+can be turned off, with the same graph, lease, signals, pause and count of 12, and it gains that rig's
+audit. Under the same load it passed 12 runs of 12. Its author alone has judged this replacement.
+
 **`scancel`.** The old command made Slurm drain the workers, so the test failed on its own evidence
 that no death had happened. The assertions are the same, and the fault is now the harsher one that
 was meant. This was judged by reading, without running Slurm.

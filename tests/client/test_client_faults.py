@@ -8,7 +8,7 @@ from collections.abc import Iterator
 import dask.array as da
 import pytest
 
-from tests.client.helpers import Gate, count_run, eventually, holds_nothing, runs, tree_sum
+from tests.client.helpers import Gate, eventually, holds_nothing, tree_sum
 from tidegraph import Client, GraphLost, LocalCluster, SchedulerUnavailable
 
 TINY = {"x": (abs, -1)}
@@ -76,24 +76,6 @@ def test_a_graph_survives_all_workers_but_one(cluster, client):
         os.kill(victim, signal.SIGKILL)
     assert job.result() == expected
     eventually(lambda: len(cluster.worker_pids) == 1)
-
-
-@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
-def test_outputs_that_are_lost_before_they_are_fetched_are_recomputed(cluster, tmp_path, fault):
-    tally = tmp_path / "tally"
-    graph = {("x", i): (count_run, tally, (bytes, 100_000 + i)) for i in range(6)}
-    with Client(cluster) as first:
-        submitted = first.submit(graph, list(graph), detach=True)
-        expected = submitted.result()
-    victims = cluster.worker_pids
-    cluster.add_workers(1)
-    with Client(cluster) as second:
-        second.status()
-        for victim in victims:
-            os.kill(victim, fault)
-            time.sleep(0.2)  # time enough to remake its outputs, which nobody has asked for yet
-        assert second.job(submitted.id).result() == expected
-    assert runs(tally) == 12
 
 
 def test_persisted_chunks_are_recomputed_after_every_worker_dies(cluster, client):

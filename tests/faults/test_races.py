@@ -4,6 +4,7 @@ The simulator explores their interleavings. Here one of each is put through the 
 """
 
 import os
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -76,6 +77,24 @@ def test_only_an_answer_completes_a_steal(rig, diary):
     victim.link.heal()
     assert list(job.result(PATIENCE)) == [0, 1]
     assert not diary.repeats()
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_outputs_that_are_lost_before_they_are_fetched_are_recomputed(rig, diary, fault):
+    rig.start(2, 3, NO_SPARES)
+    graph = {("x", i): (diary.note, (bytes, 100_000 + i)) for i in range(6)}
+    with rig.connect() as first:
+        submitted = first.submit(graph, list(graph), detach=True)
+        expected = submitted.result()
+    victims = list(rig.workers)
+    rig.add_worker()
+    for victim in victims:
+        os.kill(victim.pid, fault)
+        time.sleep(0.2)  # time enough to remake its outputs, which nobody has asked for yet
+    job = rig.client.job(submitted.id)
+    assert job.result(PATIENCE) == expected
+    assert len(diary.runs()) == 12
+    rig.command("cancel", job.id)  # or it would be kept for a day
 
 
 @slow
