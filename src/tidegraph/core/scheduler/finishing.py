@@ -2,6 +2,7 @@
 
 from collections import Counter
 from heapq import heappush
+from itertools import filterfalse
 from typing import Final
 
 from tidegraph.core.scheduler import (
@@ -45,8 +46,12 @@ def on_finished(s: SchedulerState, g: Graph, results: Results) -> None:
         _see_to_unusual(s, g, results, counted.unusual)
     if s.now >= g.checkpoint_from:
         checkpoints.consider(s, g, tasks, results.micros)
-    if counted.unneeded:
-        replicas.discard(s, g, counted.unneeded)
+    unneeded = counted.unneeded
+    if g.checkpoints or g.pinned:
+        # A value whose readers finished in this same batch may just have been chosen for keeping.
+        unneeded = list(filterfalse(g.needed.__getitem__, unneeded))
+    if unneeded:
+        replicas.discard(s, g, unneeded)
     for worker, ready in counted.ready.items():
         _enqueue(s, g, worker, ready)
 
