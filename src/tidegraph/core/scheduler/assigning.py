@@ -26,7 +26,6 @@ from tidegraph.protocol.control import Assign
 from tidegraph.protocol.names import AT_MOST_ONCE
 
 VICTIMS_TRIED: Final = 4
-CROWD_OF_GRAPHS: Final = 6
 QUICK_MICROS: Final = 500  # for slower tasks, a round trip matters less than an even spread
 _EDGES_PER_UNIT: Final = 16
 _MESSAGE_UNITS: Final = 12  # building and sending an ``Assign`` costs as much as this many tasks
@@ -272,14 +271,11 @@ def fill(s: SchedulerState, w: Worker, g: Graph, limit: int) -> int:
             limit -= filling.take(None, roots_end, limit)
     if local is not None and not local:
         del g.local[w.id]
-    quick = not g.bulky and 0 < g.typical <= QUICK_MICROS
-    if quick and len(s.runnable) >= CROWD_OF_GRAPHS:
-        _gather(filling, limit)
-    elif limit > 0 and g.local and (not filling.tasks or len(filling.tasks) < w.slots - w.load.runs):
+    if limit > 0 and g.local and (not filling.tasks or len(filling.tasks) < w.slots - w.load.runs):
         _steal(filling, limit)
     if filling.tasks:
         scarce = g.unassigned() < s.slots * s.runs_per_slot // 4
-        if scarce and quick:
+        if scarce and not g.bulky and 0 < g.typical <= QUICK_MICROS:
             filling.take_readers()
         filling.send()
     return len(filling.tasks)
@@ -296,23 +292,6 @@ def _take_oversized(filling: Filling) -> int:
             return taken
     filling.s.held_back = True
     return 0
-
-
-def _gather(filling: Filling, limit: int) -> None:
-    """Take quick tasks from everyone's queue, since other graphs will keep those workers busy.
-
-    Many graphs spread over many workers make queues so short that messages cost more than tasks.
-    """
-    g = filling.g
-    for worker in list(g.local):
-        heap = g.local[worker]
-        if limit <= 0 or filling.spent:
-            return
-        limit -= filling.take(heap, 0, limit)
-        if not heap:
-            del g.local[worker]
-        elif heap[0] < g.spooled:
-            return  # it has no more room
 
 
 def _steal(filling: Filling, limit: int) -> None:
