@@ -73,3 +73,12 @@ value's whole ancestry was remade and released before the next lost value was ev
 Lapsing has the same weakness at any slice size. A recomputed value with several readers is now kept,
 like a checkpoint, if reviews or lapsed values are outstanding; and if there is no room for that,
 all lapsed values are remade together. The seed's recomputations fell from 9,434 to 719.
+
+## Checkpoints that were not there
+
+In a full night, stencils had recomputed 58% as many tasks as they had finished, against 15% in an
+earlier one. Between the two came wedges (`scheduler-speed.md`), in which a value and its readers
+usually finish in one batch. The list of values to release was drawn up before checkpoints were
+chosen, so a new checkpoint was released at once and the cut had holes. The counters had shown it
+all along, 3,379 checkpoints and 741 copies, and we had not asked why. No answer was affected, so
+neither the simulator nor the chaos run could object. The list is now filtered after the choice.

@@ -102,3 +102,8 @@ are accounted for together. Two runs on a shared machine gave 45,000 and 59,000.
 **800 real workers joining** stalled the scheduler for 226 ms, but scripted ones for 45. It was
 waiting for a core behind 1,600 starting processes. Workers that are started in a crowd of more than
 twice the machine's cores now lower their own priority.
+
+**Sixty graphs at once** leave each worker's queue for each graph short: about 50 tasks to an
+`Assign`. Filling a worker from every queue of one graph (commit 62acf73) measured no faster in a
+small night of 24 graphs, 40.2 s against 38.6, once each, and was removed. It was not tried at
+full size.
