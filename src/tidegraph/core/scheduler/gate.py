@@ -48,6 +48,25 @@ def current_part(s: SchedulerState, w: Worker, message: WorkerMessage) -> Worker
     return message
 
 
+def is_moot(s: SchedulerState, w: Worker | None, message: WorkerMessage) -> bool:
+    """Whether it is stale for good, whatever ``Finished`` reports are yet to be recorded."""
+    if w is None:
+        return True
+    if isinstance(message, Unreachable):
+        return all(is_moot(s, w, returned) for returned in message.returned)
+    if isinstance(message, Stopped):
+        return current_part(s, w, message) is None
+    if not isinstance(message, TaskReport):
+        return False
+    g = live_graph(s, message.graph)
+    if g is None or not g.running:
+        return True
+    return not any(
+        0 <= t < len(g.state) and g.assignment[t] == a and is_at(g, t, w.id)
+        for t, a in zip(message.tasks, message.assignments, strict=False)
+    )
+
+
 def live_graph(s: SchedulerState, graph: int) -> Graph | None:
     g = s.graphs.get(graph)
     return g if g is not None and g.failure is None else None
@@ -80,7 +99,7 @@ def _current_rows(s: SchedulerState, w: Worker, report: Report) -> Report | None
 
 
 def wholly_current(s: SchedulerState, g: Graph, results: Results) -> bool:
-    """The usual case, settled for many reports at once. Otherwise each is taken by itself."""
+    """The usual case, settled for many reports at once. Otherwise each is gated by itself."""
     tasks = results.tasks
     if not (g.running and _plausible(results) and min(tasks) >= 0 and max(tasks) < len(g.state)):
         return False

@@ -27,7 +27,8 @@ from tidegraph.protocol import control, jobs
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.scheduler_io import SchedulerInstruction, SchedulerStimulus
 
-_Batches = dict[int, list[tuple[Worker, control.Finished]]]  # by graph
+_Reports = list[tuple[Worker, control.Finished]]
+_Batches = dict[int, _Reports]  # by graph
 
 
 class SchedulerCore(SchedulerState):
@@ -40,7 +41,10 @@ class SchedulerCore(SchedulerState):
         return self._flush()
 
     def _record(self, stimuli: Iterable[SchedulerStimulus]) -> None:
-        """Record stimuli in order. Consecutive ``Finished`` reports are taken as one batch."""
+        """Record stimuli in order. Consecutive ``Finished`` reports are taken as one batch.
+
+        How they are batched sways placement, so a stale report must not divide or reorder them.
+        """
         batches: _Batches = defaultdict(list)
         for stimulus in stimuli:
             if type(stimulus) is not io.FromWorker:
@@ -52,23 +56,32 @@ class SchedulerCore(SchedulerState):
                 if type(message) is control.Finished and w is not None and gate.is_whole(message):
                     batches[message.graph].append((w, message))
                     continue
-                if type(message) not in _OVERTAKING:
+                if batches and not (type(message) in _OVERTAKING or gate.is_moot(self, w, message)):
                     self._finish(batches)
                 self._hear_worker(stimulus.worker, message)
                 w = self.workers.get(stimulus.worker)
         self._finish(batches)
 
     def _finish(self, batches: _Batches) -> None:
-        for graph, reports in batches.items():
-            results = Results(reports)
-            g = gate.live_graph(self, graph)
-            alive = not self.gone or all(w.id in self.workers for w, _ in reports)
-            if g is not None and alive and gate.wholly_current(self, g, results):
-                finishing.on_finished(self, g, results)
-            else:
+        for graph in sorted(batches):
+            reports = batches[graph]
+            if self._finish_together(graph, reports):
+                continue
+            parts = [(w, self._pass_gate(w.id, report)) for w, report in reports]
+            reports = [(w, part) for w, part in parts if isinstance(part, control.Finished)]
+            if reports and not self._finish_together(graph, reports):
                 for w, report in reports:
                     self._hear_worker(w.id, report)
         batches.clear()
+
+    def _finish_together(self, graph: int, reports: _Reports) -> bool:
+        results = Results(reports)
+        g = gate.live_graph(self, graph)
+        alive = not self.gone or all(w.id in self.workers for w, _ in reports)
+        if g is None or not alive or not gate.wholly_current(self, g, results):
+            return False
+        finishing.on_finished(self, g, results)
+        return True
 
     def _notice(self, stimulus: SchedulerStimulus) -> None:
         if isinstance(stimulus, io.FromClient):
@@ -94,23 +107,29 @@ class SchedulerCore(SchedulerState):
         self.counters[f"stale {type(event).__name__}"] += 1
 
     def _hear_worker(self, worker: int, message: control.WorkerMessage) -> None:
-        w = self.workers.get(worker)
         if type(message) is control.Unreachable:
             self.counters["unreachable reports"] += 1
-        if w is None:
-            self._ignore(message)
-            return
-        try:
-            current = gate.current_part(self, w, message)
-        except MalformedError as error:
-            membership.dismiss(self, w, f"it sent {error}")
-            return
+        current = self._pass_gate(worker, message)
         if current is None:
-            self._ignore(message)
-        elif isinstance(current, control.TaskReport):
+            return
+        w = self.workers[worker]
+        if isinstance(current, control.TaskReport):
             _TASK_REPORTS[type(current)](self, w, self.graphs[current.graph], current)
         else:
             _WORKER_REPORTS[type(current)](self, w, current)
+
+    def _pass_gate(
+        self, worker: int, message: control.WorkerMessage
+    ) -> control.WorkerMessage | None:
+        w = self.workers.get(worker)
+        try:
+            current = None if w is None else gate.current_part(self, w, message)
+        except MalformedError as error:
+            membership.dismiss(self, self.workers[worker], f"it sent {error}")
+            return None
+        if current is None:
+            self._ignore(message)
+        return current
 
     def _hear_client(self, sender: int, request: jobs.ClientMessage) -> None:
         client = self.clients.get(sender)
