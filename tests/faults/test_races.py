@@ -355,6 +355,7 @@ def test_a_task_that_may_run_only_once_fails_its_graph_rather_than_run_again(rig
         job.result(PATIENCE)
     worker.kill()
     assert caught.value.key == "pay" and not diary.repeats()
+    assert "at_most_once" in str(caught.value) and "crashed" not in str(caught.value)
 
 
 @slow
@@ -402,3 +403,42 @@ def test_a_value_waits_for_readers_whose_recipes_have_not_arrived(rig, diary, lo
         link.heal()
         assert len(set(answer.result(PATIENCE))) == 1
     assert len(diary.runs("random")) == 1 + lost
+
+
+@slow
+def test_a_value_that_keeps_changing_fails_its_graph_by_name(rig, diary):
+    """There is only ever one worker, so no copy can save it."""
+    rig.start(1, AMPLE, NO_SPARES)
+    graph = {
+        "random": (diary.draw,),
+        "pause": (diary.wait, "never", None, "random"),
+        "second": (diary.note, "random", "pause"),
+    }
+    job = rig.client.submit(graph, "second")
+    for changes in range(9):
+        eventually(lambda: rig.count("fingerprint mismatches") == changes)  # noqa: B023
+        eventually(lambda: job.progress().done == 1 and job.progress().state == "running")
+        rig.workers[-1].kill()
+        rig.add_worker()
+    with pytest.raises(TaskError, match=r"random.*different value"):
+        job.result(PATIENCE)
+    assert len(diary.runs("random")) == 10
+
+
+@slow
+@pytest.mark.parametrize("read", [False, True])
+def test_a_write_that_returned_none_is_not_repeated_when_its_worker_dies(rig, diary, read):
+    rig.start(1, AMPLE, NO_SPARES)
+    graph = {
+        "write": (diary.note,),
+        "reader": (diary.wait, "read", 7, "write"),
+        "end": (diary.wait, "go", "reader"),
+    }
+    job = rig.client.submit(graph, "end")
+    if read:
+        diary.open("read")
+    rig.host_of(rig.started("end" if read else "reader")).kill()
+    diary.open("read", "go")
+    rig.add_worker()
+    assert job.result(PATIENCE) == 7
+    assert len(diary.runs("reader")) == 2 and len(diary.runs("write")) == 1

@@ -18,6 +18,7 @@ def explain(
     input_keys: Sequence[Hashable],
     exception: bytes | None,
     fusion: Fusion,
+    at_most_once: bool,
 ) -> Exception:
     """The error to raise. ``key`` names ``failed.task``, and ``exception`` is what it uploaded."""
     size = format_bytes(abs(failed.amount))
@@ -26,6 +27,9 @@ def explain(
             return decode_failure(exception, key, input_keys, fusion.blame)
         case Ending.RAISED:
             return TaskError(key, "raised an exception, which the scheduler could not keep")
+        case Ending.CRASHED if at_most_once and failed.amount == -signal.SIGKILL:
+            # Anyone may have sent that, and there was no second run to show that the task did.
+            return TaskError(key, "is marked at_most_once, but something killed its process")
         case Ending.CRASHED:
             return TaskError(key, f"crashed its process, which {_exit(failed.amount)}")
         case Ending.OUT_OF_MEMORY:

@@ -182,6 +182,7 @@ class Job:
     def _explain(self, failed: GraphFailed) -> Exception:
         key: Hashable = None
         input_keys: list[Hashable] = []
+        once = False
         if failed.task >= 0:
             key = self._key(failed.task)
         if self._compiled is not None:
@@ -191,10 +192,11 @@ class Job:
                         return error
             elif failed.task >= 0:
                 input_keys = list(map(_as_written, self._compiled.input_keys(failed.task)))
+                once = self._compiled.runs_at_most_once(failed.task)
         blob = self._flight.blobs.get(failed.assignment)
         exception = None if blob is None else bytes(blob)
         fusion = Fusion() if self._compiled is None else self._compiled.fusion
-        return explain(failed, self.id, key, input_keys, exception, fusion)
+        return explain(failed, self.id, key, input_keys, exception, fusion, once)
 
     def _values(self) -> list[Any]:
         values = []

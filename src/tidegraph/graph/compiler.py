@@ -151,6 +151,9 @@ class CompiledGraph:
     def key(self, task: int) -> Hashable:
         return self._keys[int(self._nodes[task])]
 
+    def runs_at_most_once(self, task: int) -> bool:
+        return bool(self._flags[task] & AT_MOST_ONCE)
+
     def input_keys(self, task: int) -> list[Hashable]:
         """The keys of a task's inputs, in the order that its executor is given them."""
         return [self.key(source) for source in self._edges.of(task)]
