@@ -41,6 +41,7 @@ describes it as it is.
 - [Can the simulator see?](seeded-bugs.md)
 - [Checking the promises from outside](chaos.md)
 - [Checks that were changed after they failed](changed-checks.md)
+- [The closing audit](closing-audit.md)
 - [Configuring the peers for the benchmarks](benchmark-method.md)
 
 ## Running it

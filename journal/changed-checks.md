@@ -6,11 +6,13 @@ judged again, against the promises, by a reviewer who had not made the change.
 | Check | The change | Verdict |
 |---|---|---|
 | Outputs lost before they are fetched (6a76f19) | Every holder was stopped before any was killed | **No longer needed; undone** |
+| The same test (91a30d1) | Moved, with checkpoints off | Right, and as strict |
 | `scancel`, kill | Names the step, `JOB.0` | Right |
 | A gap in a stream (11c0653) | Costs the link, not the session | Right |
 | Restart and clock tests | Staged differently before their first commit | Sound; both tightened |
 | Two rollback tests | The same | One sound, **one weaker than its name**; renamed, and the race has a new test |
 | A slow disk (9582669) | Evicts the page cache first | **Could pass without a slow read; mended** |
+| That mending (b4da891) | The read is made to block | Right, and stricter |
 | Simulator: a worker saves memory (e9e9980) | Its idle slot is excused | Inherent; **narrowed** |
 | Simulator: memory stops the clock (f46be58) | The 60 s paused | Inherent, but too wide; **narrowed** |
 | Simulator: lasting cuts (81c4418) | 30 s more for each pair of ends, and no look for idle slots | Too wide; **narrowed** |
@@ -30,7 +32,12 @@ first task takes over 0.5 s, which earns its value a copy, and the 0.2 s lets th
 the survivor. Two tasks that sleep 0.6 s do the same on any machine. The system was right, and the
 test had assumed that there were no spare copies. It has moved to `tests/faults`, where checkpoints
 can be turned off, with the same graph, lease, signals, pause and count of 12, and it gains that rig's
-audit. Under the same load it passed 12 runs of 12. Its author alone has judged this replacement.
+audit. Under the same load it passed 12 runs of 12.
+
+A second reviewer agrees. No promise says that a lost output has no copy, so the old count was wrong.
+With lost outputs remade at once again, the old test and the new both failed when the workers were
+killed, on 13 and 16 runs, and both passed when they were frozen. The new one passed 6 cases of 6 with
+three copies on one core. It no longer covers that loss with checkpoints on; chaos runs with them.
 
 **`scancel`.** The old command made Slurm drain the workers, so the test failed on its own evidence
 that no death had happened. The assertions are the same, and the fault is now the harsher one that
@@ -66,6 +73,10 @@ it was not as strict as before: eviction is only advice, and nothing checked tha
 waited. On ext4, 1 read in 200 that followed the same eviction still succeeded without blocking, and
 the test would then have passed without a slow read. Now the non-blocking read is made to answer
 "not cached", and the test asserts that the fetch outlasted the delay.
+
+A second reviewer agrees. The delays and the timeout are the same, and only the kernel's answer is
+replaced. The test failed when the holder was made to send no `WAIT`, and its new assertion failed
+when the store was made to read without a thread.
 
 ## In the simulator
 

@@ -1,0 +1,90 @@
+# The closing audit
+
+Every promise in the design, the README and `docs/`, beside its evidence, by a reviewer who had
+written none of the system. All runs were on one shared 32-core machine.
+
+## What the first full chaos run found
+
+It ran for 30 minutes on f78318f, with 689 faults and 31,908 submissions, and **failed**. No answer
+was wrong and nothing was stuck, but two rules were broken. The checker was not changed.
+
+**A stale report swayed a decision, 3 times in about 3,600.** The gate dropped each one. But the
+scheduler records consecutive `Finished` reports as one batch, and any other report ended the batch
+*before* it met the gate. Two half batches leave other estimates and another order of workers than
+one whole, so the step gave its tasks out differently. Either decision was a good one, but the
+promise is that nothing changes. The simulator's comparison of the state before and after each stale
+message had not seen it, since the message itself did change nothing. A stale `Finished` had the same
+flaw, which the run did not hit. Since 35fc64d neither divides nor reorders a batch. All 12 cases in
+`tests/scheduler/test_stale_in_a_batch.py` failed before that.
+
+**An `at_most_once` task was blamed for a kill from outside, once.** Its graph had to fail. But the
+error said that the task "crashed its process", which for any other task takes three tries to
+establish. Since f74e048 it says that something killed the process. Only the words changed. A
+detached job that is collected by another client still gets the old ones.
+
+A run with seed 2 on 91a30d1 was stopped after 8 minutes, since it had the same flaws, and seed 1 was
+run again on the mended code. [Guarantees](../docs/guarantees.md#latest-results) has the figures.
+
+## Two tries of what chaos leaves out
+
+Each was 150 s on 91a30d1: five workers of 250 MB, two analysts, TLS, values over sockets, logs limited
+to 3 MB and shipped, and random bytes sent to the scheduler's port and every worker's throughout.
+Every call and outcome was recorded, and tasks noted each of their own starts in a file. The driver
+was written for the occasion and is not kept.
+
+| | Faults | Calls | Outcome |
+|---|---|---|---|
+| *Gentle* | 14 workers drained; 19 freezes and link outages of 1 to 9 s; 3 scheduler freezes; 4,558 bursts of garbage | 934 | All as promised. **None of 35,364 starts was a repeat**, other than retries that were asked for |
+| *Harsh* | 28 workers killed and 10 drained; 15 spells of a limit on a worker's file sizes; 4,404 bursts of garbage | 1,117 | All as promised, with 1,700 tasks recomputed. The last call ended 4.3 s after the faults |
+
+## The promises
+
+*Chaos* is the checker's rule for it. A file's name means that its assertions were read, unless it is
+marked †: those were matched to the promise by the tests' names alone.
+
+| Promise | Evidence | Verdict |
+|---|---|---|
+| 1. The serial answer, or an error naming the task | Chaos: 27,540 answers, 17,131 across a fault | Holds |
+| 2. A missing input is never a task's failure | Chaos; `test_unruly_tasks.py` | **One misleading error; mended** |
+| 3. A stale message changes nothing | Chaos; the simulator. Only 20 reports in the run were of a living graph's superseded assignment | **Broken in the letter; mended** |
+| 4. No idle slot, and graphs end within 60 s | Chaos: longest gap 0.10 s, worst recovery 21.4 s | Holds, within its stated limits |
+| ... the longest wait is the lease, 15 s | The storm measured 16.2 s | **Corrected** to 17 s |
+| 5. Refusal within 5 s; graphs lost, never wrong | Chaos: 531 refusals, the slowest 4.1 s; `test_client_faults.py` | Holds; **qualified**, as Dask optimises first |
+| Random values never mix; sets succeed; mutation is private | Chaos; `test_races.py` | Holds |
+| A value that changes more than eight times fails its graph | Had no test on real processes | Holds; **test added** |
+| A write that returned `None` is not repeated | Had only a scenario. Harsh: 81 graphs | Holds; **test added** |
+| Tokens grow; no start on an expired lease; `at_most_once` | Chaos: 49,659 writes; `test_races.py` | Holds |
+| A cancelled run is stopped; a held GIL is no death; a crash is blamed on one task | Chaos; `test_unruly_tasks.py` | Holds |
+| A drain or a short outage repeats no work | Gentle; `test_lost_workers.py`, `test_bad_links.py` | Holds; the tutorial **now says** only within the grace |
+| Partitions, one-way too, and unreachable holders | Chaos; `test_partitions.py` | Holds |
+| A frozen scheduler costs no worker or value | Chaos; `test_lost_scheduler.py` | Holds |
+| Clock jumps change nothing | `test_lost_scheduler.py` | Holds; not tried under load |
+| Garbage and nonsense close one connection | Both tries; `test_fuzzing.py` | Holds |
+| `retries=` is honoured, and faults use none | Both tries: 708 graphs; `test_client_errors.py` | Holds |
+| A bad graph gives `GraphError` and runs nothing | Both tries: 215 graphs | Holds |
+| Detached jobs outlive their client, and are their owner's alone | Both tries: 120 jobs; `test_client_processes.py` | Holds |
+| Data beyond memory spills; a task beyond the limit is named | Both tries: 40 graphs of 1 GB, and 21 greedy tasks; `test_memory_pressure.py` | Holds |
+| A full spill disk or log disk is survived or reported | Harsh; `test_memory_pressure.py`, `test_cli_logs.py` | Holds; simulated by size limits and `/dev/full` |
+| Revocation takes about a second | Harsh: 16 times, at most 1.0 s; `test_cli_security.py` | Holds |
+| Roles, strangers, TLS 1.3, no secret in a log | `test_cli_security.py`, `test_handshake.py`†, `test_http.py`† | Holds |
+| Logs replay, keep to their limit and are shipped | Chaos: 967 logs. Both tries: pruned and shipped logs replayed, none over its limit | Holds |
+| Logs hold keys, and no arguments or values | Tried: a marked argument, result, print and exception were in no log | Holds |
+| The scheduler and workers unpickle nothing | Their imports, read | Holds; "never sees a value" **corrected**, as it relays |
+| Nothing is left behind, even by a killed owner | Chaos; `test_client_processes.py` | Holds |
+| A death costs at most 3 reports a peer | [The storm](storm.md): 1 or 2 | One run of each; not repeated here |
+| 50,000 messages a second, and no stall over 100 ms | [The storm](storm.md) | Missed in part, as it says; no page promises it |
+| The interface, the README's example and the tutorial | `test_client_processes.py`, `test_readme.py`†, `test_tutorial.py`† | Holds |
+| Port ranges; `drain` by address or host; SIGINT stops a worker at once | Tried | Holds |
+| Layers, pure cores, no `distributed` | The import contracts in `pyproject.toml` | Enforced |
+| Unsafe writes are refused; Dask's suites | `test_compat_writes.py`†, [the journal](dask-compatibility.md) | Not repeated here |
+| TLS's cost, snapshot pauses, the dashboard's 1.5% | Match the journal and the code | Not measured again |
+| Slurm, Docker, Kubernetes, systemd | `docs/deploying.md` says how little of each was run | Not repeated here |
+
+Every test and scenario that `docs/guarantees.md` names exists.
+
+## One setting has two defaults
+
+`--checkpoint-seconds` is 1 for `tidegraph scheduler` and `tidegraph up`, and 0.5 for `LocalCluster`.
+[Recovery](recovery.md) was measured with 0.5, and chaos runs with 1. So a shared cluster checkpoints
+about half as often as those measurements did, and may recompute more. Neither was changed, since
+each has results that rest on it.
