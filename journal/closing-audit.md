@@ -82,9 +82,9 @@ marked †: those were matched to the promise by the tests' names alone.
 
 Every test and scenario that `docs/guarantees.md` names exists.
 
-## One setting has two defaults
+## One setting had two defaults
 
-`--checkpoint-seconds` is 1 for `tidegraph scheduler` and `tidegraph up`, and 0.5 for `LocalCluster`.
-[Recovery](recovery.md) was measured with 0.5, and chaos runs with 1. So a shared cluster checkpoints
-about half as often as those measurements did, and may recompute more. Neither was changed, since
-each has results that rest on it.
+`--checkpoint-seconds` was 1 for `tidegraph scheduler` and `tidegraph up`, and 0.5 for `LocalCluster`.
+[Recovery](recovery.md) was measured with 0.5, and chaos ran with 1. So a shared cluster checkpointed
+about half as often as those measurements did. The command line now has 0.5 too. The
+two full chaos runs and the runs on real machines predate that.

@@ -74,8 +74,9 @@ _scheduler = settings(
     setting(
         "--checkpoint-seconds",
         type=seconds,
-        default="1",
-        help="Copy a value to another machine once it would take this long to remake; 0 for never.",
+        default="0.5",
+        help="Copy a value to another machine once it would take about this long to remake (less, "
+        "for small values in a small cluster); 0 for never.",
     ),
     setting("--spool-dir", type=FOLDER, help="Where recipes wait.  [default: $TMPDIR]"),
 )
