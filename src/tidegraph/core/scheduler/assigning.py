@@ -26,8 +26,11 @@ from tidegraph.protocol.control import Assign
 from tidegraph.protocol.names import AT_MOST_ONCE
 
 VICTIMS_TRIED: Final = 4
+CROWD_OF_GRAPHS: Final = 6
+SLOTS_PER_GRAPH: Final = 4
 QUICK_MICROS: Final = 500  # for slower tasks, a round trip matters less than an even spread
 _EDGES_PER_UNIT: Final = 16
+_MESSAGE_MICROS: Final = 1000  # billed for each, or a graph of tiny messages would hog the scheduler
 _MESSAGE_UNITS: Final = 12  # building and sending an ``Assign`` costs as much as this many tasks
 
 
@@ -243,7 +246,16 @@ class Filling:
             edges += sum([starts[task + 1] - starts[task] for task in g.wide.intersection(tasks)])
         s.budget -= _MESSAGE_UNITS + len(tasks) + edges // _EDGES_PER_UNIT
         s.charge(w, g, len(tasks), self.ahead, self.micros)
-        fairness.charge(s, g, self.micros)
+        fairness.charge(s, g, self.micros + _MESSAGE_MICROS)
+
+
+def is_quick(g: Graph) -> bool:
+    """Whether a message about a task costs more than running it anywhere."""
+    return not g.bulky and 0 < g.typical <= QUICK_MICROS
+
+
+def is_crowded(s: SchedulerState) -> bool:
+    return len(s.graphs) >= max(CROWD_OF_GRAPHS, s.slots // SLOTS_PER_GRAPH)
 
 
 def fill(s: SchedulerState, w: Worker, g: Graph, limit: int) -> int:
@@ -271,11 +283,14 @@ def fill(s: SchedulerState, w: Worker, g: Graph, limit: int) -> int:
             limit -= filling.take(None, roots_end, limit)
     if local is not None and not local:
         del g.local[w.id]
-    if limit > 0 and g.local and (not filling.tasks or len(filling.tasks) < w.slots - w.load.runs):
+    quick = is_quick(g)
+    if quick and is_crowded(s):
+        _gather(filling, limit)
+    elif limit > 0 and g.local and (not filling.tasks or len(filling.tasks) < w.slots - w.load.runs):
         _steal(filling, limit)
     if filling.tasks:
         scarce = g.unassigned() < s.slots * s.runs_per_slot // 4
-        if scarce and not g.bulky and 0 < g.typical <= QUICK_MICROS:
+        if scarce and quick:
             filling.take_readers()
         filling.send()
     return len(filling.tasks)
@@ -292,6 +307,20 @@ def _take_oversized(filling: Filling) -> int:
             return taken
     filling.s.held_back = True
     return 0
+
+
+def _gather(filling: Filling, limit: int) -> None:
+    """Take quick tasks from everyone's queue, since other graphs will keep those workers busy."""
+    g = filling.g
+    for worker in list(g.local):
+        heap = g.local[worker]
+        if limit <= 0 or filling.spent:
+            return
+        limit -= filling.take(heap, 0, limit)
+        if not heap:
+            del g.local[worker]
+        elif heap[0] < g.spooled:
+            return  # it has no more room
 
 
 def _steal(filling: Filling, limit: int) -> None:

@@ -8,7 +8,7 @@ round stops at the first for which there is nothing.
 from typing import Final
 
 from tidegraph.core.scheduler import fairness
-from tidegraph.core.scheduler.assigning import fill
+from tidegraph.core.scheduler.assigning import fill, is_crowded, is_quick
 from tidegraph.core.scheduler.state import NEVER, SchedulerState, Worker
 from tidegraph.protocol.control import Retract
 
@@ -60,12 +60,14 @@ def _serve(s: SchedulerState, w: Worker, sharing: bool) -> bool:
     """Fill a worker from the graphs in fair order; if ``sharing``, leave idle workers a part."""
     served = False
     graphs = list(s.runnable.values())
+    crowded = is_crowded(s)
     if len(graphs) > 1:
         graphs.sort(key=fairness.rank)
     for g in graphs:
         if not g.halted and g.failure is None:
             limit = g.unassigned()
-            if sharing:
+            # With a graph for every few workers, dividing quick tasks only multiplies messages.
+            if sharing and not (crowded and is_quick(g)):
                 limit = -(-limit // len(s.idle)) if w.id in s.idle else limit // (len(s.idle) + 1)
             if (limit or w.id in g.tips) and fill(s, w, g, limit):
                 served = True
