@@ -107,3 +107,14 @@ twice the machine's cores now lower their own priority.
 `Assign`. Filling a worker from every queue of one graph (commit 62acf73) measured no faster in a
 small night of 24 graphs, 40.2 s against 38.6, once each, and was removed. It was not tried at
 full size.
+
+**The tail of a full night showed what that small test had hidden.** With 45 graphs left on 40
+workers, the scheduler did 28,000 tasks a second, in messages of 21 tasks. Two rules that suit one
+graph were to blame. Ready tasks were divided among all idle workers, although other graphs had
+plenty for them. And fair shares counted only slot time, so graphs that dribbled out tiny messages
+took most of the scheduler, while shuffles with 26,000 ready tasks each got almost none.
+
+Now each `Assign` is billed to its graph, and in a crowd of graphs of quick tasks a graph's ready
+tasks are neither divided nor left in separate queues. On 42 graphs of 80,000 tasks (stencils,
+shuffles and random graphs), 40 workers and a death every 1.5 s, that took 81 s against 121, one
+run each, side by side. The three parts were not measured apart, nor in a full night.

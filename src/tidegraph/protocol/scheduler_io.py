@@ -16,6 +16,7 @@ class SchedulerSettings(Record):
     wide: int = 512  # from this many edges, one task's edges are handled by numpy
     bulk: int = 64  # and so is a batch of this many tasks
     checkpoint_seconds: float = 0.5  # lineage worth a copy on another machine; 0 for never
+    crowd: int = 6  # with this many graphs of quick tasks, each is kept on few workers
 
 
 # Stimuli.

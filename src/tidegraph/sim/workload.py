@@ -99,6 +99,7 @@ class Workload:
             slice_size=max(rng.choice((1, 2, 5, 30, 4000, 4000)), self._tasks // slices),
             bulk=rng.choice((1, 3, 8, 64, 64)),
             wide=rng.choice((2, 4, 16, 512, 512)),
+            crowd=rng.choice((1, 2, 6)),
             checkpoint_seconds=rng.choice((0.0, 0.5, 0.5, 4 * self._seconds, 1e-3)),
         )
         return Conditions(

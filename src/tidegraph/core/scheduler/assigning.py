@@ -26,11 +26,11 @@ from tidegraph.protocol.control import Assign
 from tidegraph.protocol.names import AT_MOST_ONCE
 
 VICTIMS_TRIED: Final = 4
-CROWD_OF_GRAPHS: Final = 6
-SLOTS_PER_GRAPH: Final = 4
 QUICK_MICROS: Final = 500  # for slower tasks, a round trip matters less than an even spread
 _EDGES_PER_UNIT: Final = 16
-_MESSAGE_MICROS: Final = 1000  # billed for each, or a graph of tiny messages would hog the scheduler
+_MESSAGE_MICROS: Final = (
+    1000  # billed for each, or a graph of tiny messages would hog the scheduler
+)
 _MESSAGE_UNITS: Final = 12  # building and sending an ``Assign`` costs as much as this many tasks
 
 
@@ -254,10 +254,6 @@ def is_quick(g: Graph) -> bool:
     return not g.bulky and 0 < g.typical <= QUICK_MICROS
 
 
-def is_crowded(s: SchedulerState) -> bool:
-    return len(s.graphs) >= max(CROWD_OF_GRAPHS, s.slots // SLOTS_PER_GRAPH)
-
-
 def fill(s: SchedulerState, w: Worker, g: Graph, limit: int) -> int:
     """Assign up to ``limit`` ready tasks and their followers. Returns how many in all."""
     filling = Filling(s, w, g)
@@ -284,9 +280,11 @@ def fill(s: SchedulerState, w: Worker, g: Graph, limit: int) -> int:
     if local is not None and not local:
         del g.local[w.id]
     quick = is_quick(g)
-    if quick and is_crowded(s):
+    if quick and s.crowded:
         _gather(filling, limit)
-    elif limit > 0 and g.local and (not filling.tasks or len(filling.tasks) < w.slots - w.load.runs):
+    elif (
+        limit > 0 and g.local and (not filling.tasks or len(filling.tasks) < w.slots - w.load.runs)
+    ):
         _steal(filling, limit)
     if filling.tasks:
         scarce = g.unassigned() < s.slots * s.runs_per_slot // 4
@@ -312,6 +310,7 @@ def _take_oversized(filling: Filling) -> int:
 def _gather(filling: Filling, limit: int) -> None:
     """Take quick tasks from everyone's queue, since other graphs will keep those workers busy."""
     g = filling.g
+    filling.s.counters["fills from every queue"] += 1
     for worker in list(g.local):
         heap = g.local[worker]
         if limit <= 0 or filling.spent:

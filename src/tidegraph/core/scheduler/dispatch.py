@@ -8,7 +8,7 @@ round stops at the first for which there is nothing.
 from typing import Final
 
 from tidegraph.core.scheduler import fairness
-from tidegraph.core.scheduler.assigning import fill, is_crowded, is_quick
+from tidegraph.core.scheduler.assigning import fill, is_quick
 from tidegraph.core.scheduler.state import NEVER, SchedulerState, Worker
 from tidegraph.protocol.control import Retract
 
@@ -16,11 +16,13 @@ BALANCE_INTERVAL: Final = 0.01
 RETRACT_WAIT: Final = 0.02  # a queued task that will start sooner than this is left where it is
 REHOMING: Final = 0.02  # long enough for the reviews of what was handed back
 STAND_ASIDE: Final = 2.0
+SLOTS_PER_GRAPH: Final = 4
 
 
 def dispatch(s: SchedulerState) -> None:
     for w in s.touched.values():
         s.classify(w)
+    s.crowded = bool(s.runnable) and _is_crowded(s)
     unfilled = []
     # Tasks just handed back go first to the workers that have gone longest without refusing any.
     # Otherwise they would return to their inputs, or pass to and fro between two full workers.
@@ -48,6 +50,13 @@ def dispatch(s: SchedulerState) -> None:
     _serve_in_turn(s, s.roomy, sharing=False)
 
 
+def _is_crowded(s: SchedulerState) -> bool:
+    crowd = max(s.settings.crowd, s.slots // SLOTS_PER_GRAPH)
+    if len(s.graphs) < crowd:
+        return False
+    return sum([is_quick(g) for g in s.graphs.values() if g.outputs_left]) >= crowd
+
+
 def _serve_in_turn(s: SchedulerState, workers: dict[int, Worker], sharing: bool) -> None:
     while workers and s.runnable and s.budget > 0:
         w = next(iter(workers.values()))
@@ -60,14 +69,13 @@ def _serve(s: SchedulerState, w: Worker, sharing: bool) -> bool:
     """Fill a worker from the graphs in fair order; if ``sharing``, leave idle workers a part."""
     served = False
     graphs = list(s.runnable.values())
-    crowded = is_crowded(s)
     if len(graphs) > 1:
         graphs.sort(key=fairness.rank)
     for g in graphs:
         if not g.halted and g.failure is None:
             limit = g.unassigned()
             # With a graph for every few workers, dividing quick tasks only multiplies messages.
-            if sharing and not (crowded and is_quick(g)):
+            if sharing and not (s.crowded and is_quick(g)):
                 limit = -(-limit // len(s.idle)) if w.id in s.idle else limit // (len(s.idle) + 1)
             if (limit or w.id in g.tips) and fill(s, w, g, limit):
                 served = True

@@ -129,6 +129,7 @@ class SchedulerState:
 
         # What the current step has decided so far.
         self.budget = 0
+        self.crowded = False  # there are enough graphs of quick tasks to go round the workers
         self.held_back = False  # a worker with room was refused a task that it may get later
         self.blank_orders: dict[int, list[tuple[Worker, Assign]]] = {}  # by graph
         self.gone: list[int] = []
