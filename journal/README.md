@@ -42,6 +42,7 @@ describes it as it is.
 - [Checking the promises from outside](chaos.md)
 - [Checks that were changed after they failed](changed-checks.md)
 - [The closing audit](closing-audit.md)
+- [The baseline](baseline.md)
 - [Configuring the peers for the benchmarks](benchmark-method.md)
 
 ## Running it
