@@ -18,7 +18,7 @@ _SCALING = ("scaling", "steady", "compared")
 
 def _scaling(runs: list[Row]) -> Figure:
     curves: dict[tuple[str, float], dict[int, float]] = {}
-    for run in sorted(runs, key=lambda run: run["tasks"]):
+    for run in sorted(runs, key=lambda run: run["tasks"] or 0):
         if run["run"] in _SCALING and run["correct"] and run["fault"] == "none":
             curve = curves.setdefault((run["engine"], run["task_ms"]), {})
             curve[run["workers"]] = run["tasks"] / run["seconds"]
