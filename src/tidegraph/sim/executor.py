@@ -64,7 +64,9 @@ class Executor:
                     values[x] = store.memory[x]
             made.add(name)
         self.batch = batch = Batch(order, self._worker.scheduler.jobs[order.graph], values)
-        self._worker.after(self._world.turn(), self._work, batch)
+        hand_off = self._world.turn()
+        self._world.work += hand_off  # the slot is taken meanwhile, whatever the cores decide
+        self._worker.after(hand_off, self._work, batch)
 
     def finish(self) -> None:
         """End the run in progress now."""

@@ -59,7 +59,10 @@ class Scheduler(Driver):
 
     def losses(self) -> float:
         """The most times that one value can have been lost. Rolling back must end with them."""
-        return NEVER if self.world.copies_spoilt else len(self.workers) - len(self.ledgers)
+        if self.world.copies_spoilt:
+            return NEVER
+        # A dead worker's copies can be written off before its death is known.
+        return sum([not w.alive or name not in self.ledgers for name, w in self.workers.items()])
 
     def crash(self) -> None:
         self.end()
