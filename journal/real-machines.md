@@ -34,3 +34,11 @@ to keep. A stencil's workers keep meeting new peers, so the pool grew from 256 t
 - **A full disk on the scheduler fails graphs** whose recipes it cannot spool, with a clear error.
   The chaos checker has no excuse for that, or for gaps in logs, and was left as it is.
 - **Sixty clients' graphs together** ran at 26,000 to 58,000 tasks a second, slower than one tree.
+
+## On 1,000 machines
+
+No graph finished. About a fifth of the machines soon had failing links to their peers. The relay
+kept the 2-million-task stencil moving, with no death and no rerun, but at 2,200 tasks a second of a
+possible 10,000. A fetch waits 3 s before it turns to the relay, each worker learns that of each
+peer separately, and a stencil passes every such delay on. Placement takes no account of who can
+reach whom. These are my reading of the counters; I did not test them at a smaller size.
