@@ -20,7 +20,6 @@ from tidegraph.core.scheduler.graph import (
     UNCHECKED,
     WAITING,
     Graph,
-    Load,
 )
 from tidegraph.core.scheduler.state import SchedulerState, Worker
 from tidegraph.protocol.control import Assign
@@ -38,9 +37,8 @@ _MESSAGE_UNITS: Final = 12  # building and sending an ``Assign`` costs as much a
 class Filling:
     """The tasks chosen so far for one ``Assign``."""
 
-    def __init__(self, s: SchedulerState, w: Worker, g: Graph, load: Load) -> None:
+    def __init__(self, s: SchedulerState, w: Worker, g: Graph) -> None:
         self.s, self.w, self.g = s, w, g
-        self.load = load  # what counts against the window
         self.tasks: list[int] = []
         self.ahead = 0
         self.micros = 0
@@ -60,7 +58,7 @@ class Filling:
         # A group not yet measured gets a few tasks to try; a graph not yet measured, two a slot.
         full = s.window(w)
         unknown = max(g.typical, full // w.slots // 64) if g.typical else full // w.slots
-        me, spooled, load = w.id, g.spooled, self.load
+        me, spooled, load = w.id, g.spooled, w.load
         count, ahead, micros = len(tasks), self.ahead, self.micros
         always = 2 * w.slots - load.runs
         at_most = min(s.runs_per_slot * w.slots - load.runs, s.budget)
@@ -256,9 +254,9 @@ def is_quick(g: Graph) -> bool:
     return not g.bulky and 0 < g.typical <= QUICK_MICROS
 
 
-def fill(s: SchedulerState, w: Worker, g: Graph, limit: int, load: Load) -> int:
+def fill(s: SchedulerState, w: Worker, g: Graph, limit: int) -> int:
     """Assign up to ``limit`` ready tasks and their followers. Returns how many in all."""
-    filling = Filling(s, w, g, load)
+    filling = Filling(s, w, g)
     if w.id in g.tips:
         filling.take(None, 0, 0)
     if g.oversized and limit:

@@ -9,7 +9,6 @@ from typing import Final
 
 from tidegraph.core.scheduler import fairness
 from tidegraph.core.scheduler.assigning import fill, is_quick
-from tidegraph.core.scheduler.graph import Graph
 from tidegraph.core.scheduler.state import NEVER, SchedulerState, Worker
 from tidegraph.protocol.control import Retract
 
@@ -17,7 +16,6 @@ BALANCE_INTERVAL: Final = 0.01
 RETRACT_WAIT: Final = 0.02  # a queued task that will start sooner than this is left where it is
 REHOMING: Final = 0.02  # long enough for the reviews of what was handed back
 STAND_ASIDE: Final = 2.0
-SMALL_TASKS: Final = 2000
 SLOTS_PER_GRAPH: Final = 4
 
 
@@ -50,22 +48,6 @@ def dispatch(s: SchedulerState) -> None:
         elif s.runnable and s.has_room(w):
             _serve(s, w, sharing=False)
     _serve_in_turn(s, s.roomy, sharing=False)
-    if len(s.graphs) > 1 and s.runnable and not s.idle and s.budget > 0:
-        _overtake(s, min(s.runnable.values(), key=fairness.rank))
-
-
-def _overtake(s: SchedulerState, g: Graph) -> None:
-    """Let a small graph of quick tasks, whose turn it is, go on without waiting for room.
-
-    Workers take their graphs in turn, so it starts after one batch of each other graph. Waiting
-    for half a window to drain would cost several times that, at every level of the graph.
-    """
-    if len(g.state) > SMALL_TASKS or g.halted or g.failure is not None or not is_quick(g):
-        return
-    for worker in list(g.local):
-        w, own = s.accepting.get(worker), g.loads.get(worker)
-        if w is not None and own is not None and not own.runs and worker in g.local:
-            fill(s, w, g, g.unassigned(), own)
 
 
 def _is_crowded(s: SchedulerState) -> bool:
@@ -95,7 +77,7 @@ def _serve(s: SchedulerState, w: Worker, sharing: bool) -> bool:
             # With a graph for every few workers, dividing quick tasks only multiplies messages.
             if sharing and not (s.crowded and is_quick(g)):
                 limit = -(-limit // len(s.idle)) if w.id in s.idle else limit // (len(s.idle) + 1)
-            if (limit or w.id in g.tips) and fill(s, w, g, limit, w.load):
+            if (limit or w.id in g.tips) and fill(s, w, g, limit):
                 served = True
         if g.halted or not (g.unassigned() or g.tips):
             del s.runnable[g.id]
