@@ -79,6 +79,7 @@ class Oracle:
         world, plan, task = self._world, job.plan, failure.task
         retries = 0 if task in plan.at_most_once else plan.task_retries.get(task, plan.retries)
         forgiven = 0 if task in plan.at_most_once else max(retries, _CRASHES_FORGIVEN)
+        lossy = world.lossy or world.scheduler.losses() > 0
         match failure.ending:
             case Ending.RAISED:
                 exception = job.uploads.get(failure.assignment)
@@ -92,12 +93,12 @@ class Oracle:
                 limits = [worker.memory_limit for worker in world.scheduler.members()]
                 return _input_bytes(plan, task) >= failure.amount > max(limits, default=0)
             case Ending.NOT_REPEATABLE:
-                return task in job.granted and world.lossy
+                return task in job.granted and lossy
             case Ending.UNSTABLE:
                 imported = any(plan in other.plan.sources() for other in world.jobs.values())
                 changes = min(job.starts[task] - 1, world.scheduler.losses())
                 recurring = changes > _MISMATCHES_FORGIVEN
-                return world.lossy and _may_differ(plan, task) and (imported or recurring)
+                return lossy and _may_differ(plan, task) and (imported or recurring)
             case Ending.NO_SPACE:
                 budget = world.conditions.scheduler.memory_budget
                 return job.spool_failed or world.disk_filled or failure.amount > budget
