@@ -17,6 +17,8 @@ judged again, against the promises, by a reviewer who had not made the change.
 | Simulator: memory stops the clock (f46be58) | The 60 s paused | Inherent, but too wide; **narrowed** |
 | Simulator: lasting cuts (81c4418) | 30 s more for each pair of ends, and no look for idle slots | Too wide; **narrowed** |
 | Simulator: an early `Attach` (e9e9980) | May be told `UNKNOWN` | Right; **narrowed** |
+| Simulator: a dead worker's losses (8895106) | Counted before its death is known | Right; **narrowed** |
+| Simulator: the hand-off to an executor (8895106) | Counts as work | Inherent, but credited empty batches; **narrowed** |
 | Simulator: 3 s before a slot counts as idle | None: it has been there from the first commit | Kept |
 
 ## On real processes
@@ -106,3 +108,32 @@ Up to f992bfb nothing else was loosened. Four scenarios' transcripts changed onl
 messages to different workers. Storing to a Zarr array with a lock left the list of refusals when it
 was made to work. A blocking listener's test was removed with the change in 837d676. The audit that
 a graph with ready tasks is offered exempts one that is being collected, which is the fix in 9414e7d.
+
+## Two failures in the soak of 9f8e88f
+
+Both checks were changed in 8895106. The seeds reproduce only on 9f8e88f.
+
+**A dead worker's losses (seed 40002227): the old check was wrong.** The holder was killed at 0.04 s
+behind a delayed link. Its peer could not fetch from it, even by the relay, so its copies were written
+off at 2.1 s, and a random value was remade and differed. That is one real loss and one change, as
+promise 2 requires, but the check counted only workers that had been dismissed. The change counted
+every dead worker at once, although the scheduler can act early only on a peer's complaint. Now an
+undismissed worker counts only if it is dead and has been named in an `Unreachable`. Each incarnation
+still counts once at most, so an endless rollback fails as before. The same count justifies an
+`UNSTABLE` failure, which is narrowed with it.
+
+**The hand-off (seed 60004084): no fault of the cores, but a real limit of promise 4.** Nothing was
+stuck or idle. In 677 s the one slot was given 8,665 batches and computed for about 585 s. The rest is
+10.5 ms a batch: two of this seed's modelled turns, one to hand the batch over and one to hear of its
+end. Read to the letter, "60 s plus its compute time" was overrun. But any fixed cost for each task
+overruns it on a graph that is long enough, so the bound can only hold if that cost counts as compute.
+Sending a slot its next batch early could hide some of the cost; that was not tried. Only the first
+turn is credited, so a still longer run with such slow turns could fail in the same way.
+
+The change was too loose: it credited batches that started nothing, so a livelock extended its own
+deadline. With `ExtendLease` ignored, so that every batch is skipped for ever, this seed failed only
+after 120 s. Now a batch earns its hand-off when it starts a run, and that livelock fails after 60 s.
+Starts are limited to 64 a task, so the credit is bounded.
+
+With both narrowed, the two seeds pass on the cores of 9f8e88f, and 3,059,879 transitions in 712 runs
+passed on the current ones. No random number is drawn that was not drawn before.

@@ -65,8 +65,7 @@ class Executor:
             made.add(name)
         self.batch = batch = Batch(order, self._worker.scheduler.jobs[order.graph], values)
         hand_off = self._world.turn()
-        self._world.work += hand_off  # the slot is taken meanwhile, whatever the cores decide
-        self._worker.after(hand_off, self._work, batch)
+        self._worker.after(hand_off, self._work, batch, hand_off)
 
     def finish(self) -> None:
         """End the run in progress now."""
@@ -94,7 +93,7 @@ class Executor:
         self._dead = False
         self.idle_since = self._world.timeline.now
 
-    def _work(self, batch: Batch) -> None:
+    def _work(self, batch: Batch, hand_off: float = 0.0) -> None:
         if batch is not self.batch:
             return
         worker, world, job = self._worker, self._world, batch.job
@@ -113,7 +112,9 @@ class Executor:
             starts[task] += 1
             seconds = plan.seconds[task]
             world.starts += 1
-            world.work += seconds
+            # Only a batch that starts a run earns its hand-off, or empty ones could go on for ever.
+            world.work += seconds + hand_off
+            hand_off = 0.0
             batch.running = True
             if seconds > _INSTANT:
                 self._take_time(batch, task, owed + seconds)

@@ -52,6 +52,7 @@ class Scheduler(Driver):
         self.last_ticket = 0
         # By holder, since its last release: how often each task has come back for want of it.
         self._complaints: dict[int, Counter[tuple[int, int]]] = {}
+        self._accused: set[int] = set()  # holders that some worker has reported unreachable
         self._graphs: dict[int, Graph] = {}  # to see how each one ended, even if nobody is told
 
     def members(self) -> "list[Worker]":
@@ -61,8 +62,9 @@ class Scheduler(Driver):
         """The most times that one value can have been lost. Rolling back must end with them."""
         if self.world.copies_spoilt:
             return NEVER
-        # A dead worker's copies can be written off before its death is known.
-        return sum([not w.alive or name not in self.ledgers for name, w in self.workers.items()])
+        # A dead worker's copies can be written off before its death is known, on a peer's word.
+        unnoticed = [w for w in self._accused if w in self.ledgers and not self.workers[w].alive]
+        return len(self.workers) - len(self.ledgers) + len(unnoticed)
 
     def crash(self) -> None:
         self.end()
@@ -145,6 +147,7 @@ class Scheduler(Driver):
 
     def _count_complaints(self, report: control.Unreachable) -> None:
         """A holder that answers us but serves nobody must lose its copies, and soon."""
+        self._accused.update(report.peers)
         for peer in filter(self.core.responsive.__getitem__, report.peers):
             counts = self._complaints.setdefault(peer, Counter())
             counts.update((part.graph, task) for part in report.returned for task in part.tasks)
