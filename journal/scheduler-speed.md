@@ -99,9 +99,10 @@ every service. The simulator had missed it, since its clients stop submitting.
 seventh. Frames that arrive in one read now become one stimulus, and a worker's consecutive reports
 are accounted for together. Two runs on a shared machine gave 45,000 and 59,000.
 
-**800 real workers joining** stalled the scheduler for 226 ms, but scripted ones for 45. It was
-waiting for a core behind 1,600 starting processes. Workers that are started in a crowd of more than
-twice the machine's cores now lower their own priority.
+**800 real workers joining** stalled the scheduler for 226 ms, but scripted ones for 45. We took
+it to be waiting for a core behind 1,600 starting processes, and had such crowds lower their own
+priority (commit 5977183). The stall was then 314 ms on a slower machine, and another client's
+slowest round trip rose from 0.9 s to 5.8. That was removed, and the cause is not known.
 
 **Sixty graphs at once** leave each worker's queue for each graph short: about 50 tasks to an
 `Assign`. Filling a worker from every queue of one graph (commit 62acf73) measured no faster in a
@@ -118,3 +119,20 @@ Now each `Assign` is billed to its graph, and in a crowd of graphs of quick task
 tasks are neither divided nor left in separate queues. On 42 graphs of 80,000 tasks (stencils,
 shuffles and random graphs), 40 workers and a death every 1.5 s, that took 81 s against 121, one
 run each, side by side. The three parts were not measured apart, nor in a full night.
+
+## Still open: small graphs beside a fast one
+
+The slowest 1% of 100-task graphs took 205 ms before wedges and 450 ms after, one run each on one
+machine, against a target of 250. In a trace of every sample, all the slow ones came while the
+2-million-task graph was running. The trials below were single runs on a heavily loaded machine.
+
+| | Median, ms | p99, ms |
+|---|---|---|
+| As it is: up to 1,024 runs assigned to a slot | 87 | 640 |
+| A small graph does not wait for room in a window (commit e34ef49, removed) | 72 | 587 |
+| Up to 384 runs to a slot | 104 | 308 |
+
+So our guess, that small graphs wait for room, was wrong. The tail follows the number of runs in
+flight, which suggests that each report of a small graph queues behind thousands of others at the
+scheduler. Next to try: lower that number while small graphs are arriving, or let their reports go
+first. The lower limit was not adopted, as its cost in throughput has not been measured.

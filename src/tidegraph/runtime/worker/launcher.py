@@ -21,7 +21,6 @@ from tidegraph.runtime.worker.versions import library_versions
 logger = logging.getLogger(__name__)
 
 _SET_PARENT_DEATH_SIGNAL: Final = 1
-_CROWD_NICENESS: Final = 15
 
 
 def run_workers(config: WorkerConfig, count: int = 1) -> int:
@@ -60,14 +59,7 @@ def fork_workers(config: WorkerConfig, count: int) -> list[int]:
     """Start workers as children that die with this process, and give their pids."""
     library_versions()  # cached, so that the children need not each look them up
     gc.freeze()  # or each child's first collection would copy every page that they share
-    crowded = count > 2 * len(os.sched_getaffinity(0))
-
-    def work() -> int:
-        if crowded:  # a scheduler on the same machine must not queue for a core behind them all
-            os.nice(_CROWD_NICENESS)
-        return run_worker(config)
-
-    return [fork_child(work) for _ in range(count)]
+    return [fork_child(lambda: run_worker(config)) for _ in range(count)]
 
 
 def reap() -> list[tuple[int, int]]:
