@@ -137,3 +137,27 @@ Starts are limited to 64 a task, so the credit is bounded.
 
 With both narrowed, the two seeds pass on the cores of 9f8e88f, and 3,059,879 transitions in 712 runs
 passed on the current ones. No random number is drawn that was not drawn before.
+
+## A failure before the dismissal (seed 340000507 on 9f8e88f)
+
+Changed in 71aa475. The holder of a persisted random value was killed behind a delayed link. Its
+copies were written off on its peers' complaints, the value was remade and differed, and the graph
+failed as `UNSTABLE` before the holder had been dismissed.
+
+**The old check was wrong to say that nothing had been lost.** The change is sound: it counts only a
+worker that is really dead and has been named in an `Unreachable`.
+
+**The failure keeps promises 1 and 2, but it was avoidable.** It was loud and named the task. Yet the
+other graph never read the value: its two readers were assigned only to living workers, and came back
+unstarted each time. The core seals an output when a reader is assigned, and never unseals it. The
+design asks for a failure once the value has been seen, and otherwise only when rollback is
+impossible, so the core is more cautious than the design. This is still open. To mend it, the core
+would count the readers that may have started, and unseal when all have been handed back.
+
+The check was loose in another way, as it had been before: it excused any task that could differ in a
+graph that any plan imported. Now the failed task must be the very output for which a reader in
+another graph was assigned, and it must have run twice. The check does not ask that the reader
+started. That would be stricter, and this seed would fail it until the core is mended.
+
+The seed passes with this check on the cores of 9f8e88f. On the current ones, 1,910,139 transitions in
+515 runs passed, with 6 `UNSTABLE` failures among them. No new random number is drawn.

@@ -95,7 +95,7 @@ class Oracle:
             case Ending.NOT_REPEATABLE:
                 return task in job.granted and lossy
             case Ending.UNSTABLE:
-                imported = any(plan in other.plan.sources() for other in world.jobs.values())
+                imported = task in job.lent and job.starts[task] > 1
                 changes = min(job.starts[task] - 1, world.scheduler.losses())
                 recurring = changes > _MISMATCHES_FORGIVEN
                 return lossy and _may_differ(plan, task) and (imported or recurring)

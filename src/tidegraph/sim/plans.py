@@ -89,6 +89,7 @@ class Job:
         self.spooled = 0
         self.uploads: dict[int, Datum] = {}
         self.granted: set[int] = set()
+        self.lent: set[int] = set()  # outputs whose reader in another graph has been assigned
         self.failure: GraphFailed | None = None
         self.removed = False
         self.closed = False  # its client closed it, or left without it being detached

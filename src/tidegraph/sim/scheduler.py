@@ -196,6 +196,7 @@ class Scheduler(Driver):
                 spooled = self.jobs[message.graph].spooled
                 check(max(message.tasks) < spooled, "an assignment without a recipe:", message)
                 self.assigns.append((worker, message))
+                self._note_loans(message)
             elif type(message) is control.Release:
                 self._complaints.pop(worker, None)
             elif type(message) is control.Grant:
@@ -208,6 +209,14 @@ class Scheduler(Driver):
                 self.last_ticket = message.ticket
                 self.world.tempt(type(message).__name__.lower(), self.workers[worker])
         self.workers[worker].down.send(messages)
+
+    def _note_loans(self, message: control.Assign) -> None:
+        plan = self.jobs[message.graph].plan
+        if plan.imports:
+            for task in message.tasks:
+                for x in plan.imports.keys() & {task, *plan.inputs[task]}:
+                    source, output = plan.imports[x]
+                    self.world.jobs[source.name].lent.add(output)
 
     def _to_client(self, client: int, messages: list[jobs.JobMessage]) -> None:
         check(client in self.sessions, "a message for a client that has left:", messages)
