@@ -88,3 +88,10 @@ Every test and scenario that `docs/guarantees.md` names exists.
 [Recovery](recovery.md) was measured with 0.5, and chaos ran with 1. So a shared cluster checkpointed
 about half as often as those measurements did. The command line now has 0.5 too. The
 two full chaos runs and the runs on real machines predate that.
+
+## Afterwards
+
+Seed 1 passed on f74e048, with 710 faults in 30 minutes. Seed 2, stopped after 8 minutes on older
+code, broke no promise; the checker objected only that its history stops early. Dispatch then changed
+for crowds of graphs, and seed 3 passed on that code, with 376 faults in 15 minutes. The claims in
+`docs/performance.md` and `docs/machines.md` were written after this audit, which did not cover them.
