@@ -1,5 +1,6 @@
 """The whole night: many analysts' largest graphs through one scheduler, as workers die."""
 
+import gc
 import os
 import time
 from collections.abc import Iterator
@@ -17,6 +18,7 @@ from benchmarks.report import Row, benchmark, figure
 from benchmarks.tasks import read_trace
 from benchmarks.trials import deadline, require_right, trace_file
 from tidegraph import Client, LocalCluster
+from tidegraph.runtime.executor import heap
 
 _TRACED_TASKS = 200  # of each graph: enough to see when it was running
 
@@ -30,7 +32,9 @@ def _analyst(
             graph = SHAPES[shape](blank, tasks)
             expected, size = graph.serial_answer(), len(graph.tasks)
             job = client.submit(graph.tasks, graph.outputs)
-            graph.tasks = {}
+            del graph
+            gc.collect()  # which empties the lists of spare tuples, scattered over the heap
+            heap.trim()
         yield size
         require_right(list(job.result()) == expected)
     yield size
@@ -48,7 +52,7 @@ def _submit_and_leave(
 def _detached_analyst(
     cluster_file: str, turn: Semaphore, shape: str, blank: Graph, tasks: int
 ) -> Iterator[int]:
-    """Like ``_analyst``, but the gigabyte that a graph leaves behind goes with a child process."""
+    """Like ``_analyst``, but the graph is detached, and another process collects it."""
     with turn, Child(_submit_and_leave, cluster_file, shape, blank, tasks) as submitter:
         job_id, expected, size = submitter.receive()
     with Client(cluster_file) as client:

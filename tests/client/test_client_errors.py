@@ -3,10 +3,12 @@
 import operator
 import os
 import signal
+import sys
 import threading
 import traceback
 
 import dask
+import numpy as np
 import pytest
 from dask.task_spec import Task, TaskRef
 
@@ -96,3 +98,19 @@ def test_a_task_found_unpicklable_midway_cancels_its_graph(client):
     with pytest.raises(GraphError, match="last"):
         client.get(graph, "last")
     eventually(lambda: holds_nothing(client))
+
+
+@pytest.mark.parametrize("index", [int, np.int64])
+def test_a_large_job_lets_go_of_its_keys_and_still_names_them(client, tmp_path, index):
+    gate = Gate(tmp_path)
+    graph, total, _ = tree_sum(20_000)
+    bad = ("bad", index(7))
+    graph |= {"gate": (gate, total), bad: (divmod, "gate", 0), "end": (str, bad)}
+    leaf = next(iter(graph))
+    job = client.submit(graph, "end")
+    del graph
+    assert sys.getrefcount(leaf) == 2  # the name, and the argument
+    gate.open()
+    with pytest.raises(ZeroDivisionError) as caught:
+        job.result()
+    assert caught.value.key == bad and type(caught.value.key[1]) is index

@@ -129,10 +129,10 @@ class Client:
             raise ValueError("a detached job must be kept for some time")
         options = self._options(retries, priority, modules, keep_seconds=keep if detach else 0.0)
         if _is_plain_graph(arguments):
-            return self._start(arguments[0], arguments[1], options)
+            return self._start(arguments[0], arguments[1], options)._lighten()
         found = Arguments(arguments, optimize_graph)
         restore = found.restore_one if len(arguments) == 1 else found.restore
-        return self._start(*found.graph(), options, restore)
+        return self._start(*found.graph(), options, restore)._lighten()
 
     def persist(
         self,
@@ -153,7 +153,7 @@ class Client:
         options = self._options(retries, priority, modules, persist=True)
 
         def keep(dsk: Any, keys: Any) -> Any:
-            job = self._start(dsk, keys, options)
+            job = self._start(dsk, keys, options)._lighten()
             keeper = Keeper(job)
             if wait:
                 job.wait()

@@ -5,7 +5,7 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Hashable, Sequence
-from typing import TYPE_CHECKING, Any, Final, NamedTuple
+from typing import TYPE_CHECKING, Any, Final, NamedTuple, Self
 
 from tidegraph.client import notices
 from tidegraph.client.connection import TICK, Connection
@@ -135,6 +135,12 @@ class Job:
             raise TimeoutError(f"job {self.id} is not done after {timeout} s: {self._latest()}")
         if (error := self._failure()) is not None:
             raise error
+
+    def _lighten(self) -> Self:
+        """For a job that may outlive its graph, which a caller of ``get`` holds anyway."""
+        if self._compiled is not None:
+            self._compiled.let_go()
+        return self
 
     def _watch(self, timeout: float | None) -> bool:
         flight, began = self._flight, time.monotonic()

@@ -12,7 +12,7 @@
 import contextlib
 import gc
 from collections.abc import Hashable, Iterator
-from typing import Any
+from typing import Any, Final
 
 import numpy as np
 
@@ -22,6 +22,7 @@ from tidegraph.graph.edges import Edges, Indexes
 from tidegraph.graph.fusion import Fusion
 from tidegraph.graph.groups import group_tasks
 from tidegraph.graph.order import order_tasks
+from tidegraph.graph.packed_keys import PackedKeys
 from tidegraph.graph.recipes import RecipeChunk, write_recipes
 from tidegraph.graph.scan import Scan
 from tidegraph.graph.zarr_writes import separate_writers
@@ -29,6 +30,8 @@ from tidegraph.protocol.jobs import Imports, Structure, Submit
 from tidegraph.protocol.names import AT_MOST_ONCE, CHUNK_ITEMS, OUTPUT
 
 __all__ = ["Answer", "CompiledGraph", "RecipeChunk", "compile_graph"]
+
+_WORTH_PACKING: Final = 10_000  # tasks
 
 
 def compile_graph(dsk: Any, keys: Any, *, finalize_locally: bool = True) -> "CompiledGraph":
@@ -102,7 +105,7 @@ class CompiledGraph:
         source: adapter.Source,
     ) -> None:
         self._scan: Scan | None = scan
-        self._keys: list[Hashable] = scan.keys
+        self._keys: list[Hashable] | PackedKeys = scan.keys
         self._nodes = nodes  # each task's place in the scan
         self._edges = edges
         self.tasks = len(nodes)
@@ -148,8 +151,17 @@ class CompiledGraph:
             private[nodes] = (self._edges.fan_out() == 1) & (flags & OUTPUT == 0)
         return write_recipes(scan, nodes, nodes[flags & AT_MOST_ONCE > 0].tolist(), private)
 
+    def let_go(self) -> None:
+        """Once it has been sent, keep only what its errors need, and none of the caller's keys."""
+        if self.tasks > _WORTH_PACKING and isinstance(self._keys, list):
+            self._keys = PackedKeys(self._keys, self._nodes)
+            self._nodes = np.empty(0, np.int64)
+            edges = self._edges
+            self._edges = Edges(edges.bounds.astype(np.int32), edges.inputs.astype(np.int32))
+
     def key(self, task: int) -> Hashable:
-        return self._keys[int(self._nodes[task])]
+        keys = self._keys
+        return keys[int(self._nodes[task])] if isinstance(keys, list) else keys[task]
 
     def runs_at_most_once(self, task: int) -> bool:
         return bool(self._flags[task] & AT_MOST_ONCE)
