@@ -12,6 +12,7 @@ _MODULES = {
     "scheduler_alone": ["messages", "uploads", "detection"],
     "faults": ["faults", "late-loss", "last-worker"],
     "storm": ["storm"],
+    "bad_links": ["bad-links"],
     "late_replies": ["late-replies"],
     "sharing": ["latency", "fairness"],
     "night": ["night"],

@@ -4,6 +4,7 @@ import json
 import subprocess
 import sysconfig
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
@@ -32,6 +33,11 @@ def warm_cluster(workers: int) -> Iterator[tuple[LocalCluster, Client]]:
     with LocalCluster(workers) as cluster, Client(cluster) as client:
         warm_up(client.get, workers)
         yield cluster, client
+
+
+def await_workers(client: Client, workers: int) -> None:
+    while sum(w.state == "active" for w in client.status().cluster.workers) < workers:
+        time.sleep(0.25)
 
 
 def run(client: Client, graph: Graph, timeout: float, expected: list[bytes] | None = None) -> float:

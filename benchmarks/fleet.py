@@ -21,6 +21,7 @@ from typing import Any
 import click
 
 from benchmarks import options
+from benchmarks.clusters import await_workers
 from benchmarks.graphs import SHAPES, Graph, stencil
 from benchmarks.lookout import lookout
 from benchmarks.processes import SPAWN, Child, signal_tree
@@ -62,11 +63,6 @@ def _recording(file: Path, notes: tuple[str, ...], **known: object) -> Iterator[
         with file.open("a") as lines:
             lines.write(json.dumps(row) + "\n")
         click.echo({key: value for key, value in row.items() if key not in ("timeline", "deaths")})
-
-
-def _await_workers(client: Client, workers: int) -> None:
-    while sum(w.state == "active" for w in client.status().cluster.workers) < workers:
-        time.sleep(0.25)
 
 
 @contextmanager
@@ -113,7 +109,7 @@ def fleet(
                 get = stack.enter_context(_dask(dask, workers))
             else:
                 client = stack.enter_context(Client(cluster_file, progress=False))
-                _await_workers(client, workers)
+                await_workers(client, workers)
                 get = client.get
             warm_up(get, workers)
         if not dask:
@@ -152,7 +148,7 @@ def fleet_crowd(
     """Many clients submit a zero-work graph each at the same moment, in all four shapes."""
     with _recording(record, notes, workers=workers, clients=clients) as row, ExitStack() as stack:
         stack.enter_context(deadline(timeout))
-        _await_workers(stack.enter_context(Client(cluster_file)), workers)
+        await_workers(stack.enter_context(Client(cluster_file)), workers)
         start = SPAWN.Barrier(clients + 1)
         analysts = [
             stack.enter_context(Child(_analyst, cluster_file, start, number, seed, tasks))
@@ -183,8 +179,8 @@ def fleet_storm(
 ) -> None:
     """The storm, with the holder on this machine. Start the peers only when it asks for them."""
     size, readers = held // keys // DIGEST_SIZE * DIGEST_SIZE, READERS_PER_PEER * workers
-    go = record.with_name(f"go-{seed}-{time.time_ns()}")
-    graph, expected = storm_graph(keys, size, readers, Path(os.devnull), go)
+    gate = record.absolute().with_name(f"gate-{seed}-{time.time_ns()}")
+    graph, expected = storm_graph(keys, size, readers, Path(os.devnull), gate)
     case = {"workers": workers + 1, "tasks": len(graph), "fault": f"holder {fault}"}
     with _recording(record, notes, **case) as row, ExitStack() as stack:
         stack.enter_context(deadline(timeout))
@@ -198,14 +194,14 @@ def fleet_storm(
         if len(client.status().cluster.workers) > 1:
             raise RuntimeError("peers joined before the holder had every key")
         click.echo("start the peers", err=True)
-        _await_workers(client, workers + 1)
+        await_workers(client, workers + 1)
         warm_up(client.get, workers)
         stack.enter_context(lookout(cluster_file, row))
 
         before = client.status()
         pid = next(iter(before.driver.worker_pids.values()))
         row["began"] = time.time()
-        await_serving(pid, held, go)
+        await_serving(pid, held, gate)
         row["fault_at"] = time.time()
         signal_tree(holder, FAULTS[fault])
         while not (job.done() or client.status().cluster.deaths != before.cluster.deaths):

@@ -87,8 +87,9 @@ def _longest_step(fault_at: float, log: Log) -> float:
     return longest
 
 
-def _wait_for_file(path: Path, *_: object) -> None:
-    while not path.exists():
+def _wait_at(gate: Path, *_: object) -> None:
+    """The file is on the holder's machine only, so a rerun anywhere else does not wait."""
+    while gate.exists():
         time.sleep(0.005)
 
 
@@ -96,21 +97,22 @@ def _bytes_written(pid: int) -> int:
     return psutil.Process(pid).io_counters().write_chars
 
 
-def await_serving(holder: int, held: int, go: Path) -> None:
+def await_serving(holder: int, held: int, gate: Path) -> None:
     """Let the readers start, and return once the holder has sent them a part of what it has."""
     enough = _bytes_written(holder) + _SERVED_BEFORE_FAULT * held
-    go.touch()
+    gate.unlink()
     while _bytes_written(holder) < enough:
         time.sleep(0.002)
 
 
 def storm_graph(
-    keys: int, size: int, readers: int, trace: Path, go: Path
+    keys: int, size: int, readers: int, trace: Path, gate: Path
 ) -> tuple[dict, list[bytes]]:
-    """Each reader takes its own share of the keys, once the file ``go`` exists."""
+    """Each reader takes its own share of the keys, once the file ``gate``, made here, is gone."""
+    gate.touch()
     names = [("x", i) for i in range(keys)]
     graph: dict = {name: (sleep_and_mix, name[1], size, 0, str(trace)) for name in names}
-    graph["go"] = (_wait_for_file, go, names)
+    graph["go"] = (_wait_at, gate, names)
     expected = []
     for r in range(readers):
         share = names[r::readers]
@@ -130,8 +132,8 @@ def _storm(peers: int, keys: int, held: int, fault: str, timeout: float) -> Iter
         LocalCluster(1, memory_limit=4 * held, share_memory=False) as cluster,
         Client(cluster, progress=False) as client,
     ):
-        go, (holder,) = trace.with_name("go"), cluster.worker_pids
-        graph, expected = storm_graph(keys, size, readers, trace, go)
+        gate, (holder,) = trace.with_name("gate"), cluster.worker_pids
+        graph, expected = storm_graph(keys, size, readers, trace, gate)
         with deadline(timeout):
             job = client.submit(graph, [("reader", r) for r in range(readers)])
             while job.progress().done < keys:
@@ -144,7 +146,7 @@ def _storm(peers: int, keys: int, held: int, fault: str, timeout: float) -> Iter
             time.sleep(_STALL_WINDOW)
             assert count_runs(trace) == keys
 
-            await_serving(holder, held, go)
+            await_serving(holder, held, gate)
             fault_at, wall_offset = time.monotonic(), time.time() - time.monotonic()
             os.kill(holder, FAULTS[fault])
             signal_tree(holder, FAULTS[fault])
