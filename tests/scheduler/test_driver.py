@@ -161,6 +161,20 @@ async def test_relays_are_answered_or_refused(tmp_path):
         assert [refusal.ticket for refusal in client.of(RelayRefused)] == [71, 72, 73]
 
 
+@on_loop
+async def test_paced_hedges_are_each_answered_once(tmp_path):
+    async with running(tmp_path) as (_, crowd):
+        holder, reader = await crowd.worker(), await crowd.worker()
+        hedges = [RelayPull(n, holder.id, [n], hedge=True) for n in range(1, 201)]
+        reader.send(*hedges, RelayPull(201, 99, [5], hedge=True), RelayPull(202, holder.id, [202]))
+        await until(lambda: len(holder.of(RelayPull)) == 201 and reader.of(RelayRefused))
+        assert holder.of(RelayPull)[0].assignments == [202]  # it has no other way, so goes first
+        holder.send(*[RelayPiece(p.ticket, p.assignments, b"") for p in holder.of(RelayPull)])
+        await until(lambda: len(reader.of(RelayPiece)) == 201)
+        assert all(piece.sizes == [piece.ticket] for piece in reader.of(RelayPiece))
+        assert reader.of(RelayRefused) == [RelayRefused(201)]
+
+
 @pytest.mark.parametrize("port", ["closed", "taken over", "still there", "not yet joined"])
 @on_loop
 async def test_only_proof_ends_a_worker_before_its_lease(tmp_path, port):

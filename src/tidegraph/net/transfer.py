@@ -173,6 +173,10 @@ class Fetcher(Generic[V]):
             self._timer = self._loop.call_later(TICK, self._tick)
         return future
 
+    def is_connected(self, peer: Peer) -> bool:
+        """Whether a fetch could start without a handshake."""
+        return peer.worker in self._idle_to
+
     def close(self) -> None:
         while self._queue:
             self._queue.pop().future.cancel()

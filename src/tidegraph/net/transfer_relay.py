@@ -32,14 +32,14 @@ class RelayFetcher(Generic[V]):
             future.set_result(answer)
 
     async def fetch(
-        self, peer: Peer, values: Sequence[int], patience: float
+        self, peer: Peer, values: Sequence[int], patience: float, *, hedge: bool = False
     ) -> dict[int, bytes | V]:
         """Like ``Fetcher.fetch``."""
         arrivals = Arrivals(self._landing)
         index = offset = 0
         while index < len(values):
             asked = list(values[index : index + _VALUES_PER_PULL])
-            piece = await self._pull(peer.worker, asked, offset, patience)
+            piece = await self._pull(peer.worker, asked, offset, patience, hedge)
             data, before = memoryview(piece.data), (index, offset)
             self.bytes_received += len(data)
             for value, size in zip(asked, piece.sizes, strict=False):
@@ -59,13 +59,13 @@ class RelayFetcher(Generic[V]):
         return arrivals.values
 
     async def _pull(
-        self, holder: int, values: list[int], offset: int, patience: float
+        self, holder: int, values: list[int], offset: int, patience: float, hedge: bool
     ) -> RelayPiece:
         ticket = next(self._tickets)
         self._owed[ticket] = asyncio.get_running_loop().create_future()
         owed = self._owed[ticket]
         try:
-            self._send(RelayPull(ticket, holder, values, offset))
+            self._send(RelayPull(ticket, holder, values, offset, hedge=hedge))
             while not owed.done():
                 if patience <= 0:
                     raise TransferError(f"worker {holder} is silent", timed_out=True)

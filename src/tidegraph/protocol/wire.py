@@ -167,6 +167,7 @@ class RelayPull(Record):
     assignments: list[int]
     offset: int = 0
     reader: str = ""
+    hedge: bool = False  # the requester is also trying directly, so this can be made to wait
 
 
 class RelayPiece(Record):

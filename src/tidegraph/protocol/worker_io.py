@@ -147,6 +147,7 @@ class Fetch(Record):
     values: list[int]
     relay: bool  # through the scheduler, because the peer cannot be reached directly
     patience: float
+    size: int  # of the values together
 
 
 class Keep(Record):

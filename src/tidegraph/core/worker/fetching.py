@@ -51,7 +51,8 @@ def start_fetches(w: WorkerState) -> None:
         transfer = Transfer(w.next_operation(), link, values, relay, w.now)
         link.transfer = w.transfers[transfer.name] = transfer
         names = [value.name for value in values]
-        w.instructions.append(Fetch(transfer.name, link.peer, names, relay, link.patience))
+        size = sum([value.size for value in values])
+        w.instructions.append(Fetch(transfer.name, link.peer, names, relay, link.patience, size))
 
 
 def _take_wanted(link: Link) -> list[Value]:

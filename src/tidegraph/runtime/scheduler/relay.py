@@ -1,7 +1,8 @@
 """Pass requests for values to their holders, and the answers back, a piece at a time."""
 
+import asyncio
 import itertools
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
@@ -14,6 +15,10 @@ from tidegraph.runtime.scheduler.outbox import Party
 # These bound the memory that a requester who does not read its answers can pin.
 _MOST_PULLS = 1024
 _MOST_BACKLOG = 256 << 20
+
+# However bad the links between workers are, their hedges get only a part of the scheduler's time.
+_HEDGES_AT_ONCE = 40
+_HEDGE_PAUSE = 0.01
 
 
 class _Owed(NamedTuple):
@@ -28,24 +33,41 @@ class Relay:
         self._tickets = itertools.count(1)
         self._owed: dict[int, dict[int, _Owed]] = {}  # by holder, then by our own ticket
         self._pulls: Counter[Party] = Counter()
+        self._hedges: deque[tuple[Party, RelayPull]] = deque()
 
     def pull(self, requester: Party, pull: RelayPull) -> None:
         # Nonsense must stop here, or the holder would be the one to suffer for it.
         if pull.offset < 0 or not 0 < len(pull.assignments) <= CHUNK_ITEMS:
             raise ProtocolError("a malformed request for a relay")
+        if self._pulls[requester] >= _MOST_PULLS:
+            requester.send([RelayRefused(pull.ticket)])
+            return
+        self._pulls[requester] += 1
+        if not pull.hedge:
+            self._pass_on(requester, pull)
+            return
+        if not self._hedges:
+            asyncio.get_running_loop().call_later(_HEDGE_PAUSE, self._pass_hedges_on)
+        self._hedges.append((requester, pull))
+
+    def _pass_hedges_on(self) -> None:
+        if len(self._hedges) > _HEDGES_AT_ONCE:
+            asyncio.get_running_loop().call_later(_HEDGE_PAUSE, self._pass_hedges_on)
+        for _ in range(min(len(self._hedges), _HEDGES_AT_ONCE)):
+            self._pass_on(*self._hedges.popleft())
+
+    def _pass_on(self, requester: Party, pull: RelayPull) -> None:
         holder = self._workers.get(pull.holder)
         if (
             holder is None
             or holder.stream.link is None
             or not self._responsive(holder.id)  # frozen, most likely: don't keep a slot waiting
-            or self._pulls[requester] >= _MOST_PULLS
             or requester.stream.backlog >= _MOST_BACKLOG
         ):
-            requester.send([RelayRefused(pull.ticket)])
+            self._settle(requester, RelayRefused(pull.ticket))
             return
         ticket = next(self._tickets)
         self._owed.setdefault(holder.id, {})[ticket] = _Owed(requester, pull.ticket)
-        self._pulls[requester] += 1
         principal = requester.principal
         reader = principal.id if principal.role is Role.ANALYST else ""
         holder.send([RelayPull(ticket, holder.id, pull.assignments, pull.offset, reader)])

@@ -1,5 +1,6 @@
 """A worker's settings."""
 
+import socket
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -21,3 +22,7 @@ class WorkerConfig:
     drain_grace: float = 30.0  # seconds from SIGTERM to exit
     log: LogSettings = field(default_factory=LogSettings)
     """Without a folder, the worker logs beside the scheduler if it can see that folder."""
+
+    @property
+    def machine_name(self) -> str:
+        return self.machine or socket.gethostname()

@@ -17,6 +17,7 @@ from tidegraph.core.worker import WorkerCore
 from tidegraph.eventlog import LoggedCore
 from tidegraph.net.dialer import Dialer
 from tidegraph.net.transfer import Fetcher
+from tidegraph.net.transfer_hedge import HEDGED_BYTES, HedgedFetcher
 from tidegraph.net.transfer_relay import RelayFetcher
 from tidegraph.protocol import control, wire
 from tidegraph.protocol import worker_io as io
@@ -81,6 +82,8 @@ class Incarnation:
         ticket = dialer.cluster.worker_ticket()
         self._direct = Fetcher(ticket, self.epoch, store.pool, share_memory=config.share_memory)
         self._relay = RelayFetcher(self._send, store.pool)
+        self._hedged = HedgedFetcher(self._direct, self._relay)
+        self._host = config.machine_name
         self.machine = self._direct.machine
         self._fetches: dict[int, asyncio.Future[dict[int, Stored]]] = {}
         self._relaying: set[asyncio.Task[None]] = set()
@@ -101,6 +104,7 @@ class Incarnation:
                 pending.cancel()
         self._fetches.clear()
         self._direct.close()
+        self._hedged.close()
         for graph in self._graphs:
             self._blobs.drop(graph)
         self._recipes.clear()
@@ -190,7 +194,9 @@ class Incarnation:
 
     def _fetch(self, fetch: io.Fetch) -> None:
         self._note_work()
-        fetcher = self._relay if fetch.relay else self._direct
+        # A slow neighbour on this machine is only busy, and asking twice would make it busier.
+        hedge = fetch.size <= HEDGED_BYTES and fetch.peer.host != self._host
+        fetcher = self._relay if fetch.relay else self._hedged if hedge else self._direct
         future = asyncio.ensure_future(fetcher.fetch(fetch.peer, fetch.values, fetch.patience))
         future.add_done_callback(functools.partial(self._fetch_ended, fetch.fetch))
         self._fetches[fetch.fetch] = future

@@ -160,7 +160,7 @@ class _Worker:
         config = self._config
         return WorkerHello(
             self._address,
-            config.machine or socket.gethostname(),
+            config.machine_name,
             config.slots,
             config.memory_limit,
             clock(),
