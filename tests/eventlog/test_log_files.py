@@ -214,8 +214,37 @@ def test_an_unfinished_snapshot_is_done_without(three_segments):
     assert_replays(only_log(three_segments.path), three_segments, from_snapshots=True)
 
 
-def test_a_failing_disk_is_reported_once_and_logging_resumes(tmp_path, caplog):
+def test_steps_and_names_wait_in_memory_until_a_full_disk_has_room(tmp_path, caplog):
     busy = Busy(LogSettings(tmp_path))
+    busy.work(10)
+    with caplog.at_level(logging.INFO):
+        with files_limited_to(3001):
+            busy.logged.save_names(1, names_blob_id(0), encode_names(["long" * 1000]))
+            busy.work(100)
+            assert "wait in memory" in busy.logged.problem
+            assert not check(only_log(tmp_path)).error
+        busy.work_until(lambda: busy.logged.problem is None)
+    assert [record.levelname for record in caplog.records] == ["WARNING", "INFO"]
+    assert not assert_replays(only_log(tmp_path), busy).notes
+    assert saved_names(only_log(tmp_path))[1].key(0) == "long" * 1000
+    busy.logged.close()
+
+
+def test_a_snapshot_that_finds_no_room_leaves_no_gap(tmp_path):
+    busy = Busy(LogSettings(tmp_path, SMALL_LIMIT))
+    with files_limited_to(30_000):
+        busy.step(FromScheduler([Peers([Peer(n, f"h{n}:1", f"h{n}") for n in range(2, 1200)])]))
+        busy.reach_segment(1)
+        busy.work(10)
+    assert not only_log(tmp_path).segments()[1].stands_alone
+    busy.now += 2
+    busy.reach_segment(2)
+    busy.logged.close()
+    assert not assert_replays(only_log(tmp_path), busy, from_snapshots=True).notes
+
+
+def test_past_its_buffer_a_failing_disk_is_reported_once_and_logging_resumes(tmp_path, caplog):
+    busy = Busy(LogSettings(tmp_path, buffer=5000))
     busy.work(10)
     with caplog.at_level(logging.INFO):
         # A header fits under this limit and a snapshot does not, so retries fail late.
@@ -226,7 +255,7 @@ def test_a_failing_disk_is_reported_once_and_logging_resumes(tmp_path, caplog):
         busy.work_until(lambda: busy.logged.problem is None, seconds_a_round=5.0)
         busy.work(10)
     busy.logged.close()
-    assert [record.levelname for record in caplog.records] == ["ERROR", "INFO"]
+    assert [record.levelname for record in caplog.records] == ["WARNING", "ERROR", "INFO"]
     [note] = assert_replays(only_log(tmp_path), busy).notes
     assert note.startswith("steps 20 to ")
 
@@ -239,7 +268,7 @@ def test_a_log_folder_that_cannot_be_made_yet_stops_nothing(tmp_path):
     (tmp_path / "logs").unlink()
     busy.work_until(lambda: busy.logged.problem is None, seconds_a_round=1.0)
     busy.logged.close()
-    assert_replays(only_log(tmp_path), busy)
+    assert not assert_replays(only_log(tmp_path), busy).notes
 
 
 def test_logs_of_ended_workers_go_oldest_first_and_those_of_living_ones_stay(tmp_path):

@@ -130,14 +130,31 @@ async def test_a_reader_that_stops_costs_one_window_and_holds_up_nobody(tmp_path
 
 
 @on_loop
-async def test_a_spool_that_cannot_be_written_fails_only_its_graph(tmp_path):
-    async with running(tmp_path, spool_dir=tmp_path / "spool") as (_, crowd):
-        (tmp_path / "spool").rmdir()
+async def test_a_spool_that_fits_neither_on_disk_nor_in_memory_fails_only_its_graph(tmp_path):
+    folder = tmp_path / "spool"
+    async with running(tmp_path, spool_dir=folder, spool_memory=100_000) as (_, crowd):
+        folder.rmdir()
         await crowd.worker()
         client = await crowd.client()
         await client.submit(recipes(1000, 1000))
         assert (await client.first(GraphFailed)).ending is Ending.NO_SPACE
         assert await client.result(await client.submit([b"small"])) == [b"small"]
+
+
+@on_loop
+async def test_spools_share_the_memory_that_stands_in_for_their_disk(tmp_path):
+    folder = tmp_path / "spool"
+    async with running(tmp_path, spool_dir=folder, spool_memory=1_500_000) as (driver, crowd):
+        folder.rmdir()
+        first, second = await crowd.client(), await crowd.client()
+        graph = await first.submit(recipes(1000, 1000))
+        await until(lambda: driver.status().driver.stranded == 1_000_000)
+        await second.submit(recipes(1000, 1000))
+        assert (await second.first(GraphFailed)).ending is Ending.NO_SPACE
+        await crowd.worker()
+        assert await first.result(graph) == recipes(1000, 1000)
+        first.send(Close(graph))
+        await until(lambda: not driver.status().driver.stranded)
 
 
 @on_loop

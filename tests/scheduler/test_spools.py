@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from tests.eventlog.test_log_files import files_limited_to
 from tests.net.support import on_loop, until
 from tidegraph.net.failures import ProtocolError
 from tidegraph.protocol.wire import MISSING, PIECE_BYTES, BlobPiece, PullBlob, RecipeChunk, Uploaded
@@ -21,7 +22,7 @@ def spool(tmp_path):
     """One whose loop is not running, so it never hears that a block has been written."""
 
     async def make_disk():
-        return Disk(tmp_path)
+        return Disk(tmp_path, 0)
 
     with contextlib.closing(asyncio.run(make_disk())) as disk:
         yield Spool(disk, pytest.fail)
@@ -97,7 +98,7 @@ def test_uploads_come_back_in_order_a_few_at_a_time(spool):
 @on_loop
 async def test_reads_are_right_before_during_and_after_writes(tmp_path, disk_works):
     rng, failures, whole = random.Random(4), [], b""
-    with contextlib.closing(Disk(tmp_path)) as disk:
+    with contextlib.closing(Disk(tmp_path, 0)) as disk:
         if not disk_works:
             tmp_path.rmdir()
         spool = Spool(disk, failures.append)
@@ -115,11 +116,29 @@ async def test_reads_are_right_before_during_and_after_writes(tmp_path, disk_wor
 
 
 @on_loop
+async def test_what_a_full_disk_refused_is_written_when_it_has_room(tmp_path):
+    rng, whole = random.Random(5), b""
+    with contextlib.closing(Disk(tmp_path, 1 << 30)) as disk:
+        spool = Spool(disk, pytest.fail)
+        for room in (0, 700_000, 7_000_000):
+            with files_limited_to(room):
+                for _ in range(20):
+                    whole += (data := rng.randbytes(200_000))
+                    spool.append(data)
+                await until(lambda: not disk.backlog)
+                assert disk.stranded >= len(whole) - room
+                assert spool.read(0, len(whole)) == whole
+        await until(lambda: not disk.stranded and not disk.backlog)
+        assert spool.in_memory <= MEMORY_BYTES
+        assert spool.read(0, len(whole)) == whole
+
+
+@on_loop
 async def test_a_file_has_no_name_and_closes_with_its_spool(tmp_path):
     def is_open():
         return any(path.resolve().parent == tmp_path for path in Path("/proc/self/fd").iterdir())
 
-    with contextlib.closing(Disk(tmp_path)) as disk:
+    with contextlib.closing(Disk(tmp_path, 0)) as disk:
         spool = Spool(disk, pytest.fail)
         spool.append(bytes(MEMORY_BYTES))
         assert not disk.backlog

@@ -79,6 +79,12 @@ _scheduler = settings(
         "for small values in a small cluster); 0 for never.",
     ),
     setting("--spool-dir", type=FOLDER, help="Where recipes wait.  [default: $TMPDIR]"),
+    setting(
+        "--spool-memory",
+        type=size,
+        default="1GiB",
+        help="Memory for recipes while their disk is full. Past it, graphs that bring more fail.",
+    ),
 )
 
 _worker = settings(
@@ -175,6 +181,7 @@ def _scheduler_config(options: dict[str, Any]) -> "SchedulerConfig":
         ),
         log=_log(options, options["log_dir"] or path.with_name(f"{path.stem}-logs")),
         spool_dir=options["spool_dir"],
+        spool_memory=options["spool_memory"],
     )
 
 

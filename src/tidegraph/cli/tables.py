@@ -34,6 +34,9 @@ def print_status(report: StatusReport, everything: bool) -> None:
     console.print(f"Workers: {workers or 'none'}. Slots: {slots}. Graphs: {graphs}.")
     if driver.log_error:
         console.print(f"Event log: {driver.log_error}", style="bold red")
+    if driver.stranded:
+        stranded = amount(driver.stranded)
+        console.print(f"The spool disk is full or failing: {stranded} waits.", style="bold red")
     for title, rows in (
         ("Graphs", [_graph(graph, driver.epoch) for graph in cluster.graphs]),
         ("Users", _users(cluster)),

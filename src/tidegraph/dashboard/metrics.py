@@ -72,6 +72,8 @@ class _Collector:
         yield _gauge("scheduler_uptime_seconds", "Since the scheduler started.", driver.uptime)
         yield _gauge("scheduler_memory_bytes", "The scheduler's resident memory.", driver.memory)
         yield _gauge("scheduler_spooled_bytes", "Recipes, blobs and uploads.", driver.spooled)
+        stranded = driver.stranded
+        yield _gauge("scheduler_stranded_bytes", "In memory for want of spool disk.", stranded)
         stall = driver.recent_stall
         yield _gauge("scheduler_stall_seconds", "The longest in the last ten seconds.", stall)
         failing = int(bool(driver.log_error))

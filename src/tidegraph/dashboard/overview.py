@@ -46,6 +46,7 @@ class Overview:
             "uptime": process.uptime,
             "memory": process.memory,
             "log_error": process.log_error,
+            "stranded": process.stranded,
             "graphs": Counter(graph.state for graph in cluster.graphs),
             "finished": cluster.counters["tasks finished"],
             "recomputed": cluster.counters.get("tasks recomputed", 0),

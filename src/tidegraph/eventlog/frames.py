@@ -5,7 +5,6 @@ reader can tell a frame that was cut short, which is how a killed writer leaves 
 damaged size that merely points past the end.
 """
 
-import errno
 import os
 import struct
 from collections.abc import Iterator
@@ -36,15 +35,10 @@ def create(path: Path) -> int:
     return os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_APPEND, 0o644)
 
 
-def append(fd: int, time: float, mark: int, payload: bytes) -> int:
-    """Write a frame with one system call, after which it survives the process. Gives its size."""
+def encode(time: float, mark: int, payload: bytes) -> bytes:
     size = len(payload)
     frame = _HEAD.pack(size, size ^ _ALL_ONES, time, mark) + payload
-    frame += xxh3_64_digest(frame)
-    written = os.write(fd, frame)
-    if written != len(frame):
-        raise OSError(errno.ENOSPC, "No room for a whole record")
-    return written
+    return frame + xxh3_64_digest(frame)
 
 
 class FrameReader:

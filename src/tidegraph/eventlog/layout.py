@@ -35,6 +35,7 @@ LOCK: Final = "lock"
 SCHEDULER: Final = "scheduler"
 WORKER: Final = "worker"
 DEFAULT_LIMITS: Final = {SCHEDULER: 4 << 30, WORKER: 256 << 20}
+DEFAULT_BUFFERS: Final = {SCHEDULER: 256 << 20, WORKER: 32 << 20}
 
 RAISED: Final = 0
 """Stands for the digest of a step in which the core raised."""
@@ -47,12 +48,15 @@ class LogSettings:
     ``limit`` is the bytes that one process's log may fill, or 0 for its kind's default. The logs
     of ended processes of that kind may together fill as much again. ``ship_to`` is a second
     folder, usually on shared storage, that is brought up to date every ``ship_seconds``.
+    ``buffer`` is the bytes of steps that may wait in memory for a disk that is full or failing,
+    or 0 for the default. Key names may take as much again.
     """
 
     folder: Path | None = None
     limit: int = 0
     ship_to: Path | None = None
     ship_seconds: float = 1.0
+    buffer: int = 0
 
 
 class Header(msgspec.Struct):

@@ -1,10 +1,12 @@
 """The files of one incarnation's log: start segments, append to them, and survive the disk.
 
-The log never stops the work. When its disk fails, that is reported and steps go unlogged. A new
-segment is tried from time to time, and its snapshot bridges the gap.
+The log never stops the work. When its disk is full or fails, that is reported, and records wait in
+memory until it takes them again. Only if they outgrow their buffer do steps go unlogged. A new
+segment is then tried from time to time, and its snapshot bridges the gap.
 """
 
 import contextlib
+import functools
 import logging
 import math
 import os
@@ -17,6 +19,7 @@ from typing import Final
 import msgspec
 
 from tidegraph.eventlog import frames, layout, retention, snapshots
+from tidegraph.eventlog.appending import Appender
 from tidegraph.eventlog.layout import EVENTS, NAMES, SNAPSHOT, LogSettings, segment_file
 from tidegraph.eventlog.shipping import Shipper
 from tidegraph.protocol.names import PROTOCOL_VERSION
@@ -53,18 +56,22 @@ class Segments:
         self._core_settings = core_settings
         self._kind = layout.kind_of(core_settings)
         self._limit = settings.limit or layout.DEFAULT_LIMITS[self._kind]
+        self._buffer = settings.buffer or layout.DEFAULT_BUFFERS[self._kind]
         self._segment = 0
         self._steps = 0
         self._unlogged = 0
+        self._bridged = 0  # the steps that were unlogged when this segment began
+        self._first_step = 0  # of this segment
         self._lock: int | None = None
-        self._events: int | None = None
+        self._events: Appender | None = None  # none during a gap
 
-        self._names: int | None = None
+        self._names: Appender | None = None
         self._names_failed = False
         self._names_of: dict[int, set[int]] = {}  # the names files of each live graph
         self._names_until: dict[int, float] = {}  # ... and how long ended graphs need each
 
-        self._failure: str | None = None
+        self._holding: str | None = None  # why records wait in memory
+        self._failure: str | None = None  # why steps are being lost
         self._retry_at = -math.inf
         self._retry_seconds = _FIRST_RETRY_SECONDS
         self._chore: threading.Thread | None = None
@@ -83,33 +90,52 @@ class Segments:
 
     @property
     def problem(self) -> str | None:
-        if self._failure is None and self._shipper is not None:
-            return self._shipper.problem
-        return self._failure
+        return self._failure or self._holding or (self._shipper.problem if self._shipper else None)
 
     def append_step(self, now: float, mark: int, payload: bytes) -> None:
         self._steps += 1
-        if self._events is not None:
-            try:
-                self.written += frames.append(self._events, now, mark, payload)
-                return
-            except OSError as error:
-                self._fail(now, error)
-        self._unlogged += 1
+        if (events := self._events) is None:
+            self._unlogged += 1
+        else:
+            frame = frames.encode(now, mark, payload)
+            self.written += len(frame)
+            events.append(frame)
+            if events.held or self._holding:
+                self.catch_up(now)
 
     def append_names(self, graph: int, blob: int, data: bytes) -> None:
         if self._names_failed:
             return
-        try:
-            if self._names is None:
-                self._claim()
-                self._names = frames.create(segment_file(self.path, self._segment, NAMES))
-                self._names_until[self._segment] = self._segment
-            self._names_of.setdefault(graph, set()).add(self._segment)
-            self.written += frames.append(self._names, blob, graph, data)
-        except OSError:
-            # The file may end in a torn frame now. Steps report the disk; keys go by number.
-            self._names_failed = True
+        if self._names is None:
+            self._names = self._appender(self._segment, NAMES)
+            self._names_until[self._segment] = self._segment
+        self._names_of.setdefault(graph, set()).add(self._segment)
+        frame = frames.encode(blob, graph, data)
+        self.written += len(frame)
+        self._names.append(frame)
+        if self._names.held > self._buffer:
+            # The file may end in a torn frame now. Until the next segment, keys go by number.
+            self._names.close()
+            self._names, self._names_failed = None, True
+        elif self._names.error is not None:
+            self._hold(self._names.error)
+
+    def catch_up(self, now: float) -> None:
+        """Write some of what waits in memory, if the disk will take it."""
+        events, names = self._events, self._names
+        if events is None:
+            return
+        behind = names if names is not None and not events.held else events
+        behind.catch_up()
+        if events.error is not None and events.held > self._buffer:
+            # A first segment's header may be among the frames that are lost.
+            self._unlogged = min(events.unwritten, self._steps - self._first_step)
+            self._give_up(now, events.error)
+        elif error := events.error or (names and names.error):
+            self._hold(error)
+        elif self._holding:
+            logger.info("the event log in %s has caught up", self.path)
+            self._holding = None
 
     def release_names(self, graph: int) -> None:
         for number in self._names_of.pop(graph, ()):
@@ -117,29 +143,32 @@ class Segments:
 
     def rotate(self, now: float, core: object) -> None:
         """Start a segment from the state of ``core``, unless it is too early to try."""
-        if now < self._retry_at or (self._chore is not None and self._chore.is_alive()):
+        if now < self._retry_at or (self._chore and self._chore.is_alive()):
             return
         if self._snapshot_error is not None:
             error, self._snapshot_error = self._snapshot_error, None
-            self._fail(now, error)
+            if self._bridged:  # so the segment was no use, and has been removed
+                self._unlogged = self._bridged + self._steps - self._first_step
+                self._give_up(now, error)
+            else:
+                self._put_off(now, error)
             return
-        if self._steps:
-            self._segment += 1
-            _close(self._events, self._names)
-            self._events = self._names = None
-            self._names_failed = False
+        if self._holding:
+            return
         try:
             self._begin_segment(now, core)
         except OSError as error:
-            self._fail(now, error)
-            self._discard(EVENTS, SNAPSHOT)
+            if self._events is not None:
+                self._put_off(now, error)
+                return
+            self._give_up(now, error)
             self._start_chore(opened=False)
         else:
             self.rotate_at = math.inf
             self._start_chore(opened=True)
 
     def close(self) -> None:
-        _close(self._events, self._names)
+        self._close_files(_CLOSE_SECONDS)
         if self._chore is not None:
             self._chore.join(_CLOSE_SECONDS)
             if (pid := self._snapshot_pid) is not None:
@@ -156,7 +185,21 @@ class Segments:
             self._lock = None
             self._lock = retention.claim(self.path)
 
+    def _appender(self, segment: int, suffix: str) -> Appender:
+        return Appender(functools.partial(self._create, segment, suffix))
+
+    def _create(self, segment: int, suffix: str) -> int:
+        self._claim()
+        return frames.create(segment_file(self.path, segment, suffix))
+
+    def _close_files(self, seconds: float = 0.0) -> None:
+        for file in (self._events, self._names):
+            if file is not None:
+                file.close(seconds)
+        self._events = self._names = None
+
     def _begin_segment(self, now: float, core: object) -> None:
+        """If this raises, the present segment is as it was."""
         header = layout.Header(
             format=layout.FORMAT,
             protocol=PROTOCOL_VERSION,
@@ -169,50 +212,61 @@ class Segments:
             host=os.uname().nodename,
             pid=os.getpid(),
         )
-        self._claim()
-        self._events = frames.create(segment_file(self.path, self._segment, EVENTS))
-        self.written = frames.append(self._events, now, 0, msgspec.msgpack.encode(header))
-        if self._steps:
-            snapshot = segment_file(self.path, self._segment, SNAPSHOT)
-            self._snapshot_pid = snapshots.start(core, snapshot)
+        number = self._segment + 1 if self._steps else 0
+        events = self._appender(number, EVENTS)
+        frame = frames.encode(now, 0, msgspec.msgpack.encode(header))
+        events.append(frame)
+        if number:  # the first needs no snapshot, so it can begin in memory
+            try:
+                if events.error is not None:
+                    raise events.error
+                snapshot = segment_file(self.path, number, SNAPSHOT)
+                self._snapshot_pid = snapshots.start(core, snapshot)
+            except OSError:
+                events.close()
+                self._discard(number, EVENTS, SNAPSHOT)
+                raise
+            self._close_files()
+            self._names_failed = False
+        self._segment, self._events, self.written = number, events, len(frame)
+        self._first_step, self._bridged, self._unlogged = self._steps, self._unlogged, 0
 
     def _start_chore(self, opened: bool) -> None:
         names_until = dict(self._names_until)
         for numbers in self._names_of.values():
             names_until.update(dict.fromkeys(numbers, math.inf))
-        bridging = self._unlogged > 0
-        if opened:
-            self._unlogged = 0
         self._chore = threading.Thread(
-            target=self._tidy, args=(opened, bridging, names_until), name="log-chore", daemon=True
+            target=self._tidy, args=(opened, names_until), name="log-chore", daemon=True
         )
         self._chore.start()
 
-    def _tidy(self, opened: bool, bridging: bool, names_until: dict[int, float]) -> None:
+    def _tidy(self, opened: bool, names_until: dict[int, float]) -> None:
         length = self._limit // _SEGMENTS_PER_LIMIT
-        healthy = opened
+        healthy, bridging = opened, self._bridged > 0 or not opened
         if self._snapshot_pid is not None:
             try:
                 snapshots.wait(self._snapshot_pid)
                 # Segments at least as long as their snapshots at most double what is written.
                 length = max(length, self._snapshot_size())
             except OSError as error:
-                self._discard(SNAPSHOT, *([EVENTS] if bridging else []))
+                self._discard(self._segment, SNAPSHOT, *([EVENTS] if bridging else []))
                 self._snapshot_error = error
                 healthy = False
             self._snapshot_pid = None
         with contextlib.suppress(OSError):  # a disk this broken is reported by the next write
-            # Leave room for this segment and the next snapshot. If the disk is failing, it may
-            # be that we filled it: give up the oldest segment.
-            room = self._limit - 2 * length if healthy else retention.size_of(self.path) - 1
+            # Leave room for this segment and the next snapshot. If steps are being lost, it may
+            # be that we filled the disk: give up the oldest segment.
+            desperate = bridging and not healthy
+            room = retention.size_of(self.path) - 1 if desperate else self._limit - 2 * length
             retention.prune(self.path, room, names_until)
-            if self._segment == 0 or not healthy:
+            if self._segment == 0 or desperate:
                 retention.sweep(self.path.parent, self._kind, self._limit)
         self.rotate_at = length if healthy else 0
-        if healthy and bridging and self._events is not None:
-            logger.info("writing the event log in %s again", self.path)
-            self._failure = None
+        if healthy and self._events is not None:
             self._retry_seconds = _FIRST_RETRY_SECONDS
+            if bridging:
+                logger.info("writing the event log in %s again", self.path)
+                self._failure = None
         if self._events is None:  # a write failed while we were at work
             self.rotate_at = 0
 
@@ -226,24 +280,41 @@ class Segments:
             )
         return size
 
-    def _fail(self, now: float, error: OSError) -> None:
-        _close(self._events)
-        self._events = None
+    def _hold(self, error: OSError) -> None:
+        if self._events is None:
+            return  # the gap has been reported
+        if self._failure is None and self._holding is None:
+            logger.warning("cannot write the event log in %s; it waits: %s", self.path, error)
+        held = self._events.held + (self._names.held if self._names else 0)
+        self._holding = f"cannot write to {self.path}: {error}; {held:,} bytes wait in memory"
+
+    def _give_up(self, now: float, error: OSError) -> None:
+        """Leave a gap, from the last step that was written until a new segment has begun."""
+        if self._events is not None:
+            self._events.close()
+            self._events = None
         if self._failure is None:
             logger.error("cannot write the event log in %s; work goes on: %s", self.path, error)
-        self._failure = f"cannot write to {self.path}: {error}"
+        self._holding, self._failure = None, f"cannot write to {self.path}: {error}"
         self.rotate_at = 0
+        self._back_off(now)
+
+    def _put_off(self, now: float, error: OSError) -> None:
+        """The steps that have no snapshot still replay from an earlier one."""
+        logger.warning("cannot write a snapshot in %s: %s", self.path, error)
+        self._back_off(now)
+
+    def _back_off(self, now: float) -> None:
         self._retry_at = now + self._retry_seconds
         self._retry_seconds = min(2 * self._retry_seconds, _LAST_RETRY_SECONDS)
 
-    def _discard(self, *suffixes: str) -> None:
+    def _discard(self, segment: int, *suffixes: str) -> None:
         for suffix in suffixes:
             with contextlib.suppress(OSError):
-                segment_file(self.path, self._segment, suffix).unlink()
+                segment_file(self.path, segment, suffix).unlink()
 
 
-def _close(*descriptors: int | None) -> None:
-    for fd in descriptors:
-        if fd is not None:
-            with contextlib.suppress(OSError):
-                os.close(fd)
+def _close(fd: int | None) -> None:
+    if fd is not None:
+        with contextlib.suppress(OSError):
+            os.close(fd)

@@ -84,6 +84,11 @@ class LoggedCore(Generic[_Core]):
             log.append_step(now, mark, payload)
         return instructions
 
+    def catch_up(self, now: float) -> None:
+        """Write some of what a full disk left waiting. Each step does this too."""
+        if self._log is not None:
+            self._log.catch_up(now)
+
     def save_names(self, graph: int, blob: int, data: bytes) -> None:
         """Keep a blob of a graph's key names, or its next piece, for those who read the log."""
         if self._log is not None:

@@ -255,6 +255,7 @@ class DriverView(msgspec.Struct):
     dashboard: str = ""  # its URL, if there is one
     dashboard_certificate: str = ""  # as PEM, if it is encrypted
     worker_labels: dict[int, str] = {}
+    stranded: int = 0  # spooled bytes that are in memory because the disk would not take them
 
 
 class StatusReport(msgspec.Struct, tag=True):

@@ -38,12 +38,13 @@ async function refresh() {
   document.querySelector("main").hidden = refused;
   if (refused) return warn("");
   const overview = await response.json();
-  const { worker_fields, log_error } = overview.cluster;
+  const { worker_fields, log_error, stranded } = overview.cluster;
   workers = overview.cluster.workers.map((row) =>
     Object.fromEntries(worker_fields.map((field, i) => [field, row[i]])),
   );
   drawOverview(overview, workers);
-  warn(log_error && `The event log is not being written: ${log_error}`);
+  const spool = stranded ? "The spool disk is full or failing, so recipes wait in memory." : "";
+  warn(log_error ? `The event log is not being written: ${log_error}. ${spool}` : spool);
   if (watched) await explain(`#${watched.task}`, watched.job);
 }
 

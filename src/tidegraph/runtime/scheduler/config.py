@@ -16,3 +16,4 @@ class SchedulerConfig:
     settings: SchedulerSettings = field(default_factory=SchedulerSettings)
     log: LogSettings = field(default_factory=LogSettings)
     spool_dir: Path | None = None  # for nameless files; the system's temporary folder by default
+    spool_memory: int = 1 << 30  # for what a full spool disk will not take

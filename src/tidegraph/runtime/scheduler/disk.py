@@ -3,37 +3,56 @@
 A small spool never leaves memory. A large one is a nameless file, so a killed scheduler leaves
 nothing behind. Even a write to the page cache can block for a tenth of a second, so one thread
 does all the writing, and bytes stay readable in memory until it has.
+
+So a disk that is full or failing costs memory, and writing is tried again until it succeeds. Only
+a spool that grows when that memory is used up fails.
 """
 
 import asyncio
 import contextlib
 import functools
+import logging
 import os
 import queue
 import tempfile
 import threading
 import weakref
+from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Callable
 from pathlib import Path
 from typing import Final
 
+logger = logging.getLogger(__name__)
+
 MEMORY_BYTES: Final = 256 << 10
 _BEHIND_BYTES = 32 << 20
+_RETRY_SECONDS = 0.5
 
 
 class Disk:
-    """The writing thread, and how far behind it is."""
+    """The writing thread, how far behind it is, and the spools that it could not write."""
 
-    def __init__(self, folder: Path | None) -> None:
+    def __init__(self, folder: Path | None, most_stranded: int) -> None:
         if folder is not None:
             folder.mkdir(parents=True, exist_ok=True)
         self.backlog = 0
         self._folder = folder
+        self._most_stranded = most_stranded
+        self._refused: weakref.WeakSet[Spool] = weakref.WeakSet()
+        self._retry: asyncio.TimerHandle | None = None
         self._waiting: deque[Callable[[], None]] = deque()
         self._jobs: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._loop = asyncio.get_running_loop()
         threading.Thread(target=self._work, name="spool-writer", daemon=True).start()
+
+    @property
+    def stranded(self) -> int:
+        """Bytes that are in memory because the disk would not take them."""
+        return sum(spool.in_memory for spool in self._refused)
+
+    def has_room_in_memory(self) -> bool:
+        return self.stranded <= self._most_stranded
 
     def is_behind(self) -> bool:
         return self.backlog > _BEHIND_BYTES
@@ -42,16 +61,35 @@ class Disk:
         assert self.is_behind()
         self._waiting.append(callback)
 
-    def write(self, spool: "Spool", start: int, block: bytearray) -> None:
-        self.backlog += len(block)
-        self._jobs.put(functools.partial(self._write, spool, start, block))
+    def write(self, spool: "Spool", start: int, blocks: list[bytearray]) -> None:
+        """Write these in order, as far as the disk allows, and then tell the spool."""
+        size = sum(map(len, blocks))
+        self.backlog += size
+        self._jobs.put(functools.partial(self._write, spool, start, blocks, size))
+
+    def try_later(self, spool: "Spool", error: OSError) -> None:
+        if not self._refused:
+            logger.warning("cannot write to the spool disk; using memory instead: %s", error)
+        self._refused.add(spool)
+        self._retry = self._retry or self._loop.call_later(_RETRY_SECONDS, self._try_again)
+
+    def forget(self, spool: "Spool") -> None:
+        self._refused.discard(spool)
 
     def close(self) -> None:
+        self._refused.clear()
         self._jobs.put(None)
 
-    def _written(self, spool: "Spool", size: int, error: OSError | None) -> None:
+    def _try_again(self) -> None:
+        self._retry = None
+        for spool in list(self._refused):
+            spool.write_some()
+
+    def _written(
+        self, spool: "Spool", start: int, size: int, blocks: int, error: OSError | None
+    ) -> None:
         self.backlog -= size
-        spool.block_written(error)
+        spool.written(start, blocks, error)
         while self._waiting and not self.is_behind():
             self._waiting.popleft()()
 
@@ -62,62 +100,92 @@ class Disk:
             job()
             del job  # it may be the last to refer to its spool
 
-    def _write(self, spool: "Spool", start: int, block: bytearray) -> None:
-        failure = None
+    def _write(self, spool: "Spool", start: int, blocks: list[bytearray], size: int) -> None:
+        position, count, failure = start, 0, None
         try:
             if spool.file < 0:
                 with tempfile.TemporaryFile(prefix="tidegraph-spool-", dir=self._folder) as file:
                     spool.file = os.dup(file.fileno())
                 # Freeing a large file's pages is slow too.
                 weakref.finalize(spool, self._jobs.put, functools.partial(os.close, spool.file))
-            view, done = memoryview(block), 0
-            while done < len(view):
-                done += os.pwrite(spool.file, view[done:], start + done)
+            for block in blocks:
+                view, done = memoryview(block), 0
+                while done < len(view):
+                    done += os.pwrite(spool.file, view[done:], position + done)
+                position += done
+                count += 1
         except OSError as error:
             failure = OSError(error.errno, error.strerror)  # no traceback, which holds the spool
         with contextlib.suppress(RuntimeError):  # the loop has closed
-            self._loop.call_soon_threadsafe(self._written, spool, len(block), failure)
+            self._loop.call_soon_threadsafe(self._written, spool, start, size, count, failure)
 
 
 class Spool:
-    """After a failed write the rest stays in memory, so reads are right while its graph ends."""
+    """Once it has failed the rest stays in memory, so reads are right while its graph ends."""
 
     def __init__(self, disk: Disk, on_failure: Callable[[OSError], None]) -> None:
         self.size = 0
         self.file = -1
+        self.failed = False
+        self.on_disk = 0  # what follows is in the blocks, the last of which is still growing
         self._disk = disk
         self._on_failure = on_failure
-        self._failed = False
-        self._on_disk = 0  # what follows is in the blocks, the last of which is still growing
         self._blocks = [bytearray()]
+        self._starts = [0]
+        self._handed = 0  # blocks that the disk has been asked to write
+        self._refusal: OSError | None = None  # of the latest write
+
+    @property
+    def in_memory(self) -> int:
+        return self.size - self.on_disk
 
     def append(self, data: bytes) -> None:
         tail = self._blocks[-1]
         tail += data
         self.size += len(data)
-        if len(tail) > MEMORY_BYTES and not self._failed:
-            self._disk.write(self, self.size - len(tail), tail)
+        if len(tail) > MEMORY_BYTES and not self.failed:
             self._blocks.append(bytearray())
+            self._starts.append(self.size)
+            if self._refusal is None:
+                self.write_some()
+            else:
+                self._claim_memory(self._refusal)
 
-    def block_written(self, error: OSError | None) -> None:
-        if self._failed:
-            return
+    def write_some(self) -> None:
+        """Hand over the full blocks that the disk does not have in hand already."""
+        if blocks := self._blocks[self._handed : -1]:
+            self._disk.write(self, self._starts[self._handed], blocks)
+            self._handed += len(blocks)
+
+    def written(self, start: int, blocks: int, error: OSError | None) -> None:
+        if self.failed or start != self.on_disk:
+            return  # an earlier block was refused, and these will be written again after it
+        del self._blocks[:blocks], self._starts[:blocks]
+        self.on_disk = self._starts[0]
+        known, self._refusal = self._refusal, error
         if error is None:
-            self._on_disk += len(self._blocks.pop(0))
+            self._handed -= blocks
+            self._disk.forget(self)
+            self.write_some()
         else:
-            self._failed = True
-            self._on_failure(error)
+            self._handed = 0
+            self._disk.try_later(self, error)
+            if known is None:
+                self._claim_memory(error)
+
+    def _claim_memory(self, refusal: OSError) -> None:
+        if not self._disk.has_room_in_memory():
+            self.failed = True
+            self._disk.forget(self)  # its memory is about to be freed, so no other need fail
+            self._on_failure(refusal)
 
     def read(self, start: int, end: int) -> bytes:
-        position = self._on_disk
-        if end <= position:
+        if end <= self.on_disk:
             return self._read_file(start, end)
-        parts: list[bytes | bytearray] = [self._read_file(start, position)]
-        for block in self._blocks:
-            parts.append(block[max(0, start - position) : end - position])
-            position += len(block)
-            if position >= end:
-                break
+        starts = self._starts
+        parts: list[bytes | bytearray] = [self._read_file(start, self.on_disk)]
+        for index in range(max(bisect_right(starts, start) - 1, 0), bisect_left(starts, end)):
+            parts.append(self._blocks[index][max(0, start - starts[index]) : end - starts[index]])
         return b"".join(parts)
 
     def _read_file(self, start: int, end: int) -> bytes:

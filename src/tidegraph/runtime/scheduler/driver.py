@@ -52,7 +52,7 @@ class Driver:
 
     def __init__(self, config: SchedulerConfig, cluster: ClusterFile, sock: socket.socket) -> None:
         self._loop = asyncio.get_running_loop()
-        self.disk = Disk(config.spool_dir)
+        self.disk = Disk(config.spool_dir, config.spool_memory)
         self.config = config
         self.cluster = cluster
         self.log_dir = str(config.log.folder.absolute()) if config.log.folder else ""
@@ -127,6 +127,7 @@ class Driver:
             worker_pids={number: w.hello.pid for number, w in self.members.workers.items()},
             worker_labels={number: w.hello.label for number, w in self.members.workers.items()},
             worker_counters=dict(self.members.worker_counters),
+            stranded=self.disk.stranded,
             dashboard=self.dashboard,
             dashboard_certificate=self.dashboard_certificate,
         )
@@ -223,6 +224,7 @@ class Driver:
             await asyncio.sleep(seconds)
             self.members.tick(seconds)
             self._sessions.reassure()
+            self.logged.catch_up(time.monotonic())
 
 
 def _by_name(counts: Mapping[type, int]) -> dict[str, int]:

@@ -1,0 +1,47 @@
+"""Disks that fill under a running cluster, and later have room again."""
+
+import contextlib
+import resource
+
+from tests.client.helpers import eventually
+from tidegraph import Client, LocalCluster
+from tidegraph.eventlog.reader import find_logs
+from tidegraph.eventlog.replay import check
+
+
+@contextlib.contextmanager
+def full_disks(pids, room=100_000):
+    """No file of these processes can grow past ``room`` bytes, so some write is cut short."""
+    _, hard = resource.getrlimit(resource.RLIMIT_FSIZE)
+    for pid in pids:
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, (room, hard))
+    yield
+    for pid in pids:
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, (hard, hard))
+
+
+def lengths(count):
+    """Its recipes come to 500 bytes a task."""
+    graph = {f"length-{i}": (len, f"{i:500}") for i in range(count)}
+    return graph | {"total": (sum, list(graph))}
+
+
+def test_a_spell_of_full_disks_fails_no_graph_and_leaves_no_gap_in_any_log(tmp_path):
+    with LocalCluster(workers=2, log_dir=tmp_path) as cluster, Client(cluster) as client:
+        with full_disks([cluster.scheduler_pid, *cluster.worker_pids]):
+            assert client.get(lengths(20_000), "total") == 500 * 20_000
+            assert client.status().driver.log_error
+        eventually(lambda: not client.status().driver.log_error)
+        assert client.get(lengths(100), "total") == 500 * 100
+
+        def have_grown():
+            sizes = [sum(f.stat().st_size for f in log.glob("*.events")) for log in logs]
+            return min(sizes) > 100_000
+
+        logs = [log.path for log in find_logs(tmp_path)]
+        eventually(have_grown)
+    verdicts = [check(log) for log in find_logs(tmp_path)]
+    assert len(verdicts) == 3
+    for verdict in verdicts:
+        assert not verdict.error
+        assert all("torn" in note for note in verdict.notes)
