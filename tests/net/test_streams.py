@@ -31,10 +31,11 @@ class EchoSession(Session):
         super().__init__(principal, welcome)
         self.messages, self.links, self.reason = [], [], None
 
-    def received(self, payload):
-        messages = decode(PIECES, payload)
-        self.messages += messages
-        self.stream.send(messages)
+    def received(self, payloads):
+        for payload in payloads:
+            messages = decode(PIECES, payload)
+            self.messages += messages
+            self.stream.send(messages)
 
     def link_changed(self, up):
         self.links.append(up)

@@ -23,7 +23,7 @@ from tidegraph.net import handshake
 from tidegraph.net.clusterfile import ClusterFile
 from tidegraph.net.connections import dial
 from tidegraph.net.failures import HandshakeError, HandshakeTimeout, ProtocolError, Rejected
-from tidegraph.net.frames import Link
+from tidegraph.net.frames import Link, Payload
 from tidegraph.net.sockets import is_retransmitting
 from tidegraph.net.stream import Beat, End, Open, Stream, decode, decode_signal, send_signal
 from tidegraph.protocol.names import Record
@@ -215,7 +215,7 @@ class Dialer(Generic[_M]):
         link = await dial(
             cluster.address,
             cluster.scheduler_ticket(),
-            lambda _: Link(self._on_frame, self._on_lost),
+            lambda _: Link(self._on_frames, self._on_lost),
             timeout=timeout,
             connect_timeout=_CONNECT_TIMEOUT,
         )
@@ -238,13 +238,13 @@ class Dialer(Generic[_M]):
             if not outcome.done():
                 outcome.set_result(error)
 
-        def on_reply(number: int, ack: int, payload: memoryview) -> None:
-            reply = decode_signal(payload)
+        def on_reply(number: int, ack: int, payloads: list[Payload]) -> None:
+            reply = decode_signal(payloads[0])
             if outcome.done() or token != self._token:  # timed out or restarted meanwhile
                 raise ProtocolError("a reply to a request that was withdrawn")
             if isinstance(reply, Welcome):
                 self._stream.resume(link, ack)
-                link.on_frame, link.on_lost = self._on_frame, self._on_lost
+                link.on_frames, link.on_lost = self._on_frames, self._on_lost
                 self.cluster = cluster
                 settle(None)
                 self._welcomed(reply)
@@ -255,7 +255,7 @@ class Dialer(Generic[_M]):
             else:
                 raise ProtocolError("no welcome")
 
-        link.on_frame = on_reply
+        link.on_frames = on_reply
         link.on_lost = lambda _: settle(HandshakeError("the connection closed before a welcome"))
         epoch = self.welcome.epoch if self.welcome else 0
         send_signal(link, Open(token, epoch, self._handler.hello()), self._stream.received)
@@ -277,19 +277,21 @@ class Dialer(Generic[_M]):
             self._progress.set()
             self._handler.link_changed(True)
 
-    def _on_frame(self, number: int, ack: int, payload: memoryview) -> None:
+    def _on_frames(self, number: int, ack: int, payloads: list[Payload]) -> None:
         stream = self._stream
-        is_next = stream.arrived(number, ack, len(payload))
+        fresh = stream.arrived(number, ack, payloads)
         self._progress.set()
-        if is_next:
+        if not number and payloads[0] and isinstance(signal := decode_signal(payloads[0]), End):
+            self._end(signal.reason)
+        for payload in fresh:
+            if stream is not self._stream:
+                return  # an earlier one ended the session
             try:
                 self._handler.received(decode(self._decoder, payload))
             except Exception as error:
                 # Part of the frame is lost, so the stream can no longer keep its promise.
                 logger.exception("a frame from the scheduler could not be handled")
                 self.restart(f"a message from the scheduler could not be handled: {error!r}")
-        elif not number and payload and isinstance(signal := decode_signal(payload), End):
-            self._end(signal.reason)
 
     def _on_lost(self, link: Link) -> None:
         if link is self._stream.link:

@@ -25,6 +25,9 @@ _ONES_32 = (1 << 32) - 1
 _ONES_64 = (1 << 64) - 1
 _JOIN_BELOW = 16 << 10  # copying a small payload is cheaper than a gathered write
 
+Payload = bytes | memoryview
+OnFrames = Callable[[int, int, list[Payload]], None]
+
 
 def frame_header(number: int, ack: int, payload: bytes) -> bytes:
     length = len(payload)
@@ -42,16 +45,21 @@ def _begins_with_frame(data: bytes) -> bool:
 
 
 class Link(asyncio.Protocol):
-    """One connection's frames. ``on_frame`` may raise ``ProtocolError`` to close it."""
+    """One connection's frames. ``on_frames`` may raise ``ProtocolError`` to close it.
+
+    Consecutive frames that one read brings are handed over together, which is most of what a
+    small one would cost: the first number, the last acknowledgement, and the payloads. A frame
+    numbered 0 comes alone.
+    """
 
     transport: asyncio.Transport
 
     def __init__(
         self,
-        on_frame: Callable[[int, int, memoryview], None],
+        on_frames: OnFrames,
         on_lost: Callable[["Link"], None],
     ) -> None:
-        self.on_frame = on_frame
+        self.on_frames = on_frames
         self.on_lost = on_lost
         self.open = False
         self.heard = False  # set by any arrival; whoever watches for silence clears it
@@ -122,21 +130,36 @@ class Link(asyncio.Protocol):
             self.connection_lost(error)
 
     def _split(self, data: bytes) -> None:
-        view, start, size = memoryview(data), 0, len(data)
-        while start < size and self.open:
+        size, unpack = len(data), _HEADER.unpack_from
+        source = data if size < _JOIN_BELOW else memoryview(data)
+        payloads: list[Payload] = []
+        start = first = last_ack = 0
+        damage = ""
+        while start < size:
             end = body = start + _HEADER_BYTES
             if body <= size:
-                length, inverted, number, ack, checksum = _HEADER.unpack_from(data, start)
+                length, inverted, number, ack, checksum = unpack(data, start)
                 if length ^ inverted != _ONES_32 or length > MAX_FRAME:
-                    raise ProtocolError("a frame's length is damaged or over the limit")
+                    damage = "a frame's length is damaged or over the limit"
+                    break
                 end += length
             if end > size:
                 self._parts.append(data[start:])
                 self._missing = end - size
-                return
-            payload = view[body:end]
+                break
+            payload = source[body:end]
             seed = (number << 32 ^ number >> 32 ^ ack) & _ONES_64
             if xxh3_64_intdigest(payload, seed) != checksum:
-                raise ProtocolError("a frame's checksum is wrong")
-            self.on_frame(number, ack, payload)
-            start = end
+                damage = "a frame's checksum is wrong"
+                break
+            if first and number == first + len(payloads):
+                payloads.append(payload)
+            else:
+                if payloads and self.open:
+                    self.on_frames(first, last_ack, payloads)
+                first, payloads = number, [payload]
+            start, last_ack = end, ack
+        if payloads and self.open:
+            self.on_frames(first, last_ack, payloads)
+        if damage and self.open:
+            raise ProtocolError(damage)

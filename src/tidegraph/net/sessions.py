@@ -9,7 +9,7 @@ from collections.abc import Callable
 from tidegraph.net import handshake
 from tidegraph.net.credentials import Principal
 from tidegraph.net.failures import FramesLost, ProtocolError, Rejected
-from tidegraph.net.frames import Link
+from tidegraph.net.frames import Link, OnFrames, Payload
 from tidegraph.net.stream import Beat, End, Open, Stream, decode_signal, send_signal
 from tidegraph.protocol.wire import Hello, Welcome
 
@@ -34,8 +34,8 @@ class Session(abc.ABC):
         self.wants_room = False  # set it to hear of the next acknowledgement
 
     @abc.abstractmethod
-    def received(self, payload: memoryview) -> None:
-        """Handle the next frame, or raise ``ProtocolError`` to end the session."""
+    def received(self, payloads: list[Payload]) -> None:
+        """Handle the next frames, or raise ``ProtocolError`` to end the session."""
 
     @abc.abstractmethod
     def link_changed(self, up: bool) -> None: ...
@@ -66,15 +66,15 @@ class Session(abc.ABC):
             self._on_lost(old)
         send_signal(link, self.welcome, self.stream.received)
         self.stream.resume(link, ack)
-        link.on_frame, link.on_lost = self._on_frame, self._on_lost
+        link.on_frames, link.on_lost = self._on_frames, self._on_lost
 
-    def _on_frame(self, number: int, ack: int, payload: memoryview) -> None:
+    def _on_frames(self, number: int, ack: int, payloads: list[Payload]) -> None:
         # The checksum was right, so nonsense here would only be sent again on a new link.
         try:
-            if self.stream.arrived(number, ack, len(payload)):
-                self.received(payload)
-            elif payload and not number:
-                self._on_signal(payload)
+            if fresh := self.stream.arrived(number, ack, payloads):
+                self.received(fresh)
+            elif not number and payloads[0]:
+                self._on_signal(payloads[0])
         except FramesLost:
             raise  # a new link will bring them
         except ProtocolError as error:
@@ -87,7 +87,7 @@ class Session(abc.ABC):
             self.wants_room = False
             self.room_made()
 
-    def _on_signal(self, payload: memoryview) -> None:
+    def _on_signal(self, payload: Payload) -> None:
         match decode_signal(payload):
             case Beat():
                 self.stream.acknowledge()
@@ -114,9 +114,9 @@ class Sessions:
     def greet(self, principal: Principal) -> Link:
         """The protocol for a connection that has just been authenticated."""
 
-        def on_first_frame(number: int, ack: int, payload: memoryview) -> None:
-            request = decode_signal(payload)
-            if not isinstance(request, Open) or len(request.token) != 16:
+        def on_first_frame(number: int, ack: int, payloads: list[Payload]) -> None:
+            request = decode_signal(payloads[0])
+            if number or not isinstance(request, Open) or len(request.token) != 16:
                 raise ProtocolError("a connection must begin by naming its session")
             timer.cancel()
             self._open(link, principal, request, ack)
@@ -205,10 +205,10 @@ class _PacedLink(Link):
     def __init__(
         self,
         pacer: Pacer,
-        on_frame: Callable[[int, int, memoryview], None],
+        on_frames: OnFrames,
         on_lost: Callable[[Link], None],
     ) -> None:
-        super().__init__(on_frame, on_lost)
+        super().__init__(on_frames, on_lost)
         self._pacer = pacer
 
     def data_received(self, data: bytes) -> None:

@@ -15,7 +15,7 @@ from typing import TypeVar
 import msgspec
 
 from tidegraph.net.failures import FramesLost, ProtocolError
-from tidegraph.net.frames import MAX_FRAME, Link
+from tidegraph.net.frames import MAX_FRAME, Link, Payload
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.wire import Hello, Welcome
 
@@ -49,14 +49,14 @@ _encode = msgspec.msgpack.Encoder().encode
 _signals: "msgspec.msgpack.Decoder[Signal]" = msgspec.msgpack.Decoder(Signal)
 
 
-def decode(decoder: "msgspec.msgpack.Decoder[_T]", payload: memoryview) -> _T:
+def decode(decoder: "msgspec.msgpack.Decoder[_T]", payload: Payload) -> _T:
     try:
         return decoder.decode(payload)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise ProtocolError(f"undecodable message: {error}") from None
 
 
-def decode_signal(payload: memoryview) -> Signal:
+def decode_signal(payload: Payload) -> Signal:
     return decode(_signals, payload)
 
 
@@ -94,13 +94,13 @@ class Stream:
 
     def resume(self, link: Link, ack: int) -> None:
         """Carry on over ``link``, whose other end has everything up to ``ack``."""
-        self.arrived(0, ack, 0)
+        self.arrived(0, ack, [])
         self.link = link
         for number, payload in enumerate(self._unacked, self._acked + 1):
             link.write(number, self.received, payload)
 
-    def arrived(self, number: int, ack: int, size: int) -> bool:
-        """Account for a frame, and say whether it is the next of the stream."""
+    def arrived(self, number: int, ack: int, payloads: list[Payload]) -> list[Payload]:
+        """Account for frames from ``number`` on, and give those that the stream has not had."""
         if ack > self._acked:
             unacked = self._unacked
             if ack > self._acked + len(unacked):
@@ -108,15 +108,17 @@ class Stream:
             for _ in range(ack - self._acked):
                 self.backlog -= len(unacked.popleft())
             self._acked = ack
-        if number <= self.received:
-            return False
-        if number != self.received + 1:
+        if not number:
+            return []
+        if number > self.received + 1:
             raise FramesLost("a gap in the stream")
-        self.received = number
-        self._owed += size
+        if number <= self.received:
+            payloads = payloads[self.received + 1 - number :]
+        self.received += len(payloads)
+        self._owed += sum(map(len, payloads))
         if self._owed >= _ACK_BYTES:
             self.acknowledge()
-        return True
+        return payloads
 
     def acknowledge(self) -> None:
         if self.link is not None:

@@ -152,6 +152,9 @@ def _fork_scheduler(config: SchedulerConfig) -> int:
     status = 1
     try:
         ctypes.CDLL(None).prctl(_SET_PARENT_DEATH_SIGNAL, signal.SIGKILL)
+        # Linux shares processors among sessions first. In its workers' session, the scheduler
+        # would be one of hundreds, and lose its processor to each that it wrote to.
+        os.setsid()
         signal.pthread_sigmask(signal.SIG_UNBLOCK, _STOP_SIGNALS)
         os.environ["OPENBLAS_NUM_THREADS"] = "1"  # it imports numpy, but multiplies no matrices
         run_scheduler(config)

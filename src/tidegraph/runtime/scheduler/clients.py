@@ -7,6 +7,7 @@ import msgspec
 
 from tidegraph.net.credentials import Principal
 from tidegraph.net.failures import ProtocolError
+from tidegraph.net.frames import Payload
 from tidegraph.net.stream import decode
 from tidegraph.protocol.jobs import (
     Attach,
@@ -56,7 +57,12 @@ class ClientSession(Party):
 
     # From the client.
 
-    def received(self, payload: memoryview) -> None:
+    def received(self, payloads: list[Payload]) -> None:
+        for payload in payloads:
+            if not self.over:
+                self._read(payload)
+
+    def _read(self, payload: Payload) -> None:
         if self.stream.backlog > _MOST_BACKLOG:
             raise ProtocolError("it keeps asking, and does not read the answers")
         for message in decode(_decoder, payload):

@@ -8,15 +8,13 @@ from collections import deque
 from collections.abc import Callable
 from typing import Final
 
-from tidegraph.protocol.control import WorkerMessage
 from tidegraph.protocol.names import Record
-from tidegraph.protocol.scheduler_io import FromWorker, SchedulerStimulus
+from tidegraph.protocol.scheduler_io import SchedulerStimulus
 
 BATCH_COST: Final = 3000
 """The unit of cost is one task in a worker's report."""
 
 MESSAGE_COST: Final = 3
-_JOINED_COST: Final = 256
 
 Action = Callable[[], None]
 
@@ -39,17 +37,6 @@ class Inbox:
             self._wake()
         self._waiting.append((item, cost))
         self._cost += cost
-
-    def post_reports(self, worker: int, reports: list[WorkerMessage], cost: int) -> None:
-        """Frames that one read brings from a worker become one stimulus."""
-        if self._waiting:
-            last, last_cost = self._waiting[-1]
-            if type(last) is FromWorker and last.worker == worker and last_cost < _JOINED_COST:
-                last.messages += reports
-                self._waiting[-1] = last, last_cost + cost
-                self._cost += cost
-                return
-        self.post(FromWorker(worker, reports), cost)
 
     def take(self) -> tuple[list[SchedulerStimulus], list[Action]]:
         stimuli: list[SchedulerStimulus] = []

@@ -9,12 +9,14 @@ import msgspec
 
 from tidegraph.net.credentials import Principal, Role
 from tidegraph.net.failures import ProtocolError, Rejected
+from tidegraph.net.frames import Payload
 from tidegraph.net.handshake import Identity
 from tidegraph.net.sockets import split_address
 from tidegraph.net.stream import decode
 from tidegraph.protocol.control import (
     Assign,
     DropGraph,
+    Finished,
     Replicate,
     SchedulerMessage,
     TaskReport,
@@ -22,7 +24,7 @@ from tidegraph.protocol.control import (
     WorkerMessage,
 )
 from tidegraph.protocol.names import Record
-from tidegraph.protocol.scheduler_io import LinkChanged, WorkerExited
+from tidegraph.protocol.scheduler_io import FromWorker, LinkChanged, WorkerExited
 from tidegraph.protocol.wire import (
     Printed,
     PullBlob,
@@ -47,6 +49,7 @@ logger = logging.getLogger(__name__)
 _decoder: "msgspec.msgpack.Decoder[list[Any]]" = msgspec.msgpack.Decoder(list[WorkerToScheduler])
 _FOR_CORE = frozenset(get_args(WorkerMessage))
 _MOST_SLOTS = 4096
+_JOINED_COST = 256  # frames become one stimulus until it costs this much
 
 
 def check_worker(principal: Principal, hello: WorkerHello) -> None:
@@ -76,25 +79,28 @@ class WorkerSession(Party):
 
     # From the worker.
 
-    def received(self, payload: memoryview) -> None:
-        driver = self.driver
-        counts = driver.received
+    def received(self, payloads: list[Payload]) -> None:
+        inbox, counts = self.driver.inbox, self.driver.received
         reports: list[WorkerMessage] = []
         cost = 0
-        for message in decode(_decoder, payload):
-            kind = type(message)
-            counts[kind] += 1
-            if kind not in _FOR_CORE:
-                self._handle(message)
-                continue
-            reports.append(message)
-            cost += MESSAGE_COST
-            if isinstance(message, TaskReport):
-                cost += len(message.tasks)
-            elif kind is Unreachable:
-                cost += sum(len(returned.tasks) for returned in message.returned)
+        for payload in payloads:
+            for message in decode(_decoder, payload):
+                kind = type(message)
+                counts[kind] += 1
+                if kind is Finished or isinstance(message, TaskReport):
+                    cost += len(message.tasks)
+                elif kind is Unreachable:
+                    cost += sum(len(returned.tasks) for returned in message.returned)
+                elif kind not in _FOR_CORE:
+                    self._handle(message)
+                    continue
+                reports.append(message)
+                cost += MESSAGE_COST
+            if cost >= _JOINED_COST:
+                inbox.post(FromWorker(self.id, reports), cost)
+                reports, cost = [], 0
         if reports:
-            driver.inbox.post_reports(self.id, reports, cost)
+            inbox.post(FromWorker(self.id, reports), cost)
 
     def _handle(self, message: Record) -> None:
         match message:
