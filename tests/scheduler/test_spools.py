@@ -46,6 +46,22 @@ def test_any_tasks_get_their_own_recipes(spool, longest):
         assert all(sum(map(len, m.recipes)) < PIECE_BYTES + longest for m in messages)
 
 
+@on_loop
+async def test_clusters_of_recipes_are_read_from_disk_and_memory_alike(tmp_path):
+    rng = random.Random(6)
+    recipes = [rng.randbytes(rng.choice([0, 0, 40, 300])) for _ in range(20_000)]
+    with contextlib.closing(Disk(tmp_path, 0)) as disk:
+        store = RecipeSpool(Spool(disk, pytest.fail), len(recipes))
+        for start in range(0, len(recipes), 500):
+            store.add(chunk(recipes[start : start + 500]))
+        await until(lambda: not disk.backlog)
+        assert store.spool.on_disk and store.spool.in_memory
+        for count in range(1, 200):
+            centres = rng.sample(range(len(recipes) - 9), count)
+            tasks = list({centre + rng.randrange(10) for centre in centres * 3})
+            assert store.messages(1, tasks)[0].recipes == [recipes[task] for task in tasks]
+
+
 @pytest.mark.parametrize(
     "nonsense",
     [

@@ -11,7 +11,9 @@ a spool that grows when that memory is used up fails.
 import asyncio
 import contextlib
 import functools
+import itertools
 import logging
+import operator
 import os
 import queue
 import tempfile
@@ -28,6 +30,7 @@ logger = logging.getLogger(__name__)
 MEMORY_BYTES: Final = 256 << 10
 _BEHIND_BYTES = 32 << 20
 _RETRY_SECONDS = 0.5
+_TOO_SHORT = "a spool is shorter than what was written to it"
 
 
 class Disk:
@@ -188,10 +191,20 @@ class Spool:
             parts.append(self._blocks[index][max(0, start - starts[index]) : end - starts[index]])
         return b"".join(parts)
 
+    def read_each(self, starts: list[int], ends: list[int]) -> list[bytes]:
+        """Like ``read``, for spans in ascending order."""
+        count = bisect_right(ends, self.on_disk) if self.on_disk else 0
+        sizes = list(map(operator.sub, ends[:count], starts))
+        parts = list(map(os.pread, itertools.repeat(self.file), sizes, starts))
+        if sum(map(len, parts)) != sum(sizes):
+            raise OSError(_TOO_SHORT)
+        parts += map(self.read, starts[count:], ends[count:])
+        return parts
+
     def _read_file(self, start: int, end: int) -> bytes:
         if start >= end:
             return b""
         data = os.pread(self.file, end - start, start)
         if len(data) != end - start:
-            raise OSError("a spool is shorter than what was written to it")
+            raise OSError(_TOO_SHORT)
         return data

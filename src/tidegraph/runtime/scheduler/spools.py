@@ -26,7 +26,7 @@ from tidegraph.protocol.wire import (
 from tidegraph.runtime.scheduler.disk import Spool
 
 _READ_WORTH = 4096  # copying this many unwanted bytes costs about as much as another read
-_LONGEST_SPAN = 4 << 20
+_MANY_TASKS = 32  # enough to be worth a dozen calls of numpy
 
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -55,24 +55,39 @@ class RecipeSpool:
 
     def messages(self, first: int, tasks: list[int]) -> list[Recipes]:
         """The recipes of ``tasks``, for assignments ``first`` onwards, in pieces of modest size."""
-        bounds, read = self._bounds, self.spool.read
-        if len(tasks) == 1:
-            return [Recipes(first, [read(bounds[tasks[0]], bounds[tasks[0] + 1])])]
-        start, end = bounds[min(tasks)], bounds[max(tasks) + 1]
-        if end - start <= min(_READ_WORTH * len(tasks), _LONGEST_SPAN):
-            span = read(start, end)
-            return [
-                Recipes(first, [span[bounds[t] - start : bounds[t + 1] - start] for t in tasks])
-            ]
+        recipes = self._gather(tasks) if len(tasks) >= _MANY_TASKS else self._read_few(tasks)
+        if sum(map(len, recipes)) <= PIECE_BYTES:
+            return [Recipes(first, recipes)]
         pieces, size = [Recipes(first, [])], 0
-        for assignment, task in enumerate(tasks, first):
+        for assignment, recipe in enumerate(recipes, first):
             if size >= PIECE_BYTES:
                 pieces.append(Recipes(assignment, []))
                 size = 0
-            recipe = read(bounds[task], bounds[task + 1])
             pieces[-1].recipes.append(recipe)
             size += len(recipe)
         return pieces
+
+    def _read_few(self, tasks: list[int]) -> list[bytes]:
+        bounds, read = self._bounds, self.spool.read
+        start, end = bounds[min(tasks)], bounds[max(tasks) + 1]
+        if end - start > _READ_WORTH * len(tasks):
+            return [read(bounds[t], bounds[t + 1]) for t in tasks]
+        span = read(start, end)
+        return [span[bounds[t] - start : bounds[t + 1] - start] for t in tasks]
+
+    def _gather(self, tasks: list[int]) -> list[bytes]:
+        """Even scattered tasks mostly lie in clusters, and each cluster takes one read."""
+        bounds, index = np.frombuffer(self._bounds, "q"), np.frombuffer(array("q", tasks), "q")
+        starts, ends = bounds.take(index), bounds.take(index + 1)
+        lefts, rights = np.sort(starts), np.sort(ends)
+        apart = (lefts[1:] - rights[:-1] > _READ_WORTH).nonzero()[0]
+        lefts = np.concatenate((lefts[:1], lefts.take(apart + 1)))
+        rights = np.concatenate((rights.take(apart), rights[-1:]))
+        data = b"".join(self.spool.read_each(lefts.tolist(), rights.tolist()))
+        # How far each cluster has moved, now that they are end to end.
+        shifts = (rights - (rights - lefts).cumsum()).take(rights.searchsorted(ends))
+        spans = zip((starts - shifts).tolist(), (ends - shifts).tolist(), strict=True)
+        return [data[start:end] for start, end in spans]
 
 
 @dataclass(slots=True)
