@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from tidegraph.core.worker import WorkerCore, running
-from tidegraph.eventlog import LoggedCore, LogSettings
+from tidegraph.eventlog import LoggedCore, LogSettings, segments
 from tidegraph.eventlog.frames import FrameReader, LogError
 from tidegraph.eventlog.keys import KeyNames, saved_names
 from tidegraph.eventlog.reader import Log, find_logs
@@ -30,7 +30,9 @@ class Busy:
     """Keeps a logged worker core at work. It always holds a value, so its state matters."""
 
     def __init__(self, settings: LogSettings, worker: int = 1) -> None:
-        self.logged = LoggedCore(WorkerCore, WorkerSettings(worker, 1, 1 << 30), 1, settings)
+        self.weight = 0
+        core_settings = WorkerSettings(worker, 1, 1 << 30)
+        self.logged = LoggedCore(WorkerCore, core_settings, 1, settings, lambda: self.weight)
         self.path = self.logged.path
         self.now = 100.0
         self.instructions = []
@@ -170,6 +172,16 @@ def test_a_log_stays_within_its_limit_and_replays_from_any_snapshot(tmp_path):
     for from_snapshots in (False, True):
         [note] = assert_replays(log, busy, from_snapshots=from_snapshots).notes
         assert note.endswith("are no longer kept")
+
+
+def test_a_heavy_core_has_a_snapshot_only_once_its_steps_outweigh_it(tmp_path, monkeypatch):
+    monkeypatch.setattr(segments, "_HEAVY_BYTES", SMALL_LIMIT)
+    busy = Busy(LogSettings(tmp_path, SMALL_LIMIT))
+    busy.weight = SMALL_LIMIT
+    busy.reach_segment(1)
+    assert only_log(tmp_path).segments()[-1].header.first_step * 200 > SMALL_LIMIT
+    busy.logged.close()
+    assert_replays(only_log(tmp_path), busy, from_snapshots=True)
 
 
 def test_a_core_whose_objects_form_a_long_chain_has_snapshots_too(tmp_path):

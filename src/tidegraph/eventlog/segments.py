@@ -13,12 +13,13 @@ import os
 import signal
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Final
 
 import msgspec
 
-from tidegraph.eventlog import frames, layout, retention, snapshots
+from tidegraph.eventlog import frames, huge_pages, layout, retention, snapshots
 from tidegraph.eventlog.appending import Appender
 from tidegraph.eventlog.layout import EVENTS, NAMES, SNAPSHOT, LogSettings, segment_file
 from tidegraph.eventlog.shipping import Shipper
@@ -33,6 +34,7 @@ _SEGMENTS_PER_LIMIT: Final = 8
 _FIRST_RETRY_SECONDS: Final = 1.0
 _LAST_RETRY_SECONDS: Final = 60.0
 _CLOSE_SECONDS: Final = 2.0
+_HEAVY_BYTES: Final = 1 << 30  # a core that takes about 25 ms to fork
 
 
 class Segments:
@@ -40,6 +42,7 @@ class Segments:
 
     Each rotation leaves its slow part to a thread, the *chore*, which waits for the snapshot and
     then removes old files. There is one chore at a time, and it lowers ``rotate_at`` as it ends.
+    A heavy core has another before the rotation, which makes it quick to fork.
     """
 
     def __init__(
@@ -71,9 +74,11 @@ class Segments:
         self._names_until: dict[int, float] = {}  # ... and how long ended graphs need each
 
         self._holding: str | None = None  # why records wait in memory
+        self._overlong: str | None = None  # why no new segment can begin
         self._failure: str | None = None  # why steps are being lost
         self._retry_at = -math.inf
         self._retry_seconds = _FIRST_RETRY_SECONDS
+        self._merged = False  # into huge pages, for the rotation that is due
         self._chore: threading.Thread | None = None
         self._snapshot_pid: int | None = None
         self._snapshot_error: OSError | None = None
@@ -90,7 +95,8 @@ class Segments:
 
     @property
     def problem(self) -> str | None:
-        return self._failure or self._holding or (self._shipper.problem if self._shipper else None)
+        shipping = self._shipper.problem if self._shipper else None
+        return self._failure or self._holding or self._overlong or shipping
 
     def append_step(self, now: float, mark: int, payload: bytes) -> None:
         self._steps += 1
@@ -141,7 +147,7 @@ class Segments:
         for number in self._names_of.pop(graph, ()):
             self._names_until[number] = self._segment
 
-    def rotate(self, now: float, core: object) -> None:
+    def rotate(self, now: float, core: object, weight: int) -> None:
         """Start a segment from the state of ``core``, unless it is too early to try."""
         if now < self._retry_at or (self._chore and self._chore.is_alive()):
             return
@@ -153,8 +159,14 @@ class Segments:
             else:
                 self._put_off(now, error)
             return
-        if self._holding:
+        # A snapshot that is larger than the steps it lets go would save no room.
+        if self._holding or (self._events is not None and self.written < weight):
             return
+        if self._steps and weight >= _HEAVY_BYTES and not self._merged:
+            self._merged = True
+            self._run_chore(_merge_pages)
+            return
+        self._merged = False
         try:
             self._begin_segment(now, core)
         except OSError as error:
@@ -235,9 +247,10 @@ class Segments:
         names_until = dict(self._names_until)
         for numbers in self._names_of.values():
             names_until.update(dict.fromkeys(numbers, math.inf))
-        self._chore = threading.Thread(
-            target=self._tidy, args=(opened, names_until), name="log-chore", daemon=True
-        )
+        self._run_chore(functools.partial(self._tidy, opened, names_until))
+
+    def _run_chore(self, work: Callable[[], None]) -> None:
+        self._chore = threading.Thread(target=work, name="log-chore", daemon=True)
         self._chore.start()
 
     def _tidy(self, opened: bool, names_until: dict[int, float]) -> None:
@@ -263,10 +276,10 @@ class Segments:
                 retention.sweep(self.path.parent, self._kind, self._limit)
         self.rotate_at = length if healthy else 0
         if healthy and self._events is not None:
+            if self._failure or self._overlong:
+                logger.info("writing the event log in %s as usual again", self.path)
+            self._failure = self._overlong = None
             self._retry_seconds = _FIRST_RETRY_SECONDS
-            if bridging:
-                logger.info("writing the event log in %s again", self.path)
-                self._failure = None
         if self._events is None:  # a write failed while we were at work
             self.rotate_at = 0
 
@@ -301,7 +314,9 @@ class Segments:
 
     def _put_off(self, now: float, error: OSError) -> None:
         """The steps that have no snapshot still replay from an earlier one."""
-        logger.warning("cannot write a snapshot in %s: %s", self.path, error)
+        if self._overlong is None:
+            logger.warning("cannot write the event log's next segment in %s: %s", self.path, error)
+        self._overlong = f"cannot begin a new segment in {self.path}: {error}"
         self._back_off(now)
 
     def _back_off(self, now: float) -> None:
@@ -312,6 +327,12 @@ class Segments:
         for suffix in suffixes:
             with contextlib.suppress(OSError):
                 segment_file(self.path, segment, suffix).unlink()
+
+
+def _merge_pages() -> None:
+    with contextlib.suppress(OSError):
+        huge_pages.merge()
+        huge_pages.merge()  # quick, and for what has been allocated meanwhile
 
 
 def _close(fd: int | None) -> None:

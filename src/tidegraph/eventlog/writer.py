@@ -42,6 +42,8 @@ class LoggedCore(Generic[_Core]):
 
     No method raises because of the disk. Stimuli must be true to their annotations: an ``int``
     in a ``float`` field is replayed as a float, and changes the digest of what repeats it.
+
+    A core that can grow to gigabytes should come with ``weigh``, which estimates its bytes.
     """
 
     def __init__(
@@ -50,10 +52,12 @@ class LoggedCore(Generic[_Core]):
         settings: _Settings,
         epoch: int,
         log: LogSettings,
+        weigh: Callable[[], int] = lambda: 0,
     ) -> None:
         # Give the core its settings exactly as a replay will read them.
         settings = msgspec.msgpack.decode(_encode(settings), type=type(settings))
         self.core = make_core(settings)
+        self._weigh = weigh
         self._log = None if log.folder is None else Segments(log.folder, log, epoch, settings)
 
     @property
@@ -74,7 +78,7 @@ class LoggedCore(Generic[_Core]):
         if log is None:
             return self.core.step(now, stimuli)
         if log.written >= log.rotate_at:
-            log.rotate(now, self.core)
+            log.rotate(now, self.core, self._weigh())
         payload = _encode(stimuli)
         mark = RAISED
         try:

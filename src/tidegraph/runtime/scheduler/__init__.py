@@ -6,6 +6,7 @@
 * ``graphs``, ``spools`` and ``disk`` keep user data, which the core never sees.
 * ``inbox`` bounds the work of a turn; ``outbox`` and ``relay`` send user data on in pieces.
 * ``probe`` looks for proof that a worker has exited, and ``queries`` answers questions.
+* ``stalls`` times the event loop, and ``collecting`` keeps the garbage collector out of its way.
 
 Importing this package is cheap. The core and numpy load only when a scheduler is run.
 """

@@ -56,7 +56,9 @@ class Driver:
         self.config = config
         self.cluster = cluster
         self.log_dir = str(config.log.folder.absolute()) if config.log.folder else ""
-        self.logged = LoggedCore(SchedulerCore, config.settings, cluster.epoch, config.log)
+        self.logged = LoggedCore(
+            SchedulerCore, config.settings, cluster.epoch, config.log, self.weigh
+        )
         self.core = self.logged.core
         self.dashboard = self.dashboard_certificate = ""  # set by the service that serves it
         self.stopped: asyncio.Future[None] = self._loop.create_future()
@@ -108,6 +110,10 @@ class Driver:
             self.graphs.forget(data.id)
         self.logged.close()
         self.disk.close()
+
+    def weigh(self) -> int:
+        """About how many bytes the core's graphs take."""
+        return self.core.footprint
 
     def status(self) -> StatusReport:
         process = DriverView(

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import gc
 import logging
 import os
 import signal
@@ -27,6 +26,7 @@ from tidegraph.net.sockets import (
 )
 from tidegraph.net.tls import generate_certificate
 from tidegraph.runtime.scheduler import Service
+from tidegraph.runtime.scheduler.collecting import collect_when_cheap
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.driver import Driver
 
@@ -75,10 +75,11 @@ async def _serve(config: SchedulerConfig, services: Sequence[Service]) -> None:
 async def _owning_the_process(driver: Driver) -> AsyncIterator[None]:
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, driver.stop)
-    # Start-up's objects stay for good, and messages form no cycles: collect seldom, scan little.
-    gc.freeze()
-    gc.set_threshold(50_000, 10, 100)
-    yield
+    collector = asyncio.create_task(collect_when_cheap(driver.weigh))
+    try:
+        yield
+    finally:
+        collector.cancel()
 
 
 def _previous_cluster(path: Path) -> ClusterFile | None:

@@ -4,6 +4,7 @@ Each is an index over a ``Spool``. The indexes are arrays: 8 bytes a task, and n
 A failed read raises ``OSError``, and a sender's nonsense ``ProtocolError``.
 """
 
+import mmap
 from array import array
 from bisect import bisect_left, bisect_right
 from dataclasses import dataclass, field
@@ -26,19 +27,32 @@ from tidegraph.protocol.wire import (
 from tidegraph.runtime.scheduler.disk import Spool
 
 _READ_WORTH = 4096  # copying this many unwanted bytes costs about as much as another read
+_MAP_BYTES = 64 << 10
 _MANY_TASKS = 32  # enough to be worth a dozen calls of numpy
 
 _encode = msgspec.msgpack.Encoder().encode
+_NO_BOUNDS = memoryview(bytes(8)).cast("q")
+
+
+def _zeros(count: int) -> memoryview:
+    """An array that grew would be copied again and again. A mapping costs nothing until used."""
+    size = 8 * count
+    try:
+        memory = bytearray(size) if size < _MAP_BYTES else mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+    except (OSError, OverflowError):
+        raise ProtocolError("recipes came for a graph too large to be admitted") from None
+    return memoryview(memory).cast("q")
 
 
 class RecipeSpool:
     def __init__(self, spool: Spool, tasks: int) -> None:
         self.spool = spool
         self._tasks = tasks
-        self._bounds = array("q", [0])  # task i's recipe is between entries i and i + 1
+        self._count = 0
+        self._bounds = _NO_BOUNDS  # task i's recipe is between entries i and i + 1
 
     def __len__(self) -> int:
-        return len(self._bounds) - 1
+        return self._count
 
     def add(self, chunk: RecipeChunk) -> None:
         if len(chunk.lengths) != 4 * chunk.count or len(self) + chunk.count > self._tasks:
@@ -49,9 +63,13 @@ class RecipeSpool:
             raise ProtocolError("the lengths of recipes do not add up")
         if len(chunk.data) > ITEM_BYTES and lengths.max() > ITEM_BYTES:
             raise ProtocolError("a recipe is too large")
+        if self._bounds is _NO_BOUNDS:
+            self._bounds = _zeros(self._tasks + 1)
         ends += self.spool.size
         self.spool.append(chunk.data)
-        self._bounds.frombytes(ends.tobytes())
+        first = self._count + 1
+        self._count += chunk.count
+        self._bounds[first : self._count + 1] = memoryview(ends.tobytes()).cast("q")
 
     def messages(self, first: int, tasks: list[int]) -> list[Recipes]:
         """The recipes of ``tasks``, for assignments ``first`` onwards, in pieces of modest size."""
