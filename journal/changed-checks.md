@@ -19,6 +19,7 @@ judged again, against the promises, by a reviewer who had not made the change.
 | Simulator: an early `Attach` (e9e9980) | May be told `UNKNOWN` | Right; **narrowed** |
 | Simulator: a dead worker's losses (8895106) | Counted before its death is known | Right; **narrowed** |
 | Simulator: the hand-off to an executor (8895106) | Counts as work | Inherent, but credited empty batches; **narrowed** |
+| Simulator: an `UNSTABLE` failure (c093d96) | Only for an output that was lent, and ran twice | Stricter, but **still excused needless failures; narrowed** |
 | Simulator: 3 s before a slot counts as idle | None: it has been there from the first commit | Kept |
 
 ## On real processes
@@ -161,3 +162,23 @@ started. That would be stricter, and this seed would fail it until the core is m
 
 The seed passes with this check on the cores of 9f8e88f. On the current ones, 1,910,139 transitions in
 515 runs passed, with 6 `UNSTABLE` failures among them. No new random number is drawn.
+
+**A second review: stricter than before, but still loose.** It counted starts, and took them for
+changes. Nor did it ask whether the loan came before the change. Two wrong cores got past it:
+
+| The core fails a persisted graph | Seed | c093d96 | Now |
+|---|---|---|---|
+| whenever a lent output is rolled back, although it comes out the same | 5937 | Passes | Fails |
+| when it lends a value that had changed earlier, before anybody saw it | 5227 | Passes | Fails |
+
+(The first was caught on another seed, 5811.) Such a failure is loud, so the words of promises 1 and 2
+allow it. But the error says that the task gave a different value after its old one had been used,
+which would be false, and faults are meant to cost time and not an answer.
+
+The oracle now has each run's fingerprint from the modelled executor, and takes the loans from the
+names in the `Assign` messages. A later run than the one lent must have made a different value, or
+else the task must have made ten different values. Of the eight staged stories in
+`test_a_value_may_be_called_unstable_only_if_it_changed_beyond_mending`, c093d96 wrongly excuses four.
+The cores of b4250a0 pass: 3,738,767 transitions in 3,730 runs, chosen for having an importer of a
+graph with random or unstable tasks, with 488 `UNSTABLE` failures. No new random number is drawn.
+The check still does not ask that the reader started.

@@ -1,6 +1,7 @@
 """Each of the simulator's checks objects when the world is doctored behind the cores' backs."""
 
 from collections.abc import Callable
+from contextlib import nullcontext
 
 import pytest
 
@@ -9,7 +10,7 @@ from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.scheduler_io import CancelRequested
 from tidegraph.sim.liveness import settle
 from tidegraph.sim.plans import Datum, Job, Plan
-from tidegraph.sim.timeline import Violation
+from tidegraph.sim.timeline import NEVER, Violation
 from tidegraph.sim.worker import Machine
 from tidegraph.sim.world import Conditions, World
 
@@ -109,3 +110,36 @@ def test_a_doctored_run_is_rejected(doctor: Callable[[World, Job], None], compla
     with pytest.raises(Violation, match=complaint):
         doctor(world, job)
         settle(world)
+
+
+@pytest.mark.parametrize(
+    ("story", "excused"),
+    [
+        ("make lend lose make", True),
+        ("make lend", False),
+        ("make lend lose", False),  # it has started again, but nothing has changed yet
+        ("lose make lend", False),  # it has started twice, but made only one value
+        ("make lose make lend", False),  # the value changed before anybody was given it
+        ("make" + " lose make" * 9, True),
+        ("make" + " lose make" * 8, False),
+        ("lose " * 9 + "make lose make", False),  # many starts and losses, but one change
+    ],
+)
+def test_a_value_may_be_called_unstable_only_if_it_changed_beyond_mending(story, excused) -> None:
+    world = World(Conditions())
+    worker = world.add_worker(Machine("w0", "host"))
+    client = world.add_client()
+    source = Plan("source", [[]], [NEVER], [9000], [0], random={0}, persist=True)
+    job = client.submit(source)
+    for number, event in enumerate(story.split(), 1):
+        world.run_for(1.0)
+        if event == "make":
+            world.workers[worker.name].executors[0].finish()
+        elif event == "lend":
+            client.submit(Plan("reader", [[]], [0.1], [9000], [0], imports={0: (source, 0)}))
+        else:
+            worker.kill()
+            worker = world.add_worker(Machine(f"w{number}", "host"))
+    world.run_for(1.0)
+    with nullcontext() if excused else pytest.raises(Violation, match="unjustified"):
+        world.oracle.check_failure(job, GraphFailed(job.graph, Ending.UNSTABLE, 0))

@@ -182,6 +182,7 @@ class Executor:
             content = 0
         elif task in plan.unstable:
             content = self._world.rng.getrandbits(64)
+        job.fingerprints[name] = task, content
         seconds = plan.seconds[task]
         batch.seconds += seconds
         news = batch.news

@@ -95,10 +95,10 @@ class Oracle:
             case Ending.NOT_REPEATABLE:
                 return task in job.granted and lossy
             case Ending.UNSTABLE:
-                imported = task in job.lent and job.starts[task] > 1
-                changes = min(job.starts[task] - 1, world.scheduler.losses())
-                recurring = changes > _MISMATCHES_FORGIVEN
-                return lossy and _may_differ(plan, task) and (imported or recurring)
+                made = {name: mark for name, (x, mark) in job.fingerprints.items() if x == task}
+                changes = min(len(set(made.values())) - 1, world.scheduler.losses())
+                beyond_mending = changes > _MISMATCHES_FORGIVEN or _changed_once_lent(job, made)
+                return lossy and _may_differ(plan, task) and beyond_mending
             case Ending.NO_SPACE:
                 budget = world.conditions.scheduler.memory_budget
                 return job.spool_failed or world.disk_filled or failure.amount > budget
@@ -113,6 +113,15 @@ class Oracle:
 def _input_bytes(plan: Plan, task: int) -> int:
     inputs = [task] if task in plan.imports else plan.inputs[task]
     return sum(plan.sizes[x] for x in inputs)
+
+
+def _changed_once_lent(job: Job, made: dict[int, int]) -> bool:
+    """Whether another graph was given one of these values, and a later run made a different one."""
+    return any(
+        name > lent and mark != made[lent]
+        for lent in job.lent & made.keys()
+        for name, mark in made.items()
+    )
 
 
 def _may_differ(plan: Plan, task: int) -> bool:

@@ -89,7 +89,7 @@ class Job:
         self.spooled = 0
         self.uploads: dict[int, Datum] = {}
         self.granted: set[int] = set()
-        self.lent: set[int] = set()  # outputs whose reader in another graph has been assigned
+        self.lent: set[int] = set()  # values named in an assignment of another graph's task
         self.failure: GraphFailed | None = None
         self.removed = False
         self.closed = False  # its client closed it, or left without it being detached
@@ -104,6 +104,7 @@ class Job:
         self.crashed: Counter[int] = Counter()
         self.interrupted: Counter[int] = Counter()  # its executor died, for whatever reason
         self.results: dict[int, Datum] = {}  # of outputs, by assignment
+        self.fingerprints: dict[int, tuple[int, int]] = {}  # by assignment, each with its task
         self.written: dict[int, Datum] = {}  # the last write of each task
 
         self.answer: list[Datum | None] | None = None

@@ -211,12 +211,9 @@ class Scheduler(Driver):
         self.workers[worker].down.send(messages)
 
     def _note_loans(self, message: control.Assign) -> None:
-        plan = self.jobs[message.graph].plan
-        if plan.imports:
-            for task in message.tasks:
-                for x in plan.imports.keys() & {task, *plan.inputs[task]}:
-                    source, output = plan.imports[x]
-                    self.world.jobs[source.name].lent.add(output)
+        for source in self.jobs[message.graph].plan.sources():
+            lender = self.world.jobs[source.name]
+            lender.lent.update(filter(lender.results.__contains__, message.inputs))
 
     def _to_client(self, client: int, messages: list[jobs.JobMessage]) -> None:
         check(client in self.sessions, "a message for a client that has left:", messages)
