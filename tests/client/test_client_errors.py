@@ -8,12 +8,13 @@ import threading
 import traceback
 
 import dask
+import dask.array as da
 import numpy as np
 import pytest
 from dask.task_spec import Task, TaskRef
 
 from tests.client.helpers import Gate, count_run, eventually, holds_nothing, runs, tree_sum
-from tidegraph import ClusterError, GraphError, TaskError
+from tidegraph import Client, ClusterError, GraphError, TaskError, at_most_once
 
 
 def misbehave(error):
@@ -59,6 +60,26 @@ def test_other_ways_for_a_task_to_fail(client, task, words):
     with pytest.raises(TaskError, match=words) as caught:
         client.get({"fine": (abs, -1), "culprit": task}, ["fine", "culprit"])
     assert caught.value.key == "culprit"
+
+
+def test_whoever_collects_a_detached_job_gets_the_same_error(cluster, client, tmp_path):
+    gate = Gate(tmp_path)
+    killed = client.submit({"pay": (at_most_once(gate),)}, "pay", detach=True)
+    os.kill(gate.executor(), signal.SIGKILL)
+    failing = da.ones(4, chunks=4).map_blocks(lambda _: misbehave(KeyError()), meta=np.ones(0))
+    fused = client.submit(failing + 1, detach=True)
+    with Client(cluster) as other:
+        for job, key, words in (
+            (killed, "pay", "something killed"),
+            (fused, (failing.name, 0), ""),
+        ):
+            for handle in (job, other.job(job.id)):
+                with pytest.raises(TaskError) as caught:
+                    handle.result()
+                assert caught.value.key == key and words in str(caught.value)
+    for job in (killed, fused):
+        job.cancel()
+    eventually(lambda: holds_nothing(client))
 
 
 def test_retries_come_from_the_call_or_an_annotation(client, tmp_path):

@@ -194,7 +194,7 @@ class Client:
         if not isinstance(dsk, dict) or len(dsk) > SMALL_GRAPH:
             connection.ask(AskProgress, 0)  # refuse now, rather than after a long compile
         compiled = compile_graph(dsk, keys, finalize_locally=not options.persist)
-        plan = Plan(compiled.tasks, compiled.outputs, compiled.answer, restore)
+        plan = Plan.of(compiled, restore)
         if compiled.tasks:
             flight = submission.launch(connection, compiled, plan, options)
         else:

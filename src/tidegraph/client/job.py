@@ -29,12 +29,20 @@ _BAR_DELAY: Final = 0.5  # quicker graphs get no bar
 
 
 class Plan(NamedTuple):
-    """How a graph's outputs become the caller's result. A detached graph carries a copy."""
+    """How a graph's end becomes the caller's result or error. A detached graph carries a copy."""
 
     tasks: int
     outputs: list[int]
     answer: Answer
-    restore: Callable[[Any], Any] | None = None
+    at_most_once: frozenset[int]
+    fusion: Fusion
+    restore: Callable[[Any], Any] | None
+
+    @classmethod
+    def of(cls, graph: CompiledGraph, restore: Callable[[Any], Any] | None) -> "Plan":
+        return cls(
+            graph.tasks, graph.outputs, graph.answer, graph.at_most_once, graph.fusion, restore
+        )
 
     def result(self, values: Sequence[Any]) -> Any:
         shaped = self.answer.assemble(values)
@@ -188,7 +196,6 @@ class Job:
     def _explain(self, failed: GraphFailed) -> Exception:
         key: Hashable = None
         input_keys: list[Hashable] = []
-        once = False
         if failed.task >= 0:
             key = self._key(failed.task)
         if self._compiled is not None:
@@ -198,11 +205,10 @@ class Job:
                         return error
             elif failed.task >= 0:
                 input_keys = list(map(_as_written, self._compiled.input_keys(failed.task)))
-                once = self._compiled.runs_at_most_once(failed.task)
         blob = self._flight.blobs.get(failed.assignment)
         exception = None if blob is None else bytes(blob)
-        fusion = Fusion() if self._compiled is None else self._compiled.fusion
-        return explain(failed, self.id, key, input_keys, exception, fusion, once)
+        once = failed.task in self._plan.at_most_once
+        return explain(failed, self.id, key, input_keys, exception, self._plan.fusion, once)
 
     def _values(self) -> list[Any]:
         values = []

@@ -92,6 +92,7 @@ class CompiledGraph:
     owners: list[object]  # of the ``Persisted`` handles that it reads
     imports: list[Imports]
     task_retries: list[tuple[int, int]]
+    at_most_once: frozenset[int]
     fusion: Fusion
 
     def __init__(
@@ -163,9 +164,6 @@ class CompiledGraph:
         keys = self._keys
         return keys[int(self._nodes[task])] if isinstance(keys, list) else keys[task]
 
-    def runs_at_most_once(self, task: int) -> bool:
-        return bool(self._flags[task] & AT_MOST_ONCE)
-
     def input_keys(self, task: int) -> list[Hashable]:
         """The keys of a task's inputs, in the order that its executor is given them."""
         return [self.key(source) for source in self._edges.of(task)]
@@ -195,5 +193,6 @@ class CompiledGraph:
         marked = [task for task, value in tasks_with("at_most_once") if value]
         if once.in_use():
             marked += once.find_marked([scan.tasks[node] for node in self._nodes.tolist()])
+        self.at_most_once = frozenset(marked)
         if marked:
             self._flags[marked] |= AT_MOST_ONCE
