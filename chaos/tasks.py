@@ -7,6 +7,7 @@ import resource
 import signal
 import threading
 import time
+from typing import cast
 
 import numpy as np
 import xxhash
@@ -26,7 +27,8 @@ def rest(seconds: float) -> None:
 def digest(value: object) -> bytes:
     if isinstance(value, np.ndarray):
         form = f"{value.dtype}{value.shape}".encode()
-        return xxhash.xxh3_128_digest(form + xxhash.xxh3_128_digest(np.ascontiguousarray(value)))
+        cells = cast(bytes, np.ascontiguousarray(value))  # typed as a buffer only from Python 3.12
+        return xxhash.xxh3_128_digest(form + xxhash.xxh3_128_digest(cells))
     if isinstance(value, list | tuple):
         return xxhash.xxh3_128_digest(b"".join(map(digest, value)))
     if isinstance(value, set | frozenset):
@@ -121,8 +123,8 @@ def write_and_pass_on(history: str, job: str, pause: float, source: Traced) -> T
 
 def slow_block(block: np.ndarray, pause: float) -> np.ndarray:
     rest(pause)
-    return block * 7 % 1009
+    return cast(np.ndarray, block * 7 % 1009)
 
 
 def smear(block: np.ndarray) -> np.ndarray:
-    return block + np.roll(block, 1, 0) + np.roll(block, -1, 1)
+    return cast(np.ndarray, block + np.roll(block, 1, 0) + np.roll(block, -1, 1))

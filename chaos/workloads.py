@@ -11,9 +11,10 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import Any
 
-import dask
 import dask.array as da
 import numpy as np
+from dask.base import compute
+from dask.delayed import delayed
 
 from chaos import shapes, tasks
 from chaos.shapes import Shape
@@ -197,7 +198,7 @@ def _array(rng: Random) -> tuple[da.Array, float]:
 
 
 def _derived(rng: Random, x: da.Array) -> da.Array:
-    return rng.choice(
+    derived: da.Array = rng.choice(
         [
             lambda: (x - x.max(axis=0)) + x.T,
             lambda: x.rechunk((-1, x.chunksize[1] // 2)).cumsum(axis=0).sum(axis=1),
@@ -205,6 +206,7 @@ def _derived(rng: Random, x: da.Array) -> da.Array:
             lambda: x[:, :20].T @ x,
         ]
     )()
+    return derived
 
 
 def _dask_array(rng: Random, effects: Effects) -> Workload:
@@ -233,7 +235,7 @@ def _persisted(rng: Random, effects: Effects) -> Workload:
             time.sleep(seed)
         return answers
 
-    answers = dask.compute(*(_derived(Random(seed), x) for seed in seeds), scheduler="sync")
+    answers = compute(*(_derived(Random(seed), x) for seed in seeds), scheduler="sync")
     waits = sum(seeds)
     return Workload(run, {"expected": tasks.digest(answers).hex(), "work": work, "span": waits})
 
@@ -241,14 +243,12 @@ def _persisted(rng: Random, effects: Effects) -> Workload:
 def _persisted_random(rng: Random, effects: Effects) -> Workload:
     """Three graphs read the same persisted random values, and must all see the same."""
     count, wait = rng.randint(1, 8), rng.random()
-    draws = [
-        dask.delayed(tasks.draw)(i, 9000, 0.0, dask_key_name=f"draw-{i}") for i in range(count)
-    ]
+    draws = [delayed(tasks.draw)(i, 9000, 0.0, dask_key_name=f"draw-{i}") for i in range(count)]
 
     def run(client: Client, accept: Accept) -> Any:
         kept, answers = client.persist(draws), []
         for _ in range(3):
-            job = client.submit(dask.delayed(tasks.carry)(0, 0.05, *kept))
+            job = client.submit(delayed(tasks.carry)(0, 0.05, *kept))
             accept(job.id)
             answers.append(job.result())
             time.sleep(wait)
