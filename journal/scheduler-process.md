@@ -64,6 +64,21 @@ A broken connection proves nothing, so the driver dials the worker's own port. A
 later incarnation's answer, ends the worker without waiting for its lease. From SIGKILL to that
 step took a median of 4 ms in one run and 7.5 ms in another, and 13 ms at worst, over 30 kills.
 
-A refusal counts only while the control link is down, since a firewall can refuse on a living
-worker's behalf. A worker behind such a firewall is therefore lost if its link drops even briefly.
-That costs recomputation, never an answer.
+A firewall can refuse on a living worker's behalf, and that was first thought to cost only
+recomputation. It costs more. The worker's lease still runs, so for up to 15 s it can start the tasks
+in its queue after they have been given to others, and a write from before a rollback can land on
+top of its replacement. (`at_most_once` was safe: a granted task fails its graph, and no other can
+start.) One nftables rule, `reject with tcp reset`, had a worker declared dead at once.
+
+| Remedy | Verdict |
+|---|---|
+| Try the port at the join, and distrust one that refuses then | Built first. It misses a firewall that starts later |
+| Always wait out the lease | Sound, but every killed process would cost 15 s |
+| Have a worker stop when its link drops | It is not told: its firewall also eats the resets |
+| Ask that the control link was closed, and not reset | A process that dies with bytes unread resets it too |
+| **Keep an idle connection to the port, and ask that it was closed** | Chosen. It has no bytes unread, and a packet filter does not close connections |
+
+It costs a handshake at the join, and a descriptor at each end. A worker that dies before that
+handshake, or whose machine restarts without closing anything, is found out by its lease. A proxy in
+front of the port that hangs up and stops listening still looks like a death. The times above are
+from before this change.

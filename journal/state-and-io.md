@@ -50,7 +50,7 @@ each other, so the relay is needed anyway, and one way of escalating is enough.
 
 **A broken link is probed.** Waiting out a 15 s lease for every killed process would dominate the
 makespan, but a dropped link must cost nothing. A refused connection on the worker's own port tells
-them apart. A firewall that rejects both ports looks like a death; that costs recomputation only.
+them apart, with [a guard against firewalls](scheduler-process.md#noticing-a-death).
 
 **Outputs are handed over at the end**, as one consistent announcement. Delivering them as they
 finish would make some rollbacks impossible.

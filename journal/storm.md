@@ -78,9 +78,8 @@ stole nothing, so now one task in 499 takes a second.
 `tests/faults/` failed on these, each since mended:
 
 - A worker whose port refuses the scheduler was declared dead the moment its link dropped, since a
-  refusal was taken for proof. The port is now tried once at the join, and a port that refused then
-  proves nothing later. A firewall that *starts* refusing just as the link breaks still looks
-  like a death, which costs time and not an answer.
+  refusal was taken for proof. Now it must also have
+  [closed an idle connection](scheduler-process.md#noticing-a-death).
 - A task whose executor was killed on a draining worker was blamed, and failed at the third
   preemption. It is now handed back.
 - A whole frame lost from a control stream ended the worker's incarnation, and a frame cut short

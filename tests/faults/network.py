@@ -39,6 +39,10 @@ class Machine:
         for other in others:
             self.run(f"nft add rule inet t in ip saddr {other.address} drop")
 
+    def reject(self, other: "Machine") -> None:
+        """Answer it with resets, just as if no process here had a socket open."""
+        self.run(f"nft add rule inet t in ip saddr {other.address} reject with tcp reset")
+
     def separate_from(self, *others: "Machine") -> None:
         self.stop_hearing(*others)
         for other in others:

@@ -1,6 +1,7 @@
 """Real packet loss between machines, which talk over TLS as they do off loopback."""
 
 import sys
+import time
 
 import pytest
 
@@ -68,6 +69,21 @@ def test_a_partition_shorter_than_the_lease_repeats_nothing(rig, start):
     assert not rig.diary.repeats() and not rig.deaths()
 
 
+def test_a_firewall_that_starts_rejecting_is_no_death(rig, start):
+    """Declared dead while its lease still ran, the worker would go on starting tasks."""
+    if not (network := start(AMPLE)):
+        return
+    _, head, victim, *_ = network.machines
+    work = Stencil(rig)
+    work.reach(4)
+    victim.reject(head)
+    rig.await_state(rig.workers[0], "silent", "gone")
+    time.sleep(AMPLE / 10)
+    network.heal()
+    work.finish()
+    assert not rig.deaths() and not rig.diary.repeats()
+
+
 @pytest.mark.parametrize("cut", ["one holder", "one way", "everyone"])
 def test_workers_reach_the_scheduler_and_not_each_other(rig, start, cut):
     if not (network := start(AMPLE)):
@@ -85,6 +101,16 @@ def test_workers_reach_the_scheduler_and_not_each_other(rig, start, cut):
     work.finish()
     eventually(lambda: rig.count("bytes_relayed"))
     assert not rig.diary.repeats() and not rig.deaths()
+
+
+def test_a_killed_worker_is_noticed_without_waiting_for_its_lease(rig, start):
+    if not start(10 * PATIENCE):
+        return
+    work = Stencil(rig)
+    work.reach(4)
+    rig.workers[0].kill()
+    work.finish()
+    assert rig.deaths() == ["its process is gone"]
 
 
 def test_the_scheduler_loses_every_worker_and_they_come_back(rig, start):

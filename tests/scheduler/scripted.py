@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import itertools
+import socket
+import struct
 import time
 from array import array
 
@@ -44,6 +46,11 @@ class Scripted(Recorder):
         return self.welcomes[-1].id
 
 
+class Answering(asyncio.Protocol):
+    def __init__(self, transports):
+        self.connection_made = transports.append
+
+
 class Worker(Scripted):
     """Each task's value is its recipe. Unless ``working``, it accepts tasks and never ends them."""
 
@@ -56,8 +63,18 @@ class Worker(Scripted):
         self._address = f"127.0.0.1:{sock.getsockname()[1]}"
         self.identity = Identity()
         door = ClusterFile.read(path).worker_door(lambda: self.identity)
-        self.listener = Listener(sock, door, lambda _: asyncio.Protocol())
+        self.callers = []
+        self.listener = Listener(sock, door, lambda _: Answering(self.callers))
         self.dialer = worker_dialer(path, self)
+
+    def close_port(self, reset=False):
+        """Refuse callers and hang up: as a process does when it ends, or as a firewall does."""
+        self.listener.close()
+        for transport in self.callers:
+            if reset:
+                sock = transport.get_extra_info("socket")
+                sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            transport.abort()
 
     def hello(self):
         return WorkerHello(self._address, "here", 1, 1 << 30, time.monotonic(), 0, self._versions)
@@ -152,7 +169,7 @@ class Crowd:
         await asyncio.gather(*(member.dialer.close(timeout=0.1) for member in self._members))
         for member in self._members:
             if isinstance(member, Worker):
-                member.listener.close()
+                member.close_port()
 
 
 @contextlib.asynccontextmanager

@@ -192,7 +192,9 @@ async def test_paced_hedges_are_each_answered_once(tmp_path):
         assert reader.of(RelayRefused) == [RelayRefused(201)]
 
 
-@pytest.mark.parametrize("port", ["closed", "taken over", "still there", "not yet joined"])
+@pytest.mark.parametrize(
+    "port", ["closed", "taken over", "still there", "not yet joined", "refusing", "resetting"]
+)
 @on_loop
 async def test_only_proof_ends_a_worker_before_its_lease(tmp_path, port):
     async with (
@@ -200,7 +202,10 @@ async def test_only_proof_ends_a_worker_before_its_lease(tmp_path, port):
         Proxy(driver.cluster.address) as proxy,
     ):
         worker = await crowd.worker(through(proxy, driver, crowd))
-        if port == "closed":
+        await until(lambda: worker.callers)
+        if port in ("closed", "resetting"):
+            worker.close_port(reset=port == "resetting")
+        elif port == "refusing":
             worker.listener.close()
         elif port != "still there":
             epoch = driver.cluster.epoch

@@ -1,13 +1,23 @@
-"""Look for proof that a worker's process has gone, which saves waiting out its lease."""
+"""Look for proof that a worker's process has gone, which saves waiting out its lease.
+
+A refused connection is not enough. A firewall can refuse for a living worker, which would go on
+starting tasks after it had been declared dead. But a firewall resets a connection, and only the
+far end closes one in good order. So an idle connection is kept to each worker's port, and a refusal
+counts once that has been closed. The control link will not do: a process that dies with bytes
+unread resets its connection too.
+"""
 
 import asyncio
+import contextlib
+import socket
+from typing import cast
 
 from tidegraph.net.connections import dial
 from tidegraph.net.handshake import Identity, Ticket
-from tidegraph.net.sockets import split_address
 
 _TIMEOUT = 3.0
 _PAUSES = (0.001, 0.005, 0.025, 0.125, 0.5, 0.0)
+_FIRST_REDIAL, _LONGEST_REDIAL = 0.25, 30.0
 
 
 class _Caller(asyncio.Protocol):
@@ -20,30 +30,50 @@ class _Caller(asyncio.Protocol):
         transport.close()
 
 
-async def refuses(address: str) -> bool:
-    """Whether connections to this address are refused, as some firewalls do for a living worker."""
-    connect = asyncio.get_running_loop().create_connection
-    try:
-        async with asyncio.timeout(_TIMEOUT):
-            transport, _ = await connect(asyncio.Protocol, *split_address(address))
-    except OSError as error:
-        return isinstance(error, ConnectionRefusedError)
-    transport.abort()
-    return False
+class _Idler(asyncio.Protocol):
+    """Keeps the bare socket, since TLS has buffers and does not say how a connection ended."""
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.socket: socket.socket = transport.get_extra_info("socket").dup()
+        cast(asyncio.Transport, transport).abort()
 
 
-async def has_exited(address: str, ticket: Ticket, worker: Identity) -> bool:
-    """True if nothing listens at its address, or a later incarnation does. Silence is no proof."""
-    for pause in _PAUSES:
-        try:
-            caller = await dial(address, ticket, _Caller, timeout=_TIMEOUT)
-        except ConnectionRefusedError:
-            return True
-        except TimeoutError:
-            return False
-        except OSError:
-            # A dying process closes its sockets one by one, and we may have caught it between two.
+class Probe:
+    """Watches one worker's port until ``close``."""
+
+    def __init__(self, address: str, ticket: Ticket, worker: Identity) -> None:
+        self._address = address
+        self._ticket = ticket
+        self._worker = worker
+        self._hung_up = False  # the latest idle connection was closed from the far end
+        self._idling = asyncio.create_task(self._idle())
+
+    def close(self) -> None:
+        self._idling.cancel()
+
+    async def has_exited(self) -> bool:
+        """True if it has hung up and nothing listens, or if a later incarnation answers."""
+        for pause in _PAUSES:
+            try:
+                caller = await dial(self._address, self._ticket, _Caller, timeout=_TIMEOUT)
+            except TimeoutError:
+                return False
+            except OSError as error:
+                if self._hung_up and isinstance(error, ConnectionRefusedError):
+                    return True
+                # A dying process closes its sockets one by one, and we may be between two.
+                await asyncio.sleep(pause)
+            else:
+                return caller.identity > self._worker
+        return False
+
+    async def _idle(self) -> None:
+        receive, pause = asyncio.get_running_loop().sock_recv, _FIRST_REDIAL
+        while True:
+            with contextlib.suppress(OSError):
+                idler = await dial(self._address, self._ticket, lambda _: _Idler())
+                with idler.socket:
+                    self._hung_up, pause = False, _FIRST_REDIAL
+                    self._hung_up = not await receive(idler.socket, 1)
             await asyncio.sleep(pause)
-        else:
-            return caller.identity > worker
-    return False
+            pause = min(2 * pause, _LONGEST_REDIAL)

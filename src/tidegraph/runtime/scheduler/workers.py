@@ -39,7 +39,7 @@ from tidegraph.protocol.wire import (
 )
 from tidegraph.runtime.scheduler.inbox import MESSAGE_COST
 from tidegraph.runtime.scheduler.outbox import WINDOW, Party
-from tidegraph.runtime.scheduler.probe import has_exited, refuses
+from tidegraph.runtime.scheduler.probe import Probe
 
 if TYPE_CHECKING:
     from tidegraph.runtime.scheduler.driver import Driver
@@ -74,8 +74,9 @@ class WorkerSession(Party):
         self.counters: dict[str, int] = {}
         self._dismissed = False
         self._postponed: list[SchedulerMessage] = []
-        self._always_refuses = False  # if so, a probe would mistake a broken link for a death
-        self._probe: asyncio.Task[None] | None = asyncio.create_task(self._try_port())
+        identity = Identity(welcome.epoch, welcome.id)
+        self._probe = Probe(hello.address, driver.cluster.worker_ticket(), identity)
+        self._looking: asyncio.Task[None] | None = None
 
     # From the worker.
 
@@ -140,7 +141,8 @@ class WorkerSession(Party):
     def ended(self, reason: str) -> None:
         address, fields = self.hello.address, {"worker": self.id, "reason": reason}
         logger.info("worker %d at %s is gone: %s", self.id, address, reason, extra=fields)
-        self._stop_probing()
+        self._probe.close()
+        self._stop_looking()
         self._postponed.clear()
         self.room_made()
         self.driver.relay.holder_lost(self.id)
@@ -183,22 +185,17 @@ class WorkerSession(Party):
         self.end(reason)
 
     def probe(self) -> None:
-        # While its link is up, a refused connection says more about a firewall than about it.
-        if self.stream.link is None and not self._always_refuses:
-            self._stop_probing()
-            self._probe = asyncio.create_task(self._look())
-
-    async def _try_port(self) -> None:
-        self._always_refuses = await refuses(self.hello.address) and self.stream.link is not None
+        if self.stream.link is None:
+            self._stop_looking()
+            self._looking = asyncio.create_task(self._look())
 
     async def _look(self) -> None:
-        identity = Identity(self.welcome.epoch, self.id)
-        gone = await has_exited(self.hello.address, self.driver.cluster.worker_ticket(), identity)
-        self._probe = None
+        gone = await self._probe.has_exited()
+        self._looking = None
         if gone and self.stream.link is None:
             self.end("its process has exited")
 
-    def _stop_probing(self) -> None:
-        if self._probe is not None:
-            self._probe.cancel()
-            self._probe = None
+    def _stop_looking(self) -> None:
+        if self._looking is not None:
+            self._looking.cancel()
+            self._looking = None
