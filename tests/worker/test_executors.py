@@ -272,6 +272,22 @@ async def test_modules_stay_with_their_own_graph(tmp_path):
 
 
 @on_loop
+async def test_a_shipped_package_is_used_although_an_installed_one_has_been_imported():
+    def which():
+        import wsgiref.util
+
+        return getattr(wsgiref.util, "WHO", "installed"), id(wsgiref.util)
+
+    archive = archive_of(**{"wsgiref/__init__": "", "wsgiref/util": "WHO = 'shipped'"})
+    async with Bench() as bench:
+        dsk = {("which", i): (which,) for i in range(2)}
+        graphs = bench.load(dsk), bench.load(dsk, Environment(modules="digest"), archive)
+        seen = [(await bench.run(graph, [key]))[key] for key in dsk for graph in graphs]
+    assert [who for who, _ in seen] == ["installed", "shipped"] * 2
+    assert seen[:2] == seen[2:], "each is imported once"
+
+
+@on_loop
 async def test_prints_and_warnings_are_forwarded_within_limits():
     def talk():
         print("hello", 1)

@@ -1,13 +1,15 @@
 """Give each graph its analyst's own modules, and hide them from every other graph.
 
 An executor runs one graph at a time. On a change of graph, whatever was imported from the old
-graph's folders and zip file is taken out of ``sys.modules`` and put aside for its return. This
-prevents accidents, such as two analysts who each have a ``utils.py``. It is not a sandbox.
+graph's folders and zip file is taken out of ``sys.modules`` and put aside for its return, and
+while it runs, installed modules of the same names are put aside instead. This prevents accidents,
+such as two analysts who each have a ``utils.py``. It is not a sandbox.
 """
 
 import contextlib
 import linecache
 import os
+import pkgutil
 import sys
 import weakref
 import zipimport
@@ -25,22 +27,33 @@ class Modules:
     """The private part of the import system, for one environment."""
 
     def __init__(
-        self, paths: list[str], cwd: str, archive: bytes | bytearray | memoryview | None
+        self,
+        paths: list[str],
+        cwd: str,
+        archive: bytes | bytearray | memoryview | None,
+        essential: set[str],
     ) -> None:
+        """``essential`` names what the executor itself runs on, which no archive can replace."""
         self.cwd = cwd
         self._paths = paths
         self._aside: dict[str, ModuleType] = {}
         self._versions: dict[str, int] = {}  # the time at which each file was last changed
         self._before: set[str] = set()
+        self._shipped: set[str] = set()
+        self._displaced: dict[str, ModuleType] = {}
         if archive is not None:
             fd = os.memfd_create("tidegraph-modules")
             path = f"/proc/{os.getpid()}/fd/{fd}"
             weakref.finalize(self, _forget_archive, fd, path)
             write_at(fd, archive, 0)
             self._paths = [path, *paths]
+            self._shipped = {found.name for found in pkgutil.iter_modules([path])} - essential
 
     def enter(self) -> None:
         if self._paths:
+            if rivals := sys.modules.keys() & (self._shipped | self._aside.keys()):
+                names = [name for name in list(sys.modules) if name.partition(".")[0] in rivals]
+                self._displaced = {name: sys.modules.pop(name) for name in names}
             self._before = set(sys.modules)
             sys.path[:0] = self._paths
             sys.modules.update(self._aside)
@@ -52,6 +65,8 @@ class Modules:
         new = (sys.modules.keys() - self._before) | (self._aside.keys() & sys.modules.keys())
         private = [name for name in new if self._owns(name.partition(".")[0])]
         self._aside = {name: sys.modules.pop(name) for name in private}
+        sys.modules.update(self._displaced)
+        self._displaced = {}
         for module in self._aside.values():
             if (file := getattr(module, "__file__", None)) and file not in self._versions:
                 self._versions[file] = _changed_at(file)
@@ -78,6 +93,7 @@ class Switchboard:
 
     def __init__(self) -> None:
         self._installed = {os.path.abspath(path) for path in sys.path}
+        self._essential = set(sys.modules)
         self._home = os.open(".", os.O_PATH)
         self._recent: dict[Environment, Modules] = {}
         self._active: Modules | None = None
@@ -90,7 +106,8 @@ class Switchboard:
         if modules is None:
             paths = [os.path.normpath(path) for path in environment.paths]
             paths = [path for path in paths if path not in self._installed]
-            modules = Modules(paths, environment.cwd, archive() if environment.modules else None)
+            shipped = archive() if environment.modules else None
+            modules = Modules(paths, environment.cwd, shipped, self._essential)
         modules.refresh()
         self._recent[environment] = modules
         if len(self._recent) > _KEPT:
