@@ -53,7 +53,7 @@ marked †: those were matched to the promise by the tests' names alone.
 | Random values never mix; sets succeed; mutation is private | Chaos; `test_races.py` | Holds |
 | A value that changes more than eight times fails its graph | Had no test on real processes | Holds; **test added** |
 | A write that returned `None` is not repeated | Had only a scenario. Harsh: 81 graphs | Holds; **test added** |
-| Tokens grow; no start on an expired lease; `at_most_once` | Chaos: 49,659 writes; `test_races.py` | Holds |
+| Tokens grow; no start on an expired lease; `at_most_once` | Chaos: 49,659 writes; `test_side_effects.py` | Holds |
 | A cancelled run is stopped; a held GIL is no death; a crash is blamed on one task | Chaos; `test_unruly_tasks.py` | Holds |
 | A drain or a short outage repeats no work | Gentle; `test_lost_workers.py`, `test_bad_links.py` | Holds; the tutorial **now says** only within the grace |
 | Partitions, one-way too, and unreachable holders | Chaos; `test_partitions.py` | Holds |

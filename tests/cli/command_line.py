@@ -9,18 +9,11 @@ import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
-_T = TypeVar("_T")
+from tests.client.helpers import eventually
+
 _COMMAND = [sys.executable, "-m", "tidegraph"]
-
-
-def eventually(look: Callable[[], _T]) -> _T:
-    deadline = time.monotonic() + 60
-    while not (seen := look()):
-        assert time.monotonic() < deadline, "it never happened"
-        time.sleep(0.05)
-    return seen
 
 
 class Shell:

@@ -7,8 +7,9 @@ from operator import add
 
 import psutil
 import pytest
-from command_line import eventually, waits_for
+from command_line import waits_for
 
+from tests.client.helpers import eventually
 from tidegraph import Client, ClusterError, JobCancelled
 
 

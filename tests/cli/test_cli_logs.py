@@ -9,9 +9,10 @@ import sys
 from pathlib import Path
 
 import pytest
-from command_line import Shell, eventually, waits_for
+from command_line import Shell, waits_for
 
 import tidegraph
+from tests.client.helpers import eventually
 from tidegraph import Client
 from tidegraph.eventlog.reader import find_logs
 from tidegraph.eventlog.retention import size_of

@@ -9,8 +9,8 @@ from operator import add
 
 import psutil
 import pytest
-from command_line import eventually
 
+from tests.client.helpers import eventually
 from tidegraph import Client
 from tidegraph.net import blocking
 from tidegraph.net.clusterfile import ClusterFile

@@ -6,8 +6,8 @@ import subprocess
 import sys
 
 import pytest
-from command_line import eventually
 
+from tests.client.helpers import eventually
 from tidegraph.cli import settings
 
 

@@ -29,6 +29,9 @@ BRIEF = 2.0
 AMPLE = 15.0
 """A lease for tests that assert that nobody died."""
 
+NO_SPARES = "--checkpoint-seconds=0"
+"""For tests that stage a loss, which a checkpoint would spoil."""
+
 
 @dataclass
 class Node:

@@ -95,8 +95,8 @@ def test_names_are_readable_without_unpickling():
     result = Run(compiled)
     names = [
         name
-        for _, blob_id in blobs.names_blobs(compiled.tasks)
-        for name in blobs.decode_names(result.blobs[blob_id])
+        for first in range(0, compiled.tasks, blobs.NAMES_PER_BLOCK)
+        for name in blobs.decode_names(result.blobs[blobs.names_blob_id(first)])
     ]
     assert names == [*keys[:-1], str(2**70)]
     assert result.cookbook.key(2499) == compiled.key(2499)

@@ -63,7 +63,7 @@ def test_a_large_array_is_neither_copied_to_encode_nor_to_decode():
     encoded = encode([1, array])
     assert np.shares_memory(np.asarray(encoded.parts[-1]), array)
     region = mmap.mmap(-1, len(encoded))
-    encoded.write_into(region)
+    region.write(bytes(encoded))
     _, copy = decode(memoryview(region))
     assert np.shares_memory(copy, np.frombuffer(region, "u1"))
     assert copy.ctypes.data % 64 == 0

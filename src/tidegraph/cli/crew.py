@@ -29,7 +29,7 @@ def crew(config: WorkerConfig, count: int) -> Iterator[Service]:
         os.write(give_cue, b"!")
         yield
 
-    launcher = fork_child(run_on_cue)
+    launcher = fork_child("launcher of workers", run_on_cue)
     os.close(cue)
     try:
         yield start

@@ -12,11 +12,10 @@ from tidegraph.client.environment import Module, archive_modules
 from tidegraph.client.flight import Flight
 from tidegraph.client.job import Job, Keeper, Plan
 from tidegraph.client.local import LocalCluster
-from tidegraph.errors import ClusterError
 from tidegraph.graph.answer import flatten_keys
 from tidegraph.graph.compiler import compile_graph
 from tidegraph.protocol.names import SMALL_GRAPH
-from tidegraph.protocol.wire import AskProgress, AskStatus, StatusReport
+from tidegraph.protocol.wire import AskProgress, StatusReport
 
 _DAY: Final = 24 * 3600.0
 
@@ -169,10 +168,7 @@ class Client:
 
     def status(self) -> StatusReport:
         """The cluster's workers, graphs and users, and figures about its scheduler."""
-        answer = self._connection.ask(AskStatus)
-        if not isinstance(answer.result, StatusReport):
-            raise ClusterError(answer.error)
-        return answer.result
+        return self._connection.status()
 
     def _options(
         self, retries: int | None, priority: int, modules: Iterable[Module], **kind: Any

@@ -19,7 +19,15 @@ from tidegraph.client.session import Session
 from tidegraph.errors import ClusterError, SchedulerUnavailable
 from tidegraph.net.dialer import client_dialer
 from tidegraph.net.failures import Rejected
-from tidegraph.protocol.wire import Answer, ClientHello, Query, SchedulerToClient, Welcome
+from tidegraph.protocol.wire import (
+    Answer,
+    AskStatus,
+    ClientHello,
+    Query,
+    SchedulerToClient,
+    StatusReport,
+    Welcome,
+)
 
 PATIENCE: Final = 4.0
 """Seconds for which the scheduler may be silent before a submission or a query is refused."""
@@ -106,6 +114,12 @@ class Connection:
 
     def ask(self, kind: type[Query], *arguments: Any) -> Answer:
         return self.call(lambda session: session.ask(kind, *arguments), Patience())
+
+    def status(self) -> StatusReport:
+        answer = self.ask(AskStatus)
+        if not isinstance(answer.result, StatusReport):
+            raise ClusterError(answer.error)
+        return answer.result
 
     def pull(self, session: Session, graph: int, blob: int) -> bytes | None:
         """One of a graph's blobs, or None if it or its session is gone."""

@@ -15,7 +15,6 @@ from dask.utils import parse_bytes
 
 from tidegraph.client.connection import Connection
 from tidegraph.errors import ClusterError, SchedulerUnavailable
-from tidegraph.protocol.wire import AskStatus, StatusReport
 
 _START_SECONDS: Final = 120.0
 
@@ -109,9 +108,7 @@ class LocalCluster:
         connection = Connection(self.cluster_file)
         try:
             while waiting:
-                report = connection.ask(AskStatus).result
-                assert isinstance(report, StatusReport)
-                waiting -= set(report.driver.worker_pids.values())
+                waiting -= set(connection.status().driver.worker_pids.values())
                 waiting &= set(self.worker_pids)  # one that is killed meanwhile is no error
                 if self._supervisor.ask("failed", pids):
                     raise ClusterError("a worker could not start; it says why on standard error")

@@ -22,7 +22,7 @@ from tidegraph.deploy.slurm import Queued, SlurmError, SlurmJob
 from tidegraph.errors import ClusterError
 from tidegraph.net.clusterfile import ClusterFile
 from tidegraph.protocol.views import WorkerView
-from tidegraph.protocol.wire import AskStatus, StatusReport
+from tidegraph.protocol.wire import StatusReport
 
 logger = logging.getLogger(__name__)
 
@@ -139,17 +139,11 @@ class _Fleet:
 
     def crews(self, report: StatusReport | None = None) -> dict[str, list[WorkerView]]:
         """The workers of each job that has any."""
-        report = report or self._status()
+        report = report or self._connection.status()
         labelled = defaultdict(list)
         for worker in report.cluster.workers:
             labelled[report.driver.worker_labels.get(worker.worker)].append(worker)
         return {q.id: crew for q in self._queue if (crew := labelled[slurm.label(q.id)])}
-
-    def _status(self) -> StatusReport:
-        answer = self._connection.ask(AskStatus)
-        if not isinstance(answer.result, StatusReport):
-            raise ClusterError(answer.error)
-        return answer.result
 
     def _run(self) -> None:
         while not self._stop.is_set():
@@ -166,7 +160,7 @@ class _Fleet:
 
     def _adjust(self, now: float) -> None:
         self._queue = slurm.queued(self.name)
-        report = self._status()
+        report = self._connection.status()
         crews = self.crews(report)
         self._review_starts(now, crews)
         wanted = self._demand.jobs(now, report.cluster)

@@ -5,7 +5,7 @@ even ids are blocks of names and odd ids hold objects that recipes refer to.
 """
 
 import numbers
-from collections.abc import Hashable, Iterator, Sequence
+from collections.abc import Hashable, Sequence
 from typing import Any, Final
 
 import msgspec
@@ -21,12 +21,6 @@ def object_blob_id(number: int) -> int:
 def names_blob_id(task: int) -> int:
     """The blob that holds this task's key, at index ``task % NAMES_PER_BLOCK``."""
     return RESERVED + 2 * (task // NAMES_PER_BLOCK)
-
-
-def names_blobs(tasks: int) -> Iterator[tuple[int, int]]:
-    """The first task and the blob id of every block of names in a graph of this size."""
-    for first in range(0, tasks, NAMES_PER_BLOCK):
-        yield first, names_blob_id(first)
 
 
 def _plain(part: object) -> object:

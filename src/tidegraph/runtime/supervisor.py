@@ -26,10 +26,7 @@ from tidegraph.runtime.scheduler import SchedulerConfig, run_scheduler
 from tidegraph.runtime.worker import launcher
 from tidegraph.runtime.worker.config import WorkerConfig
 
-logger = logging.getLogger(__name__)
-
 _STOP_SIGNALS: Final = {signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
-_SET_PARENT_DEATH_SIGNAL: Final = 1
 _SET_CHILD_SUBREAPER: Final = 36
 _POLL_SECONDS: Final = 0.03
 _KILL_SECONDS: Final = 30.0
@@ -78,7 +75,8 @@ class Supervisor:
             os.kill(self._scheduler, signal.SIGKILL)
             os.waitpid(self._scheduler, 0)
         before = self._file_content()
-        pid = self._scheduler = _fork_scheduler(self._scheduler_config)
+        config = self._scheduler_config
+        pid = self._scheduler = launcher.fork_child("scheduler", lambda: _be_scheduler(config))
         while self._file_content() == before and not _told_to_stop():
             time.sleep(0.002)
             self.reap()
@@ -146,23 +144,14 @@ def _told_to_stop() -> bool:
     return not _STOP_SIGNALS.isdisjoint(signal.sigpending())
 
 
-def _fork_scheduler(config: SchedulerConfig) -> int:
-    if pid := os.fork():
-        return pid
-    status = 1
-    try:
-        ctypes.CDLL(None).prctl(_SET_PARENT_DEATH_SIGNAL, signal.SIGKILL)
-        # Linux shares processors among sessions first. In its workers' session, the scheduler
-        # would be one of hundreds, and lose its processor to each that it wrote to.
-        os.setsid()
-        signal.pthread_sigmask(signal.SIG_UNBLOCK, _STOP_SIGNALS)
-        os.environ["OPENBLAS_NUM_THREADS"] = "1"  # it imports numpy, but multiplies no matrices
-        run_scheduler(config)
-        status = 0
-    except BaseException:
-        logger.exception("The scheduler failed")
-    finally:
-        os._exit(status)
+def _be_scheduler(config: SchedulerConfig) -> int:
+    # Linux shares processors among sessions first. In its workers' session, the scheduler
+    # would be one of hundreds, and lose its processor to each that it wrote to.
+    os.setsid()
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, _STOP_SIGNALS)
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"  # it imports numpy, but multiplies no matrices
+    run_scheduler(config)
+    return 0
 
 
 def _kill_descendants() -> None:

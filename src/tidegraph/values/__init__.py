@@ -5,7 +5,7 @@ In an executor::
     encoded = encode(result)                  # bytes if small, otherwise Parts
     mark = fingerprint(result, encoded)       # before anything can mutate the result
     if isinstance(encoded, Parts):
-        encoded.write_into(region)            # len(encoded) bytes, copied once
+        file.writelines(encoded.parts)        # len(encoded) bytes, copied once
 
     argument = decode(blob)                   # bytes, or a view of a copy-on-write mapping
     blob = encode_failure(error, Stage.RUNNING)

@@ -56,15 +56,6 @@ class Parts:
     def __bytes__(self) -> bytes:
         return b"".join(self.parts)
 
-    def write_into(self, target: Any) -> None:
-        """Copy the blob to the start of a writable buffer, such as an ``mmap``."""
-        with memoryview(target) as view:
-            start = 0
-            for part in self.parts:
-                end = start + len(part)
-                view[start:end] = part
-                start = end
-
 
 class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Sends every array of plain elements out of band, whatever its strides or type."""

@@ -59,7 +59,7 @@ def fork_workers(config: WorkerConfig, count: int) -> list[int]:
     """Start workers as children that die with this process, and give their pids."""
     library_versions()  # cached, so that the children need not each look them up
     gc.freeze()  # or each child's first collection would copy every page that they share
-    return [fork_child(lambda: run_worker(config)) for _ in range(count)]
+    return [fork_child("worker", lambda: run_worker(config)) for _ in range(count)]
 
 
 def reap() -> list[tuple[int, int]]:
@@ -71,7 +71,7 @@ def reap() -> list[tuple[int, int]]:
     return ended
 
 
-def fork_child(run: Callable[[], int]) -> int:
+def fork_child(role: str, run: Callable[[], int]) -> int:
     """Start a child that dies with this process, and exits with what ``run`` returns."""
     parent = os.getpid()
     if pid := os.fork():
@@ -84,6 +84,6 @@ def fork_child(run: Callable[[], int]) -> int:
             signal.pthread_sigmask(signal.SIG_SETMASK, STOP_SIGNALS)
             status = run()
     except BaseException:
-        logger.exception("The worker failed")
+        logger.exception("The %s failed", role)
     finally:
         os._exit(status)
