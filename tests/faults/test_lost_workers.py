@@ -9,7 +9,7 @@ import dask
 import pytest
 
 from tests.client.helpers import eventually
-from tests.faults.rig import AMPLE, BRIEF, PATIENCE, Stencil
+from tests.faults.rig import AMPLE, BRIEF, NO_SPARES, PATIENCE, Stencil
 from tests.faults.tasks import blend
 
 slow = pytest.mark.slow
@@ -69,7 +69,7 @@ def test_a_freeze_shorter_than_the_lease_repeats_nothing(rig):
 def test_a_worker_restarts_at_the_same_address(rig, disk):
     folder = rig.folder / "disk"
     options = f"--spill-dir={folder}", f"--log-dir={folder}", "--memory-limit=150MB"
-    rig.start(0, AMPLE, "--checkpoint-seconds=0")
+    rig.start(0, AMPLE, NO_SPARES)
     old = rig.add_worker(*options)
     address = rig.view(old).address
     blocks = [dask.delayed(blend)(str(i), 4_000_000) for i in range(40)]
@@ -105,7 +105,7 @@ def test_a_worker_restarts_at_the_same_address(rig, disk):
     ],
 )
 def test_a_quarter_of_the_cluster_drains_at_once(rig, workers, notice):
-    rig.start(workers, AMPLE, "--checkpoint-seconds=0")
+    rig.start(workers, AMPLE, NO_SPARES)
     work = Stencil(rig, width=4 * workers, depth=8)
     work.reach(3)
     leaving = sorted(rig.workers, key=lambda w: -rig.view(w).finished)[: workers // 4]
