@@ -21,11 +21,10 @@ import uvloop
 
 from benchmarks import options
 from benchmarks.report import Row, benchmark, figure
-from benchmarks.scheduler_alone import _Client, _on_loop, _Rig
+from benchmarks.scheduler_alone import _Client, _on_loop, _Rig, _workers_port
 from benchmarks.trials import require_right
 from tidegraph.core.worker import WorkerCore
 from tidegraph.net.dialer import worker_dialer
-from tidegraph.net.sockets import listen, raise_file_limit
 from tidegraph.protocol import wire
 from tidegraph.protocol import worker_io as io
 from tidegraph.protocol.jobs import Close, Outputs
@@ -135,9 +134,7 @@ class _Worker:
 
 
 async def _be_workers(path: Path, delays: list[tuple[float, float]]) -> None:
-    raise_file_limit()
-    with listen("127.0.0.1") as port:  # so that a probe can tell when this process has gone
-        address = f"127.0.0.1:{port.getsockname()[1]}"
+    async with _workers_port(path) as address:
         _workers = [_Worker(path, address, up, down) for up, down in delays]
         await asyncio.Future()
 

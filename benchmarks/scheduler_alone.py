@@ -24,7 +24,10 @@ import uvloop
 from benchmarks import options
 from benchmarks.report import Row, benchmark
 from tidegraph.eventlog import LogSettings
+from tidegraph.net.clusterfile import ClusterFile
+from tidegraph.net.connections import Listener
 from tidegraph.net.dialer import client_dialer, worker_dialer
+from tidegraph.net.handshake import Identity
 from tidegraph.net.sockets import listen, raise_file_limit
 from tidegraph.protocol import wire
 from tidegraph.protocol.control import Assign, Finished, Ping, Pong, Retract, Retracted
@@ -162,10 +165,19 @@ def _be_scheduler(folder: Path, tls: bool, stepping: Any) -> None:
     run_scheduler(config, [timing_steps])
 
 
-async def _be_workers(path: Path, count: int, singly: bool) -> None:
+@contextlib.asynccontextmanager
+async def _workers_port(path: Path) -> AsyncIterator[str]:
+    """The address of a port that serves nothing, but lets a probe tell when this process goes."""
     raise_file_limit()
-    with listen("127.0.0.1") as port:  # so that a probe can tell when this process has gone
-        address = f"127.0.0.1:{port.getsockname()[1]}"
+    while not path.exists():
+        await asyncio.sleep(0.01)
+    port, door = listen("127.0.0.1"), ClusterFile.read(path).worker_door(Identity)
+    with contextlib.closing(Listener(port, door, lambda _: asyncio.Protocol())):
+        yield f"127.0.0.1:{port.getsockname()[1]}"
+
+
+async def _be_workers(path: Path, count: int, singly: bool) -> None:
+    async with _workers_port(path) as address:
         _workers = [_Worker(path, address, singly) for _ in range(count)]
         await asyncio.Future()
 

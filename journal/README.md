@@ -41,6 +41,7 @@ describes it as it is.
 - [Can the simulator see?](seeded-bugs.md)
 - [Checking the promises from outside](chaos.md)
 - [Checks that were changed after they failed](changed-checks.md)
+- [What real machines showed](real-machines.md)
 - [The closing audit](closing-audit.md)
 - [The baseline](baseline.md)
 - [Configuring the peers for the benchmarks](benchmark-method.md)

@@ -78,7 +78,12 @@ start.) One nftables rule, `reject with tcp reset`, had a worker declared dead a
 | Ask that the control link was closed, and not reset | A process that dies with bytes unread resets it too |
 | **Keep an idle connection to the port, and ask that it was closed** | Chosen. It has no bytes unread, and a packet filter does not close connections |
 
-It costs a handshake at the join, and a descriptor at each end. A worker that dies before that
-handshake, or whose machine restarts without closing anything, is found out by its lease. A proxy in
-front of the port that hangs up and stops listening still looks like a death. The times above are
-from before this change.
+It costs a descriptor at each end, and a second handshake. With 300 joins on a very busy machine, the
+scheduler's processor time for each went from 0.26-0.33 ms to 0.39-0.41 ms, and with TLS from 3.0-3.3 ms
+to 6-9 ms. At first a worker that was killed before that handshake had ended waited out its lease, as
+the worst of 30 kills showed. So until then a refusal alone is still believed. A death now takes a
+median of 3.7 ms to notice, with or without TLS, and 9.3 ms at worst, over 120 kills.
+
+A machine that restarts without closing anything is found out by its lease. Two things still look like
+a death: a firewall that starts in the moment of the join, and a proxy in front of the port that hangs
+up and stops listening.

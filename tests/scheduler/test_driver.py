@@ -202,7 +202,7 @@ async def test_only_proof_ends_a_worker_before_its_lease(tmp_path, port):
         Proxy(driver.cluster.address) as proxy,
     ):
         worker = await crowd.worker(through(proxy, driver, crowd))
-        await until(lambda: worker.callers)
+        await until(lambda: worker.callers and not driver.members.workers[1]._probe._joining)
         if port in ("closed", "resetting"):
             worker.close_port(reset=port == "resetting")
         elif port == "refusing":

@@ -8,11 +8,12 @@ unread resets its connection too.
 """
 
 import asyncio
-import contextlib
 import socket
+from collections.abc import Callable
 from typing import cast
 
 from tidegraph.net.connections import dial
+from tidegraph.net.failures import HandshakeError
 from tidegraph.net.handshake import Identity, Ticket
 
 _TIMEOUT = 3.0
@@ -41,11 +42,15 @@ class _Idler(asyncio.Protocol):
 class Probe:
     """Watches one worker's port until ``close``."""
 
-    def __init__(self, address: str, ticket: Ticket, worker: Identity) -> None:
+    def __init__(
+        self, address: str, ticket: Ticket, worker: Identity, linked: Callable[[], bool]
+    ) -> None:
         self._address = address
         self._ticket = ticket
         self._worker = worker
+        self._linked = linked
         self._hung_up = False  # the latest idle connection was closed from the far end
+        self._joining = True  # it is too soon for there to have been one
         self._idling = asyncio.create_task(self._idle())
 
     def close(self) -> None:
@@ -59,7 +64,7 @@ class Probe:
             except TimeoutError:
                 return False
             except OSError as error:
-                if self._hung_up and isinstance(error, ConnectionRefusedError):
+                if isinstance(error, ConnectionRefusedError) and (self._hung_up or self._joining):
                     return True
                 # A dying process closes its sockets one by one, and we may be between two.
                 await asyncio.sleep(pause)
@@ -70,10 +75,16 @@ class Probe:
     async def _idle(self) -> None:
         receive, pause = asyncio.get_running_loop().sock_recv, _FIRST_REDIAL
         while True:
-            with contextlib.suppress(OSError):
+            try:
                 idler = await dial(self._address, self._ticket, lambda _: _Idler())
                 with idler.socket:
-                    self._hung_up, pause = False, _FIRST_REDIAL
+                    self._hung_up = self._joining = False
+                    pause = _FIRST_REDIAL
                     self._hung_up = not await receive(idler.socket, 1)
+            except OSError as error:
+                # A handshake that was cut off may be the first sign of a death.
+                cut_off = type(error) in (HandshakeError, ConnectionResetError)
+                if self._linked() and not (cut_off and pause == _FIRST_REDIAL):
+                    self._joining = False
             await asyncio.sleep(pause)
             pause = min(2 * pause, _LONGEST_REDIAL)

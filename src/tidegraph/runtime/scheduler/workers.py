@@ -74,8 +74,8 @@ class WorkerSession(Party):
         self.counters: dict[str, int] = {}
         self._dismissed = False
         self._postponed: list[SchedulerMessage] = []
-        identity = Identity(welcome.epoch, welcome.id)
-        self._probe = Probe(hello.address, driver.cluster.worker_ticket(), identity)
+        ticket, identity = driver.cluster.worker_ticket(), Identity(welcome.epoch, welcome.id)
+        self._probe = Probe(hello.address, ticket, identity, lambda: self.stream.link is not None)
         self._looking: asyncio.Task[None] | None = None
 
     # From the worker.
