@@ -14,7 +14,7 @@ import pytest
 from dask.task_spec import Task, TaskRef
 
 from tests.client.helpers import Gate, count_run, eventually, holds_nothing, runs, tree_sum
-from tidegraph import Client, ClusterError, GraphError, TaskError, at_most_once
+from tidegraph import Client, ClusterError, GraphError, LocalCluster, TaskError, at_most_once
 
 
 def misbehave(error):
@@ -60,6 +60,21 @@ def test_other_ways_for_a_task_to_fail(client, task, words):
     with pytest.raises(TaskError, match=words) as caught:
         client.get({"fine": (abs, -1), "culprit": task}, ["fine", "culprit"])
     assert caught.value.key == "culprit"
+
+
+def test_a_task_that_spoils_its_standard_streams_harms_no_other_graph(capsys):
+    def spoil():
+        sys.stdout = None
+        sys.stderr.close()
+
+    def talk():
+        print("out")
+        print("error", file=sys.stderr)
+
+    with LocalCluster(1) as cluster, Client(cluster) as client:
+        for task in (spoil, talk):
+            client.get({"x": (task,)}, "x")
+    assert capsys.readouterr() == ("out\n", "error\n")
 
 
 def test_whoever_collects_a_detached_job_gets_the_same_error(cluster, client, tmp_path):

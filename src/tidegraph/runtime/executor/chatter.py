@@ -43,8 +43,18 @@ class Chatter:
         self._send = send
         self._speaker = speaker
         self._forwarding = True
-        self._streams = [self._open("stdout", sys.stdout), self._open("stderr", sys.stderr)]
+        self._originals = {"stdout": sys.stdout, "stderr": sys.stderr}
+        self._streams = [self._open(name) for name in self._originals]
         self._show_warning = warnings.showwarning
+        self.take_over()
+
+    def take_over(self) -> None:
+        """This also undoes whatever another graph's tasks have replaced or closed."""
+        for index, name in enumerate(self._originals):
+            try:
+                self._streams[index].flush()
+            except ValueError:
+                self._streams[index] = self._open(name)
         sys.stdout, sys.stderr = self._streams
         warnings.showwarning = self._warned
 
@@ -74,8 +84,8 @@ class Chatter:
             self._send(Printed(graph, task, "stderr", notice))
         return True
 
-    def _open(self, name: str, original: Any) -> io.TextIOWrapper:
-        raw = _Forwarder(self, name, original)
+    def _open(self, name: str) -> io.TextIOWrapper:
+        raw = _Forwarder(self, name, self._originals[name])
         return io.TextIOWrapper(raw, "utf-8", "backslashreplace", line_buffering=True)
 
     def _warned(

@@ -179,6 +179,7 @@ class Runner:
         if graph is not self._graph:
             self._graph = graph
             graph.classes.enter()
+            self.chatter.take_over()
             with warnings.catch_warnings():
                 pass  # leaving it makes Python forget which warnings another graph has seen
         if graph.opened is None:
