@@ -135,6 +135,8 @@ def _audit_graph(s: SchedulerState, g: Graph, runs: Holdings, values: Holdings) 
         check(needed[task] and safe, "a value that has changed is not kept and copied:", task)
     if g.copies or g.protected or g.spreading:
         _audit_copies(s, g, values, reviews)
+    if any(g.backup):
+        _audit_backups(s, g, values, reviews)
 
 
 def _audit_parked(s: SchedulerState, g: Graph, task: int) -> None:
@@ -157,7 +159,7 @@ def _audit_queues(s: SchedulerState, g: Graph, ready: list[int], roots: int) -> 
     check(roots == len(g.roots) - g.next_root, "the roots left are miscounted")
     if (ready or roots) and not g.halted:
         check(g.id in s.runnable, "a graph with ready tasks is not offered:", g.id)
-    if g.reviews or g.rollback or g.sweep_cursor >= 0:
+    if g.reviews or g.rollback or g.exposed or g.sweep_cursor >= 0:
         check(g.id in s.repairing, "nobody will repair graph", g.id)
     for ticket, worker in g.stopping.items():
         check(worker in s.workers, "a dead worker owes an answer to ticket", ticket)
@@ -175,3 +177,17 @@ def _audit_copies(s: SchedulerState, g: Graph, values: Holdings, reviews: set[in
         if not copies and task in g.protected:
             seen_to = task in reviews or task in g.unprotected or g.sweep_cursor >= 0
             check(seen_to, "nobody will copy the protected task", task)
+
+
+def _audit_backups(s: SchedulerState, g: Graph, values: Holdings, reviews: set[int]) -> None:
+    check(g.backed_up, "nobody will release the backups of graph", g.id)
+    for task, worker in enumerate(map(abs, g.backup)):
+        if not worker:
+            continue
+        if g.state[task] != DONE or g.holder[task] in (NO_WORKER, worker) or task in g.copies:
+            raise Violation(f"task {task} cannot have a backup on worker {worker}")
+        if worker in values:
+            values[worker][g.assignment[task]] = g.id
+        if s.leaving[worker]:
+            reviewed = task in reviews and s.leaving[g.holder[task]]
+            check(reviewed or 0 <= g.sweep_cursor <= task, "a backup is left behind:", task)

@@ -43,8 +43,7 @@ _UNKNOWN: Final = -(1 << 31)
 
 def consider(s: SchedulerState, g: Graph, tasks: list[int], micros: list[int]) -> None:
     """Work out the lineage of tasks that have just finished, and keep those that are worth it."""
-    threshold = _threshold(s, g)
-    nominal = threshold // TASKS_PER_CHECKPOINT
+    threshold, nominal = _threshold(s, g), nominal_cost(s, g)
     if len(tasks) >= s.settings.bulk or not g.wide.isdisjoint(tasks):
         tasks, micros = _consider_in_bulk(s, g, tasks, micros, threshold, nominal)
     lineage, inputs, input_start = g.lineage, g.inputs, g.input_start
@@ -69,6 +68,11 @@ def _threshold(s: SchedulerState, g: Graph) -> int:
     """Copying a small value costs only the scheduler's time, which a small cluster has to spare."""
     scale = 1.0 if g.bulky else max(LEAST_SCALE, s.slots / FULL_SCALE_SLOTS)
     return int(s.settings.checkpoint_seconds * scale * 1e6)
+
+
+def nominal_cost(s: SchedulerState, g: Graph) -> int:
+    """What any task adds to a lineage, besides the time that it took."""
+    return _threshold(s, g) // TASKS_PER_CHECKPOINT
 
 
 def _pieces(g: Graph, task: int) -> int:

@@ -46,6 +46,7 @@ def on_finished(s: SchedulerState, g: Graph, results: Results) -> None:
         _see_to_unusual(s, g, results, counted.unusual)
     if s.now >= g.checkpoint_from:
         checkpoints.consider(s, g, tasks, results.micros)
+        g.newer.fromlist(tasks)
     unneeded = counted.unneeded
     if g.checkpoints or g.pinned:
         # A value whose readers finished in this same batch may just have been chosen for keeping.

@@ -73,7 +73,7 @@ TASK_TABLE: Final = Table(
     },
 )
 
-BYTES_PER_TASK: Final = 72
+BYTES_PER_TASK: Final = 76
 BYTES_PER_EDGE: Final = 8
 
 
@@ -137,6 +137,7 @@ class Graph:
         self.fingerprint = array("Q")  # 0 until it has run, and again after a rollback
         self.charged = array("i")  # the estimate that it added to its worker's load
         self.lineage = array("i")  # see ``checkpoints``
+        self.backup = array("i")  # see ``backups``
         self.outputs_left = 0
         self.announce = True  # tell the client when no output is left
         self.collecting = False  # the client has been told, and has not asked again
@@ -169,6 +170,10 @@ class Graph:
         self.churned_bytes = 0  # of checkpoints taken when there was no room for more
         self.behind: dict[int, list[int]] = {}  # the checkpoints that one is made from
         self.unprotected: list[int] = []  # no worker could take a copy; try again later
+        self.backed_up = False  # some value has had a backup
+        self.newer = array("i")  # finished since the last tick
+        self.older = array("i")  # and in the tick before
+        self.exposed = array("i")  # may deserve a backup now
 
         # Repair.
         self.damaged = False
@@ -223,6 +228,10 @@ class Graph:
         lost since could repeat a write behind its back, so that waits until the client asks.
         """
         return self.collecting or self.fenced
+
+    @property
+    def needs_repair(self) -> bool:
+        return bool(self.reviews or self.rollback or self.exposed) or self.sweep_cursor >= 0
 
     def unassigned(self) -> int:
         return self.queued + len(self.roots) - self.next_root

@@ -62,7 +62,7 @@ def _append_tasks(g: Graph, chunk: Structure, count: int) -> None:
     g.state += (is_root.view("u1") * ROOT).tobytes()
     g.missing.frombytes(chunk.input_counts)
     zeros = memoryview(bytes(8 * count))
-    for column in (g.reader_start, g.needed, g.holder, g.charged, g.lineage):
+    for column in (g.reader_start, g.needed, g.holder, g.charged, g.lineage, g.backup):
         column.frombytes(zeros[: 4 * count])
     for column in (g.assignment, g.size, g.fingerprint):
         column.frombytes(zeros)

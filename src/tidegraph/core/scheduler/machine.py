@@ -183,7 +183,7 @@ class SchedulerCore(SchedulerState):
             g = self.repairing.pop(next(iter(self.repairing)))
             budget = repair.work_off(self, g, budget)
             self.repairing.pop(g.id, None)
-            if g.failure is None and (g.reviews or g.rollback or g.sweep_cursor >= 0):
+            if g.failure is None and g.needs_repair:
                 self.repairing[g.id] = g  # behind the others
             else:
                 self.changed[g.id] = g

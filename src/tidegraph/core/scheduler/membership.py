@@ -6,7 +6,7 @@ scheduler was stalled, that is one tick, so its own pauses never kill a worker.
 
 from typing import Final
 
-from tidegraph.core.scheduler import repair, setbacks
+from tidegraph.core.scheduler import backups, repair, setbacks
 from tidegraph.core.scheduler.state import (
     CLUSTER_RUNS,
     MAX_RUNS_PER_SLOT,
@@ -152,6 +152,8 @@ def tick(s: SchedulerState) -> None:
         if not w.linked:
             s.instructions.append(Probe(w.id))
     for g in s.graphs.values():
+        if g.newer or g.older:
+            backups.age(s, g)
         if g.unprotected and s.accepting:
             g.reviews.extend(dict.fromkeys(g.unprotected))
             g.unprotected = []

@@ -11,7 +11,7 @@ from typing import Final
 
 import numpy as np
 
-from tidegraph.core.scheduler import imports, placement, replicas
+from tidegraph.core.scheduler import backups, imports, placement, replicas
 from tidegraph.core.scheduler.bulk import Ints, view
 from tidegraph.core.scheduler.graph import (
     ABSENT,
@@ -44,6 +44,8 @@ def work_off(s: SchedulerState, g: Graph, budget: int) -> int:
             task = g.reviews.pop()
             review(s, g, task)
             budget -= 1 + (g.input_start[task + 1] - g.input_start[task]) // _EDGES_PER_UNIT
+        elif g.exposed:
+            budget -= backups.order_some(s, g, budget)
         else:
             break
     return budget
@@ -60,13 +62,14 @@ def start_sweep(s: SchedulerState, g: Graph, worker: int) -> None:
 def _sweep(s: SchedulerState, g: Graph, budget: int) -> int:
     start = g.sweep_cursor
     stop = min(len(g.holder), start + budget * _SWEEP_PER_UNIT)
+    mended = backups.mend(s, g, start, stop) if g.backed_up else 0
     found: Ints = view(s.leaving).take(view(g.holder)[start:stop]).nonzero()[0] + start
     count = len(found)
     if count > s.settings.wide and not g.bulky:
         found = _let_lapse(s, g, found)
     g.reviews.frombytes(found[::-1].astype("i4").tobytes())
     g.sweep_cursor = stop
-    examined = stop - start + 8 * count
+    examined = stop - start + 8 * (count + mended)
     if stop == len(g.holder):
         g.sweep_cursor = -1
         departed, g.departed = g.departed, set()
@@ -87,6 +90,7 @@ def _let_lapse(s: SchedulerState, g: Graph, found: Ints) -> Ints:
     lapsing &= np.isin(
         holders, [worker for worker in sorted(g.departed) if worker not in s.workers]
     )
+    lapsing &= view(g.backup).take(found) <= 0
     if g.copies:
         lapsing &= ~np.fromiter(map(g.copies.__contains__, found.tolist()), bool, len(found))
     lapsing[: s.settings.wide] = False  # the lowest are wanted soonest

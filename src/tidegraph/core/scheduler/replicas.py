@@ -8,7 +8,7 @@ leave a copy that nobody will release.
 from typing import Final
 
 from tidegraph.core.scheduler import bulk
-from tidegraph.core.scheduler.bulk import view
+from tidegraph.core.scheduler.bulk import Ints, view
 from tidegraph.core.scheduler.graph import ABSENT, DONE, Graph
 from tidegraph.core.scheduler.state import SchedulerState, Worker
 from tidegraph.protocol.names import NO_WORKER, OUTPUT
@@ -33,6 +33,8 @@ def discard(s: SchedulerState, g: Graph, tasks: list[int]) -> None:
         index = index[(holders.take(index) != NO_WORKER) & (view(g.state).take(index) == DONE)]
         for worker, names in bulk.grouped(holders.take(index), view(g.assignment).take(index)):
             s.release(worker, g, names)
+        if g.backed_up:
+            release_backups(s, g, index[view(g.backup).take(index) != 0])
         g.held_bytes -= int(view(g.size).take(index).sum())
         g.state.move_all(index, ABSENT)
         view(g.size)[index] = 0
@@ -41,9 +43,25 @@ def discard(s: SchedulerState, g: Graph, tasks: list[int]) -> None:
     for task in tasks:
         if g.holder[task] != NO_WORKER and g.state[task] == DONE:
             s.release(g.holder[task], g, [g.assignment[task]])
+            if g.backup[task]:
+                s.release(abs(g.backup[task]), g, [g.assignment[task]])
             g.held_bytes -= g.size[task]
             g.state[task] = ABSENT
-            g.holder[task] = g.size[task] = 0
+            g.holder[task] = g.backup[task] = g.size[task] = 0
+
+
+def release_backups(s: SchedulerState, g: Graph, tasks: Ints) -> None:
+    backup = view(g.backup)
+    for worker, names in bulk.grouped(abs(backup.take(tasks)), view(g.assignment).take(tasks)):
+        s.release(worker, g, names)
+    backup[tasks] = 0
+
+
+def list_backup(g: Graph, task: int) -> None:
+    """Turn a backup into an ordinary copy, to be looked after one value at a time."""
+    worker, g.backup[task] = g.backup[task], 0
+    g.copies[task] = {abs(worker): worker > 0}
+    g.protected.add(task)
 
 
 def forget(s: SchedulerState, g: Graph, task: int) -> None:
@@ -93,7 +111,7 @@ def reachable(s: SchedulerState, g: Graph, task: int) -> bool:
 
 def is_at(g: Graph, task: int, worker: int) -> bool:
     """Whether the worker has the value, or has been told to get it."""
-    return g.holder[task] == worker or worker in g.copies.get(task, ())
+    return worker in (g.holder[task], abs(g.backup[task])) or worker in g.copies.get(task, ())
 
 
 def source_for(s: SchedulerState, g: Graph, task: int, w: Worker) -> int:
@@ -124,6 +142,8 @@ def must_wait_to_spread(s: SchedulerState, g: Graph, task: int, w: Worker) -> bo
 def tend(s: SchedulerState, g: Graph, task: int) -> bool:
     """Bring a finished task's copies in line with who is alive. False if none is left."""
     holder = g.holder[task]
+    if g.backup[task] and s.leaving[holder]:
+        list_backup(g, task)
     copies = g.copies.get(task)
     if copies is None:
         if not s.leaving[holder]:
@@ -152,7 +172,7 @@ def tend(s: SchedulerState, g: Graph, task: int) -> bool:
 
 def _order_copy(s: SchedulerState, g: Graph, task: int) -> None:
     holder = s.workers[g.holder[task]]
-    target = _choose_target(s, holder, g.size[task]) if s.responsive[holder.id] else None
+    target = choose_target(s, holder, g.size[task]) if s.responsive[holder.id] else None
     if target is None:
         g.unprotected.append(task)
         return
@@ -161,7 +181,7 @@ def _order_copy(s: SchedulerState, g: Graph, task: int) -> None:
     s.replicate(target, g, task, holder.id, surplus=False)
 
 
-def _choose_target(s: SchedulerState, holder: Worker, size: int) -> Worker | None:
+def choose_target(s: SchedulerState, holder: Worker, size: int) -> Worker | None:
     """Go round the workers, preferring another machine and then memory to spare."""
     holder.buddy_bytes -= max(size, _LEAST_BYTES)
     if holder.buddy_bytes >= 0 and holder.buddy in s.accepting:

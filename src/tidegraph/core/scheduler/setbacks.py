@@ -89,6 +89,9 @@ def on_copied(s: SchedulerState, w: Worker, g: Graph, report: Copied) -> None:
     for task in report.tasks:
         if g.holder[task] == w.id:
             continue
+        if g.backup[task]:
+            g.backup[task] = w.id
+            continue
         g.copies[task][w.id] = True
         if s.leaving[g.holder[task]]:
             s.schedule_review(g, task)
@@ -107,6 +110,12 @@ def on_dropped(s: SchedulerState, w: Worker, g: Graph, report: Dropped) -> None:
 
 
 def _remove_copy(s: SchedulerState, g: Graph, task: int, worker: int) -> None:
+    if abs(g.backup[task]) == worker:
+        g.backup[task] = NO_WORKER
+        s.release(worker, g, [g.assignment[task]])
+        return
+    if g.backup[task]:
+        replicas.list_backup(g, task)
     g.damaged = True
     copies = g.copies.get(task, {})
     if g.holder[task] == worker:
