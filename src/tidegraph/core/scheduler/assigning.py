@@ -43,6 +43,7 @@ class Filling:
         self.ahead = 0
         self.micros = 0
         self.unready_edges = 0
+        self.put_off = False  # a repair was; new roots would only be more to lose
         self.careful = bool(g.damaged or g.spreading or g.imports or s.silent)
 
     def take(self, heap: list[int] | None, roots_end: int, limit: int) -> int:
@@ -101,9 +102,12 @@ class Filling:
                         break
                     if self.careful and g.spreading and self._must_wait(heap[0]):
                         break
+                    unready = self.careful and not self._inputs_usable(heap[0])
+                    if unready and self._out_of_turn(heap[0]):
+                        break
                     task = heappop(heap)
                     g.queued -= 1
-                    if self.careful and not self._inputs_usable(task):
+                    if unready:
                         self._send_for_review(task)
                         if self.spent:
                             break
@@ -158,6 +162,25 @@ class Filling:
                 tasks.append(reader)
         self.ahead += count - before
         self.micros = micros
+
+    def _out_of_turn(self, task: int) -> bool:
+        """Should a task whose inputs have lapsed wait until earlier work is under way?
+
+        Repairs that are all begun at once all end late, and by then another death has undone them.
+        A task with many inputs, such as a shuffle's merge, is a large repair by itself.
+        """
+        s, g = self.s, self.g
+        if not g.lapsed:
+            return False
+        if g.input_start[task + 1] - g.input_start[task] < s.settings.bulk:
+            early = len(g.reviews) >= s.settings.wide
+        else:
+            heaps = (g.shared, *g.local.values())
+            early = bool(g.reviews) or any(heap and heap[0] < task for heap in heaps)
+        if early:
+            s.counters["repairs put off"] += 1
+            s.held_back = self.put_off = True
+        return early
 
     def _send_for_review(self, task: int) -> None:
         """Its lost inputs will be remade now. That is billed, and rationed, like assigning them."""
@@ -270,7 +293,7 @@ def fill(s: SchedulerState, w: Worker, g: Graph, limit: int) -> int:
             limit -= filling.take(heap, 0, limit)
         if filling.spent:
             limit = 0
-    if limit > 0 and g.next_root < len(g.roots):
+    if limit > 0 and g.next_root < len(g.roots) and not filling.put_off:
         roots_end = roots.assignable_end(s, g)
         if not local and roots.reserve(s, w, g, roots_end):
             local = g.local[w.id]

@@ -1,16 +1,16 @@
-"""Second copies of small values that wait long for their readers, made and mended in bulk.
+"""Second copies of small values, made and mended in bulk.
 
 Checkpoints bound how deep a recomputation goes, but not how wide. A graph whose readers are far
 from their inputs holds hundreds of thousands of values, each made from many released ones. Losing
 them a worker's share at a time, it can spend longer recomputing than computing.
 
 So a value that is still held a tick or two after it was made gets a *backup*, unless it would be
-about as cheap to remake. The ``backup`` column names the worker, negated until it has confirmed.
-That is all the bookkeeping, so that a death promotes a hundred thousand in a few numpy calls.
+about as cheap to remake. A small checkpoint gets one at once. The ``backup`` column names the
+worker, negated until it has confirmed. That is all the bookkeeping, so that a death promotes a
+hundred thousand in a few numpy calls.
 
-A backup is only insurance. It is never read, and its worker may drop it for want of memory. A value
-has either a backup or an entry in ``copies``: whatever is not routine here, ``replicas.tend`` turns
-into the latter.
+A value has a backup or an entry in ``copies``, never both. Whatever is not routine, such as reading
+from the backup while the holder is silent, begins by turning it into the latter.
 """
 
 from array import array
@@ -27,73 +27,72 @@ from tidegraph.protocol.names import NO_WORKER
 
 # A backup costs a fraction of a task, but again for each death, while a lost value is remade once.
 WORTH_TASKS: Final = 3
-BOOKKEEPING_BYTES: Final = 512  # what a worker spends on any value, besides its size
-_BATCHES_PER_BULK: Final = 8  # an order has at least ``bulk`` over this many values
-_EXAMINED_PER_UNIT: Final = 8
-_ORDERED_PER_UNIT: Final = 4
+MEMORY_SHARE: Final = 0.3  # doubled, this much in use would be about to spill
+_ORDERS_PER_BULK: Final = 8  # a message is worth sending for this fraction of ``bulk`` values
+_VALUES_PER_UNIT: Final = 4
 _MESSAGE_UNITS: Final = 8
 
 
 def age(s: SchedulerState, g: Graph) -> None:
-    """A tick has passed. Values that were already here at the last one are due a look."""
-    if g.older:
-        g.exposed += g.older
-        s.repairing[g.id] = g
+    """A tick has passed. Choose among the values that were already here at the last one."""
+    tasks = _unbacked(g, g.older)
     g.older, g.newer = g.newer, array("i")
+    lineage = abs(view(g.lineage).take(tasks))  # 0 for a checkpoint
+    costly = (lineage == 0) | (lineage >= WORTH_TASKS * checkpoints.nominal_cost(s, g))
+    tasks = tasks[costly & (view(g.size).take(tasks) < checkpoints.LARGE_BYTES)]
+
+    if g.recomputed:  # what is kept only in case of further repairs is not worth insuring
+        kept = np.fromiter(map(g.checkpoints.__contains__, tasks.tolist()), bool, len(tasks))
+        tasks = tasks[(view(g.needed).take(tasks) > kept) | (view(g.lineage).take(tasks) == 0)]
+
+    holders = view(g.holder).take(tasks)
+    few = np.bincount(holders).take(holders) < s.settings.bulk // _ORDERS_PER_BULK
+    g.older.fromlist(tasks[few].tolist())  # they wait for company
+    for holder, batch in bulk.grouped(holders[~few], tasks[~few]):
+        w = s.workers.get(holder)
+        if w is not None and w.memory <= MEMORY_SHARE * w.memory_limit:
+            g.exposed.fromlist(batch)
+            s.repairing[g.id] = g
+
+
+def _unbacked(g: Graph, candidates: "array[int]") -> Ints:
+    tasks = np.array(candidates, np.intp)
+    tasks = tasks[view(g.state).take(tasks) == DONE]
+    return tasks[(view(g.holder).take(tasks) != NO_WORKER) & (view(g.backup).take(tasks) == 0)]
 
 
 def order_some(s: SchedulerState, g: Graph, budget: int) -> int:
-    """Back up those of the exposed values that deserve it. Returns the budget spent."""
-    count = min(len(g.exposed), budget * _EXAMINED_PER_UNIT)
-    tasks = _deserving(s, g, np.array(g.exposed[-count:], np.intp))
+    """Order backups of exposed values. Returns the budget spent."""
+    count = min(len(g.exposed), budget * _VALUES_PER_UNIT)
+    tasks = bulk.distinct(_unbacked(g, g.exposed[-count:]))
     del g.exposed[-count:]
-    spent = 1 + count // _EXAMINED_PER_UNIT + len(tasks) // _ORDERED_PER_UNIT
-
-    # A message for a value or two would cost more than they are worth: wait for company.
-    holders = view(g.holder).take(tasks)
-    few = np.bincount(holders).take(holders) < s.settings.bulk // _BATCHES_PER_BULK
-    g.newer.fromlist(tasks[few].tolist())
-    for holder, batch in bulk.grouped(holders[~few], tasks[~few]):
-        if holder in s.accepting:
-            _order(s, g, s.accepting[holder], batch)
+    spent = 1 + count // _VALUES_PER_UNIT
+    for holder, batch in bulk.grouped(view(g.holder).take(tasks), tasks):
+        if not s.leaving[holder]:
+            _order(s, g, s.workers[holder], batch)
             spent += _MESSAGE_UNITS
     return spent
 
 
-def _deserving(s: SchedulerState, g: Graph, tasks: Ints) -> Ints:
-    tasks = tasks[view(g.state).take(tasks) == DONE]
-    wanted = (view(g.holder).take(tasks) != NO_WORKER) & (view(g.backup).take(tasks) == 0)
-    wanted &= view(g.size).take(tasks) < checkpoints.LARGE_BYTES
-    wanted &= abs(view(g.lineage).take(tasks)) >= WORTH_TASKS * checkpoints.nominal_cost(s, g)
-    tasks = bulk.distinct(tasks[wanted])
-    if g.copies:
-        listed = np.fromiter(map(g.copies.__contains__, tasks.tolist()), bool, len(tasks))
-        for task in tasks[listed].tolist():
-            replicas.protect(s, g, task)
-        tasks = tasks[~listed]
-    return tasks
-
-
 def _order(s: SchedulerState, g: Graph, holder: Worker, tasks: list[int]) -> None:
-    index = bulk.ints(tasks)
-    size = int(view(g.size).take(index).sum()) + BOOKKEEPING_BYTES * len(tasks)
-    target = replicas.choose_target(s, holder, size)
-    if target is None or target.memory + size > target.memory_limit // 2:
+    if listed := g.copies.keys() & tasks:
+        for task in sorted(listed - g.protected):
+            replicas.protect(s, g, task)
+        tasks = [task for task in tasks if task not in listed]
+        if not tasks:
+            return
+    sizes = [g.size[task] for task in tasks]
+    target = replicas.choose_target(s, holder, sum(sizes))
+    if target is None:
+        g.newer.fromlist(tasks)
         return
-    target.memory += size  # until it next tells us
-    view(g.backup)[index] = -target.id
+    for task in tasks:
+        g.backup[task] = -target.id
     g.backed_up = True
     s.counters["backups ordered"] += len(tasks)
-    _replicate(s, g, target, tasks, holder.id, surplus=True)
-
-
-def _replicate(
-    s: SchedulerState, g: Graph, w: Worker, tasks: list[int], source: int, surplus: bool
-) -> None:
-    index = bulk.ints(tasks)
-    names, sizes = (view(column).take(index).tolist() for column in (g.assignment, g.size))
-    s.introduce(w, g)
-    s.outbox(w.id).append(Replicate(g.id, tasks, names, [source] * len(tasks), sizes, surplus))
+    s.introduce(target, g)
+    names = [g.assignment[task] for task in tasks]
+    s.outbox(target.id).append(Replicate(g.id, tasks, names, [holder.id] * len(tasks), sizes, False))
 
 
 def mend(s: SchedulerState, g: Graph, start: int, stop: int) -> int:
@@ -107,14 +106,14 @@ def mend(s: SchedulerState, g: Graph, start: int, stop: int) -> int:
     holder_leaving, backup_leaving = leaving.take(holder.take(tasks)), leaving.take(abs(backups))
     bereft = tasks[backup_leaving > holder_leaving]
     promoted = tasks[(holder_leaving > backup_leaving) & (backups > 0)]
+    if not len(bereft) + len(promoted):
+        return 0
 
+    s.counters["backups promoted"] += len(promoted)
     replicas.release_backups(s, g, bereft)
     for worker, names in bulk.grouped(holder.take(promoted), view(g.assignment).take(promoted)):
         s.release(worker, g, names)
     holder[promoted] = backup.take(promoted)
     backup[promoted] = 0
-    for worker, batch in bulk.grouped(holder.take(promoted), promoted):
-        _replicate(s, g, s.workers[worker], batch, worker, surplus=False)
-        s.counters["backups promoted"] += len(batch)
     g.exposed.fromlist(bereft.tolist() + promoted.tolist())
     return len(bereft) + len(promoted)

@@ -123,7 +123,11 @@ def _take(s: SchedulerState, g: Graph, task: int, threshold: int) -> None:
             return
         g.churned_bytes += size
     s.counters["checkpoints"] += 1
-    replicas.protect(s, g, task)
+    if g.bulky:
+        replicas.protect(s, g, task)
+    else:
+        g.exposed.append(task)
+        s.repairing[g.id] = g
     # Only large ones are worth looking for. Small ones leave by age.
     if g.bulky and (nearest := _superseded(s, g, task)):
         g.behind[task] = nearest

@@ -87,6 +87,10 @@ def by_numpy(s: SchedulerState, g: Graph, results: Results) -> Counted:
     missing = view(g.missing)
     np.subtract.at(missing, readers, np.int32(1))
     woken = (missing.take(readers) <= 0).nonzero()[0]
+    if g.damaged:
+        # A value that is remade has readers that ran long ago. A review would revive the lost ones.
+        states = state.take(readers.take(woken))
+        woken = woken[(states == WAITING) | (states == AHEAD)]
     if len(woken) > 4 * s.settings.slice_size:
         # Too many for one step: wake them through the sliced reviews, lowest first.
         g.reviews.frombytes(readers.take(woken)[::-1].astype("i4").tobytes())

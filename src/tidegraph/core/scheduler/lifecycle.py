@@ -232,8 +232,9 @@ def _announce(s: SchedulerState, g: Graph) -> None:
 
 
 def _remove(s: SchedulerState, g: Graph) -> None:
-    for table in (s.graphs, s.admitting, s.building, s.repairing, s.runnable, s.detached):
+    for table in (s.graphs, s.admitting, s.building, s.repairing, s.lapsing, s.runnable):
         table.pop(g.id, None)
+    s.detached.pop(g.id, None)
     if g.admitted:
         s.footprint -= g.footprint
     s.admission_due = True

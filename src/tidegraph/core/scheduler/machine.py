@@ -176,6 +176,8 @@ class SchedulerCore(SchedulerState):
         if self.blank_orders:
             orders.complete_all(self)
         dispatch.balance(self)
+        if self.lapsing and self.idle and self.budget > 0:
+            repair.revive_lapsed(self)
 
     def _repair_some(self) -> None:
         budget = self.settings.slice_size

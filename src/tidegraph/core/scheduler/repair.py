@@ -40,12 +40,12 @@ def work_off(s: SchedulerState, g: Graph, budget: int) -> int:
             budget -= _roll_back_some(s, g, budget)
         elif g.sweep_cursor >= 0:
             budget -= _sweep(s, g, budget)
+        elif g.exposed:  # quick, and reviews may never run out
+            budget -= backups.order_some(s, g, budget)
         elif g.reviews:
             task = g.reviews.pop()
             review(s, g, task)
             budget -= 1 + (g.input_start[task + 1] - g.input_start[task]) // _EDGES_PER_UNIT
-        elif g.exposed:
-            budget -= backups.order_some(s, g, budget)
         else:
             break
     return budget
@@ -65,7 +65,7 @@ def _sweep(s: SchedulerState, g: Graph, budget: int) -> int:
     mended = backups.mend(s, g, start, stop) if g.backed_up else 0
     found: Ints = view(s.leaving).take(view(g.holder)[start:stop]).nonzero()[0] + start
     count = len(found)
-    if count > s.settings.wide and not g.bulky:
+    if count and len(g.state) > s.settings.wide and not g.bulky:
         found = _let_lapse(s, g, found)
     g.reviews.frombytes(found[::-1].astype("i4").tobytes())
     g.sweep_cursor = stop
@@ -93,7 +93,6 @@ def _let_lapse(s: SchedulerState, g: Graph, found: Ints) -> Ints:
     lapsing &= view(g.backup).take(found) <= 0
     if g.copies:
         lapsing &= ~np.fromiter(map(g.copies.__contains__, found.tolist()), bool, len(found))
-    lapsing[: s.settings.wide] = False  # the lowest are wanted soonest
     workers, counts = np.unique(holders[lapsing], return_counts=True)
     for worker, count in zip(workers.tolist(), counts.tolist(), strict=True):
         s.record_loss(worker, values=count)
@@ -102,7 +101,20 @@ def _let_lapse(s: SchedulerState, g: Graph, found: Ints) -> Ints:
     lapsed = found[lapsing].tolist()
     replicas.discard(s, g, lapsed)
     g.lapsed.fromlist(lapsed)
+    s.lapsing[g.id] = g
     return found.compress(~lapsing)
+
+
+def revive_lapsed(s: SchedulerState) -> None:
+    """Slots are idle, so remaking a lapsed value now costs nothing, and saves a wait later."""
+    for g in list(s.lapsing.values()):
+        if not g.lapsed:
+            del s.lapsing[g.id]
+        elif not (g.unassigned() or g.needs_repair):
+            s.counters["lapsed values revived"] += min(len(g.lapsed), s.settings.wide)
+            g.reviews += g.lapsed[: s.settings.wide][::-1]
+            del g.lapsed[: s.settings.wide]
+            s.repairing[g.id] = g
 
 
 def review(s: SchedulerState, g: Graph, task: int) -> None:
@@ -136,6 +148,8 @@ def _check_inputs(s: SchedulerState, g: Graph, task: int) -> None:
         if state[x] == DONE and holder[x] not in s.workers:
             review(s, g, x)
         if state[x] == DONE:
+            if g.backup[x] and not responsive[holder[x]]:
+                replicas.list_backup(g, x)
             silent = silent or not replicas.sources(s, g, x)
         else:
             missing += 1

@@ -172,7 +172,7 @@ def tend(s: SchedulerState, g: Graph, task: int) -> bool:
 
 def _order_copy(s: SchedulerState, g: Graph, task: int) -> None:
     holder = s.workers[g.holder[task]]
-    target = choose_target(s, holder, g.size[task]) if s.responsive[holder.id] else None
+    target = choose_target(s, holder, g.size[task])
     if target is None:
         g.unprotected.append(task)
         return
@@ -183,6 +183,8 @@ def _order_copy(s: SchedulerState, g: Graph, task: int) -> None:
 
 def choose_target(s: SchedulerState, holder: Worker, size: int) -> Worker | None:
     """Go round the workers, preferring another machine and then memory to spare."""
+    if not s.responsive[holder.id]:
+        return None
     holder.buddy_bytes -= max(size, _LEAST_BYTES)
     if holder.buddy_bytes >= 0 and holder.buddy in s.accepting:
         return s.accepting[holder.buddy]

@@ -113,6 +113,7 @@ def _remove_copy(s: SchedulerState, g: Graph, task: int, worker: int) -> None:
     if abs(g.backup[task]) == worker:
         g.backup[task] = NO_WORKER
         s.release(worker, g, [g.assignment[task]])
+        g.newer.append(task)
         return
     if g.backup[task]:
         replicas.list_backup(g, task)

@@ -119,6 +119,7 @@ class SchedulerState:
         self.admitting: dict[int, Graph] = {}
         self.building: dict[int, Graph] = {}
         self.repairing: dict[int, Graph] = {}
+        self.lapsing: dict[int, Graph] = {}
         self.runnable: dict[int, Graph] = {}
         self.changed: dict[int, Graph] = {}  # may be complete, failed or closed
 

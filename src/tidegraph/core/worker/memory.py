@@ -41,7 +41,6 @@ SWOLLEN_ABOVE: Final = 0.5  # all executors together
 SPILL_BATCH: Final = 1 / 16
 
 MAX_SPILLS: Final = 2
-MOST_DROPPED: Final = 4096  # in one step, so that the report cannot stall the scheduler
 PAUSE_AFTER: Final = 1.0
 SPILL_RETRY: Final = 2.0
 INSPECTION: Final = 0.75  # long enough for the driver to take another sample
@@ -95,9 +94,7 @@ def _make_room(w: WorkerState) -> None:
 
     unused = []
     for value in w.surplus.values():
-        if excess <= 0 or len(unused) >= MOST_DROPPED:
-            break
-        if value.state == MEMORY and not value.readers:
+        if excess > 0 and value.state == MEMORY and not value.readers:
             unused.append(value)
             excess -= value.size
     if unused:
