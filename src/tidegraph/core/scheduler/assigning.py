@@ -26,11 +26,8 @@ from tidegraph.protocol.control import Assign
 from tidegraph.protocol.names import AT_MOST_ONCE
 
 VICTIMS_TRIED: Final = 4
-QUICK_MICROS: Final = 500  # for slower tasks, a round trip matters less than an even spread
 _EDGES_PER_UNIT: Final = 16
-_MESSAGE_MICROS: Final = (
-    1000  # billed for each, or a graph of tiny messages would hog the scheduler
-)
+_MESSAGE_MICROS: Final = 1000  # billed for each, or tiny messages would hog the scheduler
 _MESSAGE_UNITS: Final = 12  # building and sending an ``Assign`` costs as much as this many tasks
 
 
@@ -219,7 +216,7 @@ class Filling:
             return False
         if self.careful and (self._must_wait(task) or not self._inputs_usable(task)):
             return False
-        if g.bulky and placement.best_holder(s, g, task, me) != me:
+        if not g.quick and placement.best_holder(s, g, task, me) != me:
             return False
         g.missing[task] = unmade
         return True
@@ -272,11 +269,6 @@ class Filling:
         fairness.charge(s, g, self.micros + _MESSAGE_MICROS)
 
 
-def is_quick(g: Graph) -> bool:
-    """Whether a message about a task costs more than running it anywhere."""
-    return not g.bulky and 0 < g.typical <= QUICK_MICROS
-
-
 def fill(s: SchedulerState, w: Worker, g: Graph, limit: int) -> int:
     """Assign up to ``limit`` ready tasks and their followers. Returns how many in all."""
     filling = Filling(s, w, g)
@@ -302,8 +294,7 @@ def fill(s: SchedulerState, w: Worker, g: Graph, limit: int) -> int:
             limit -= filling.take(None, roots_end, limit)
     if local is not None and not local:
         del g.local[w.id]
-    quick = is_quick(g)
-    if quick and s.crowded:
+    if g.quick and s.crowded:
         _gather(filling, limit)
     elif (
         limit > 0 and g.local and (not filling.tasks or len(filling.tasks) < w.slots - w.load.runs)
@@ -311,7 +302,7 @@ def fill(s: SchedulerState, w: Worker, g: Graph, limit: int) -> int:
         _steal(filling, limit)
     if filling.tasks:
         scarce = g.unassigned() < s.slots * s.runs_per_slot // 4
-        if scarce and quick:
+        if scarce and g.quick:
             filling.take_readers()
         filling.send()
     return len(filling.tasks)

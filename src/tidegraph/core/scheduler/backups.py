@@ -29,6 +29,7 @@ from tidegraph.protocol.names import NO_WORKER
 WORTH_TASKS: Final = 3
 MEMORY_SHARE: Final = 0.3  # doubled, this much in use would be about to spill
 _ORDERS_PER_BULK: Final = 8  # a message is worth sending for this fraction of ``bulk`` values
+_BOOKKEEPING_BYTES: Final = 512  # what a worker spends on any value, besides its size
 _VALUES_PER_UNIT: Final = 4
 _MESSAGE_UNITS: Final = 8
 
@@ -82,7 +83,7 @@ def _order(s: SchedulerState, g: Graph, holder: Worker, tasks: list[int]) -> Non
         if not tasks:
             return
     sizes = [g.size[task] for task in tasks]
-    target = replicas.choose_target(s, holder, sum(sizes))
+    target = replicas.choose_target(s, holder, sum(sizes) + _BOOKKEEPING_BYTES * len(tasks))
     if target is None:
         g.newer.fromlist(tasks)
         return
@@ -92,7 +93,9 @@ def _order(s: SchedulerState, g: Graph, holder: Worker, tasks: list[int]) -> Non
     s.counters["backups ordered"] += len(tasks)
     s.introduce(target, g)
     names = [g.assignment[task] for task in tasks]
-    s.outbox(target.id).append(Replicate(g.id, tasks, names, [holder.id] * len(tasks), sizes, False))
+    s.outbox(target.id).append(
+        Replicate(g.id, tasks, names, [holder.id] * len(tasks), sizes, False)
+    )
 
 
 def mend(s: SchedulerState, g: Graph, start: int, stop: int) -> int:

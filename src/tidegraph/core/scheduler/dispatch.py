@@ -8,7 +8,7 @@ round stops at the first for which there is nothing.
 from typing import Final
 
 from tidegraph.core.scheduler import fairness
-from tidegraph.core.scheduler.assigning import fill, is_quick
+from tidegraph.core.scheduler.assigning import fill
 from tidegraph.core.scheduler.state import NEVER, SchedulerState, Worker
 from tidegraph.protocol.control import Retract
 
@@ -54,7 +54,7 @@ def _is_crowded(s: SchedulerState) -> bool:
     crowd = max(s.settings.crowd, s.slots // SLOTS_PER_GRAPH)
     if len(s.graphs) < crowd:
         return False
-    return sum([is_quick(g) for g in s.graphs.values() if g.outputs_left]) >= crowd
+    return sum([g.quick for g in s.graphs.values() if g.outputs_left]) >= crowd
 
 
 def _serve_in_turn(s: SchedulerState, workers: dict[int, Worker], sharing: bool) -> None:
@@ -75,7 +75,7 @@ def _serve(s: SchedulerState, w: Worker, sharing: bool) -> bool:
         if not g.halted and g.failure is None:
             limit = g.unassigned()
             # With a graph for every few workers, dividing quick tasks only multiplies messages.
-            if sharing and not (s.crowded and is_quick(g)):
+            if sharing and not (s.crowded and g.quick):
                 limit = -(-limit // len(s.idle)) if w.id in s.idle else limit // (len(s.idle) + 1)
             if (limit or w.id in g.tips) and fill(s, w, g, limit):
                 served = True

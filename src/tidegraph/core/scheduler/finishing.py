@@ -6,6 +6,7 @@ from itertools import filterfalse
 from typing import Final
 
 from tidegraph.core.scheduler import (
+    bands,
     checkpoints,
     counting,
     fairness,
@@ -28,6 +29,7 @@ from tidegraph.protocol.names import (
 
 BULKY_BYTES: Final = 32 << 10
 OVERHEAD_MICROS: Final = 20  # what a task costs its worker besides the user's function
+QUICK_MICROS: Final = 500  # for slower tasks, a round trip matters less than an even spread
 LONGEST_MICROS: Final = 1 << 29
 # After its first mismatch a value is pinned and replicated, so it takes this many losses of
 # both copies to fail a graph.
@@ -90,6 +92,9 @@ def _account(s: SchedulerState, g: Graph, results: Results, caught_up: list[int]
         cost = min(micros[index] + OVERHEAD_MICROS, LONGEST_MICROS)
         kind = group[tasks[index]]
         g.typical = estimates[kind] = (cost + (estimates[kind] or cost)) >> 1
+    g.quick = not g.bulky and g.typical <= QUICK_MICROS
+    if not (g.band_slots or g.quick or g.bulky):
+        bands.cut(s, g)
 
 
 def _see_to_unusual(
@@ -163,7 +168,7 @@ def _on_changed_value(s: SchedulerState, g: Graph, task: int) -> None:
 
 
 def _enqueue(s: SchedulerState, g: Graph, worker: int, ready: list[int]) -> None:
-    if g.bulky or g.needs_memory or worker not in s.accepting:
+    if g.bulky or bands.apply_to(s, g) or g.needs_memory or worker not in s.accepting:
         for task in ready:
             placement.enqueue(s, g, task, placement.best_holder(s, g, task, worker))
         return

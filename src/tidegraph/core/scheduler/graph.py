@@ -73,7 +73,7 @@ TASK_TABLE: Final = Table(
     },
 )
 
-BYTES_PER_TASK: Final = 76
+BYTES_PER_TASK: Final = 84
 BYTES_PER_EDGE: Final = 8
 
 
@@ -158,6 +158,9 @@ class Graph:
         self.clock = 0.0
         self.held_bytes = 0
         self.bulky = False  # has made a value worth following
+        self.home = array("i")  # see ``bands``
+        self.band_slots = 0  # the cluster's, when it was cut; -1 if it is not of the kind
+        self.quick = False  # a message about a task costs more than running it anywhere
 
         # Replicas, by task and then worker; true once confirmed. The main copy is not listed.
         self.copies: dict[int, dict[int, bool]] = {}

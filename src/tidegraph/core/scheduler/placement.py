@@ -3,7 +3,7 @@
 from heapq import heappush
 from typing import Final
 
-from tidegraph.core.scheduler import imports, replicas
+from tidegraph.core.scheduler import bands, imports, replicas
 from tidegraph.core.scheduler.graph import (
     DONE,
     Graph,
@@ -15,6 +15,7 @@ from tidegraph.protocol.names import NO_WORKER
 LOCAL_RATE: Final = 2000
 NETWORK_RATE: Final = 200
 _FEW_INPUTS: Final = 4
+_PATIENCE_TASKS: Final = 8  # how much longer a queue must be for a busy worker to take from it
 
 
 def inputs_to_weigh(s: SchedulerState, g: Graph, task: int) -> list[tuple[Graph, int]]:
@@ -27,9 +28,9 @@ def inputs_to_weigh(s: SchedulerState, g: Graph, task: int) -> list[tuple[Graph,
 
 
 def best_holder(s: SchedulerState, g: Graph, task: int, default: int) -> int:
-    """The worker with the most bytes of a task's inputs, where that matters."""
+    """The worker with the most bytes of a task's inputs, or its band, where that matters."""
     if not g.bulky:
-        return default
+        return bands.home_for(s, g, task, default) if bands.apply_to(s, g) else default
     if g.copies and (worker := _partners_holder(g, task)):
         return worker
     weights: dict[int, float] = {}
@@ -82,6 +83,8 @@ def worth_moving(s: SchedulerState, w: Worker, g: Graph, victim: int, heap: list
     wait = queued / other.slots + (s.now - other.progress_at) * 1e6
     if w.id not in s.idle:
         wait -= s.window(w) / w.slots + w.load.micros / w.slots
+        if bands.apply_to(s, g):  # its own band will probably keep it busy
+            wait -= _PATIENCE_TASKS * g.typical
     if wait < 0 or not g.bulky:
         return wait >= 0
     extra = sum(

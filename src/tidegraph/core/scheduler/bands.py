@@ -1,0 +1,49 @@
+"""Keeping each part of a deep grid of slow tasks on one worker.
+
+If a task followed whichever input came last, a grid's columns would wander, and every worker would
+come to need a connection to every other. So a graph that is deep and has few roots is cut into
+bands: neighbouring roots get the same *home*, and a task inherits the home of most of its inputs.
+A home is only first refusal. A task that is stolen keeps it, or each theft would leave the bands
+more ragged.
+"""
+
+from array import array
+from typing import Final
+
+import numpy as np
+
+from tidegraph.core.scheduler.bulk import view
+from tidegraph.core.scheduler.graph import Graph
+from tidegraph.core.scheduler.state import SchedulerState
+
+ROOTS_PER_SLOT: Final = range(2, 65)
+LEAST_DEPTH: Final = 8
+VOTERS: Final = range(3, 28)  # inputs, up to a neighbourhood in three dimensions
+MOST_GROWTH: Final = 1.25  # workers that join later have no band, and can only steal
+
+
+def cut(s: SchedulerState, g: Graph) -> None:
+    """Give the roots their homes, if the graph is of the kind."""
+    g.band_slots = -1
+    count = len(g.roots)
+    if s.slots and count // s.slots in ROOTS_PER_SLOT and len(g.state) >= LEAST_DEPTH * count:
+        s.counters["graphs cut into bands"] += 1
+        g.band_slots = s.slots
+        g.home = array("i", [0]) * len(g.state)
+        slots = np.repeat(list(s.accepting), [w.slots for w in s.accepting.values()])
+        view(g.home)[view(g.roots)] = slots[np.arange(count) * s.slots // count]
+
+
+def apply_to(s: SchedulerState, g: Graph) -> bool:
+    return not (g.quick or g.bulky) and 0 < s.slots <= MOST_GROWTH * g.band_slots
+
+
+def home_for(s: SchedulerState, g: Graph, task: int, default: int) -> int:
+    """The home of most of a task's inputs, or else of the middle one."""
+    start, end = g.input_start[task], g.input_start[task + 1]
+    if end - start not in VOTERS:
+        return default
+    home, accepting = g.home, s.accepting
+    votes = [home[x] if home[x] in accepting else g.holder[x] for x in sorted(g.inputs[start:end])]
+    home[task] = max([votes[len(votes) // 2], *votes], key=votes.count)
+    return home[task] or default
