@@ -126,6 +126,7 @@ def night(
             seconds = time.time() - began
         _, peak = resident_bytes(cluster.scheduler_pid)
         stall = longest_stall_ms(cluster.cluster_file)
+        counters = status(cluster.cluster_file)["counters"]
         runs = [read_trace(trace) for trace in traces]
 
     spans = [(min(run.start for run in each), max(run.end for run in each)) for each in runs]
@@ -134,6 +135,7 @@ def night(
     running = _fewest_running(spans, first + quarter, last - quarter)
     yield figure("tasks, every answer right", total)
     yield figure("workers killed", saboteur.struck)
+    yield figure("tasks recomputed", counters.get("tasks recomputed", 0))
     yield figure("seconds", seconds, "<=", 3600)
     yield figure("tasks/s", total / seconds)
     yield figure("scheduler's peak, GB", peak / 1e9, "<=", 16)

@@ -29,4 +29,4 @@ def test_a_checkpoint_outlives_readers_that_finish_in_its_own_batch(bulk):
                     report = control.Finished(name, order.tasks, names, ones, ones, ones)
                     stimuli.append(io.FromWorker(sent.worker, [report]))
     assert len(g.checkpoints) > 1
-    assert all(g.state[task] == DONE and g.copies[task] for task in g.checkpoints)
+    assert all(g.state[task] == DONE and g.backup[task] for task in g.checkpoints)

@@ -59,7 +59,8 @@ def age(s: SchedulerState, g: Graph) -> None:
 def _unbacked(g: Graph, candidates: "array[int]") -> Ints:
     tasks = np.array(candidates, np.intp)
     tasks = tasks[view(g.state).take(tasks) == DONE]
-    return tasks[(view(g.holder).take(tasks) != NO_WORKER) & (view(g.backup).take(tasks) == 0)]
+    held = view(g.holder).take(tasks) != NO_WORKER
+    return tasks.compress(held & (view(g.backup).take(tasks) == 0))
 
 
 def order_some(s: SchedulerState, g: Graph, budget: int) -> int:

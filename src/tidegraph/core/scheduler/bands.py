@@ -45,5 +45,8 @@ def home_for(s: SchedulerState, g: Graph, task: int, default: int) -> int:
         return default
     home, accepting = g.home, s.accepting
     votes = [home[x] if home[x] in accepting else g.holder[x] for x in sorted(g.inputs[start:end])]
-    home[task] = max([votes[len(votes) // 2], *votes], key=votes.count)
-    return home[task] or default
+    winner = votes[len(votes) // 2]
+    if 2 * votes.count(winner) < len(votes):
+        winner = max([winner, *votes], key=votes.count)
+    home[task] = winner
+    return winner or default

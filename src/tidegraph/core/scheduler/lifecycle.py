@@ -8,7 +8,7 @@ from tidegraph.core.scheduler import imports, ingest
 from tidegraph.core.scheduler.bulk import view
 from tidegraph.core.scheduler.graph import Graph, User
 from tidegraph.core.scheduler.ingest import MalformedError, require
-from tidegraph.core.scheduler.state import Client, Detached, SchedulerState
+from tidegraph.core.scheduler.state import PROMPT_SECONDS, Client, Detached, SchedulerState
 from tidegraph.protocol.control import DropGraph
 from tidegraph.protocol.jobs import (
     Admitted,
@@ -78,11 +78,18 @@ def on_submit(s: SchedulerState, client: Client, submit: Submit) -> None:
         source.importers[g.id] = g
         pairs = zip(listed.tasks, listed.source_tasks, strict=True)
         g.imports.update((task, (source, output)) for task, output in pairs)
-    if submit.tasks + submit.edges <= SMALL_GRAPH:
+    if _is_small(g):
         _admit(s, g)
+        if any(other.outputs_left and not _is_small(other) for other in s.graphs.values()):
+            s.prompt_until = s.now + PROMPT_SECONDS
+            s.size_windows()
     else:
         s.admitting[g.id] = g
         s.admission_due = True
+
+
+def _is_small(g: Graph) -> bool:
+    return g.submit.tasks + g.submit.edges <= SMALL_GRAPH
 
 
 def _admit(s: SchedulerState, g: Graph) -> None:

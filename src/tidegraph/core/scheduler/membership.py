@@ -7,15 +7,7 @@ scheduler was stalled, that is one tick, so its own pauses never kill a worker.
 from typing import Final
 
 from tidegraph.core.scheduler import backups, repair, setbacks
-from tidegraph.core.scheduler.state import (
-    CLUSTER_RUNS,
-    MAX_RUNS_PER_SLOT,
-    MIN_RUNS_PER_SLOT,
-    WINDOW_MICROS,
-    WINDOW_MICROS_PER_SLOT,
-    SchedulerState,
-    Worker,
-)
+from tidegraph.core.scheduler.state import SchedulerState, Worker
 from tidegraph.protocol.control import Grant, PeersGone, Ping, Pong, Status, StatusChanged
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.scheduler_io import Dismiss, LinkChanged, Probe, WorkerJoined
@@ -61,9 +53,7 @@ def _reassess(s: SchedulerState, w: Worker) -> None:
             del s.accepting[w.id]
             for g in s.runnable.values():
                 g.tips.pop(w.id, None)
-        s.window_micros = max(WINDOW_MICROS, WINDOW_MICROS_PER_SLOT * s.slots)
-        share = CLUSTER_RUNS // max(1, s.slots)
-        s.runs_per_slot = max(MIN_RUNS_PER_SLOT, min(MAX_RUNS_PER_SLOT, share))
+        s.size_windows()
     s.classify(w)
 
 
@@ -140,6 +130,7 @@ def broadcast_deaths(s: SchedulerState) -> None:
 
 
 def tick(s: SchedulerState) -> None:
+    s.size_windows()
     for w in list(s.workers.values()):
         w.silent_ticks += 1
         # The first tick may come just after the worker spoke, so it does not count.

@@ -32,6 +32,9 @@ WINDOW_MICROS_PER_SLOT: Final = 400
 # Unfinished assignments in the whole cluster bound how many reports can queue at the scheduler,
 # and so how long a small graph's report waits its turn.
 CLUSTER_RUNS: Final = 20_000
+# While small graphs come among large ones, that wait matters more than the last bit of throughput.
+PROMPT_CLUSTER_RUNS: Final = 3000
+PROMPT_SECONDS: Final = 60.0
 MIN_RUNS_PER_SLOT: Final = 32
 MAX_RUNS_PER_SLOT: Final = 1024
 
@@ -99,6 +102,7 @@ class SchedulerState:
         self.memory_limit = 0  # likewise
         self.window_micros = WINDOW_MICROS
         self.runs_per_slot = MAX_RUNS_PER_SLOT
+        self.prompt_until = -NEVER
         # Accepting workers by load, and those whose load or local queue changed in this step.
         self.idle: dict[int, Worker] = {}
         self.roomy: dict[int, Worker] = {}
@@ -215,6 +219,12 @@ class SchedulerState:
             or load.runs < 2 * w.slots
             or (2 * load.micros <= self.window(w) and 2 * load.runs <= self.runs_per_slot * w.slots)
         )
+
+    def size_windows(self) -> None:
+        self.window_micros = max(WINDOW_MICROS, WINDOW_MICROS_PER_SLOT * self.slots)
+        runs = PROMPT_CLUSTER_RUNS if self.now < self.prompt_until else CLUSTER_RUNS
+        share = runs // max(1, self.slots)
+        self.runs_per_slot = max(MIN_RUNS_PER_SLOT, min(MAX_RUNS_PER_SLOT, share))
 
     def window(self, w: Worker) -> int:
         return max(self.window_micros, w.round_trips) * w.slots
