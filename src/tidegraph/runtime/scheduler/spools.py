@@ -86,12 +86,18 @@ class RecipeSpool:
         return pieces
 
     def _read_few(self, tasks: list[int]) -> list[bytes]:
-        bounds, read = self._bounds, self.spool.read
-        start, end = bounds[min(tasks)], bounds[max(tasks) + 1]
-        if end - start > _READ_WORTH * len(tasks):
-            return [read(bounds[t], bounds[t + 1]) for t in tasks]
-        span = read(start, end)
-        return [span[bounds[t] - start : bounds[t + 1] - start] for t in tasks]
+        """Tasks mostly come in ascending runs, so each read looks a little ahead."""
+        bounds, spool = self._bounds, self.spool
+        recipes: list[bytes] = []
+        span, left, right = b"", 0, 0
+        for task in tasks:
+            start, end = bounds[task], bounds[task + 1]
+            if start < left or end > right:
+                ahead = bounds[min(task + len(tasks) - len(recipes), self._count)]
+                left, right = start, max(end, min(ahead, start + _READ_WORTH))
+                span = spool.read(left, right)
+            recipes.append(span[start - left : end - left])
+        return recipes
 
     def _gather(self, tasks: list[int]) -> list[bytes]:
         """Even scattered tasks mostly lie in clusters, and each cluster takes one read."""

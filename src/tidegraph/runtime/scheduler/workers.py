@@ -65,6 +65,12 @@ def check_worker(principal: Principal, hello: WorkerHello) -> None:
         raise Rejected(str(error)) from None
 
 
+def _tasks_in(report: WorkerMessage) -> int:
+    if isinstance(report, Unreachable):
+        return sum(len(returned.tasks) for returned in report.returned)
+    return len(report.tasks) if isinstance(report, TaskReport) else 0
+
+
 class WorkerSession(Party):
     def __init__(
         self, driver: "Driver", principal: Principal, welcome: Welcome, hello: WorkerHello
@@ -81,25 +87,39 @@ class WorkerSession(Party):
     # From the worker.
 
     def received(self, payloads: list[Payload]) -> None:
+        """Consecutive ``Finished`` reports on a graph become the one that it might have sent.
+
+        That is cheaper to log and to check, and frees their parts while they are still in cache.
+        """
         inbox, counts = self.driver.inbox, self.driver.received
         reports: list[WorkerMessage] = []
+        joined: Finished | None = None  # the last of the reports, if it is one
         cost = 0
         for payload in payloads:
             for message in decode(_decoder, payload):
                 kind = type(message)
                 counts[kind] += 1
-                if kind is Finished or isinstance(message, TaskReport):
+                if kind is Finished:
                     cost += len(message.tasks)
-                elif kind is Unreachable:
-                    cost += sum(len(returned.tasks) for returned in message.returned)
-                elif kind not in _FOR_CORE:
+                    if joined is not None and joined.graph == message.graph:
+                        joined.tasks += message.tasks
+                        joined.assignments += message.assignments
+                        joined.sizes += message.sizes
+                        joined.fingerprints += message.fingerprints
+                        joined.micros += message.micros
+                        continue
+                    joined = message
+                elif kind in _FOR_CORE:
+                    cost += _tasks_in(message)
+                    joined = None
+                else:
                     self._handle(message)
                     continue
                 reports.append(message)
                 cost += MESSAGE_COST
             if cost >= _JOINED_COST:
                 inbox.post(FromWorker(self.id, reports), cost)
-                reports, cost = [], 0
+                reports, joined, cost = [], None, 0
         if reports:
             inbox.post(FromWorker(self.id, reports), cost)
 
