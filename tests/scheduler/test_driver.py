@@ -1,6 +1,7 @@
 """The scheduler's driver, with its real core, seen from the other end of its streams."""
 
 import asyncio
+import os
 import random
 
 import msgspec
@@ -139,6 +140,20 @@ async def test_a_spool_that_fits_neither_on_disk_nor_in_memory_fails_only_its_gr
         await client.submit(recipes(1000, 1000))
         assert (await client.first(GraphFailed)).ending is Ending.NO_SPACE
         assert await client.result(await client.submit([b"small"])) == [b"small"]
+
+
+@on_loop
+async def test_recipes_that_have_left_the_page_cache_still_precede_their_assignments(tmp_path):
+    async with running(tmp_path, spool_dir=tmp_path) as (driver, crowd):
+        client, sent = await crowd.client(), recipes(5000, 1000)
+        graph = await client.submit(sent)
+        await until(lambda: driver.status().driver.spooled == 5_000_000 and not driver.disk.backlog)
+        file = driver.graphs.get(graph).recipes.spool.file
+        os.fsync(file)
+        os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
+        await crowd.worker()
+        await crowd.worker()
+        assert await client.result(graph) == sent
 
 
 @on_loop

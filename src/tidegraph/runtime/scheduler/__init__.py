@@ -5,6 +5,7 @@
 * ``workers`` and ``clients`` turn each session's messages into stimuli.
 * ``graphs``, ``spools`` and ``disk`` keep user data, which the core never sees.
 * ``inbox`` bounds the work of a turn; ``outbox`` and ``relay`` send user data on in pieces.
+* ``postponing`` and ``detour`` hold orders back: to save a system call, or to wait for the disk.
 * ``probe`` looks for proof that a worker has exited, and ``queries`` answers questions.
 * ``stalls`` times the event loop, and ``collecting`` keeps the garbage collector out of its way.
 

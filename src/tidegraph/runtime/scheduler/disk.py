@@ -11,7 +11,6 @@ a spool that grows when that memory is used up fails.
 import asyncio
 import contextlib
 import functools
-import itertools
 import logging
 import operator
 import os
@@ -22,6 +21,7 @@ import weakref
 from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Callable
+from itertools import repeat
 from pathlib import Path
 from typing import Final
 
@@ -30,7 +30,6 @@ logger = logging.getLogger(__name__)
 MEMORY_BYTES: Final = 256 << 10
 _BEHIND_BYTES = 32 << 20
 _RETRY_SECONDS = 0.5
-_TOO_SHORT = "a spool is shorter than what was written to it"
 
 
 class Disk:
@@ -109,6 +108,7 @@ class Disk:
             if spool.file < 0:
                 with tempfile.TemporaryFile(prefix="tidegraph-spool-", dir=self._folder) as file:
                     spool.file = os.dup(file.fileno())
+                spool.no_wait = _no_wait_flag(spool.file)
                 # Freeing a large file's pages is slow too.
                 weakref.finalize(spool, self._jobs.put, functools.partial(os.close, spool.file))
             for block in blocks:
@@ -129,6 +129,7 @@ class Spool:
     def __init__(self, disk: Disk, on_failure: Callable[[OSError], None]) -> None:
         self.size = 0
         self.file = -1
+        self.no_wait = 0
         self.failed = False
         self.on_disk = 0  # what follows is in the blocks, the last of which is still growing
         self._disk = disk
@@ -182,29 +183,57 @@ class Spool:
             self._disk.forget(self)  # its memory is about to be freed, so no other need fail
             self._on_failure(refusal)
 
-    def read(self, start: int, end: int) -> bytes:
+    def read(self, start: int, end: int, wait: bool = True) -> bytes:
+        """Unless it may ``wait`` for the disk, it raises ``BlockingIOError`` instead."""
         if end <= self.on_disk:
-            return self._read_file(start, end)
+            return self._read_file(start, end, wait)
         starts = self._starts
-        parts: list[bytes | bytearray] = [self._read_file(start, self.on_disk)]
+        parts: list[bytes | bytearray] = [self._read_file(start, self.on_disk, wait)]
         for index in range(max(bisect_right(starts, start) - 1, 0), bisect_left(starts, end)):
             parts.append(self._blocks[index][max(0, start - starts[index]) : end - starts[index]])
         return b"".join(parts)
 
-    def read_each(self, starts: list[int], ends: list[int]) -> list[bytes]:
-        """Like ``read``, for spans in ascending order."""
+    def read_each(self, starts: list[int], ends: list[int], wait: bool) -> bytes:
+        """Like ``read``, for spans in ascending order, which it gives end to end."""
         count = bisect_right(ends, self.on_disk) if self.on_disk else 0
-        sizes = list(map(operator.sub, ends[:count], starts))
-        parts = list(map(os.pread, itertools.repeat(self.file), sizes, starts))
-        if sum(map(len, parts)) != sum(sizes):
-            raise OSError(_TOO_SHORT)
-        parts += map(self.read, starts[count:], ends[count:])
-        return parts
+        parts = [bytearray(size) for size in map(operator.sub, ends[:count], starts)]
+        flags = 0 if wait else self.no_wait
+        got = sum(map(os.preadv, repeat(self.file), zip(parts), starts, repeat(flags)))
+        if got != sum(map(len, parts)):
+            raise _cut_short(flags)
+        return b"".join([*parts, *map(self.read, starts[count:], ends[count:], repeat(wait))])
 
-    def _read_file(self, start: int, end: int) -> bytes:
+    async def warm(self, starts: list[int], ends: list[int]) -> None:
+        """Have a thread bring these spans into the page cache."""
+
+        def read_through(on_disk: int) -> None:
+            with Path(os.devnull).open("wb") as nowhere:
+                for start, end in zip(starts, ends, strict=True):
+                    if (size := min(end, on_disk) - start) > 0:
+                        os.sendfile(nowhere.fileno(), self.file, start, size)
+
+        with contextlib.suppress(OSError):  # if the disk is at fault, the read will say so
+            await asyncio.to_thread(read_through, self.on_disk)
+
+    def _read_file(self, start: int, end: int, wait: bool) -> bytes:
         if start >= end:
             return b""
-        data = os.pread(self.file, end - start, start)
-        if len(data) != end - start:
-            raise OSError(_TOO_SHORT)
-        return data
+        data, flags = bytearray(end - start), 0 if wait else self.no_wait
+        if os.preadv(self.file, (data,), start, flags) != end - start:
+            raise _cut_short(flags)
+        return bytes(data)
+
+
+def _cut_short(no_wait: int) -> OSError:
+    if no_wait:
+        return BlockingIOError("only part of it is in the page cache")
+    return OSError("a spool is shorter than what was written to it")
+
+
+def _no_wait_flag(file: int) -> int:
+    """The flag for a read that must not wait for the disk, or 0 if its file system has none."""
+    try:
+        os.preadv(file, (bytearray(1),), 0, os.RWF_NOWAIT)
+    except (AttributeError, NotImplementedError, OSError):
+        return 0
+    return os.RWF_NOWAIT

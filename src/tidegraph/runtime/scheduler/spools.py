@@ -12,6 +12,7 @@ from itertools import pairwise
 
 import msgspec
 import numpy as np
+import numpy.typing as npt
 
 from tidegraph.net.failures import ProtocolError
 from tidegraph.protocol.wire import (
@@ -27,8 +28,11 @@ from tidegraph.protocol.wire import (
 from tidegraph.runtime.scheduler.disk import Spool
 
 _READ_WORTH = 4096  # copying this many unwanted bytes costs about as much as another read
+_SEEK_WORTH = 1 << 20  # likewise, when they must come from the disk
 _MAP_BYTES = 64 << 10
 _MANY_TASKS = 32  # enough to be worth a dozen calls of numpy
+
+_Offsets = npt.NDArray[np.int64]
 
 _encode = msgspec.msgpack.Encoder().encode
 _NO_BOUNDS = memoryview(bytes(8)).cast("q")
@@ -42,6 +46,14 @@ def _zeros(count: int) -> memoryview:
     except (OSError, OverflowError):
         raise ProtocolError("recipes came for a graph too large to be admitted") from None
     return memoryview(memory).cast("q")
+
+
+def _clusters(starts: _Offsets, ends: _Offsets, gap: int) -> tuple[_Offsets, _Offsets]:
+    """Join the spans that are no more than ``gap`` apart, and put them in order."""
+    starts, ends = np.sort(starts), np.sort(ends)
+    apart = (starts[1:] - ends[:-1] > gap).nonzero()[0]
+    lefts = np.concatenate((starts[:1], starts.take(apart + 1)))
+    return lefts, np.concatenate((ends.take(apart), ends[-1:]))
 
 
 class RecipeSpool:
@@ -71,9 +83,13 @@ class RecipeSpool:
         self._count += chunk.count
         self._bounds[first : self._count + 1] = memoryview(ends.tobytes()).cast("q")
 
-    def messages(self, first: int, tasks: list[int]) -> list[Recipes]:
-        """The recipes of ``tasks``, for assignments ``first`` onwards, in pieces of modest size."""
-        recipes = self._gather(tasks) if len(tasks) >= _MANY_TASKS else self._read_few(tasks)
+    def messages(self, first: int, tasks: list[int], wait: bool = False) -> list[Recipes]:
+        """The recipes of ``tasks``, for assignments ``first`` onwards, in pieces of modest size.
+
+        Unless it may ``wait`` for the disk, it raises ``BlockingIOError`` instead.
+        """
+        read = self._gather if len(tasks) >= _MANY_TASKS else self._read_few
+        recipes = read(tasks, wait)
         if sum(map(len, recipes)) <= PIECE_BYTES:
             return [Recipes(first, recipes)]
         pieces, size = [Recipes(first, [])], 0
@@ -85,7 +101,12 @@ class RecipeSpool:
             size += len(recipe)
         return pieces
 
-    def _read_few(self, tasks: list[int]) -> list[bytes]:
+    async def warm(self, tasks: list[int]) -> None:
+        """Bring these recipes back into the page cache, and their neighbours too."""
+        lefts, rights = _clusters(*self._spans(tasks), _SEEK_WORTH)
+        await self.spool.warm(lefts.tolist(), rights.tolist())
+
+    def _read_few(self, tasks: list[int], wait: bool) -> list[bytes]:
         """Tasks mostly come in ascending runs, so each read looks a little ahead."""
         bounds, spool = self._bounds, self.spool
         recipes: list[bytes] = []
@@ -95,19 +116,19 @@ class RecipeSpool:
             if start < left or end > right:
                 ahead = bounds[min(task + len(tasks) - len(recipes), self._count)]
                 left, right = start, max(end, min(ahead, start + _READ_WORTH))
-                span = spool.read(left, right)
+                span = spool.read(left, right, wait)
             recipes.append(span[start - left : end - left])
         return recipes
 
-    def _gather(self, tasks: list[int]) -> list[bytes]:
-        """Even scattered tasks mostly lie in clusters, and each cluster takes one read."""
+    def _spans(self, tasks: list[int]) -> tuple[_Offsets, _Offsets]:
         bounds, index = np.frombuffer(self._bounds, "q"), np.frombuffer(array("q", tasks), "q")
-        starts, ends = bounds.take(index), bounds.take(index + 1)
-        lefts, rights = np.sort(starts), np.sort(ends)
-        apart = (lefts[1:] - rights[:-1] > _READ_WORTH).nonzero()[0]
-        lefts = np.concatenate((lefts[:1], lefts.take(apart + 1)))
-        rights = np.concatenate((rights.take(apart), rights[-1:]))
-        data = b"".join(self.spool.read_each(lefts.tolist(), rights.tolist()))
+        return bounds.take(index), bounds.take(index + 1)
+
+    def _gather(self, tasks: list[int], wait: bool) -> list[bytes]:
+        """Even scattered tasks mostly lie in clusters, and each cluster takes one read."""
+        starts, ends = self._spans(tasks)
+        lefts, rights = _clusters(starts, ends, _READ_WORTH)
+        data = self.spool.read_each(lefts.tolist(), rights.tolist(), wait)
         # How far each cluster has moved, now that they are end to end.
         shifts = (rights - (rights - lefts).cumsum()).take(rights.searchsorted(ends))
         spans = zip((starts - shifts).tolist(), (ends - shifts).tolist(), strict=True)

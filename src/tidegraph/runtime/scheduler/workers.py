@@ -37,6 +37,7 @@ from tidegraph.protocol.wire import (
     WorkerHello,
     WorkerToScheduler,
 )
+from tidegraph.runtime.scheduler.detour import Detour
 from tidegraph.runtime.scheduler.inbox import MESSAGE_COST
 from tidegraph.runtime.scheduler.outbox import WINDOW, Party
 from tidegraph.runtime.scheduler.probe import Probe
@@ -83,6 +84,7 @@ class WorkerSession(Party):
         ticket, identity = driver.cluster.worker_ticket(), Identity(welcome.epoch, welcome.id)
         self._probe = Probe(hello.address, ticket, identity, lambda: self.stream.link is not None)
         self._looking: asyncio.Task[None] | None = None
+        self._detour = Detour(driver.graphs)
 
     # From the worker.
 
@@ -191,13 +193,20 @@ class WorkerSession(Party):
                 if type(message) is Assign:
                     try:
                         outgoing += data.recipes.messages(message.first, message.tasks)
+                    except BlockingIOError:
+                        self._detour.add(outgoing)
+                        self._detour.add_cold(message, data, self.send)
+                        outgoing = []
+                        continue
                     except OSError as error:
                         graphs.spool_failed(data.id, error)
                         continue
             elif type(message) is DropGraph and (data := graphs.get(message.graph)) is not None:
                 data.briefed.discard(self.id)
             outgoing.append(message)
-        if outgoing:
+        if self._detour.taken:
+            self._detour.add(outgoing)
+        elif outgoing:
             self.send(outgoing)
 
     def dismiss(self, reason: str) -> None:
