@@ -147,10 +147,10 @@ class Segments:
         for number in self._names_of.pop(graph, ()):
             self._names_until[number] = self._segment
 
-    def rotate(self, now: float, core: object, weight: int) -> None:
-        """Start a segment from the state of ``core``, unless it is too early to try."""
+    def rotate(self, now: float, core: object, weight: int) -> bool:
+        """Start a segment from the state of ``core``, unless it is too early. Says whether."""
         if now < self._retry_at or (self._chore and self._chore.is_alive()):
-            return
+            return False
         if self._snapshot_error is not None:
             error, self._snapshot_error = self._snapshot_error, None
             if self._bridged:  # so the segment was no use, and has been removed
@@ -158,26 +158,27 @@ class Segments:
                 self._give_up(now, error)
             else:
                 self._put_off(now, error)
-            return
+            return False
         # A snapshot that is larger than the steps it lets go would save no room.
         if self._holding or (self._events is not None and self.written < weight):
-            return
+            return False
         if self._steps and weight >= _HEAVY_BYTES and not self._merged:
             self._merged = True
             self._run_chore(_merge_pages)
-            return
+            return False
         self._merged = False
         try:
             self._begin_segment(now, core)
         except OSError as error:
             if self._events is not None:
                 self._put_off(now, error)
-                return
-            self._give_up(now, error)
-            self._start_chore(opened=False)
-        else:
-            self.rotate_at = math.inf
-            self._start_chore(opened=True)
+            else:
+                self._give_up(now, error)
+                self._start_chore(opened=False)
+            return False
+        self.rotate_at = math.inf
+        self._start_chore(opened=True)
+        return True
 
     def close(self) -> None:
         self._close_files(_CLOSE_SECONDS)

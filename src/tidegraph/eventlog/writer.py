@@ -88,6 +88,13 @@ class LoggedCore(Generic[_Core]):
             log.append_step(now, mark, payload)
         return instructions
 
+    def rotate_if_due(self, now: float) -> bool:
+        """Do what the next step would do first, and say whether a new segment has begun."""
+        log = self._log
+        if log is None or log.written < log.rotate_at:
+            return False
+        return log.rotate(now, self.core, self._weigh())
+
     def catch_up(self, now: float) -> None:
         """Write some of what a full disk left waiting. Each step does this too."""
         if self._log is not None:

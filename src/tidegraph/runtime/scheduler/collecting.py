@@ -1,25 +1,26 @@
-"""When the scheduler's process collects garbage."""
+"""When the scheduler's process collects garbage.
+
+Scanning the core's graphs means visiting every ready task, replica and checkpoint, which takes
+far longer than a stall may. Python's own triggers count objects, of which a graph has few, so
+they would leave whole graphs among the young for minutes. So we go by the clock.
+"""
 
 import asyncio
 import gc
 from collections.abc import Callable
 from typing import Final
 
-_DUE: Final = 100  # collections of the middle generation since the last full one
-_OVERDUE: Final = 10_000
-_LIGHT_BYTES: Final = 1 << 30
-_LOOK_SECONDS: Final = 5.0
+_YOUNG_SECONDS: Final = 1.0
+_DUE: Final = 60  # collections of the young since the last full one
+_OVERDUE: Final = 24 * 3600
+_LIGHT_BYTES: Final = 256 << 20
 
 
 async def collect_when_cheap(weigh: Callable[[], int]) -> None:
-    """Start-up's objects stay for good, and messages form no cycles: collect seldom, scan little.
-
-    A full collection visits every replica and checkpoint that the core knows of, which takes
-    longer than a stall may when it is full of graphs. So that waits until it is not.
-    """
-    gc.freeze()
-    gc.set_threshold(50_000, 10, _OVERDUE)
+    """Collect the young every second, and everything only while the core holds little."""
+    gc.freeze()  # start-up's objects stay for good
+    gc.disable()
     while True:
-        await asyncio.sleep(_LOOK_SECONDS)
-        if gc.get_count()[2] >= _DUE and weigh() < _LIGHT_BYTES:
-            gc.collect()
+        await asyncio.sleep(_YOUNG_SECONDS)
+        patience = _DUE if weigh() < _LIGHT_BYTES else _OVERDUE
+        gc.collect(2 if gc.get_count()[2] >= patience else 1)

@@ -158,6 +158,10 @@ class Driver:
         self._turn_due = False
         if self.stopped.done():
             return
+        if self._steps and self.logged.rotate_if_due(time.monotonic()):
+            # A fork is slow, and so is the step after it. Look at the sockets in between.
+            self._turn_soon()
+            return
         try:
             stimuli, actions = self.inbox.take()
             now = time.monotonic()
