@@ -4,6 +4,7 @@ A fork copies an entry for each page, which takes a fifth of a second for 9 GB o
 Linux 6.1 and later can merge pages while the process runs. Elsewhere this does nothing.
 """
 
+import contextlib
 import ctypes
 import mmap
 import sys
@@ -14,13 +15,21 @@ from typing import Final
 _COLLAPSE: Final = 25  # MADV_COLLAPSE
 _HUGE_PAGE: Final = 2 << 20
 _STRETCH: Final = 16 * _HUGE_PAGE  # each call has to win the GIL back afterwards
+_PASSES: Final = 4
 _DENSE: Final = 0.9  # merging fills in the pages that were never touched, which costs memory
 
 
 def merge() -> None:
     """Takes a second or two for each gigabyte, so call it on a thread. It changes no byte."""
-    if sys.platform != "linux":
-        return
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError):
+            # Later passes find what has been allocated meanwhile, and what the kernel had no
+            # huge page for at the time. They take no time over the rest.
+            for _ in range(_PASSES):
+                _pass()
+
+
+def _pass() -> None:
     libc = ctypes.CDLL(None)
     for start, length in _stretches():
         span = ctypes.c_void_p(start), ctypes.c_size_t(length)

@@ -164,7 +164,7 @@ class Segments:
             return False
         if self._steps and weight >= _HEAVY_BYTES and not self._merged:
             self._merged = True
-            self._run_chore(_merge_pages)
+            self._run_chore(huge_pages.merge)
             return False
         self._merged = False
         try:
@@ -328,12 +328,6 @@ class Segments:
         for suffix in suffixes:
             with contextlib.suppress(OSError):
                 segment_file(self.path, segment, suffix).unlink()
-
-
-def _merge_pages() -> None:
-    with contextlib.suppress(OSError):
-        huge_pages.merge()
-        huge_pages.merge()  # quick, and for what has been allocated meanwhile
 
 
 def _close(fd: int | None) -> None:
