@@ -7,7 +7,7 @@
 * ``inbox`` bounds the work of a turn; ``outbox`` and ``relay`` send user data on in pieces.
 * ``postponing`` and ``detour`` hold orders back: to save a system call, or to wait for the disk.
 * ``probe`` looks for proof that a worker has exited, and ``queries`` answers questions.
-* ``stalls`` times the event loop, and ``collecting`` keeps the garbage collector out of its way.
+* ``stalls`` times the event loop, and ``heap`` keeps allocation and collection out of its way.
 
 Importing this package is cheap. The core and numpy load only when a scheduler is run.
 """

@@ -25,8 +25,7 @@ from tidegraph.net.sockets import (
     split_address,
 )
 from tidegraph.net.tls import generate_certificate
-from tidegraph.runtime.scheduler import Service
-from tidegraph.runtime.scheduler.collecting import collect_when_cheap
+from tidegraph.runtime.scheduler import Service, heap
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.driver import Driver
 
@@ -44,7 +43,7 @@ def run(config: SchedulerConfig, services: Sequence[Service]) -> None:
 async def scheduler(
     config: SchedulerConfig, services: Sequence[Service] = ()
 ) -> AsyncIterator[Driver]:
-    """A scheduler on the running loop. It leaves signals and the garbage collector alone."""
+    """A scheduler on the running loop. It leaves signals and the heap alone."""
     previous = _previous_cluster(config.cluster_file)
     async with contextlib.AsyncExitStack() as stack:
         sock = stack.enter_context(_listen(config, previous))
@@ -75,7 +74,8 @@ async def _serve(config: SchedulerConfig, services: Sequence[Service]) -> None:
 async def _owning_the_process(driver: Driver) -> AsyncIterator[None]:
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, driver.stop)
-    collector = asyncio.create_task(collect_when_cheap(driver.weigh))
+    heap.map_large_blocks()
+    collector = asyncio.create_task(heap.collect_when_cheap(driver.weigh))
     try:
         yield
     finally:
