@@ -1,11 +1,17 @@
 """A graph's edges as two arrays, and the whole-graph operations on them."""
 
+from array import array
 from typing import Any, Self
 
 import numpy as np
 from numpy.typing import NDArray
 
 Indexes = NDArray[np.signedinteger[Any]]
+
+
+def as_array(column: Indexes) -> "array[int]":
+    """For a loop. It is far kinder to the cache than a list of integers, which are scattered."""
+    return array("i", column.astype(np.intc).tobytes())
 
 
 class Edges:
@@ -44,11 +50,28 @@ class Edges:
         before = np.concatenate(([0], kept.cumsum()))
         return Edges(before[self.bounds], self.inputs[kept])
 
+    def sorted_by(self, ranks: Indexes) -> "Edges":
+        """With each node's inputs in order of their edges' ranks. Gives ``self`` if they were."""
+        falls = ranks[1:] < ranks[:-1]
+        firsts = self.bounds[1:-1]
+        falls[firsts[(firsts > 0) & (firsts < len(ranks))] - 1] = False
+        if not falls.any():
+            return self
+        order = ((self.readers() << 32) + ranks).argsort(kind="stable")
+        return Edges(self.bounds, self.inputs[order])
+
+    def of_each(self, nodes: Indexes) -> "Edges":
+        """Row ``i`` is the inputs of ``nodes[i]``."""
+        result = Edges.from_counts(self.counts[nodes], self.inputs)
+        places = (self.bounds[nodes] - result.bounds[:-1]).repeat(result.counts)
+        places += np.arange(len(places))
+        result.inputs = self.inputs[places]
+        return result
+
     def renumbered(self, nodes: Indexes) -> tuple["Edges", Indexes]:
         """The subgraph whose node ``i`` is ``nodes[i]``, and each old node's new number, or -1."""
         number = np.full(len(self), -1)
         number[nodes] = np.arange(len(nodes))
-        result = Edges.from_counts(self.counts[nodes], self.inputs)
-        shifts = (self.bounds[nodes] - result.bounds[:-1]).repeat(result.counts)
-        result.inputs = number[self.inputs[np.arange(len(shifts)) + shifts]]
+        result = self.of_each(nodes)
+        result.inputs = number[result.inputs]
         return result, number

@@ -5,35 +5,33 @@ cycles, starts the critical path early and streams a single reduction. It is poo
 value has several readers, since it leaves all but one of them for later; ``streaming`` mends that.
 """
 
-from array import array
 from collections.abc import Iterator
 from typing import Final
 
 import numpy as np
 
 from tidegraph.errors import GraphError
-from tidegraph.graph import streaming
-from tidegraph.graph.edges import Edges, Indexes
+from tidegraph.graph import streaming, unfolding
+from tidegraph.graph.edges import Edges, Indexes, as_array
 from tidegraph.graph.scan import Scan
 
 _UNSEEN, _ENTERED = 0, -1
 _TOO_SMALL_TO_MATTER: Final = 8  # tasks
+_WORTH_UNFOLDING: Final = 4096  # nodes
 
 
 def order_tasks(scan: Scan, roots: list[int]) -> tuple[Indexes, Edges, Indexes]:
     """Each task's node, the edges between tasks, and each node's task (-1 if it was culled)."""
-    order, depths = _post_order(scan, scan.edges, roots)
-    for node in scan.missing:
-        if depths[node]:
-            raise _dangling(scan, node, order)
-    if len(order) > _TOO_SMALL_TO_MATTER:
-        edges, deep_roots = _deeper_first(scan.edges, roots, depths)
-        if edges is not scan.edges or deep_roots != roots:
-            order, _ = _post_order(scan, edges, deep_roots)
-
-    nodes = np.fromiter(order, np.int64, len(order))
+    nodes = None
+    if len(scan.edges) > _WORTH_UNFOLDING and roots:
+        nodes = unfolding.post_order(scan.edges, roots)
+    if nodes is None:
+        nodes = _search(scan, roots)
     edges, number = scan.edges.renumbered(nodes)
-    if len(order) > _TOO_SMALL_TO_MATTER:
+    for node in scan.missing:
+        if number[node] >= 0:
+            raise _dangling(scan, node, nodes)
+    if len(nodes) > _TOO_SMALL_TO_MATTER:
         better = streaming.reorder(edges, thorough=scan.has_collections)
         if better is not None:
             nodes = nodes[better]
@@ -41,11 +39,24 @@ def order_tasks(scan: Scan, roots: list[int]) -> tuple[Indexes, Edges, Indexes]:
     return nodes, edges, number
 
 
+def _search(scan: Scan, roots: list[int]) -> Indexes:
+    """Once to learn the depths, and again if that did not happen to take the deeper first."""
+    order, depths = _post_order(scan, scan.edges, roots)
+    if len(order) > _TOO_SMALL_TO_MATTER:
+        depth = np.fromiter(depths, np.int32, len(depths))
+        ranks = -depth[scan.edges.inputs]
+        if len(order) < len(depths):
+            ranks *= (depth > 0).repeat(scan.edges.counts)
+        edges = scan.edges.sorted_by(ranks)
+        deep_roots = sorted(roots, key=depths.__getitem__, reverse=True)
+        if edges is not scan.edges or deep_roots != roots:
+            order, _ = _post_order(scan, edges, deep_roots)
+    return np.fromiter(order, np.int64, len(order))
+
+
 def _post_order(scan: Scan, edges: Edges, roots: list[int]) -> tuple[list[int], list[int]]:
     """The needed nodes, inputs first, and every node's depth (0 if it is not needed)."""
-    # Arrays are far kinder to the cache than lists of integers, which are scattered objects.
-    bounds = array("i", edges.bounds.astype(np.intc).tobytes())
-    inputs = array("i", edges.inputs.astype(np.intc).tobytes())
+    bounds, inputs = as_array(edges.bounds), as_array(edges.inputs)
     depths = [_UNSEEN] * len(edges)
     order: list[int] = []
     path: list[tuple[int, Iterator[int], int]] = []
@@ -82,15 +93,6 @@ def _post_order(scan: Scan, edges: Edges, roots: list[int]) -> tuple[list[int], 
                 deepest = depth
 
 
-def _deeper_first(edges: Edges, roots: list[int], depths: list[int]) -> tuple[Edges, list[int]]:
-    """Sort each node's inputs, and the roots. Returns the same ``edges`` if they were in order."""
-    depth = np.fromiter(depths, np.int64, len(depths))
-    rank = (edges.readers() << 32) - depth[edges.inputs] * (depth > 0).repeat(edges.counts)
-    if (rank[1:] < rank[:-1]).any():
-        edges = Edges(edges.bounds, edges.inputs[rank.argsort(kind="stable")])
-    return edges, sorted(roots, key=depths.__getitem__, reverse=True)
-
-
 def _cycle(scan: Scan, node: int, path: list[int]) -> GraphError:
     names = [repr(scan.keys[step]) for step in [*path[path.index(node) :], node]]
     if len(names) > 9:
@@ -98,7 +100,7 @@ def _cycle(scan: Scan, node: int, path: list[int]) -> GraphError:
     return GraphError(f"the graph has a cycle: {' reads '.join(names)}", scan.keys[node])
 
 
-def _dangling(scan: Scan, node: int, needed: list[int]) -> GraphError:
+def _dangling(scan: Scan, node: int, needed: Indexes) -> GraphError:
     key = scan.keys[node]
     readers = np.intersect1d(scan.edges.readers()[scan.edges.inputs == node], needed)
     reader = f"task {scan.keys[readers[0]]!r}" if len(readers) else "a requested alias"

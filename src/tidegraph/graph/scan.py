@@ -8,13 +8,15 @@ Everything else is converted by Dask, so that it means exactly what it means the
 """
 
 import sys
-from collections.abc import Hashable, Mapping
+from collections.abc import Hashable, Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any, Final
 
 import numpy as np
 
 from tidegraph.errors import GraphError
 from tidegraph.graph.edges import Edges, Indexes
+from tidegraph.graph.flat_blocks import Block, BlockReader
+from tidegraph.graph.key_table import KeyTable, objects
 from tidegraph.values.codec import ATOMS, encode
 
 if TYPE_CHECKING:
@@ -24,6 +26,9 @@ _NUMBERS: Final = frozenset({int, float, bool})
 _USUAL_KEYS: Final = frozenset({str, tuple})
 _POPULAR: Final = 8  # readers of a literal, from which it is sent to them instead of being a task
 _INLINED_BYTES: Final = 1 << 18
+_BLOCK: Final = 4096  # nodes, whose objects should all fit in the processor's cache
+_SAMPLES: Final = 64
+_FEW: Final = 16  # one node in this many may be read singly before a dict is worth making
 
 
 def reads(node: Any) -> list[Hashable]:
@@ -54,16 +59,22 @@ class Scan:
         self.missing: set[int] = set()  # nodes that stand for keys which are not in the graph
         self.has_collections = False
 
-        self._index = dict(zip(self.keys, range(len(self.keys)), strict=True))
+        self._graph = graph
+        self._index: dict[Hashable, int] | KeyTable
         self._outside: dict[Hashable, int] = {}
         self._aliases: dict[int, int] = {}
         self._kind_numbers: dict[tuple[int, Hashable], int] = {}
         # Numbers need not be looked up unless some key could equal one.
         self._never_keys = ATOMS - {str}
-        if not _USUAL_KEYS.issuperset(map(type, self.keys)):
+        has_usual_keys = _USUAL_KEYS.issuperset(map(type, self.keys))
+        if not has_usual_keys:
             self._never_keys -= _NUMBERS
 
-        self._read_tasks()
+        if has_usual_keys and len(self.keys) > _BLOCK and self._is_mostly_tuples():
+            self._join(self._read_blocks())
+        else:
+            self._index = self._make_dict()
+            self._join([self._read_singly(0, self.keys, self.tasks)])
         if self._aliases:
             self._skip_aliases()
         if self.literals and self.has_collections:
@@ -81,25 +92,78 @@ class Scan:
 
     def find(self, keys: list[Hashable]) -> list[int]:
         """The nodes that compute these keys, which must all exist."""
-        nodes = []
-        for key in keys:
-            try:
-                node = self._index[key]
-            except (KeyError, TypeError):
-                raise GraphError(f"{key!r} is not a key of the graph", key) from None
-            nodes.append(self._aliases.get(node, node))
-        return nodes
+        nodes = self._look_up(keys)
+        if nodes is None:
+            for key in keys:
+                if self._look_up([key]) is None:
+                    raise GraphError(f"{key!r} is not a key of the graph", key)
+        assert nodes is not None
+        return list(map(self._aliases.get, nodes, nodes)) if self._aliases else nodes
 
-    def _read_tasks(self) -> None:
-        """The hot loop. Its output is flat, so that the garbage collector has nothing to visit."""
+    def _look_up(self, keys: list[Any]) -> list[int] | None:
+        """The nodes of these, if they are all keys."""
+        index = self._index
+        try:
+            if isinstance(index, dict):
+                return list(map(index.__getitem__, keys))
+            nodes: list[int] = index.find(objects(keys, len(keys))).tolist()
+        except (KeyError, TypeError):
+            return None
+        return None if -1 in nodes else nodes
+
+    def _make_dict(self) -> dict[Hashable, int]:
+        return dict(zip(self.keys, range(len(self.keys)), strict=True))
+
+    def _is_mostly_tuples(self) -> bool:
+        sample = self.tasks[:: len(self.tasks) // _SAMPLES]
+        return 2 * list(map(type, sample)).count(tuple) > len(sample)
+
+    def _read_blocks(self) -> Iterator[Block]:
+        self._index = table = KeyTable(self.keys)
+        reader = BlockReader(table, self._never_keys, self._is_plain, self._kind)
+        singly = 0
+        for first in range(0, len(self.keys), _BLOCK):
+            keys, tasks = self.keys[first : first + _BLOCK], self.tasks[first : first + _BLOCK]
+            if (block := reader.read(keys, tasks)) is None:
+                singly += len(keys)
+                if self._index is table and singly * _FEW > len(self.keys):
+                    self._index = self._make_dict()
+                block = self._read_singly(first, keys, tasks)
+            yield block
+
+    def _join(self, blocks: Iterable[Block]) -> None:
+        """Put the blocks end to end, and after them the nodes for keys that are outside."""
+        count, edges, self.slots = len(self.keys), 0, []
+        edge_bounds, slot_bounds = np.zeros(count + 1, np.int64), np.zeros(count + 1, np.int64)
+        self.kinds, inputs, first = np.zeros(count, np.int64), [], 0
+        for block in blocks:
+            end = first + len(block.kinds)
+            self.kinds[first:end] = block.kinds
+            edge_bounds[first + 1 : end + 1] = block.edge_ends + edges
+            slot_bounds[first + 1 : end + 1] = block.slot_ends + len(self.slots)
+            inputs.append(block.inputs)
+            self.slots += block.slots
+            first, edges = end, edges + len(block.inputs)
+        if outside := len(self._outside):
+            self.keys += self._outside
+            self.tasks += [None] * outside
+            self.kinds = np.pad(self.kinds, (0, outside))
+            edge_bounds = np.pad(edge_bounds, (0, outside), "edge")
+            slot_bounds = np.pad(slot_bounds, (0, outside), "edge")
+        self.slot_bounds = slot_bounds
+        self.edges = Edges(edge_bounds, np.concatenate(inputs))
+
+    def _read_singly(self, first: int, keys: list[Any], tasks: list[Any]) -> Block:
+        """A hot loop. Its output is flat, so that the garbage collector has nothing to visit."""
         get, never_keys = self._index.get, self._never_keys
         inputs: list[int] = []
         slots: list[Any] = []
-        edge_ends, slot_ends, kinds = [0], [0], []
+        edge_ends: list[int] = []
+        slot_ends, kinds = [0], []
         last_function = last_initial = None
         kind = start = 0
 
-        for key, task in zip(self.keys, self.tasks, strict=True):
+        for key, task in zip(keys, tasks, strict=True):
             if type(task) is tuple and task and callable(function := task[0]):
                 slots.append(function)
                 for argument in task[1:]:
@@ -138,26 +202,16 @@ class Scan:
                     slot_ends.append(len(slots))
                     continue
                 del inputs[start:], slots[slot_ends[-1] :]
-            kinds.append(self._read_other(len(kinds), key, task, inputs))
+            kinds.append(self._read_other(first + len(kinds), key, task, inputs))
             edge_ends.append(start := len(inputs))
             slot_ends.append(len(slots))
 
-        outside = len(self._outside)
-        self.keys += self._outside
-        self.tasks += [None] * outside
-        self.slots = slots
-        self.slot_bounds = _column(slot_ends + slot_ends[-1:] * outside)
-        self.kinds = _column(kinds + [0] * outside)
-        self.edges = Edges(_column(edge_ends + [start] * outside), _column(inputs))
+        ends = _column(edge_ends), _column(slot_ends)[1:]
+        return Block(_column(inputs), ends[0], slots, ends[1], _column(kinds))
 
     def _find_all(self, items: list[Any]) -> list[int] | None:
         """The nodes of a list that holds only keys."""
-        if not _USUAL_KEYS.issuperset(map(type, items)):
-            return None
-        try:
-            return list(map(self._index.__getitem__, items))
-        except (KeyError, TypeError):
-            return None
+        return self._look_up(items) if _USUAL_KEYS.issuperset(map(type, items)) else None
 
     def _is_plain(self, items: tuple[Any, ...] | list[Any]) -> bool:
         """Whether there are only numbers, strings and tuples of them here, and no keys."""
@@ -165,7 +219,7 @@ class Scan:
             form = type(item)
             if form not in self._never_keys and (
                 not (form in ATOMS or (form is tuple and self._is_plain(item)))
-                or item in self._index
+                or item in self._graph
             ):
                 return False
         return True
@@ -178,7 +232,7 @@ class Scan:
 
     def _read_other(self, node: int, key: Any, task: Any, inputs: list[int]) -> int:
         """Add the inputs of anything but a flat call, and return its kind."""
-        if type(task) in ATOMS and (type(task) in self._never_keys or task not in self._index):
+        if type(task) in ATOMS and (type(task) in self._never_keys or task not in self._graph):
             self.literals.add(node)
             return 0
         spec = sys.modules.get("dask._task_spec") or _import_task_spec()
@@ -186,7 +240,7 @@ class Scan:
             self.has_collections = True
         else:
             try:
-                task = self.tasks[node] = spec.convert_legacy_task(key, task, self._index)
+                task = self.tasks[node] = spec.convert_legacy_task(key, task, self._graph)
             except RecursionError:
                 raise GraphError(f"task {key!r} is nested too deeply", key) from None
             if not isinstance(task, spec.GraphNode):

@@ -15,12 +15,15 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from tidegraph.graph.edges import Edges, Indexes
+from tidegraph.graph.edges import Edges, Indexes, as_array
 
 _FEW_READERS: Final = 8
 _HANDFUL: Final = 16  # of values, which any cluster can hold
 _DETOUR: Final = 24  # the most tasks to start early so that a reader can finish
 _PLAIN_PEAK_SHARE: Final = 16
+_LONG_WALK: Final = 1 << 15  # tasks
+_CLEARLY: Final = 1.03
+_LOW_HALF: Final = 0xFFFFFFFF  # two numbers in one word sort far faster than two columns
 
 Mask = NDArray[np.bool_]
 
@@ -36,17 +39,40 @@ def reorder(edges: Edges, *, thorough: bool) -> Indexes | None:
         return None
     hubs = _hubs(fan_out)
     tolerable = _HANDFUL if thorough else max(_HANDFUL, len(edges) // _PLAIN_PEAK_SHARE)
-    if peak_held(edges) > tolerable:
-        return np.array(_Walk(edges, fan_out, hubs).run())
-    return _follow_sole_inputs(edges, hubs)
+    if peak_held(edges) <= tolerable:
+        return _follow_sole_inputs(edges, hubs)
+    walk = _Walk(edges, fan_out, hubs)
+    if not thorough and len(edges) > _LONG_WALK:
+        simple = _follow_sole_inputs(edges, hubs)
+        if _outdoes(walk, _held(edges, simple), edges, fan_out):
+            return simple
+    return walk.run(len(edges))
 
 
 def peak_held(edges: Edges) -> int:
     """The most values that a serial run in this order would hold for later readers."""
-    tasks = np.arange(len(edges))
-    last_use = tasks.copy()
-    np.maximum.at(last_use, edges.inputs, edges.readers())
-    return int((1 - np.bincount(last_use, minlength=len(edges))).cumsum().max())
+    return int(_held(edges).max())
+
+
+def _held(edges: Edges, order: Indexes | None = None) -> Indexes:
+    """How many values are held after each step."""
+    steps = np.arange(len(edges), dtype=np.int32)
+    if order is not None:
+        steps[order] = steps.copy()
+    last_use = steps.copy()
+    np.maximum.at(last_use, edges.inputs, steps.repeat(edges.counts))
+    return (1 - np.bincount(last_use, minlength=len(edges))).cumsum()
+
+
+def _outdoes(walk: "_Walk", held: Indexes, edges: Edges, fan_out: Indexes) -> bool:
+    """Whether an order that holds this much is clearly ahead of the walk, halfway to its peak.
+
+    If so, the rest of the walk could not even halve that peak, and is unlikely to lower it.
+    """
+    taken = walk.run(int((2 * held >= held.max()).argmax()) + 1)
+    reads = np.bincount(edges.of_each(taken).inputs, minlength=len(edges))
+    walk_holds = int((reads[taken] < fan_out[taken]).sum())
+    return bool(walk_holds > _CLEARLY * max(held[len(taken) - 1], held.max() / 2))
 
 
 def _hubs(fan_out: Indexes) -> Mask:
@@ -75,7 +101,7 @@ def _follow_sole_inputs(edges: Edges, hubs: Mask) -> Indexes | None:
         followers = followers[moved]
     places = head << 32 | np.arange(len(edges))
     places.sort()
-    return places & 0xFFFFFFFF
+    return places & _LOW_HALF
 
 
 def _merges_that_would_wait(edges: Edges, fan_out: Indexes) -> list[int]:
@@ -87,10 +113,13 @@ def _merges_that_would_wait(edges: Edges, fan_out: Indexes) -> list[int]:
     pieces = np.zeros(len(edges), bool)
     pieces[readers[(counts[readers] == 1) & (fan_out[inputs] > _FEW_READERS)]] = True
     whole = np.bincount(readers[pieces[inputs]], minlength=len(edges)) == counts
+    merges = (whole & (counts > _FEW_READERS)).nonzero()[0].tolist()
+    if not merges:
+        return []
     reader = np.zeros(len(edges), np.int64)
     reader[inputs] = readers
     waiting = []
-    for merge in (whole & (counts > _FEW_READERS)).nonzero()[0].tolist():
+    for merge in merges:
         task = merge
         while fan_out[task] == 1 and counts[reader[task]] == 1:
             task = reader[task]
@@ -114,31 +143,35 @@ class _Walk:
         readers, inputs = readers[kept], inputs[kept]
         # The last reader listed runs first. Among a few, that is the side branch, which releases
         # the value. Among many, it is the deepest, which must not wait for all the others.
-        listed = np.lexsort((np.where(scarce[inputs], readers, -readers), inputs))
-        woken = Edges.from_counts(np.bincount(inputs, minlength=count), readers[listed])
+        pairs = inputs << 32 | np.where(scarce[inputs], readers, _LOW_HALF - readers)
+        pairs.sort()
+        listed = pairs & _LOW_HALF
+        listed = np.minimum(listed, _LOW_HALF - listed)
+        woken = Edges.from_counts(np.bincount(inputs, minlength=count), listed)
 
-        self._bounds, self._inputs = edges.bounds.tolist(), edges.inputs.tolist()
-        self._woken_bounds, self._woken = woken.bounds.tolist(), woken.inputs.tolist()
-        self._scarce = scarce.tolist()
-        self._hubs = hubs.tolist()
+        self._bounds, self._inputs = as_array(edges.bounds), as_array(edges.inputs)
+        self._woken_bounds, self._woken = as_array(woken.bounds), as_array(woken.inputs)
+        self._scarce = scarce.tobytes()
+        self._hubs = hubs.tobytes()
         self._stalled: dict[int, list[int]] = {}  # by the hub that they wait for
-        self._missing = edges.counts.tolist()
-        self._untried = (eager & (edges.counts <= _DETOUR)).tolist()
-        self._done = [False] * count
+        self._missing = as_array(edges.counts)
+        self._untried = bytearray((eager & (edges.counts <= _DETOUR)).tobytes())
+        self._done = bytearray(count)
         self._near: deque[int] = deque()
         self._order: list[int] = []
 
-    def run(self) -> list[int]:
-        done, near = self._done, self._near
-        for task in range(len(done)):
-            if not done[task]:
-                self._take(task)
-                while near:
-                    if not done[reader := near.popleft()]:
-                        for step in self._detour(reader):
-                            if not done[step]:
-                                self._take(step)
-        return self._order
+    def run(self, at_least: int) -> Indexes:
+        """Carry on until this many tasks are numbered, and give all that are."""
+        done, near, order = self._done, self._near, self._order
+        task = 0
+        while len(order) < at_least:
+            if not near:
+                self._take(task := done.index(False, task))
+            elif not done[reader := near.popleft()]:
+                for step in self._detour(reader):
+                    if not done[step]:
+                        self._take(step)
+        return np.fromiter(order, np.int64, len(order))
 
     def _take(self, task: int) -> None:
         """Number a task whose inputs are numbered, then each eager reader that this completes."""
