@@ -17,12 +17,13 @@ def as_array(column: Indexes) -> "array[int]":
 class Edges:
     """Node ``i`` reads ``inputs[bounds[i]:bounds[i + 1]]``."""
 
-    __slots__ = ("bounds", "counts", "inputs")
+    __slots__ = ("_readers", "bounds", "counts", "inputs")
 
     def __init__(self, bounds: Indexes, inputs: Indexes) -> None:
         self.bounds = bounds
         self.inputs = inputs
         self.counts: Indexes = bounds[1:] - bounds[:-1]
+        self._readers: Indexes | None = None
 
     @classmethod
     def from_counts(cls, counts: Indexes, inputs: Indexes) -> Self:
@@ -39,7 +40,9 @@ class Edges:
 
     def readers(self) -> Indexes:
         """The reading node of each edge."""
-        return np.arange(len(self)).repeat(self.counts)
+        if self._readers is None:
+            self._readers = np.arange(len(self)).repeat(self.counts)
+        return self._readers
 
     def fan_out(self) -> Indexes:
         """How many readers each node has."""

@@ -7,15 +7,16 @@ a hand-written graph, and Dask's conversion would cost several times all the res
 Everything else is converted by Dask, so that it means exactly what it means there.
 """
 
+import contextlib
 import sys
-from collections.abc import Hashable, Iterable, Iterator, Mapping
+from collections.abc import Hashable, Mapping
 from typing import TYPE_CHECKING, Any, Final
 
 import numpy as np
 
 from tidegraph.errors import GraphError
+from tidegraph.graph.blocks import Block, BlockReader
 from tidegraph.graph.edges import Edges, Indexes
-from tidegraph.graph.flat_blocks import Block, BlockReader
 from tidegraph.graph.key_table import KeyTable, objects
 from tidegraph.values.codec import ATOMS, encode
 
@@ -27,7 +28,7 @@ _USUAL_KEYS: Final = frozenset({str, tuple})
 _POPULAR: Final = 8  # readers of a literal, from which it is sent to them instead of being a task
 _INLINED_BYTES: Final = 1 << 18
 _BLOCK: Final = 4096  # nodes, whose objects should all fit in the processor's cache
-_SAMPLES: Final = 64
+_LARGE: Final = 1 << 15  # nodes, beyond which blocks are quicker than a loop
 _FEW: Final = 16  # one node in this many may be read singly before a dict is worth making
 
 
@@ -70,11 +71,12 @@ class Scan:
         if not has_usual_keys:
             self._never_keys -= _NUMBERS
 
-        if has_usual_keys and len(self.keys) > _BLOCK and self._is_mostly_tuples():
-            self._join(self._read_blocks())
+        if has_usual_keys and len(self.keys) > _LARGE:
+            read = self._read_blocks()
         else:
             self._index = self._make_dict()
-            self._join([self._read_singly(0, self.keys, self.tasks)])
+            read = self._read_singly(0, self.keys, self.tasks)
+        self._adopt(read)
         if self._aliases:
             self._skip_aliases()
         if self.literals and self.has_collections:
@@ -92,74 +94,65 @@ class Scan:
 
     def find(self, keys: list[Hashable]) -> list[int]:
         """The nodes that compute these keys, which must all exist."""
-        nodes = self._look_up(keys)
-        if nodes is None:
-            for key in keys:
-                if self._look_up([key]) is None:
-                    raise GraphError(f"{key!r} is not a key of the graph", key)
-        assert nodes is not None
-        return list(map(self._aliases.get, nodes, nodes)) if self._aliases else nodes
-
-    def _look_up(self, keys: list[Any]) -> list[int] | None:
-        """The nodes of these, if they are all keys."""
-        index = self._index
-        try:
-            if isinstance(index, dict):
-                return list(map(index.__getitem__, keys))
-            nodes: list[int] = index.find(objects(keys, len(keys))).tolist()
-        except (KeyError, TypeError):
-            return None
-        return None if -1 in nodes else nodes
+        if isinstance(self._index, KeyTable):
+            with contextlib.suppress(TypeError):
+                found: list[int] = self._index.find(objects(keys, len(keys))).tolist()
+                if -1 not in found:
+                    return list(map(self._aliases.get, found, found))
+        nodes = []
+        for key in keys:
+            try:
+                node = self._index[key]
+            except (KeyError, TypeError):
+                raise GraphError(f"{key!r} is not a key of the graph", key) from None
+            nodes.append(self._aliases.get(node, node))
+        return nodes
 
     def _make_dict(self) -> dict[Hashable, int]:
         return dict(zip(self.keys, range(len(self.keys)), strict=True))
 
-    def _is_mostly_tuples(self) -> bool:
-        sample = self.tasks[:: len(self.tasks) // _SAMPLES]
-        return 2 * list(map(type, sample)).count(tuple) > len(sample)
-
-    def _read_blocks(self) -> Iterator[Block]:
+    def _read_blocks(self) -> Block:
         self._index = table = KeyTable(self.keys)
         reader = BlockReader(table, self._never_keys, self._is_plain, self._kind)
+        edge_bounds, slot_bounds = np.zeros((2, len(self.keys) + 1), np.int64)
+        kinds, inputs = np.zeros(len(self.keys), np.int64), []
+        slots: list[Any] = []
         singly = 0
         for first in range(0, len(self.keys), _BLOCK):
-            keys, tasks = self.keys[first : first + _BLOCK], self.tasks[first : first + _BLOCK]
-            if (block := reader.read(keys, tasks)) is None:
+            nodes = slice(first, first + _BLOCK)
+            keys, tasks = self.keys[nodes], self.tasks[nodes]
+            if (block := reader.read(first, keys, tasks)) is None:
                 singly += len(keys)
                 if self._index is table and singly * _FEW > len(self.keys):
                     self._index = self._make_dict()
                 block = self._read_singly(first, keys, tasks)
-            yield block
-
-    def _join(self, blocks: Iterable[Block]) -> None:
-        """Put the blocks end to end, and after them the nodes for keys that are outside."""
-        count, edges, self.slots = len(self.keys), 0, []
-        edge_bounds, slot_bounds = np.zeros(count + 1, np.int64), np.zeros(count + 1, np.int64)
-        self.kinds, inputs, first = np.zeros(count, np.int64), [], 0
-        for block in blocks:
-            end = first + len(block.kinds)
-            self.kinds[first:end] = block.kinds
-            edge_bounds[first + 1 : end + 1] = block.edge_ends + edges
-            slot_bounds[first + 1 : end + 1] = block.slot_ends + len(self.slots)
+            kinds[nodes] = block.kinds
+            edge_bounds[1:][nodes] = block.edge_bounds[1:] + edge_bounds[first]
+            slot_bounds[1:][nodes] = block.slot_bounds[1:] + len(slots)
             inputs.append(block.inputs)
-            self.slots += block.slots
-            first, edges = end, edges + len(block.inputs)
+            slots += block.slots
+        self._aliases.update(reader.aliases)
+        self.has_collections |= reader.has_collections
+        return Block(np.concatenate(inputs), edge_bounds, slots, slot_bounds, kinds)
+
+    def _adopt(self, read: Block) -> None:
+        """The nodes for keys that are outside the graph come last."""
+        inputs, edge_bounds, self.slots, self.slot_bounds, self.kinds = read
         if outside := len(self._outside):
             self.keys += self._outside
             self.tasks += [None] * outside
             self.kinds = np.pad(self.kinds, (0, outside))
+            self.slot_bounds = np.pad(self.slot_bounds, (0, outside), "edge")
             edge_bounds = np.pad(edge_bounds, (0, outside), "edge")
-            slot_bounds = np.pad(slot_bounds, (0, outside), "edge")
-        self.slot_bounds = slot_bounds
-        self.edges = Edges(edge_bounds, np.concatenate(inputs))
+        self.edges = Edges(edge_bounds, inputs)
 
     def _read_singly(self, first: int, keys: list[Any], tasks: list[Any]) -> Block:
         """A hot loop. Its output is flat, so that the garbage collector has nothing to visit."""
         get, never_keys = self._index.get, self._never_keys
         inputs: list[int] = []
         slots: list[Any] = []
-        edge_ends: list[int] = []
-        slot_ends, kinds = [0], []
+        edge_ends, slot_ends = [0], [0]
+        kinds: list[int] = []
         last_function = last_initial = None
         kind = start = 0
 
@@ -206,12 +199,16 @@ class Scan:
             edge_ends.append(start := len(inputs))
             slot_ends.append(len(slots))
 
-        ends = _column(edge_ends), _column(slot_ends)[1:]
-        return Block(_column(inputs), ends[0], slots, ends[1], _column(kinds))
+        return Block(_column(inputs), _column(edge_ends), slots, _column(slot_ends), _column(kinds))
 
     def _find_all(self, items: list[Any]) -> list[int] | None:
         """The nodes of a list that holds only keys."""
-        return self._look_up(items) if _USUAL_KEYS.issuperset(map(type, items)) else None
+        if not _USUAL_KEYS.issuperset(map(type, items)):
+            return None
+        try:
+            return list(map(self._index.__getitem__, items))
+        except (KeyError, TypeError):
+            return None
 
     def _is_plain(self, items: tuple[Any, ...] | list[Any]) -> bool:
         """Whether there are only numbers, strings and tuples of them here, and no keys."""

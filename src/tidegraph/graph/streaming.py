@@ -60,7 +60,7 @@ def _held(edges: Edges, order: Indexes | None = None) -> Indexes:
     if order is not None:
         steps[order] = steps.copy()
     last_use = steps.copy()
-    np.maximum.at(last_use, edges.inputs, steps.repeat(edges.counts))
+    np.maximum.at(last_use, edges.inputs, steps[edges.readers()])
     return (1 - np.bincount(last_use, minlength=len(edges))).cumsum()
 
 

@@ -6,6 +6,8 @@ closely. Libraries are recognised by name, so that none has to be imported.
 
 import functools
 from collections.abc import Callable, Hashable, Iterator
+from itertools import chain
+from operator import attrgetter
 from typing import Any, Final, NamedTuple
 
 import numpy as np
@@ -35,6 +37,7 @@ LOCKED: Final = (
     "written at the same time from different machines, pass lock=False; otherwise use to_zarr()"
 )
 _STORE: Final = "store"
+_BLOCK: Final = 2048  # tasks that may be cleared at once
 
 _SUSPECTS: Final = {
     ("dask.bag.core", "partition"): _DISK_SHUFFLE,
@@ -144,12 +147,32 @@ def _suspect_tasks(scan: Scan, nodes: Indexes) -> Iterator[tuple[Hashable, Any]]
                 return True
         return False
 
+    def innocent(block: list[int]) -> bool:
+        """Of tasks with nothing nested, for which one of each kind is enough."""
+        _, firsts = np.unique(scan.kinds[block], return_index=True)
+        return not any(calls_a_suspect(scan.tasks[block[at]]) for at in firsts.tolist())
+
     all_keys = set(scan.keys) if flat else set()
     for node in flat:
         yield scan.keys[node], convert_legacy_task(scan.keys[node], scan.tasks[node], all_keys)
-    for node in others:
-        if isinstance(task := scan.tasks[node], Task) and calls_a_suspect(task):
-            yield scan.keys[node], task
+    for first in range(0, len(others), _BLOCK):
+        block = others[first : first + _BLOCK]
+        tasks = list(map(scan.tasks.__getitem__, block))
+        if len(block) < _BLOCK or _are_intricate(tasks) or not innocent(block):
+            for node, task in zip(block, tasks, strict=True):
+                if isinstance(task, Task) and calls_a_suspect(task):
+                    yield scan.keys[node], task
+
+
+def _are_intricate(tasks: list[Any]) -> bool:
+    """Whether any is not a plain ``Task``, or has one or a fused subgraph as an argument."""
+    from dask._task_spec import Task
+
+    if set(map(type, tasks)) != {Task}:
+        return True
+    named = map(dict.values, filter(None, map(attrgetter("kwargs"), tasks)))
+    arguments = chain.from_iterable(chain(map(attrgetter("args"), tasks), named))
+    return any(issubclass(form, Task) or form is dict for form in set(map(type, arguments)))
 
 
 def _suspect_calls(task: Any, lookup: Lookup) -> list[tuple[str, dict[str, Any]]]:
