@@ -8,17 +8,13 @@ import sys
 from collections.abc import Callable, Set
 from itertools import chain
 from operator import attrgetter, itemgetter
-from typing import Any, Final, NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tidegraph.graph.edges import Indexes
-from tidegraph.graph.key_table import KeyTable, Objects, addresses, objects, without_most_repeats
-
-_LITERAL: Final = -1  # which is what the table says of whatever is not a key
-_LIST: Final = -2
-_FUNCTION: Final = -3
+from tidegraph.graph.key_table import KeyTable, Objects, addresses, objects
 
 
 class Block(NamedTuple):
@@ -90,17 +86,28 @@ class BlockReader:
         lasts = lengths.cumsum() - 1
         heads = lasts + 1 - lengths
         items = objects(chain.from_iterable(tasks), int(lasts[-1]) + 1)
-        is_argument = np.ones(len(items), bool)
-        is_argument[heads] = False
-        arguments = is_argument.nonzero()[0]
-        distinct, copies = without_most_repeats(items, arguments)
-        if (meanings := self._interpret(distinct)) is None:
+        forms = objects(map(type, items.tolist()), len(items))
+        forms[heads] = None
+        form_ids = addresses(forms)
+
+        is_list = form_ids == id(list)
+        may_be_key = (form_ids == id(tuple)) | (form_ids == id(str))
+        is_literal = ~may_be_key
+        is_literal[heads] = False
+        others = form_ids[is_literal & ~is_list]
+        for form in self._never_keys:
+            others = others[others != id(form)]
+        if len(others):
             return None
-        nodes = np.full(len(items), _FUNCTION)
-        nodes[arguments] = meanings[copies]
-        is_list = nodes == _LIST
-        named = (nodes >= 0).nonzero()[0]
-        inputs = nodes[named]
+
+        named = may_be_key.nonzero()[0]
+        inputs = self._table.find(items[named])
+        if len(unknown := named[inputs < 0]):
+            tuples = items[unknown[form_ids[unknown] == id(tuple)]]
+            if not all(map(self._is_plain, tuples.tolist())):
+                return None
+            is_literal[unknown] = True
+            named, inputs = named[inputs >= 0], inputs[inputs >= 0]
         reads = np.zeros(len(items), np.int64)  # how many inputs each item is
         reads[named] = 1
 
@@ -120,7 +127,7 @@ class BlockReader:
 
         # Each call is its function, and then a place and a value for each literal or list.
         read_so_far = reads.cumsum()
-        literals = (is_list | (nodes == _LITERAL)).nonzero()[0]
+        literals = is_literal.nonzero()[0]
         calls = np.arange(len(tasks))
         owners = calls.repeat(lengths)[literals]
         places = read_so_far[literals] - read_so_far[heads][owners]
@@ -132,21 +139,6 @@ class BlockReader:
         at = 2 * np.arange(len(literals)) + owners + 1
         slots[at], slots[at + 1] = places, items[literals]
         return Block(inputs, _bounds(read_so_far[lasts]), slots.tolist(), _bounds(slot_ends), kinds)
-
-    def _interpret(self, arguments: Objects) -> Indexes | None:
-        """Each one's node, or else whether it is a literal or a list."""
-        forms = addresses(objects(map(type, arguments.tolist()), len(arguments)))
-        is_tuple, is_list = forms == id(tuple), forms == id(list)
-        may_be_key = is_tuple | (forms == id(str))
-        others = forms[~(may_be_key | is_list)]
-        for form in self._never_keys:
-            others = others[others != id(form)]
-        if len(others):
-            return None
-        meanings = np.where(is_list, _LIST, _LITERAL)
-        meanings[may_be_key] = self._table.find(arguments[may_be_key])
-        tuples = arguments[is_tuple & (meanings == _LITERAL)].tolist()
-        return meanings if all(map(self._is_plain, tuples)) else None
 
     def _find_lists(self, lists: list[list[Any]]) -> tuple[Indexes, Indexes] | None:
         """The lists' lengths and their members' nodes, if those are all keys."""

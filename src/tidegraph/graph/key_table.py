@@ -27,23 +27,6 @@ def addresses(items: Objects) -> Indexes:
     return np.frombuffer(items, np.intp)
 
 
-def without_most_repeats(items: Objects, chosen: Indexes) -> tuple[Objects, Indexes]:
-    """The chosen items with few objects twice, and where among those each chosen one is.
-
-    Neighbouring tasks are mostly given the very same literals, and often the same keys.
-    """
-    ids, each = addresses(items)[chosen], np.arange(len(chosen))
-    bits = (2 * len(ids)).bit_length()
-    places = _homes(ids, 64 - bits)
-    table = np.empty(1 << bits, np.int32)
-    table[places] = each
-    twins = table[places]
-    twins = np.where(ids[twins] == ids, twins, each)
-    kept = (twins == each).nonzero()[0]
-    each[kept] = np.arange(len(kept))
-    return items[chosen[kept]], each[twins]
-
-
 class KeyTable:
     """A hash table with linear probing, which matches keys exactly as a dict would."""
 
@@ -53,7 +36,7 @@ class KeyTable:
         bits = (3 * len(keys)).bit_length()
         self._shift, self._mask = 64 - bits, (1 << bits) - 1
         self._nodes = table = np.full(1 << bits, _FREE, np.int32)
-        nodes, places = np.arange(len(keys), dtype=np.int32), _homes(self._hashes, self._shift)
+        nodes, places = np.arange(len(keys), dtype=np.int32), self._homes(self._hashes)
         table[places] = nodes
         while len(displaced := (table[places] != nodes).nonzero()[0]):
             nodes, places = nodes[displaced], (places[displaced] + 1) & self._mask
@@ -64,7 +47,7 @@ class KeyTable:
         """Each key's node, or -1. Raises ``TypeError`` if one cannot be hashed."""
         hashes = _hashes(keys.tolist())
         found = np.full(len(keys), _FREE)
-        sought, places = np.arange(len(keys)), _homes(hashes, self._shift)
+        sought, places = np.arange(len(keys)), self._homes(hashes)
         while len(sought):
             nodes = self._nodes[places]
             taken = nodes != _FREE
@@ -92,11 +75,10 @@ class KeyTable:
             raise KeyError(key)
         return node
 
-
-def _homes(codes: Indexes, shift: int) -> Indexes:
-    spread = codes.view(np.uint64) * np.uint64(_SPREAD)
-    spread >>= np.uint64(shift)
-    return spread.view(np.int64)
+    def _homes(self, hashes: Indexes) -> Indexes:
+        spread = hashes.view(np.uint64) * np.uint64(_SPREAD)
+        spread >>= np.uint64(self._shift)
+        return spread.view(np.int64)
 
 
 def _hashes(keys: list[Any]) -> Indexes:
