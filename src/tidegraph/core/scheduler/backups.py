@@ -57,10 +57,11 @@ def age(s: SchedulerState, g: Graph) -> None:
 
 
 def _unbacked(g: Graph, candidates: "array[int]") -> Ints:
-    tasks = np.array(candidates, np.intp)
+    tasks: Ints = np.array(candidates, np.intp)
     tasks = tasks[view(g.state).take(tasks) == DONE]
     held = view(g.holder).take(tasks) != NO_WORKER
-    return tasks.compress(held & (view(g.backup).take(tasks) == 0))
+    tasks = tasks[held & (view(g.backup).take(tasks) == 0)]
+    return tasks
 
 
 def order_some(s: SchedulerState, g: Graph, budget: int) -> int:

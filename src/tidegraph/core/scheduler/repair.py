@@ -29,7 +29,12 @@ from tidegraph.protocol.control import Cancel
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, OUTPUT
 
+# A sweep looks at few enough tasks at a time that all of them may be lost, but is charged for what
+# it finds. If sweeping sixty large graphs took longer than the gap between deaths, none would mend.
 _SWEEP_PER_UNIT: Final = 48
+_BLANKS_PER_UNIT: Final = 2000
+_HELD_PER_UNIT: Final = 400
+_FOUND_PER_UNIT: Final = 12
 _EDGES_PER_UNIT: Final = 16
 
 
@@ -39,7 +44,7 @@ def work_off(s: SchedulerState, g: Graph, budget: int) -> int:
         if g.rollback:
             budget -= _roll_back_some(s, g, budget)
         elif g.sweep_cursor >= 0:
-            budget -= _sweep(s, g, budget)
+            budget -= _sweep(s, g)
         elif g.exposed:  # quick, and reviews may never run out
             budget -= backups.order_some(s, g, budget)
         elif g.reviews:
@@ -59,24 +64,26 @@ def start_sweep(s: SchedulerState, g: Graph, worker: int) -> None:
     s.repairing[g.id] = g
 
 
-def _sweep(s: SchedulerState, g: Graph, budget: int) -> int:
+def _sweep(s: SchedulerState, g: Graph) -> int:
     start = g.sweep_cursor
-    stop = min(len(g.holder), start + budget * _SWEEP_PER_UNIT)
+    stop = min(len(g.holder), start + s.settings.slice_size * _SWEEP_PER_UNIT)
     mended = backups.mend(s, g, start, stop) if g.backed_up else 0
-    found: Ints = view(s.leaving).take(view(g.holder)[start:stop]).nonzero()[0] + start
-    count = len(found)
-    if count and len(g.state) > s.settings.wide and not g.bulky:
+    holders = view(g.holder)
+    held = (holders[start:stop] != NO_WORKER).nonzero()[0] + start
+    found = held.compress(view(s.leaving).take(holders.take(held)))
+    spent = 1 + (stop - start) // _BLANKS_PER_UNIT + len(held) // _HELD_PER_UNIT
+    spent += (len(found) + mended) // _FOUND_PER_UNIT
+    if len(found) and len(g.state) > s.settings.wide and not g.bulky:
         found = _let_lapse(s, g, found)
     g.reviews.frombytes(found[::-1].astype("i4").tobytes())
     g.sweep_cursor = stop
-    examined = stop - start + 8 * (count + mended)
     if stop == len(g.holder):
         g.sweep_cursor = -1
         departed, g.departed = g.departed, set()
         copied = [task for task, copies in g.copies.items() if not departed.isdisjoint(copies)]
         g.reviews[:0] = array("i", copied)  # replicas can wait until the losses are seen to
-        examined += 2 * len(g.copies)
-    return 1 + examined // _SWEEP_PER_UNIT
+        spent += len(g.copies) // _EDGES_PER_UNIT
+    return spent
 
 
 def _let_lapse(s: SchedulerState, g: Graph, found: Ints) -> Ints:
