@@ -10,6 +10,7 @@ describes it as it is.
 - [Streams that outlive connections](streams.md)
 - [The event log](event-log.md)
 - [What a death costs: checkpoints, and when to recompute](recovery.md)
+- [Graphs that outlast their workers](steady-deaths.md)
 - [Closing the gaps in security](security.md)
 
 ## The client and its graphs
@@ -24,6 +25,7 @@ describes it as it is.
 
 - [The scheduler's process: what a message costs, and what stalls the loop](scheduler-process.md)
 - [The scheduler's bottlenecks, in the order found](scheduler-speed.md)
+- [Keeping a grid's columns in place](bands.md)
 - [Where recipes and tiny results wait](spools.md)
 - [The storm, and late replies](storm.md)
 

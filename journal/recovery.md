@@ -64,6 +64,7 @@ every read finds its input gone. The rehearsal above also failed to finish in 24
 change. Graphs that take several times longer than a worker lives, and hold most of their values,
 remain expensive. Large values are always remade at once, so they have the old weakness too. Copying
 long-lived values would not mend it, since the copies must be replaced at the same rate.
+(That last guess was wrong, and so was the diagnosis: see [steady-deaths.md](steady-deaths.md).)
 
 ## Recomputation must not overtake discovery
 

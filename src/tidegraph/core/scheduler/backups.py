@@ -60,8 +60,8 @@ def _unbacked(g: Graph, candidates: "array[int]") -> Ints:
     tasks: Ints = np.array(candidates, np.intp)
     tasks = tasks[view(g.state).take(tasks) == DONE]
     held = view(g.holder).take(tasks) != NO_WORKER
-    tasks = tasks[held & (view(g.backup).take(tasks) == 0)]
-    return tasks
+    unbacked: Ints = tasks[held & (view(g.backup).take(tasks) == 0)]
+    return unbacked
 
 
 def order_some(s: SchedulerState, g: Graph, budget: int) -> int:

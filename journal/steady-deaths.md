@@ -1,0 +1,66 @@
+# Graphs that outlast their workers
+
+**The problem.** In the night, sixty graphs share one scheduler, so each gets about 2,000 tasks a
+second and lasts a quarter of an hour or more. With 32 workers and a death every 30 s (`b4250a0`),
+110 of 120 million tasks were done after 2,030 s, and then nine in ten of the tasks finishing were
+repeats. We had put this down to the price of recomputation ([recovery.md](recovery.md)). It was
+worse: the graphs were not converging at all.
+
+A full night takes too long to learn from. What showed the causes was the core alone, against
+workers that answer at once, with its clock running forty times fast: one graph of 400,000 tasks,
+16 workers and a death every 2 s. That takes 15 s to run, and `tests/scheduler/test_steady_deaths.py`
+is a smaller, deterministic form of it. Cells give tasks recomputed, and whether the graph ended
+within 600 virtual seconds. They are single runs.
+
+| Cumulative change | stencil | shuffle | random |
+|---|---|---|---|
+| None | 618,000; stuck near a quarter | 946,000; stuck | 635,000; stuck at half |
+| Backups | 88,000; **ended** | 1,254,000; stuck | 533,000; stuck |
+| Every small value lapses; one wide repair at a time | 75,000; ended | 1,590,000; stuck | 518,000; stuck |
+| No mass revival; backups before reviews; a cap on reviews | 64,000; ended | 350,000; **ended** | 183,000 at 321 s, and advancing |
+
+With real processes, 16 such graphs and the same deaths had 12 graphs unfinished after 200 s at
+first, 8 with backups alone, and ended in 99 s with all the changes.
+
+## Backups
+
+The earlier entry says that copying long-lived values cannot help, since copies are lost at the same
+rate as values. That compared the rates and forgot the prices. A lost value of a random graph calls
+for many released ancestors, at some 20 µs each in Python. A copy that is one entry of a column is
+ordered, promoted and replaced by numpy, for a microsecond or two.
+
+* **Which values.** Small ones that are still held a tick or two after they were made, and whose
+  lineage is at least three tasks. A shuffle's pieces are left out: they are remade once, when their
+  merge comes, but a backup would be replaced at every eighth death.
+* **When.** We designed a threshold that followed the observed rate of deaths, and dropped it
+  unbuilt. Few values live that long, and a wave gives no notice.
+* **Droppable or not.** Backups began as surplus copies, which a worker may drop for memory
+  (`d664cac`). Then a promotion needed a message to adopt each, and a mass drop could stall the
+  scheduler. Now they are ordinary copies, ordered only while the holder's memory is under 30% used.
+* **Small checkpoints** use the same column. A stencil had 81,880 copies re-ordered one at a time
+  for its 12,436 checkpoints, since old ones are kept and each death took an eighth of them.
+* **Keeping tiny values on the scheduler** would have made this benchmark immune, since its values
+  are 8 bytes. It would do nothing at 1 kB, so it was not built.
+
+## Four ways in which repair defeated itself
+
+Backups alone mended only the stencil. A histogram of task states found the rest.
+
+1. **Remaking the lowest 512 lost values of each slice at once** took all of a graph's share when
+   the share was small. Now all small values lapse. They are revived early only when slots are idle,
+   which is also what a silent wave on real machines had seemed to call for.
+2. **A remade value revived everything made from it.** When one batch woke too many readers, they
+   were all sent for review, including those that had run long ago and been lost since. So remaking
+   twenty of a shuffle's inputs remade 12,000 pieces whose merges were minutes away. This was the
+   shuffle's real trouble. We first blamed too many merges being mended at once, and rationed those,
+   which changed nothing by itself. The ration stays; we did not measure it apart afterwards.
+3. **Reviews never ran out**, because finding a task unready is as quick as reviewing one. Backups
+   were ordered after reviews, and so were never ordered. They now go first, and a task is not sent
+   for review while 512 others wait.
+4. **A sweep outlasted the gap between deaths.** Only the full night showed this one: for 90 s the
+   count of recomputed tasks stood still. Sweeping 120 million tasks was charged as 830 steps, or
+   20 s, though it needs well under a second, and each death began it again. Reviews wait for the
+   sweep, so damaged graphs stood still while healthy ones ran. A sweep is now charged for what it finds.
+
+None of these could give a wrong answer, and all end when the deaths do. So neither the simulator nor
+the chaos run, which check progress after the last fault, could object.
