@@ -18,6 +18,7 @@ describes it as it is.
 - [The client: telling a frozen scheduler from a busy graph](client.md)
 - [Compiling a graph on the client](compiling.md)
 - [The order of tasks](task-order.md)
+- [Two million tasks on the client](large-graphs.md)
 - [Running Dask's own tests, and what they changed](dask-compatibility.md)
 - [Encoding values](values.md)
 
