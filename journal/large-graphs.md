@@ -115,6 +115,7 @@ the graph anyway.
 | Before | 741 | 790 | 850 | 837 |
 | Keys packed, and all of the benchmark's `Graph` dropped | 333 | 163 | 777 | 309 |
 | ... then `gc.collect` and `malloc_trim`, as the night now does | 114 | 141 | 299 | 130 |
+| The same, after the changes above | 112 | 139 | 342 | 125 |
 
-The job itself is 45 to 70 MB of that. The shuffle keeps 240 MB even without it, in nearly empty
-arenas; what pins those was not found.
+The job itself is 45 to 70 MB of that. The shuffle keeps 240 to 290 MB even without it, in nearly
+empty arenas; what pins those was not found.
