@@ -35,6 +35,8 @@ describes it as it is.
 - [User code runs in a child process, and hands results over through shared memory](executors.md)
 - [One memfd for each large value, recycled under a file lock](shared-memory.md)
 - [Transfers: checked pieces, received in place, on the event loop](transfers.md)
+- [Bad links between workers: ask the relay as well](bad-links.md)
+- [What real machines showed](real-machines.md)
 - [Peak memory, and moving large data once](memory.md)
 - [Where the time went in real workloads](data-speed.md)
 

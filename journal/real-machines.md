@@ -31,7 +31,7 @@ to keep. A stencil's workers keep meeting new peers, so the pool grew from 256 t
   left to lapse are remade last, as one deep chain, and should be remade early.
 - **Placement knows hosts but not sites.** Across 80 ms, graphs with 2 to 8 s of compute took up to
   67 s among faults and other graphs. I did not separate the causes.
-- **A full disk on the scheduler fails graphs** whose recipes it cannot spool, with a clear error.
+- **A full disk on the scheduler failed graphs** whose recipes it could not spool, until 736cd1f.
   The chaos checker has no excuse for that, or for gaps in logs, and was left as it is.
 - **Sixty clients' graphs together** ran at 26,000 to 58,000 tasks a second, slower than one tree.
 
@@ -41,4 +41,16 @@ No graph finished. About a fifth of the machines soon had failing links to their
 kept the 2-million-task stencil moving, with no death and no rerun, but at 2,200 tasks a second of a
 possible 10,000. A fetch waits 3 s before it turns to the relay, each worker learns that of each
 peer separately, and a stencil passes every such delay on. Placement takes no account of who can
-reach whom. These are my reading of the counters; I did not test them at a smaller size.
+reach whom. That was my reading of the counters, and [smaller runs](bad-links.md) bore it out.
+
+## On 291 machines
+
+**The scheduler took 250 us a task, at only 2,860 tasks a second**: 70% of a core, against 75 us a
+task when 800 workers kept it full. The profile is flat again: 40% core and log, 19% sending, 9%
+receiving, and 20% in the event loop itself. Half of the tasks were also copied as checkpoints, since
+a cluster of few slots is supposed to have the time for that. Here it had not, but the copies are
+probably why losing a fifth of the machines reran only 397 tasks.
+
+**The storm's driver could not have finished on many machines.** Its readers waited behind a task
+that watched for a file on the holder's machine, and that task is rerun elsewhere once the holder
+dies. It now waits for the file to go.
