@@ -40,6 +40,9 @@ Asking at once sent 9,358 fetches through the scheduler on sound links, where a 
 and gained nothing on bad ones. So a worker does not try to learn that its own links are bad, which
 could only save it those 50 ms. A wait of 50 ms on an open connection sent 254, and was no faster.
 
+With 60 workers and holed links, five later runs gave 66, 96, 94, 93 and 95%. The first was made at a
+load of about 55; I did not find out whether that explains it.
+
 With instant tasks on 8 workers, three runs took 1.03 to 1.28 s before and 1.15 to 1.43 s after. That
 is within the noise, but does not rule out a cost of a tenth.
 
