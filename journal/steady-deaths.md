@@ -39,6 +39,8 @@ ordered, promoted and replaced by numpy, for a microsecond or two.
   scheduler. Now they are ordinary copies, ordered only while the holder's memory is under 30% used.
 * **Small checkpoints** use the same column. A stencil had 81,880 copies re-ordered one at a time
   for its 12,436 checkpoints, since old ones are kept and each death took an eighth of them.
+* **Hot values.** Any value with eight readers used to get a list of copies, which a sweep walks in
+  Python. A small one now needs as many readers as there are workers.
 * **Keeping tiny values on the scheduler** would have made this benchmark immune, since its values
   are 8 bytes. It would do nothing at 1 kB, so it was not built.
 

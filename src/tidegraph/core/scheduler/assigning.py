@@ -203,9 +203,11 @@ class Filling:
         start, end = g.input_start[task], g.input_start[task + 1]
         if end - start >= s.settings.wide:
             return False
-        unmade = 0
+        unmade, in_doubt = 0, bool(g.imports or g.spreading)
         for x in g.inputs[start:end]:
-            if state[x] != DONE:
+            if state[x] == DONE:
+                in_doubt = in_doubt or not s.responsive[holder[x]]
+            else:
                 if holder[x] != me:
                     return False
                 # A recomputed value may differ, and must be compared before anything reads it.
@@ -214,7 +216,7 @@ class Filling:
                 unmade += 1
         if not unmade or g.flags[task] & AT_MOST_ONCE or task in g.needs_memory:
             return False
-        if self.careful and (self._must_wait(task) or not self._inputs_usable(task)):
+        if in_doubt and (self._must_wait(task) or not self._inputs_usable(task)):
             return False
         if not g.quick and placement.best_holder(s, g, task, me) != me:
             return False
@@ -225,7 +227,7 @@ class Filling:
         s, g = self.s, self.g
         state, holder, responsive = g.state, g.holder, s.responsive
         following = state[task] == WAITING
-        for x in g.inputs_of(task):
+        for x in g.inputs[g.input_start[task] : g.input_start[task + 1]]:
             if state[x] != DONE:
                 if not following:
                     return False

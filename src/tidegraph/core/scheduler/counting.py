@@ -26,7 +26,7 @@ class Counted:
         self.caught_up: list[int] = []  # a worker, for each of its tasks that is no longer ahead
 
 
-def by_loop(g: Graph, results: Results) -> Counted:
+def by_loop(s: SchedulerState, g: Graph, results: Results) -> Counted:
     state, flags, size, fingerprint, holder = g.state, g.flags, g.size, g.fingerprint, g.holder
     inputs, input_start, needed = g.inputs, g.input_start, g.needed
     readers, reader_start, missing = g.readers, g.reader_start, g.missing
@@ -49,7 +49,7 @@ def by_loop(g: Graph, results: Results) -> Counted:
 
         start, end = reader_start[task], reader_start[task + 1]
         if end - start >= HOT_READERS and task_size:
-            replicas.mark_hot(g, task)
+            replicas.mark_hot(s, g, task)
         for reader in readers[start:end]:
             missing[reader] = left = missing[reader] - 1
             if not left:
@@ -83,7 +83,7 @@ def by_numpy(s: SchedulerState, g: Graph, results: Results) -> Counted:
 
     readers, counts = bulk.rows(g.reader_start, g.readers, tasks)
     for task in tasks[(counts >= HOT_READERS) & (sizes != 0)].tolist():
-        replicas.mark_hot(g, task)
+        replicas.mark_hot(s, g, task)
     missing = view(g.missing)
     np.subtract.at(missing, readers, np.int32(1))
     woken = (missing.take(readers) <= 0).nonzero()[0]

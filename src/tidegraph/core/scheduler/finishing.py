@@ -42,7 +42,7 @@ def on_finished(s: SchedulerState, g: Graph, results: Results) -> None:
     if len(tasks) >= s.settings.bulk or not g.wide.isdisjoint(tasks):
         counted = counting.by_numpy(s, g, results)
     else:
-        counted = counting.by_loop(g, results)
+        counted = counting.by_loop(s, g, results)
     _account(s, g, results, counted.caught_up)
     if counted.unusual or g.pinned:
         _see_to_unusual(s, g, results, counted.unusual)

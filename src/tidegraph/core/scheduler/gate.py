@@ -82,7 +82,9 @@ def _current_rows(s: SchedulerState, w: Worker, report: Report) -> Report | None
     if isinstance(report, Finished):
         require(is_whole(report) and _plausible(report), "impossible results")
 
-    if isinstance(report, Copied | Dropped):
+    if type(report) is Copied and _all_backups(s, w, g, report):
+        current = [True]
+    elif isinstance(report, Copied | Dropped):
         current = [
             g.assignment[t] == a and g.state[t] == DONE and is_at(g, t, w.id)
             for t, a in zip(tasks, report.assignments, strict=True)
@@ -96,6 +98,16 @@ def _current_rows(s: SchedulerState, w: Worker, report: Report) -> Report | None
         report = _select(report, current)
     require(len(set(report.tasks)) == len(report.tasks), "a task reported twice")
     return report
+
+
+def _all_backups(s: SchedulerState, w: Worker, g: Graph, report: TaskReport) -> bool:
+    """The usual case of a long report: it confirms backups that this worker was told to make."""
+    if len(report.tasks) < s.settings.bulk:
+        return False
+    index = bulk.ints(report.tasks)
+    return bool((view(g.backup).take(index) == -w.id).all()) and (
+        view(g.assignment).take(index).tolist() == report.assignments
+    )
 
 
 def wholly_current(s: SchedulerState, g: Graph, results: Results) -> bool:

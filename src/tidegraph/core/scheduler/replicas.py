@@ -76,7 +76,9 @@ def forget(s: SchedulerState, g: Graph, task: int) -> None:
         g.announce = True
 
 
-def mark_hot(g: Graph, task: int) -> None:
+def mark_hot(s: SchedulerState, g: Graph, task: int) -> None:
+    if not g.bulky and g.size[task] < _LEAST_BYTES and g.reader_count(task) < len(s.accepting):
+        return  # few workers will read it twice, and listing a copy costs more than a fetch
     g.copies.setdefault(task, {})
     if g.size[task] >= SPREAD_BYTES:
         g.spreading.add(task)
