@@ -9,6 +9,7 @@ describes it as it is.
 - [Splitting state from I/O: what others do, and what we took](state-and-io.md)
 - [Streams that outlive connections](streams.md)
 - [The event log](event-log.md)
+- [A full disk costs memory](full-disks.md)
 - [What a death costs: checkpoints, and when to recompute](recovery.md)
 - [Graphs that outlast their workers](steady-deaths.md)
 - [Closing the gaps in security](security.md)
@@ -27,6 +28,7 @@ describes it as it is.
 - [The scheduler's process: what a message costs, and what stalls the loop](scheduler-process.md)
 - [The scheduler's bottlenecks, in the order found](scheduler-speed.md)
 - [Keeping a grid's columns in place](bands.md)
+- [Stalls of a scheduler that is crowded, or large](stalls.md)
 - [Where recipes and tiny results wait](spools.md)
 - [The storm, and late replies](storm.md)
 

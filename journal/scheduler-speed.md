@@ -99,10 +99,26 @@ every service. The simulator had missed it, since its clients stop submitting.
 seventh. Frames that arrive in one read now become one stimulus, and a worker's consecutive reports
 are accounted for together. Two runs on a shared machine gave 45,000 and 59,000.
 
+A busy scheduler finds about six of those frames in each read. Passing them through the stream's
+layers together saved about 1 µs a task, and 5% in all: less than half of what we expected. The gain
+came from joining their reports into one as they are decoded, which a worker might have done itself.
+The log then encodes five lists and not thirty, the core checks one report, and the parts are freed
+while they are still in the processor's cache. Four pairs of runs, alternately, on a shared machine:
+
+| | Messages a second | Core and log, µs | Driver and kernel, µs |
+|---|---|---|---|
+| Before | 47,100, 44,300, 49,000, 41,800 | 9.0-10.6 | 10.3-11.8 |
+| After | 76,500, 61,000, 60,700, 76,600 | 5.6-7.2 | 7.3-8.9 |
+
+Batched reports did not change. Nor would lone messages that each came in a read of their own, but
+then the scheduler is not behind. Logging the bytes as they arrived was not built: it could have
+saved 4%, and cannot be done for a joined report.
+
 **800 real workers joining** stalled the scheduler for 226 ms, but scripted ones for 45. We took
 it to be waiting for a core behind 1,600 starting processes, and had such crowds lower their own
 priority (commit 5977183). The stall was then 314 ms on a slower machine, and another client's
-slowest round trip rose from 0.9 s to 5.8. That was removed, and the cause is not known.
+slowest round trip rose from 0.9 s to 5.8. That was removed. The cause was found later: see
+[stalls](stalls.md).
 
 **Sixty graphs at once** leave each worker's queue for each graph short: about 50 tasks to an
 `Assign`. Filling a worker from every queue of one graph (commit 62acf73) measured no faster in a
