@@ -150,6 +150,16 @@ def test_shipped_modules_are_private_to_their_graph(client, tmp_path):
         client.get({"x": (ask,)}, "x")
 
 
+def test_folders_are_searched_in_the_clients_order(tmp_path, monkeypatch):
+    graph = {"who": (lambda: getattr(__import__("colorsys"), "WHO", "installed"),)}
+    (tmp_path / "colorsys.py").write_text("WHO = 'mine'")
+    last, first = [*sys.path, str(tmp_path)], [str(tmp_path), *sys.path]
+    with LocalCluster(1) as cluster, Client(cluster) as client:
+        for path, who in [(last, "installed"), (first, "mine")] * 2:
+            monkeypatch.setattr(sys, "path", path)
+            assert client.get(graph, "who") == who
+
+
 def test_a_detached_job_outlives_its_process(cluster, client, tmp_path):
     source = """
         import os, pathlib, sys, time

@@ -287,6 +287,37 @@ async def test_a_shipped_package_is_used_although_an_installed_one_has_been_impo
     assert seen[:2] == seen[2:], "each is imported once"
 
 
+def who_is(name):
+    return lambda: getattr(__import__(name), "WHO", "installed")
+
+
+@on_loop
+async def test_a_folders_module_is_used_although_an_installed_one_has_been_imported(tmp_path):
+    who = who_is("colorsys")
+    ada, bob = (Environment(paths=(str(tmp_path / name),)) for name in ("ada", "bob"))
+    (tmp_path / "ada").mkdir()
+    (tmp_path / "ada" / "colorsys.py").write_text("WHO = 'ada'")
+    (tmp_path / "bob" / "colorsys").mkdir(parents=True)  # not a package yet
+    async with Bench() as bench:
+        for bobs in ("installed", "bob"):
+            assert await bench.call(who) == "installed"
+            assert await bench.call(who, environment=ada) == "ada"
+            assert await bench.call(who, environment=bob) == bobs
+            (tmp_path / "bob" / "colorsys" / "__init__.py").write_text("WHO = 'bob'")
+
+
+@on_loop
+async def test_an_edit_reaches_the_next_graph_and_not_one_that_has_the_module(tmp_path):
+    who, folder = who_is("lab_utils"), Environment(paths=(str(tmp_path),))
+    (tmp_path / "lab_utils.py").write_text("WHO = 'first'")
+    async with Bench() as bench:
+        earlier = bench.load({"a": (who,), "b": (who,)}, folder)
+        assert await bench.run(earlier, ["a"]) == {"a": "first"}
+        (tmp_path / "lab_utils.py").write_text("WHO = 'second'")
+        assert await bench.call(who, environment=folder) == "second"
+        assert await bench.run(earlier, ["b"]) == {"b": "first"}
+
+
 @on_loop
 async def test_prints_and_warnings_are_forwarded_within_limits():
     def talk():

@@ -30,20 +30,22 @@ def describe(address: str, archive: bytes) -> Environment:
         cwd = os.getcwd()
     except FileNotFoundError:
         cwd = ""
-    return Environment(_own_folders(tuple(sys.path), cwd), cwd, digest)
+    own, order = _search_path(tuple(sys.path), cwd)
+    return Environment(own, cwd, digest, order if own else ())
 
 
 @functools.lru_cache(maxsize=1)
-def _own_folders(path: tuple[str, ...], cwd: str) -> tuple[str, ...]:
-    """The entries of ``sys.path`` that a worker would not have of its own accord."""
+def _search_path(path: tuple[str, ...], cwd: str) -> tuple[tuple[str, ...], tuple[str, ...]]:
+    """The entries of ``sys.path`` that a worker would not have of its own accord, and all."""
     installed = [sysconfig.get_path("stdlib"), site.getusersitepackages(), *site.getsitepackages()]
     ours = Path(__file__).parents[2]
     entries = dict.fromkeys(Path(os.path.normpath(os.path.join(cwd, entry))) for entry in path)
-    return tuple(
+    own = tuple(
         str(entry)
         for entry in entries
         if entry != ours and entry.exists() and not any(map(entry.is_relative_to, installed))
     )
+    return own, tuple(map(str, entries))
 
 
 def archive_modules(modules: Iterable[Module]) -> bytes:

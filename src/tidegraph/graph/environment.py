@@ -15,6 +15,7 @@ class Environment(msgspec.Struct, array_like=True, frozen=True):
     paths: tuple[str, ...] = ()  # absolute folders or zip files, for workers that can see them
     cwd: str = ""  # where tasks run, so that relative paths mean what they do to the client
     modules: str = ""  # a digest of ``MODULES_BLOB``, if there is one; it is searched first
+    order: tuple[str, ...] = ()  # the client's whole search path, if ``paths`` are among it
 
 
 def pack_preamble(recipes_preamble: bytes, environment: Environment) -> bytes:

@@ -13,7 +13,8 @@ import pkgutil
 import sys
 import weakref
 import zipimport
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from importlib.machinery import ModuleSpec, PathFinder
 from types import ModuleType
 from typing import Final
 
@@ -24,66 +25,103 @@ _KEPT: Final = 8
 
 
 class Modules:
-    """The private part of the import system, for one environment."""
+    """The private part of the import system, for one environment and one state of its files."""
 
     def __init__(
         self,
-        paths: list[str],
-        cwd: str,
+        environment: Environment,
+        folders: list[str],
         archive: bytes | bytearray | memoryview | None,
         essential: set[str],
     ) -> None:
-        """``essential`` names what the executor itself runs on, which no archive can replace."""
-        self.cwd = cwd
-        self._paths = paths
+        """``essential`` names what the executor itself runs on, which nothing can replace."""
+        self.cwd = environment.cwd
+        self._order = environment.order
+        self._paths = self._folders = folders
+        self._essential = essential
         self._aside: dict[str, ModuleType] = {}
-        self._versions: dict[str, int] = {}  # the time at which each file was last changed
+        self._versions: dict[str, int] = {}  # when each file had last changed, as it was imported
+        self._listings: dict[str, tuple[int, set[str]]] = {}  # by path: its version, and its names
         self._before: set[str] = set()
-        self._shipped: set[str] = set()
         self._displaced: dict[str, ModuleType] = {}
         if archive is not None:
             fd = os.memfd_create("tidegraph-modules")
             path = f"/proc/{os.getpid()}/fd/{fd}"
             weakref.finalize(self, _forget_archive, fd, path)
             write_at(fd, archive, 0)
-            self._paths = [path, *paths]
-            self._shipped = {found.name for found in pkgutil.iter_modules([path])} - essential
+            self._paths = [path, *folders]
+            self._listings[path] = 0, _names_in(path) - essential
 
     def enter(self) -> None:
-        if self._paths:
-            if rivals := sys.modules.keys() & (self._shipped | self._aside.keys()):
-                names = [name for name in list(sys.modules) if name.partition(".")[0] in rivals]
-                self._displaced = {name: sys.modules.pop(name) for name in names}
-            self._before = set(sys.modules)
-            sys.path[:0] = self._paths
-            sys.modules.update(self._aside)
+        if not self._paths:
+            return
+        self._extend_path()
+        offered = (sys.modules.keys() & names for _, names in self._listings.values())
+        rivals = {name for names in offered for name in names if self._replaces(name)}
+        if rivals := rivals | (sys.modules.keys() & self._aside.keys()):
+            names = [name for name in list(sys.modules) if name.partition(".")[0] in rivals]
+            self._displaced = {name: sys.modules.pop(name) for name in names}
+        self._before = set(sys.modules)
+        sys.modules.update(self._aside)
+        sys.meta_path.insert(0, self)
 
     def leave(self) -> None:
         if not self._paths:
             return
-        sys.path[:] = [path for path in sys.path if path not in self._paths]
-        new = (sys.modules.keys() - self._before) | (self._aside.keys() & sys.modules.keys())
-        private = [name for name in new if self._owns(name.partition(".")[0])]
+        new = sys.modules.keys() - self._before
+        private = [name for name in new if self._is_private(name.partition(".")[0])]
         self._aside = {name: sys.modules.pop(name) for name in private}
         sys.modules.update(self._displaced)
         self._displaced = {}
-        for module in self._aside.values():
-            if (file := getattr(module, "__file__", None)) and file not in self._versions:
-                self._versions[file] = _changed_at(file)
+        sys.path[:] = [path for path in sys.path if path not in self._paths]
+        sys.meta_path[:] = [finder for finder in sys.meta_path if finder is not self]
+
+    def is_outdated(self) -> bool:
+        """Whether the analyst has edited a file since it was imported."""
+        return any(_changed_at(file) != version for file, version in self._versions.items())
 
     def refresh(self) -> None:
-        """Before a new graph, while not entered: import afresh if the analyst has edited a file."""
-        if any(_changed_at(file) != version for file, version in self._versions.items()):
-            self._aside.clear()
-            self._versions.clear()
-        for path in self._paths:
-            if not path.startswith("/proc/"):
-                sys.path_importer_cache.pop(path, None)
+        """Before a new graph, while not entered: see which modules the folders now hold."""
+        for folder in self._folders:
+            sys.path_importer_cache.pop(folder, None)
+            version = _changed_at(folder)
+            if folder not in self._listings or self._listings[folder][0] != version:
+                self._listings[folder] = version, _names_in(folder) - self._essential
 
-    def _owns(self, top_level: str) -> bool:
-        spec = getattr(sys.modules.get(top_level), "__spec__", None)
-        if spec is None:
+    def find_spec(
+        self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
+    ) -> None:
+        """Find nothing, but note a file's version before it is read. Afterwards may be too late."""
+        if path is None or self._is_private(name.partition(".")[0]):
+            spec = PathFinder.find_spec(name, path)
+            if spec is not None and spec.origin and (path is not None or self._holds(spec)):
+                self._versions.setdefault(spec.origin, _changed_at(spec.origin))
+
+    def _extend_path(self) -> None:
+        """Put each path behind whatever is ahead of it for the client, and the archive first."""
+        position = 0
+        for path in [*(path for path in self._paths if path not in self._order), *self._order]:
+            if path in sys.path:
+                position = max(position, sys.path.index(path) + 1)
+            elif path in self._paths:
+                sys.path.insert(position, path)
+                position += 1
+
+    def _replaces(self, name: str) -> bool:
+        """Whether importing this name afresh would find a private module, and a different one."""
+        found, loaded = PathFinder.find_spec(name), getattr(sys.modules[name], "__spec__", None)
+        if found is None or not self._holds(found):
             return False
+        with contextlib.suppress(OSError):
+            if found.origin and loaded is not None and loaded.origin:
+                return not os.path.samefile(found.origin, loaded.origin)
+        return True
+
+    def _is_private(self, top_level: str) -> bool:
+        spec = getattr(sys.modules.get(top_level), "__spec__", None)
+        return spec is not None and self._holds(spec)
+
+    def _holds(self, spec: ModuleSpec) -> bool:
         places = spec.submodule_search_locations or [spec.origin or ""]
         return any(os.path.dirname(place) in self._paths for place in places)
 
@@ -93,7 +131,7 @@ class Switchboard:
 
     def __init__(self) -> None:
         self._installed = {os.path.abspath(path) for path in sys.path}
-        self._essential = set(sys.modules)
+        self._essential = {*sys.modules, *sys.builtin_module_names}
         self._home = os.open(".", os.O_PATH)
         self._recent: dict[Environment, Modules] = {}
         self._active: Modules | None = None
@@ -103,11 +141,11 @@ class Switchboard:
     ) -> Modules:
         self.switch(None)
         modules = self._recent.pop(environment, None)
-        if modules is None:
+        if modules is None or modules.is_outdated():  # graphs under way keep the old ones
             paths = [os.path.normpath(path) for path in environment.paths]
             paths = [path for path in paths if path not in self._installed]
             shipped = archive() if environment.modules else None
-            modules = Modules(paths, environment.cwd, shipped, self._essential)
+            modules = Modules(environment, paths, shipped, self._essential)
         modules.refresh()
         self._recent[environment] = modules
         if len(self._recent) > _KEPT:
@@ -126,6 +164,17 @@ class Switchboard:
                 except OSError:  # it has none, or this worker cannot see it
                     with contextlib.suppress(OSError):
                         os.fchdir(self._home)
+
+
+def _names_in(path: str) -> set[str]:
+    """Every name that might be imported from a folder or a zip file, and perhaps others."""
+    try:
+        entries = os.listdir(path)
+    except NotADirectoryError:
+        return {found.name for found in pkgutil.iter_modules([path])}
+    except OSError:
+        return set()
+    return {name for entry in entries if (name := entry.partition(".")[0]).isidentifier()}
 
 
 def _changed_at(file: str) -> int:
