@@ -130,6 +130,18 @@ async def test_nothing_is_lost_or_repeated_when_links_are_cut_and_damaged(tmp_pa
 
 
 @on_loop
+async def test_closing_while_the_welcome_is_on_its_way_is_no_error(tmp_path, caplog):
+    async with connected(tmp_path) as rig:
+        rig.bypass_proxy()
+        for turns in range(60):  # one of them falls between the request and its reply
+            dialer = client_dialer(rig.path, Recorder())
+            for _ in range(turns):
+                await asyncio.sleep(0)
+            await dialer.close(timeout=0)
+    assert not caplog.messages
+
+
+@on_loop
 async def test_a_silently_dead_link_is_replaced(tmp_path):
     async with connected(tmp_path, lease=1.0) as rig:
         rig.proxy.silence()

@@ -240,9 +240,11 @@ class Dialer(Generic[_M]):
 
         def on_reply(number: int, ack: int, payloads: list[Payload]) -> None:
             reply = decode_signal(payloads[0])
-            if outcome.done() or token != self._token:  # timed out or restarted meanwhile
-                raise ProtocolError("a reply to a request that was withdrawn")
-            if isinstance(reply, Welcome):
+            if outcome.done() or token != self._token:
+                # We closed, timed out or restarted, and the task has yet to wake and hang up.
+                link.close()
+                settle(None)
+            elif isinstance(reply, Welcome):
                 self._stream.resume(link, ack)
                 link.on_frames, link.on_lost = self._on_frames, self._on_lost
                 self.cluster = cluster
