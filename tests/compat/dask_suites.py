@@ -19,6 +19,7 @@ from xml.etree import ElementTree
 import dask
 
 from tests.compat import known_failures
+from tests.compat.last_words import CRASHED
 
 WHOLE = ["dask.array.tests", "dask.bag.tests"]
 QUICK = [
@@ -35,11 +36,15 @@ class Outcome(NamedTuple):
 def run(modules: list[str], jobs: int, *options: str) -> dict[str, Outcome]:
     """Each case's outcome, by names such as ``bag::test_fold[1]``."""
     threads = dict.fromkeys(["OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS"], "1")
-    environment = os.environ | threads | {"PYTHONPATH": str(Path(__file__).parents[2])}
+    root = Path(__file__).parents[2]  # this checkout, even if another one is installed
+    inherited = filter(None, os.environ.get("PYTHONPATH", "").split(os.pathsep))
+    paths = os.pathsep.join(map(os.path.abspath, [root / "src", root, *inherited]))
+    environment = os.environ | threads | {"PYTHONPATH": paths}
     with tempfile.TemporaryDirectory() as folder:  # away from this project's pytest settings
         command = [sys.executable, "-m", "pytest", f"-n{jobs}", "--timeout=600", *options]
         command += ["-qq", "--tb=no", "-rN", "--disable-warnings", "-p", "no:cacheprovider"]
         command += [f"--rootdir={Path(dask.__file__).parent}"]  # or the report omits modules' names
+        command += ["-p", "no:faulthandler", "-p", "tests.compat.last_words"]
         command += ["--junitxml=report.xml", "--pyargs", *modules]
         if subprocess.run(command, cwd=folder, env=environment).returncode > 1:
             sys.exit("pytest could not run the suites")
@@ -47,9 +52,15 @@ def run(modules: list[str], jobs: int, *options: str) -> dict[str, Outcome]:
     outcomes = {}
     for case in cases:
         module = case.attrib["classname"].partition("test_")[2]
-        ends = [Outcome(end.tag, end.get("message", "")) for end in case if "system" not in end.tag]
+        ends = [Outcome(end.tag, _message(end)) for end in case if "system" not in end.tag]
         outcomes[f"{module}::{case.attrib['name']}"] = ends[0] if ends else Outcome("passed")
     return outcomes
+
+
+def _message(end: ElementTree.Element) -> str:
+    """The summary, except of a crash, whose stacks are all there is to go on."""
+    text = end.text or ""
+    return text if CRASHED in text else end.get("message", "")
 
 
 def compare(local: dict[str, Outcome], ours: dict[str, Outcome]) -> list[str]:
@@ -67,7 +78,8 @@ def compare(local: dict[str, Outcome], ours: dict[str, Outcome]) -> list[str]:
         elif outcome.kind == "failure" and entry and entry.error in outcome.message:
             explained[entry.test] += 1
         else:
-            problems.append(f"{case}: {outcome.kind}: {outcome.message[:300]}")
+            message = outcome.message if CRASHED in outcome.message else outcome.message[:300]
+            problems.append(f"{case}: {outcome.kind}: {message}")
     for test in sorted(known.keys() & {case.partition("[")[0] for case in expected}):
         if explained[test] != known[test].cases:
             problems.append(f"{test}: {explained[test]} known failures, not {known[test].cases}")
