@@ -201,7 +201,7 @@ def fleet_storm(
         before = client.status()
         pid = next(iter(before.driver.worker_pids.values()))
         row["began"] = time.time()
-        await_serving(pid, held, gate)
+        await_serving(pid, held, gate, job)
         row["fault_at"] = time.time()
         signal_tree(holder, FAULTS[fault])
         while not (job.done() or client.status().cluster.deaths != before.cluster.deaths):

@@ -18,6 +18,7 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+import click
 import psutil
 
 from benchmarks import options
@@ -25,7 +26,7 @@ from benchmarks.processes import SPAWN, process_tree, signal_tree
 from benchmarks.report import Row, benchmark, figure
 from benchmarks.tasks import DIGEST_SIZE, count_runs, mix, read_trace, sleep_and_mix
 from benchmarks.trials import deadline, require_right, trace_file
-from tidegraph import Client, LocalCluster
+from tidegraph import Client, Job, LocalCluster
 from tidegraph.eventlog.reader import Log, find_logs
 from tidegraph.eventlog.replay import Replay
 from tidegraph.protocol.control import Dropped, Retracted, Returned, Unreachable
@@ -97,11 +98,17 @@ def _bytes_written(pid: int) -> int:
     return psutil.Process(pid).io_counters().write_chars
 
 
-def await_serving(holder: int, held: int, gate: Path) -> None:
+def await_serving(holder: int, held: int, gate: Path, job: Job) -> None:
     """Let the readers start, and return once the holder has sent them a part of what it has."""
-    enough = _bytes_written(holder) + _SERVED_BEFORE_FAULT * held
+    before = _bytes_written(holder)
     gate.unlink()
-    while _bytes_written(holder) < enough:
+    while (sent := _bytes_written(holder) - before) < _SERVED_BEFORE_FAULT * held:
+        if job.done():
+            job.wait()  # raises its error, if it failed
+            raise click.ClickException(
+                f"there was no storm: the graph ended with {sent / held:.0%} of the values sent, "
+                "since running the readers on the holder was cheaper. Give it more --keys."
+            )
         time.sleep(0.002)
 
 
@@ -129,7 +136,7 @@ def _storm(peers: int, keys: int, held: int, fault: str, timeout: float) -> Iter
     size, readers = held // keys // DIGEST_SIZE * DIGEST_SIZE, READERS_PER_PEER * peers
     with (
         trace_file() as trace,
-        LocalCluster(1, memory_limit=4 * held, share_memory=False) as cluster,
+        LocalCluster(1, memory_limit=max(4 * held, 1 << 30), share_memory=False) as cluster,
         Client(cluster, progress=False) as client,
     ):
         gate, (holder,) = trace.with_name("gate"), cluster.worker_pids
@@ -146,7 +153,7 @@ def _storm(peers: int, keys: int, held: int, fault: str, timeout: float) -> Iter
             time.sleep(_STALL_WINDOW)
             assert count_runs(trace) == keys
 
-            await_serving(holder, held, gate)
+            await_serving(holder, held, gate, job)
             fault_at, wall_offset = time.monotonic(), time.time() - time.monotonic()
             os.kill(holder, FAULTS[fault])
             signal_tree(holder, FAULTS[fault])

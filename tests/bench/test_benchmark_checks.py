@@ -1,7 +1,9 @@
 """The benchmarks' own arithmetic, and their checks: a figure is only as good as these."""
 
+import os
 from pathlib import Path
 
+import click
 import dask
 import pytest
 from dask.local import get_sync
@@ -9,6 +11,7 @@ from dask.local import get_sync
 from benchmarks.climate import WORKLOADS, AnomalyVariance, Weather
 from benchmarks.graphs import SHAPES, Graph, chain_beside_tree, inputs_of
 from benchmarks.report import figure, percentile
+from benchmarks.storm import await_serving
 from benchmarks.trials import WrongAnswerError, timed_get
 
 
@@ -68,3 +71,11 @@ def test_figures_are_judged_against_their_targets() -> None:
     assert percentile([float(n) for n in range(1, 201)], 99) == 198
     assert figure("ratio", 1.26, "<=", 1.25)["verdict"] == "MISSED"
     assert figure("ratio", 1.25, "<=", 1.25)["verdict"] == "met"
+
+
+def test_a_storm_is_not_awaited_once_its_graph_has_ended(client, tmp_path: Path) -> None:
+    gate = tmp_path / "gate"
+    for task, error in [((int, "1"), click.ClickException), ((int, "one"), ValueError)]:
+        gate.touch()
+        with pytest.raises(error, match=r"no storm|invalid literal"):
+            await_serving(os.getpid(), 1 << 40, gate, client.submit({"a": task}, "a"))
