@@ -69,3 +69,12 @@ outlive SIGHUP, and kill their own group if they see the worker go. That gave 0 
 
 Sampling memory five times a second kept 800 idle workers at 1.1 cores in all. An idle worker now
 samples once a second, and they use 0.5.
+
+## Which module a task imports
+
+Reading the code suggested one way to run other code than the client's without a word, and tests
+showed three. An installed module that an executor had imported beat one in the client's folder. A
+folder at the end of the client's `sys.path` was searched first. And an edit between two consecutive
+graphs was missed, because a file's version was noted when the second began, not when it was
+imported; the old test passed only because other graphs came between. The client now sends its
+search order, and a finder that finds nothing notes each version just before the import.
