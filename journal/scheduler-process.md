@@ -87,3 +87,17 @@ median of 3.7 ms to notice, with or without TLS, and 9.3 ms at worst, over 120 k
 A machine that restarts without closing anything is found out by its lease. Two things still look like
 a death: a firewall that starts in the moment of the join, and a proxy in front of the port that hangs
 up and stops listening.
+
+The second handshakes were not paced at first. With 800 or 1,000 scripted workers joining at once
+over TLS, on a shared machine (load 6 to 23):
+
+| Handshakes begun a turn | Idle connections | Longest stall, ms |
+|---|---|---|
+| 16 | At once | 99-149, in 7 runs |
+| 16 | Two every 5 ms | 70-108, in 7 runs |
+| 16 | None | 90-126, in 3 runs |
+| **8** | **Two every 5 ms** | 56-73 in 8 runs; 77-118 in 3 at a load of 17 |
+
+So the guess that they alone caused the stalls was wrong. A worker whose idle connection is waiting
+its turn gets no benefit of the doubt about a refusal, since the wait can take seconds: if it dies
+then, its lease finds it out.

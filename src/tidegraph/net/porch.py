@@ -14,7 +14,7 @@ logger = logging.getLogger(__name__)
 
 MAX_STRANGERS: Final = 1024
 _ACCEPTS_PER_TURN = 32
-_HANDSHAKES_PER_TURN = 16  # with TLS, the first step of each takes about half a millisecond
+_HANDSHAKES_PER_TURN = 8  # with TLS, the steps of each take about 3 ms in all
 
 
 class Porch:

@@ -13,6 +13,7 @@ from tidegraph.protocol.scheduler_io import CancelRequested, ClientJoined, Worke
 from tidegraph.protocol.wire import ClientHello, Hello, Roster, Welcome, WorkerHello, WorkerVersions
 from tidegraph.runtime.scheduler.clients import ClientSession
 from tidegraph.runtime.scheduler.outbox import Party
+from tidegraph.runtime.scheduler.probe import Pace
 from tidegraph.runtime.scheduler.workers import WorkerSession, check_worker
 
 if TYPE_CHECKING:
@@ -38,6 +39,7 @@ class Members:
         self._weights: dict[Principal, float] = {}  # of the analysts who are not revoked
         self._users_stamp: tuple[int, int] | None = None
         self._warned = False
+        self._probing = Pace()
 
     def key_of(self, principal: Principal) -> bytes | None:
         if principal.role is Role.ANALYST:
@@ -73,7 +75,8 @@ class Members:
     def _add_worker(self, principal: Principal, hello: WorkerHello) -> WorkerSession:
         check_worker(principal, hello)
         welcome = self._welcome(next(self._worker_ids), "")
-        worker = self.workers[welcome.id] = WorkerSession(self._driver, principal, welcome, hello)
+        worker = WorkerSession(self._driver, principal, welcome, hello, self._probing)
+        self.workers[welcome.id] = worker
         peer = Peer(worker.id, hello.address, hello.host)
         joined = WorkerJoined(peer, hello.slots, hello.memory_limit, hello.sent)
         self._driver.inbox.post(joined, _JOIN_COST)

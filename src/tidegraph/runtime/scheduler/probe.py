@@ -19,6 +19,7 @@ from tidegraph.net.handshake import Identity, Ticket
 _TIMEOUT = 3.0
 _PAUSES = (0.001, 0.005, 0.025, 0.125, 0.5, 0.0)
 _FIRST_REDIAL, _LONGEST_REDIAL = 0.25, 30.0
+_DIALS_AT_ONCE, _DIALS_APART = 2, 0.005
 
 
 class _Caller(asyncio.Protocol):
@@ -39,16 +40,35 @@ class _Idler(asyncio.Protocol):
         cast(asyncio.Transport, transport).abort()
 
 
+class Pace:
+    """Spreads out a scheduler's idle connections, whose TLS handshakes cost milliseconds each.
+
+    Turns come back by the clock, so that ports which never answer hold nobody up.
+    """
+
+    def __init__(self) -> None:
+        self._turns = asyncio.Semaphore(_DIALS_AT_ONCE)
+
+    @property
+    def crowded(self) -> bool:
+        return self._turns.locked()
+
+    async def turn(self) -> None:
+        await self._turns.acquire()
+        asyncio.get_running_loop().call_later(_DIALS_APART, self._turns.release)
+
+
 class Probe:
     """Watches one worker's port until ``close``."""
 
     def __init__(
-        self, address: str, ticket: Ticket, worker: Identity, linked: Callable[[], bool]
+        self, address: str, ticket: Ticket, worker: Identity, linked: Callable[[], bool], pace: Pace
     ) -> None:
         self._address = address
         self._ticket = ticket
         self._worker = worker
         self._linked = linked
+        self._pace = pace
         self._hung_up = False  # the latest idle connection was closed from the far end
         self._joining = True  # it is too soon for there to have been one
         self._idling = asyncio.create_task(self._idle())
@@ -72,9 +92,19 @@ class Probe:
                 return caller.identity > self._worker
         return False
 
+    async def _wait_in_line(self) -> None:
+        """A wait can take seconds, which is too long to believe a refusal alone."""
+        joining, crowded = self._joining, self._pace.crowded
+        self._joining &= not crowded
+        await self._pace.turn()
+        if crowded:
+            self._joining = joining and self._linked()
+
     async def _idle(self) -> None:
         receive, pause = asyncio.get_running_loop().sock_recv, _FIRST_REDIAL
         while True:
+            if self._ticket.tls is not None:
+                await self._wait_in_line()
             try:
                 idler = await dial(self._address, self._ticket, lambda _: _Idler())
                 with idler.socket:

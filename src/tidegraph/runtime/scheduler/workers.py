@@ -40,7 +40,7 @@ from tidegraph.protocol.wire import (
 from tidegraph.runtime.scheduler.detour import Detour
 from tidegraph.runtime.scheduler.inbox import MESSAGE_COST
 from tidegraph.runtime.scheduler.outbox import WINDOW, Party
-from tidegraph.runtime.scheduler.probe import Probe
+from tidegraph.runtime.scheduler.probe import Pace, Probe
 
 if TYPE_CHECKING:
     from tidegraph.runtime.scheduler.driver import Driver
@@ -74,7 +74,12 @@ def _tasks_in(report: WorkerMessage) -> int:
 
 class WorkerSession(Party):
     def __init__(
-        self, driver: "Driver", principal: Principal, welcome: Welcome, hello: WorkerHello
+        self,
+        driver: "Driver",
+        principal: Principal,
+        welcome: Welcome,
+        hello: WorkerHello,
+        pace: Pace,
     ) -> None:
         super().__init__(driver, principal, welcome)
         self.hello = hello
@@ -82,7 +87,9 @@ class WorkerSession(Party):
         self._dismissed = False
         self._postponed: list[SchedulerMessage] = []
         ticket, identity = driver.cluster.worker_ticket(), Identity(welcome.epoch, welcome.id)
-        self._probe = Probe(hello.address, ticket, identity, lambda: self.stream.link is not None)
+        self._probe = Probe(
+            hello.address, ticket, identity, lambda: self.stream.link is not None, pace
+        )
         self._looking: asyncio.Task[None] | None = None
         self._detour = Detour(driver.graphs)
 

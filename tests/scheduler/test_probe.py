@@ -1,0 +1,47 @@
+"""The idle connections to workers' ports, when many are wanted at once."""
+
+import asyncio
+import contextlib
+
+from tests.net.support import new_cluster, on_loop
+from tidegraph.net.handshake import Identity
+from tidegraph.net.sockets import listen
+from tidegraph.runtime.scheduler.probe import Pace, Probe
+
+
+@contextlib.contextmanager
+def probing(sock, count, linked):
+    address, pace = f"127.0.0.1:{sock.getsockname()[1]}", Pace()
+    ticket = new_cluster(address, tls=True).worker_ticket()
+    probes = [Probe(address, ticket, Identity(1, 1), lambda: linked, pace) for _ in range(count)]
+    try:
+        yield probes
+    finally:
+        for probe in probes:
+            probe.close()
+
+
+@on_loop
+async def test_handshakes_begin_a_few_at_a_time_even_if_none_is_answered():
+    callers, most = [], 0
+    with listen("127.0.0.1") as sock, probing(sock, 60, linked=True):
+        sock.setblocking(False)
+        async with asyncio.timeout(8):  # less than a handshake is given
+            while (before := len(callers)) < 60:
+                await asyncio.sleep(0)
+                with contextlib.suppress(BlockingIOError):
+                    while True:
+                        callers.append(sock.accept()[0])
+                most = max(most, len(callers) - before)
+    for caller in callers:
+        caller.close()
+    assert most <= 8
+
+
+@on_loop
+async def test_a_refusal_alone_is_not_believed_of_a_worker_that_had_to_wait():
+    with contextlib.ExitStack() as stack:
+        with listen("127.0.0.1") as sock:
+            first, *_, last = stack.enter_context(probing(sock, 20, linked=False))
+        assert await first.has_exited()
+        assert not await last.has_exited()
