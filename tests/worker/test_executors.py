@@ -304,6 +304,7 @@ async def test_a_folders_module_is_used_although_an_installed_one_has_been_impor
             assert await bench.call(who, environment=ada) == "ada"
             assert await bench.call(who, environment=bob) == bobs
             (tmp_path / "bob" / "colorsys" / "__init__.py").write_text("WHO = 'bob'")
+            assert await bench.call(who, environment=bob) == "bob"
 
 
 @on_loop

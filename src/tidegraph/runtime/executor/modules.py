@@ -56,9 +56,7 @@ class Modules:
         if not self._paths:
             return
         self._extend_path()
-        offered = (sys.modules.keys() & names for _, names in self._listings.values())
-        rivals = {name for names in offered for name in names if self._replaces(name)}
-        if rivals := rivals | (sys.modules.keys() & self._aside.keys()):
+        if rivals := self.rivals() | (sys.modules.keys() & self._aside.keys()):
             names = [name for name in list(sys.modules) if name.partition(".")[0] in rivals]
             self._displaced = {name: sys.modules.pop(name) for name in names}
         self._before = set(sys.modules)
@@ -76,12 +74,17 @@ class Modules:
         sys.path[:] = [path for path in sys.path if path not in self._paths]
         sys.meta_path[:] = [finder for finder in sys.meta_path if finder is not self]
 
+    def rivals(self) -> set[str]:
+        """While its paths are searched: the imported modules that stand in the way of its own."""
+        taken = (sys.modules.keys() & names for _, names in self._listings.values())
+        return {n for names in taken for n in names if not self._is_private(n) and self._beats(n)}
+
     def is_outdated(self) -> bool:
         """Whether the analyst has edited a file since it was imported."""
         return any(_changed_at(file) != version for file, version in self._versions.items())
 
     def refresh(self) -> None:
-        """Before a new graph, while not entered: see which modules the folders now hold."""
+        """Before a new graph: see which modules the folders now hold."""
         for folder in self._folders:
             sys.path_importer_cache.pop(folder, None)
             version = _changed_at(folder)
@@ -107,7 +110,7 @@ class Modules:
                 sys.path.insert(position, path)
                 position += 1
 
-    def _replaces(self, name: str) -> bool:
+    def _beats(self, name: str) -> bool:
         """Whether importing this name afresh would find a private module, and a different one."""
         found, loaded = PathFinder.find_spec(name), getattr(sys.modules[name], "__spec__", None)
         if found is None or not self._holds(found):
@@ -139,7 +142,6 @@ class Switchboard:
     def open(
         self, environment: Environment, archive: Callable[[], bytes | bytearray | memoryview]
     ) -> Modules:
-        self.switch(None)
         modules = self._recent.pop(environment, None)
         if modules is None or modules.is_outdated():  # graphs under way keep the old ones
             paths = [os.path.normpath(path) for path in environment.paths]
@@ -147,6 +149,10 @@ class Switchboard:
             shipped = archive() if environment.modules else None
             modules = Modules(environment, paths, shipped, self._essential)
         modules.refresh()
+        if modules is self._active and not modules.rivals():
+            self._move_to(modules.cwd)  # leaving and entering again would change nothing else
+        else:
+            self.switch(None)
         self._recent[environment] = modules
         if len(self._recent) > _KEPT:
             del self._recent[next(iter(self._recent))]
@@ -159,11 +165,14 @@ class Switchboard:
             self._active = modules
             if modules is not None:
                 modules.enter()
-                try:
-                    os.chdir(modules.cwd)
-                except OSError:  # it has none, or this worker cannot see it
-                    with contextlib.suppress(OSError):
-                        os.fchdir(self._home)
+                self._move_to(modules.cwd)
+
+    def _move_to(self, cwd: str) -> None:
+        try:
+            os.chdir(cwd)
+        except OSError:  # it has none, or this worker cannot see it
+            with contextlib.suppress(OSError):
+                os.fchdir(self._home)
 
 
 def _names_in(path: str) -> set[str]:
