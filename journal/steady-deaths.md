@@ -66,3 +66,10 @@ Backups alone mended only the stencil. A histogram of task states found the rest
 
 None of these could give a wrong answer, and all end when the deaths do. So neither the simulator nor
 the chaos run, which check progress after the last fault, could object.
+
+## The ration had a bug of its own
+
+The soak stopped at seed 5042, with one worker idle for ever. In a crowd a worker takes from every
+queue in turn, and stopped at the first that it could not empty, which used to mean that it was
+full. Now it could also mean that the queue's first task was waiting for a lower one, in a later
+queue. Shorter runs of 10 and 20 million transitions had passed. It is now a test.

@@ -59,6 +59,21 @@ def test_a_graph_ends_though_a_worker_dies_every_few_seconds(shape):
     assert deaths > WORKERS
 
 
+def test_a_repair_that_is_put_off_does_not_hide_the_queue_that_it_waits_for():
+    """In a crowd a worker takes from every queue, and the first that it tries may have to wait."""
+    core, stimuli = start("stencil", tasks=20_000, crowd=1, bulk=1, slice_size=100)
+    (g,) = core.graphs.values()
+    while g.done < 5000:
+        stimuli = replies(core.step(0, stimuli))
+    core.step(0, [*stimuli, *map(io.WorkerExited, core.workers)])
+    g.local = dict(sorted(g.local.items(), key=lambda queue: -queue[1][0]))  # the lowest last
+    assert len(g.local) > 1
+    stimuli = [joined(WORKERS + 1)]
+    for step in range(5000):
+        stimuli = replies(core.step(step / 100, stimuli))
+    assert g.collecting
+
+
 def test_a_sweep_of_large_graphs_that_hold_little_takes_few_steps():
     """Nothing is mended until a sweep ends, and the next death starts it again."""
     core, stimuli = start("stencil", graphs=10, slice_size=300)

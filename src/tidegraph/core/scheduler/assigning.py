@@ -331,10 +331,11 @@ def _gather(filling: Filling, limit: int) -> None:
         heap = g.local[worker]
         if limit <= 0 or filling.spent:
             return
+        filling.put_off = False
         limit -= filling.take(heap, 0, limit)
         if not heap:
             del g.local[worker]
-        elif heap[0] < g.spooled:
+        elif heap[0] < g.spooled and not filling.put_off:
             return  # it has no more room
 
 

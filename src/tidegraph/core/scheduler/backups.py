@@ -84,17 +84,16 @@ def _order(s: SchedulerState, g: Graph, holder: Worker, tasks: list[int]) -> Non
         tasks = [task for task in tasks if task not in listed]
         if not tasks:
             return
-    sizes = [g.size[task] for task in tasks]
+    index = bulk.ints(tasks)
+    sizes, names = (view(column).take(index).tolist() for column in (g.size, g.assignment))
     target = replicas.choose_target(s, holder, sum(sizes) + _BOOKKEEPING_BYTES * len(tasks))
     if target is None:
         g.newer.fromlist(tasks)
         return
-    for task in tasks:
-        g.backup[task] = -target.id
+    view(g.backup)[index] = -target.id
     g.backed_up = True
     s.counters["backups ordered"] += len(tasks)
     s.introduce(target, g)
-    names = [g.assignment[task] for task in tasks]
     s.outbox(target.id).append(
         Replicate(g.id, tasks, names, [holder.id] * len(tasks), sizes, False)
     )

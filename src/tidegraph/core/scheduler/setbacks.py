@@ -87,10 +87,10 @@ def on_may_start(s: SchedulerState, w: Worker, g: Graph, report: MayStart) -> No
 
 def on_copied(s: SchedulerState, w: Worker, g: Graph, report: Copied) -> None:
     for task in report.tasks:
-        if g.holder[task] == w.id:
-            continue
-        if g.backup[task]:
+        if g.backup[task] == -w.id:
             g.backup[task] = w.id
+            continue
+        if w.id in (g.holder[task], g.backup[task]):
             continue
         g.copies[task][w.id] = True
         if s.leaving[g.holder[task]]:
