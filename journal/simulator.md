@@ -80,3 +80,12 @@ trips and backs off.
 The drivers are models, so sockets, shared memory and real executors need the tests on real
 processes. No graph has more than several thousand tasks, so announcements come in one chunk. A write
 that was under way when its worker was declared dead is ignored, as nothing can fence it.
+
+## A stall of the scheduler cost a healthy worker its values
+
+Seed 168135 failed 750 million transitions into a soak: a value had changed though no worker had
+died. Two workers could reach each other only through the relay, and the scheduler stalled three
+times while they tried. Each timeout came back as a complaint, and the third condemned the holder's
+copy. The answer would still have been right, but a frozen scheduler is meant to cost no value. The
+flaw was old, and an earlier billion had missed it. A complaint about an assignment that has waited
+through a stall now counts for nothing (`scenarios/relay_fails_in_a_stall.txt`).

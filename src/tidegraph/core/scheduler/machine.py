@@ -36,6 +36,8 @@ class SchedulerCore(SchedulerState):
         """Apply what has happened, and return what to do about it."""
         self.now = now
         self.budget = self.settings.slice_size
+        if now > self.tick_at + self.settings.lease / membership.TICKS_PER_LEASE:
+            self.last_before_stall = self.last_assignment
         self._record(stimuli)
         self._act()
         return self._flush()
@@ -215,7 +217,7 @@ def _on_unreachable(s: SchedulerState, w: Worker, report: control.Unreachable) -
     for returned in report.returned:
         g = s.graphs[returned.graph]
         setbacks.on_returned(s, w, g, returned)
-        setbacks.on_bounced(s, g, returned.tasks, report.peers)
+        setbacks.on_bounced(s, g, returned, report.peers)
 
 
 def _on_retracted(s: SchedulerState, w: Worker, _: control.Retracted) -> None:

@@ -21,17 +21,19 @@ def on_returned(s: SchedulerState, w: Worker, g: Graph, report: Returned) -> Non
         repair.unassign(s, g, task)
 
 
-def on_bounced(s: SchedulerState, g: Graph, tasks: list[int], peers: list[int]) -> None:
+def on_bounced(s: SchedulerState, g: Graph, returned: Returned, peers: list[int]) -> None:
     """Tasks came back because these peers did not deliver, even through the relay.
 
     One complaint is only evidence: the peer is probably about to fall silent, or has moved the
     value. But if it goes on answering us while it fails the same task again and again, its copy
-    is of no use to anyone.
+    is of no use to anyone. The relay also fails while we are stalled, which is no fault of the peer's.
     """
     answering = {peer for peer in peers if peer in s.workers and s.responsive[peer]}
     if not answering:
         return
-    for task in tasks:
+    for task, assignment in zip(returned.tasks, returned.assignments, strict=True):
+        if assignment <= s.last_before_stall:
+            continue
         inputs = [(g, x) for x in g.inputs_of(task)]
         if g.imports:
             inputs += imports.imported_inputs(g, task)

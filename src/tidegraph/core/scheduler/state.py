@@ -88,6 +88,7 @@ class SchedulerState:
         self.settings = settings
         self.now = 0.0
         self.last_assignment = 0
+        self.last_before_stall = 0  # the last assignment that has waited through a stall of ours
         self.last_ticket = 0
         self.finished = 0
         self.counters: Counter[str] = Counter()
