@@ -4,6 +4,7 @@ import asyncio
 import io
 import operator
 import os
+import py_compile
 import signal
 import subprocess
 import sys
@@ -317,6 +318,31 @@ async def test_an_edit_reaches_the_next_graph_and_not_one_that_has_the_module(tm
         (tmp_path / "lab_utils.py").write_text("WHO = 'second'")
         assert await bench.call(who, environment=folder) == "second"
         assert await bench.run(earlier, ["b"]) == {"b": "first"}
+
+
+@on_loop
+async def test_a_new_file_takes_the_place_of_a_module_that_it_is_ahead_of(tmp_path):
+    ahead, behind = tmp_path / "ahead", tmp_path / "behind"
+    who, folders = who_is("lab_utils"), Environment(paths=(str(ahead), str(behind)))
+    ahead.mkdir()
+    async with Bench() as bench:
+        for file in ("behind/lab_utils.py", "ahead/lab_utils.py", "ahead/lab_utils/__init__.py"):
+            (tmp_path / file).parent.mkdir(exist_ok=True)
+            (tmp_path / file).write_text(f"WHO = {file!r}")
+            assert await bench.call(who, environment=folders) == file
+
+
+@on_loop
+async def test_an_edit_of_the_same_length_in_the_same_second_is_not_hidden_by_bytecode(tmp_path):
+    source = tmp_path / "lab_utils.py"
+    source.write_text("WHO = 'old'")
+    second = source.stat().st_mtime_ns // 10**9 * 10**9
+    os.utime(py_compile.compile(source), ns=(second, second))
+    source.write_text("WHO = 'new'")
+    os.utime(source, ns=(second + 10**8, second + 10**8))
+    async with Bench() as bench:
+        folder = Environment(paths=(str(tmp_path),))
+        assert await bench.call(who_is("lab_utils"), environment=folder) == "new"
 
 
 @on_loop

@@ -40,7 +40,8 @@ def explain(
             return TaskError(key, "is marked at_most_once, but a fault means it must run again")
         case Ending.UNSTABLE:
             reason = "gave a different value when recomputed, and its old value had been used"
-            return TaskError(key, f"{reason}; make it deterministic, for example with a seed")
+            advice = "make it and the tasks behind it deterministic, for example with a seed"
+            return TaskError(key, f"{reason}; {advice}")
         case Ending.NO_SPACE if failed.amount:
             limits = "the workers' memory and spill disks, or the scheduler's memory budget"
             return ClusterError(f"there is no room for the {size} of job {job} in {limits}")

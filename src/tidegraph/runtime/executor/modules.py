@@ -41,6 +41,7 @@ class Modules:
         self._essential = essential
         self._aside: dict[str, ModuleType] = {}
         self._versions: dict[str, int] = {}  # when each file had last changed, as it was imported
+        self._origins: dict[str, str] = {}  # the file of each top-level name that was imported
         self._listings: dict[str, tuple[int, set[str]]] = {}  # by path: its version, and its names
         self._before: set[str] = set()
         self._displaced: dict[str, ModuleType] = {}
@@ -80,8 +81,15 @@ class Modules:
         return {n for names in taken for n in names if not self._is_private(n) and self._beats(n)}
 
     def is_outdated(self) -> bool:
-        """Whether the analyst has edited a file since it was imported."""
-        return any(_changed_at(file) != version for file, version in self._versions.items())
+        """Whether the analyst has edited a file since it was imported, or put another ahead."""
+        if any(_changed_at(file) != version for file, version in self._versions.items()):
+            return True
+        if all(_changed_at(folder) == self._listings[folder][0] for folder in self._folders):
+            return False
+        return any(
+            getattr(PathFinder.find_spec(name, self._paths), "origin", None) != origin
+            for name, origin in self._origins.items()
+        )
 
     def refresh(self) -> None:
         """Before a new graph: see which modules the folders now hold."""
@@ -98,7 +106,12 @@ class Modules:
         if path is None or self._is_private(name.partition(".")[0]):
             spec = PathFinder.find_spec(name, path)
             if spec is not None and spec.origin and (path is not None or self._holds(spec)):
-                self._versions.setdefault(spec.origin, _changed_at(spec.origin))
+                version = _changed_at(spec.origin)
+                self._versions.setdefault(spec.origin, version)
+                if path is None:
+                    self._origins.setdefault(name, spec.origin)
+                if spec.cached and spec.origin.endswith(".py"):
+                    _drop_if_older(spec.cached, version)
 
     def _extend_path(self) -> None:
         """Put each path behind whatever is ahead of it for the client, and the archive first."""
@@ -191,6 +204,13 @@ def _changed_at(file: str) -> int:
         return os.stat(file).st_mtime_ns
     except OSError:
         return 0
+
+
+def _drop_if_older(bytecode: str, source_version: int) -> None:
+    """Python compares only sizes and whole seconds, and so can miss a quick edit."""
+    if 0 < _changed_at(bytecode) <= source_version:
+        with contextlib.suppress(OSError):
+            os.unlink(bytecode)
 
 
 def _forget_archive(fd: int, path: str) -> None:
