@@ -7,6 +7,7 @@ import pytest
 
 from tidegraph.core.scheduler.graph import ABSENT, Graph
 from tidegraph.protocol.jobs import Ending, GraphFailed
+from tidegraph.protocol.names import NONE_SIZE
 from tidegraph.protocol.scheduler_io import CancelRequested
 from tidegraph.sim.liveness import settle
 from tidegraph.sim.plans import Datum, Job, Plan
@@ -143,3 +144,22 @@ def test_a_value_may_be_called_unstable_only_if_it_changed_beyond_mending(story,
     world.run_for(1.0)
     with nullcontext() if excused else pytest.raises(Violation, match="unjustified"):
         world.oracle.check_failure(job, GraphFailed(job.graph, Ending.UNSTABLE, 0))
+
+
+def test_a_lent_value_that_is_remade_the_same_is_not_unstable() -> None:
+    """It has a random task behind it, but the scheduler kept that one's ``None``."""
+    world = World(Conditions())
+    worker = world.add_worker(Machine("w0", "host"))
+    client = world.add_client()
+    sizes, outputs = [NONE_SIZE, 9000], {0, 1}
+    source = Plan("source", [[], [0]], [0.1, 0.1], sizes, [0, 0], outputs, random={0}, persist=True)
+    job = client.submit(source)
+    world.run_for(1.0)
+    client.submit(Plan("reader", [[]], [0.1], [9000], [0], imports={0: (source, 1)}))
+    world.run_for(1.0)
+    worker.kill()
+    world.add_worker(Machine("w1", "host"))
+    world.run_for(2.0)
+    assert job.lent and job.starts == [1, 2]
+    with pytest.raises(Violation, match="unjustified"):
+        world.oracle.check_failure(job, GraphFailed(job.graph, Ending.UNSTABLE, 1))
