@@ -182,3 +182,40 @@ else the task must have made ten different values. Of the eight staged stories i
 The cores of b4250a0 pass: 3,738,767 transitions in 3,730 runs, chosen for having an importer of a
 graph with random or unstable tasks, with 488 `UNSTABLE` failures. No new random number is drawn.
 The check still does not ask that the reader started.
+
+## From b4250a0 to 3a4ac5b
+
+Judged by a reviewer who had made none of the changes. Where the table counts faults, each was planted
+in a copy of the code, to see the check fail.
+
+| Check | The change | Verdict |
+|---|---|---|
+| The oracle's `UNSTABLE` rule (00388e4) | Needs a real change, after the loan | Stricter. Its own test caught 2 faults of 3; **a case was added** for a value remade the same |
+| The audit of the scheduler's state | Learns of backups | Only adds; caught the 3 seeded bugs. But see below |
+| `test_only_proof_ends_a_worker_before_its_lease` | A closed port must also hang up; two new cases | Right, and stricter; caught 6 of 6 |
+| The spool that cannot be written (736cd1f) | Its memory is bounded too | As strict; caught 2 of 2 |
+| The failing log disk (736cd1f) | A small buffer, and one more message | As strict; caught 2 of 3 |
+| A log folder that cannot be made | No step may be missing | Stricter |
+| `test_checkpoints.py` | Looks for a backup instead of a listed copy | As strict; caught its original bug, and a backup never ordered |
+| The storm's gate | Waits while a file exists, instead of until it does | Same moment, same targets |
+| The storm's memory limit | At least 1 GiB | No change at the default size |
+| The storm's refusal | Says so if the graph ends first | Right: an error, where it used to time out |
+| `chaos/` (9a1ad67) | Casts, and `dask.compute` and `dask.delayed` imported by name | No change in behaviour |
+| Tests of side effects; `NO_SPARES`; `eventually` | Moved | The same bodies, option and 60 s |
+| Dask's suites | Run on this checkout, and keep a crash's stacks | The same comparison |
+
+**The probe.** The old test took a refusal alone for a death, which a firewall can imitate. That very case
+is now required *not* to end the worker. The test also waits until the worker has finished joining, so it
+no longer covers a death in that moment. `test_probe.py` does, and failed when that rule was taken out.
+
+**Small checkpoints.** They used to be listed copies, and the audit required that somebody would copy
+each. It has no such rule for a backup, which may be put off or declined. So that is **checked less than it
+was**: only by `test_checkpoints.py` and `test_steady_deaths.py`. It bears on the cost of a death, and on
+no promise.
+
+**The log's third fault** miscounted the steps that a gap lost. The test's assertions about the gap are the
+same as before, and do not include that count.
+
+**The storm** was run with 8 peers. With 2,000 keys it refused, and with 20,000 it met its targets. Its
+count of reports comes from the workers' cores, which never hear of a hedged fetch. On one machine
+there are none; between machines, each small fetch from a frozen holder may add a request to the relay.

@@ -95,3 +95,68 @@ Seed 1 passed on f74e048, with 710 faults in 30 minutes. Seed 2, stopped after 8
 code, broke no promise; the checker objected only that its history stops early. Dispatch then changed
 for crowds of graphs, and seed 3 passed on that code, with 376 faults in 15 minutes. The claims in
 `docs/performance.md` and `docs/machines.md` were written after this audit, which did not cover them.
+
+## The second audit
+
+Another reviewer, who had also written none of it, checked what changed between b4250a0 and 3a4ac5b.
+The machine was shared, at a load of 20 to 85. **Chaos passed at its first try**, on seed 48213: 30
+minutes, 700 faults, 23,667 answers and 992 logs. The change to the core in b08134e came after these
+runs, and was only read.
+
+### Large graphs under faults
+
+Three analysts submitted stencils, shuffles and random graphs of 100,000 tasks to eight workers, with
+TLS and values over sockets, while a fourth sent small graphs. Each large one had 300 writes that
+returned `None`. Some were persisted and read three times, and some had a task planted to fail. About
+half had 6 or 40 random tasks, whose draws were also outputs, so that a serial run with those draws
+could be compared with the answer and with each write's last run. With rollback taken out of the core,
+this check rejected 11 answers of 31. The driver was written for the occasion and is not kept.
+
+Workers were killed singly and in threes, drained, frozen for less and more than the lease, and had
+their ports stalled or cut. In the two with slower tasks, the scheduler's files also could not grow
+for 12 s at a time.
+
+| Run | Lease, s | Faults | Graphs | Median answer, s | Backups promoted | Values lapsed | Mismatches | Last call's end after the faults, s |
+|---|---|---|---|---|---|---|---|---|
+| Drains, short freezes and bad ports only | 15 | 45 | 12 | 29 | 124,034 | 0 | 0 | 29 |
+| Mostly instant tasks | 6 | 100 | 75 | 6 | 196,263 | 165,059 | 89 | 41 |
+| Slower tasks | 5 | 68 | 39 | 21 | 354,643 | 144,530 | 120 | 29 |
+| Slower tasks, a fault every 3 s | 15 | 155 | 4 | 507 | 543,054 | 506,454 | 252 | 39 |
+
+None of the 111 answers or 58 later reads was wrong. All 396 logs passed chaos's own examination: they
+replayed without a gap, no stale report changed a decision, no worker was given up without cause, and
+none kept a value at the end.
+
+**The last run made little headway while the faults lasted.** A worker lived for about half a minute,
+one was usually silent, and a deep grid often lost most of its progress. That breaks no promise, but
+backups do not make every rate of deaths survivable, and the guarantees now say so.
+
+**The check itself objected six times in the second run.** It had expected the error for a changed
+persisted value to name the random task. Each named a persisted output with a random task behind it,
+as rebuilding those graphs confirmed. The promise allows that, so the later runs accepted exactly
+this case, which came twice more. But the advice to "make it deterministic" was aimed at an innocent
+task, and has been reworded.
+
+### What is new or was touched
+
+| Promise | Evidence | Verdict |
+|---|---|---|
+| Backups and lapsing change no answer and leak nothing | The runs above; their three seeded bugs were caught | Holds; the architecture **now says** when no backup is made |
+| A drain repeats no work, with backups too | 30 drains, and none of 1.2 million tasks recomputed | Holds |
+| A write that returned `None` is not repeated | Of 16,800 in graphs without random tasks, one was, whose worker had a fault as it ran | Holds |
+| Bands | 83 graphs were cut into bands, among the runs above | Right answers; the saving in peers was not measured again |
+| A slow small fetch also asks the relay | Stalled ports in every run; `test_hedging.py`† | Right answers; no bad links between real machines here |
+| A full spool or log disk costs memory | 12 spells under load, with no failed graph and no gap; the tests at the bounds | Holds; simulated by size limits |
+| A firewall's refusal is no death, and a kill is noticed at once | `test_partitions.py`, run with real rules; seven wrong probes were each caught | Holds, within its stated limits |
+| A large graph compiles to what `dask.get` computes | See below | Holds |
+| A job that has let go of its keys still names them | 18 planted failures; every key and input compared, before and after packing | Holds |
+| Tasks import files as they are on disk | 21 edits, moves and shipments on a live cluster | **Broken in two ways; [mended](executors.md)** |
+| A death costs at most 3 reports a peer | A storm of 8 peers: 1 each | Holds on one machine; hedges are not counted as reports |
+| A snapshot pauses 5 ms a gigabyte; 70 bytes a task | Match [the journal](stalls.md) and the columns | Not measured again |
+
+**The compiler** was compared with `dask.get` on generated graphs, by each result's types as well as its
+values. They had references that equal a key without being it (`1`, `1.0`, `True`), keys and literals with
+equal hashes, nested containers, aliases, tuples among `Task` objects, cycles and missing keys. Of 120
+graphs of 40,000 tasks, 72 gave the same answers and 48 were rightly refused. With the thresholds lowered,
+19,037 small graphs sent 855,000 blocks down the new path: 11,314 were the same, 7,698 were rightly
+refused, and Dask itself raised on 25.

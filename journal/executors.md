@@ -78,3 +78,8 @@ folder at the end of the client's `sys.path` was searched first. And an edit bet
 graphs was missed, because a file's version was noted when the second began, not when it was
 imported; the old test passed only because other graphs came between. The client now sends its
 search order, and a finder that finds nothing notes each version just before the import.
+
+An audit found two more. A new file was ignored if it hid a module that had been imported already, so
+names are now looked up again when a folder changes. And Python's cached bytecode, which is checked
+by size and whole seconds, hid a quick edit of the same length. The tests had run with that cache off.
+Bytecode that is older than its source is now removed before the import.
