@@ -131,7 +131,8 @@ none kept a value at the end.
 one was usually silent, and a deep grid often lost most of its progress. That breaks no promise, but
 backups do not make every rate of deaths survivable, and the guarantees now say so.
 
-**The check itself objected six times in the second run.** It had expected the error for a changed
+**The check itself objected six times in the run of instant tasks, which came first.**
+It had expected the error for a changed
 persisted value to name the random task. Each named a persisted output with a random task behind it,
 as rebuilding those graphs confirmed. The promise allows that, so the later runs accepted exactly
 this case, which came twice more. But the advice to "make it deterministic" was aimed at an innocent
