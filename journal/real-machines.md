@@ -19,21 +19,9 @@ to keep. A stencil's workers keep meeting new peers, so the pool grew from 256 t
 
 **The chaos run replaced its clients' `PYTHONPATH`**, so the first run had no load at all.
 
-## What now limits the design
-
-- **The scheduler's core, at about 75 us for a task that reports alone.** That is 13,500 stencil
-  tasks a second, against 74,000 for instant tasks that report in batches. The profile is flat: 45%
-  core and log, 21% sending, the rest receiving and the event loop. I had expected gathering to
-  settle this. The next step is for workers with a queue to report several tasks at once.
-- **The lease.** After a silent loss a stencil runs almost nothing for 15 s.
-- **Recomputation after a wave.** Losing a quarter of the machines silently reran 124,002 of 600,000
-  tasks, and the last 20 s ran at 100 to 3,500 tasks a second. My guess, not tested, is that values
-  left to lapse are remade last, as one deep chain, and should be remade early.
-- **Placement knows hosts but not sites.** Across 80 ms, graphs with 2 to 8 s of compute took up to
-  67 s among faults and other graphs. I did not separate the causes.
-- **A full disk on the scheduler failed graphs** whose recipes it could not spool, until 736cd1f.
-  The chaos checker has no excuse for that, or for gaps in logs, and was left as it is.
-- **Sixty clients' graphs together** ran at 26,000 to 58,000 tasks a second, slower than one tree.
+**A full disk on the scheduler failed graphs** whose recipes it could not spool, and left gaps in
+logs. The chaos checker has no excuse for either, and was left as it is. The run failed twice; after
+736cd1f the same run passed.
 
 ## On 1,000 machines
 
@@ -43,7 +31,7 @@ possible 10,000. A fetch waits 3 s before it turns to the relay, each worker lea
 peer separately, and a stencil passes every such delay on. Placement takes no account of who can
 reach whom. That was my reading of the counters, and [smaller runs](bad-links.md) bore it out.
 
-## On 291 machines
+## On 291 machines, before bands
 
 **The scheduler took 250 us a task, at only 2,860 tasks a second**: 70% of a core, against 75 us a
 task when 800 workers kept it full. The profile is flat again: 40% core and log, 19% sending, 9%
@@ -54,3 +42,51 @@ probably why losing a fifth of the machines reran only 397 tasks.
 **The storm's driver could not have finished on many machines.** Its readers waited behind a task
 that watched for a file on the holder's machine, and that task is rerun elsewhere once the holder
 dies. It now waits for the file to go.
+
+## The last runs
+
+These are of 3a4ac5b and b08134e, one at a time. All eleven were right.
+
+**Bands cut the peers, but not the scheduler's work.** On 291 machines a worker fetched from a median
+of 15 peers, and the relay was asked 206 times in 299,280 tasks. That network had no faulty links, so
+the run does not show how bands fare on a bad one. The scheduler used 79% of a core, or 280 us a task,
+and 51% of tasks were still copied as checkpoints. Losing a fifth of the machines reran 2,918 tasks
+against 397 before; perhaps a band's values are lost together, but one run each cannot say.
+
+**A silent wave costs less.** Losing a quarter of 800 workers had rerun 124,002 of 600,000 tasks and
+ended in 20 s at 100 to 3,500 tasks a second. It now reran 37,331, with no such tail.
+
+**After other changes of membership, the rate halved.** When 80 frozen workers rejoined, it fell from
+9,800 tasks a second to between 4,600 and 5,800, and stayed there. About 30 s after a drain of 200
+workers it fell from 10,500 to 5,400. The scheduler's core stayed full throughout, and the relay was
+asked 97,558 and 16,010 times, against 1,305 in the 2 million tasks without faults. My guess, not
+tested, is that workers without a band live by stealing and so meet new peers, whose handshakes on
+a core shared by eight workers are slow enough to bring in the relay, at the scheduler's expense.
+That explains the rejoining better than the drain. Neither the silent wave nor 291 machines showed it.
+
+## What only real machines revealed
+
+Links between workers fail or start slowly while every link to the scheduler is sound, and a
+stencil passes each such delay on. Placement that looked harmless on one machine made every worker
+a peer of every other. A task that reports alone costs the scheduler several times what one in a
+batch does. And a really full disk takes the spool and the log together.
+
+## What now limits the design
+
+- **The scheduler's core, at about 80 us for a task that reports alone.** That is 12,000 stencil
+  tasks a second, against 74,000 for instant tasks that report in batches. The profile of 2 million
+  tasks on 800 workers is flat: 42% core (dispatching 18, finishing 17), 3% log, 20% sending, 8%
+  receiving and 17% in the event loop itself. A thousand slots of 100 ms tasks would need 80% of
+  that core at best, so the target of under half is out of this design's reach as it stands.
+  [Holding reports back](bands.md) would save under a tenth.
+- **The relay and the checkpoints spend that same core**, and do not ask whether it is full. The
+  2 million tasks made 297,000 checkpoints.
+- **Sixty clients' graphs together** ran at 25,000 tasks a second: 55,000 at best, and under 20,000
+  for most of the second half. Six million instant tasks brought 1.5 million backups and 181,000
+  requests to the relay, and the scheduler stalled for 282 ms. That run was not profiled.
+- **Bands are cut once.** Workers that join or rejoin during a graph get none.
+- **The lease.** After a large silent loss a stencil soon runs nothing until the 15 s are over.
+- **Placement knows hosts, but neither sites nor who can reach whom.** Across 80 ms, older code took
+  up to 67 s over graphs with 2 to 8 s of compute, among faults and other graphs. I did not separate
+  the causes.
+- **A thousand machines are unproven.** Nothing above 291 was run after the fixes.
