@@ -73,3 +73,11 @@ The soak stopped at seed 5042, with one worker idle for ever. In a crowd a worke
 queue in turn, and stopped at the first that it could not empty, which used to mean that it was
 full. Now it could also mean that the queue's first task was waiting for a lower one, in a later
 queue. Shorter runs of 10 and 20 million transitions had passed. It is now a test.
+
+Going on to every queue then had a cost that only a full night showed. After 1,900 s with a death
+every 5 s, the rate fell from 40,000 tasks a second to 4,000, with stalls of half a second. Every
+worker was trying every queue of every graph that had a backlog of reviews, hundreds of them left by
+dead workers, and being put off each time: 77 million times in all. The long steps starved the
+reviews, which kept the backlog. Queues are now tried lowest first, so the first refusal settles it,
+and a graph that has refused is left alone for the rest of the step. On the core alone, with twelve
+graphs, refusals fell from 202,000 to 2,800.

@@ -177,6 +177,7 @@ class Filling:
         if early:
             s.counters["repairs put off"] += 1
             s.held_back = self.put_off = True
+            g.put_off_at = s.now
         return early
 
     def _send_for_review(self, task: int) -> None:
@@ -327,16 +328,16 @@ def _gather(filling: Filling, limit: int) -> None:
     """Take quick tasks from everyone's queue, since other graphs will keep those workers busy."""
     g = filling.g
     filling.s.counters["fills from every queue"] += 1
-    for worker in list(g.local):
-        heap = g.local[worker]
+    # The lowest task is never put off for another, so starting with it always gets somewhere.
+    for worker, heap in sorted(g.local.items(), key=lambda queue: queue[1][0]):
         if limit <= 0 or filling.spent:
             return
-        filling.put_off = False
+        filling.put_off, before = False, len(heap)
         limit -= filling.take(heap, 0, limit)
         if not heap:
             del g.local[worker]
-        elif heap[0] < g.spooled and not filling.put_off:
-            return  # it has no more room
+        elif heap[0] < g.spooled and not (filling.put_off and len(heap) < before):
+            return  # it has no more room, or what is left must wait
 
 
 def _steal(filling: Filling, limit: int) -> None:

@@ -72,7 +72,9 @@ def _serve(s: SchedulerState, w: Worker, sharing: bool) -> bool:
     if len(graphs) > 1:
         graphs.sort(key=fairness.rank)
     for g in graphs:
-        if not g.halted and g.failure is None:
+        # Asking for every worker would take the time that the graph's reviews are waiting for.
+        mending = g.put_off_at == s.now and bool(g.reviews)
+        if not (g.halted or mending) and g.failure is None:
             limit = g.unassigned()
             # With a graph for every few workers, dividing quick tasks only multiplies messages.
             if sharing and not (s.crowded and g.quick):

@@ -182,6 +182,7 @@ class Graph:
         self.damaged = False
         self.reviews = array("i")
         self.lapsed = array("i")  # lost, and left until their readers' turn; some since remade
+        self.put_off_at = -1.0  # when a task last had to wait for other repairs
         self.parked: list[int] = []
         self.departed: set[int] = set()  # dead or draining, and not yet swept for
         self.sweep_cursor = -1  # how far the search for dead and draining holders has come

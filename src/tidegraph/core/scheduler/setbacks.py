@@ -26,7 +26,7 @@ def on_bounced(s: SchedulerState, g: Graph, returned: Returned, peers: list[int]
 
     One complaint is only evidence: the peer is probably about to fall silent, or has moved the
     value. But if it goes on answering us while it fails the same task again and again, its copy
-    is of no use to anyone. The relay also fails while we are stalled, which is no fault of the peer's.
+    is of no use to anyone. The relay also fails while we are stalled, which is not its fault.
     """
     answering = {peer for peer in peers if peer in s.workers and s.responsive[peer]}
     if not answering:
