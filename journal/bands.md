@@ -31,6 +31,15 @@ fewer roots the model showed more fetches than before (2.6 against 2.35), and la
 already placed by their bytes. On an ideal network they can cost a little: 95% busy against 98% in
 the model at 999 workers, where four workers have a fifth column and lag until a neighbour idles.
 
+**Bands end when a worker comes or goes.** At first they did not, and on 800 real workers the rate
+halved late in two runs with faults: 66 s against 54 without bands, and 78 against 73. The model
+showed why. Whoever inherits a dead worker's columns falls steadily behind, the others finish, and
+the end of the graph is nearly all thefts from strangers. Even replacing 1.5% of the workers left
+slots 91% busy, against 98% without bands, so a tolerance of 4% was tried and dropped. Cutting the
+bands afresh would need each task's position, which we do not have. Machines of unequal speed cost
+bands 1 to 2 points of busy slots in the model. So they are a narrow gain: half the fetches, in a
+calm run, which matters where connections are costly.
+
 **Holding reports back** was the other plan for large clusters. In the model, a worker with a queue
 that waits up to 150 ms sends 0.77 frames a task instead of 1.29. At about 11 µs a frame that is
 under a tenth of what such a task costs the scheduler, so it was not built.

@@ -19,23 +19,29 @@ from tidegraph.core.scheduler.state import SchedulerState
 ROOTS_PER_SLOT: Final = range(2, 65)
 LEAST_DEPTH: Final = 8
 VOTERS: Final = range(3, 28)  # inputs, up to a neighbourhood in three dimensions
-MOST_GROWTH: Final = 1.25  # workers that join later have no band, and can only steal
 
 
 def cut(s: SchedulerState, g: Graph) -> None:
     """Give the roots their homes, if the graph is of the kind."""
-    g.band_slots = -1
+    g.banded = False
     count = len(g.roots)
     if s.slots and count // s.slots in ROOTS_PER_SLOT and len(g.state) >= LEAST_DEPTH * count:
         s.counters["graphs cut into bands"] += 1
-        g.band_slots = s.slots
+        g.banded = True
         g.home = array("i", [0]) * len(g.state)
         slots = np.repeat(list(s.accepting), [w.slots for w in s.accepting.values()])
         view(g.home)[view(g.roots)] = slots[np.arange(count) * s.slots // count]
 
 
-def apply_to(s: SchedulerState, g: Graph) -> bool:
-    return not (g.quick or g.bulky) and 0 < s.slots <= MOST_GROWTH * g.band_slots
+def dissolve(s: SchedulerState) -> None:
+    """A worker has come or gone. Uneven bands would fall behind, and leave a long tail."""
+    for g in s.graphs.values():
+        if g.banded:
+            g.banded, g.home = False, array("i")
+
+
+def apply_to(g: Graph) -> bool:
+    return bool(g.banded) and not (g.quick or g.bulky)
 
 
 def home_for(s: SchedulerState, g: Graph, task: int, default: int) -> int:

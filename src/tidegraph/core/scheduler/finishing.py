@@ -93,7 +93,7 @@ def _account(s: SchedulerState, g: Graph, results: Results, caught_up: list[int]
         kind = group[tasks[index]]
         g.typical = estimates[kind] = (cost + (estimates[kind] or cost)) >> 1
     g.quick = not g.bulky and g.typical <= QUICK_MICROS
-    if not (g.band_slots or g.quick or g.bulky):
+    if g.banded is None and not (g.quick or g.bulky):
         bands.cut(s, g)
 
 
@@ -168,7 +168,7 @@ def _on_changed_value(s: SchedulerState, g: Graph, task: int) -> None:
 
 
 def _enqueue(s: SchedulerState, g: Graph, worker: int, ready: list[int]) -> None:
-    if g.bulky or bands.apply_to(s, g) or g.needs_memory or worker not in s.accepting:
+    if g.bulky or bands.apply_to(g) or g.needs_memory or worker not in s.accepting:
         for task in ready:
             placement.enqueue(s, g, task, placement.best_holder(s, g, task, worker))
         return

@@ -159,7 +159,7 @@ class Graph:
         self.held_bytes = 0
         self.bulky = False  # has made a value worth following
         self.home = array("i")  # see ``bands``
-        self.band_slots = 0  # the cluster's, when it was cut; -1 if it is not of the kind
+        self.banded: bool | None = None  # not decided until its tasks are seen to be slow
         self.quick = False  # a message about a task costs more than running it anywhere
 
         # Replicas, by task and then worker; true once confirmed. The main copy is not listed.

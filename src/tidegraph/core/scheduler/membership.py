@@ -6,7 +6,7 @@ scheduler was stalled, that is one tick, so its own pauses never kill a worker.
 
 from typing import Final
 
-from tidegraph.core.scheduler import backups, repair, setbacks
+from tidegraph.core.scheduler import backups, bands, repair, setbacks
 from tidegraph.core.scheduler.state import SchedulerState, Worker
 from tidegraph.protocol.control import Grant, PeersGone, Ping, Pong, Status, StatusChanged
 from tidegraph.protocol.jobs import Ending
@@ -24,6 +24,7 @@ def on_joined(s: SchedulerState, joined: WorkerJoined) -> None:
     w = s.workers[joined.peer.worker] = Worker(joined, s.now)
     s.responsive.append(1)
     s.leaving.append(0)
+    bands.dissolve(s)
     s.counters["workers joined"] += 1
     s.outbox(w.id).append(Ping(s.now, w.heard))
     _reassess(s, w)
@@ -91,6 +92,7 @@ def on_status_changed(s: SchedulerState, w: Worker, change: StatusChanged) -> No
 
 def _evacuate(s: SchedulerState, w: Worker) -> None:
     s.leaving[w.id] = 1
+    bands.dissolve(s)
     for g in s.graphs.values():
         if w.id in g.loads:
             repair.start_sweep(s, g, w.id)

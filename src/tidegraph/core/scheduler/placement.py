@@ -30,7 +30,7 @@ def inputs_to_weigh(s: SchedulerState, g: Graph, task: int) -> list[tuple[Graph,
 def best_holder(s: SchedulerState, g: Graph, task: int, default: int) -> int:
     """The worker with the most bytes of a task's inputs, or its band, where that matters."""
     if not g.bulky:
-        return bands.home_for(s, g, task, default) if bands.apply_to(s, g) else default
+        return bands.home_for(s, g, task, default) if bands.apply_to(g) else default
     if g.copies and (worker := _partners_holder(g, task)):
         return worker
     weights: dict[int, float] = {}
@@ -83,7 +83,7 @@ def worth_moving(s: SchedulerState, w: Worker, g: Graph, victim: int, heap: list
     wait = queued / other.slots + (s.now - other.progress_at) * 1e6
     if w.id not in s.idle:
         wait -= s.window(w) / w.slots + w.load.micros / w.slots
-        if bands.apply_to(s, g):  # its own band will probably keep it busy
+        if bands.apply_to(g):  # its own band will probably keep it busy
             wait -= _PATIENCE_TASKS * g.typical
     if wait < 0 or not g.bulky:
         return wait >= 0
