@@ -36,8 +36,10 @@ class SchedulerCore(SchedulerState):
         """Apply what has happened, and return what to do about it."""
         self.now = now
         self.budget = self.settings.slice_size
-        if now > self.tick_at + self.settings.lease / membership.TICKS_PER_LEASE:
+        tick = self.settings.lease / membership.TICKS_PER_LEASE
+        if now > self.tick_at + tick:
             self.last_before_stall = self.last_assignment
+            self.excusing_until = now + tick
         self._record(stimuli)
         self._act()
         return self._flush()

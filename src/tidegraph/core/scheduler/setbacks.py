@@ -32,7 +32,7 @@ def on_bounced(s: SchedulerState, g: Graph, returned: Returned, peers: list[int]
     if not answering:
         return
     for task, assignment in zip(returned.tasks, returned.assignments, strict=True):
-        if assignment <= s.last_before_stall:
+        if assignment <= s.last_before_stall and s.now <= s.excusing_until:
             continue
         inputs = [(g, x) for x in g.inputs_of(task)]
         if g.imports:

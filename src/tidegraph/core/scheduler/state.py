@@ -89,6 +89,7 @@ class SchedulerState:
         self.now = 0.0
         self.last_assignment = 0
         self.last_before_stall = 0  # the last assignment that has waited through a stall of ours
+        self.excusing_until = 0.0  # a timeout that the stall caused is heard of by then
         self.last_ticket = 0
         self.finished = 0
         self.counters: Counter[str] = Counter()
