@@ -40,6 +40,11 @@ bands afresh would need each task's position, which we do not have. Machines of 
 bands 1 to 2 points of busy slots in the model. So they are a narrow gain: half the fetches, in a
 calm run, which matters where connections are costly.
 
+**On real machines, ending them helped in part.** With 800 workers on the same machines, one run each, a
+quarter lost with notice took 64 s against 76, and the late fall was gone. A freeze took 75 s against 82
+and a silent loss 82 against 88, but [the rate still halved late in both](real-machines.md). Bands outlast
+a worker's silence, until its lease ends, and the model's account does not explain what remains.
+
 **Holding reports back** was the other plan for large clusters. In the model, a worker with a queue
 that waits up to 150 ms sends 0.77 frames a task instead of 1.29. At about 11 µs a frame that is
 under a tenth of what such a task costs the scheduler, so it was not built.

@@ -43,7 +43,7 @@ probably why losing a fifth of the machines reran only 397 tasks.
 that watched for a file on the holder's machine, and that task is rerun elsewhere once the holder
 dies. It now waits for the file to go.
 
-## The last runs
+## The last full set of runs
 
 These are of 3a4ac5b and b08134e, one at a time. All eleven were right.
 
@@ -63,6 +63,33 @@ asked 97,558 and 16,010 times, against 1,305 in the 2 million tasks without faul
 tested, is that workers without a band live by stealing and so meet new peers, whose handshakes on
 a core shared by eight workers are slow enough to bring in the relay, at the scheduler's expense.
 That explains the rejoining better than the drain. Neither the silent wave nor 291 machines showed it.
+
+## After bands were made to end
+
+6e3db4d ends a graph's bands when a worker comes or goes. Someone who had not written it repeated the
+three mass losses on 800 workers: on 6e3db4d, on 3a4ac5b, and on 6e3db4d again, all on the same machines.
+Each series had a new scheduler and began with the silent loss, with no connections open yet; the earlier
+runs had followed 8 million tasks. The nine runs are tabulated in `docs/machines.md`, and all were right.
+
+**The first two series could not be compared.** By accident the first's workers were started together with
+their scheduler, and joined in a shuffled order, so the 200 that were cut off lay in 153 places among the
+bands. The second's joined roughly machine by machine, and the 200 were one block. The first graph stopped
+during the lease, at under 200 tasks a second, and the second kept 10,800, before the change could have
+acted in either. So a third series was run, started like the second.
+
+**Like for like, every run was shorter, but only one fall is gone.** With notice the run took 64 s against
+76, and ended at 9,700 tasks a second against 4,800. The shuffled series agrees, so bands did cause that
+fall. After the freeze (75 s against 82) the rate still dropped as the workers rejoined, to 5,500 against
+4,700. After the silent loss (82 s against 88) it still halved 20 s after the lease, to 5,000 against 3,500.
+Those gains are no larger than the differences between the two series of 6e3db4d, and each is one run.
+
+My guess, not tested: bands end only with the lease, and by then the columns far from the loss are 16 s
+ahead. They finish early and leave a narrower graph behind. Where the loss was scattered, nothing could
+run ahead, and the silent loss ended at 9,100 tasks a second, though it took longest of all. Rejoining
+workers must also still meet their peers.
+
+**The longest stall was 105 to 131 ms in all six runs of 6e3db4d**, and 94 to 116 ms on 3a4ac5b. The target
+is 100. No profile was taken, so I cannot say whether the code made the difference.
 
 ## What only real machines revealed
 
@@ -84,7 +111,8 @@ batch does. And a really full disk takes the spool and the log together.
 - **Sixty clients' graphs together** ran at 25,000 tasks a second: 55,000 at best, and under 20,000
   for most of the second half. Six million instant tasks brought 1.5 million backups and 181,000
   requests to the relay, and the scheduler stalled for 282 ms. That run was not profiled.
-- **Bands are cut once.** Workers that join or rejoin during a graph get none.
+- **Bands are cut once**, and end when any worker comes or goes. The rate can still halve late in a run
+  with a silent loss or a freeze.
 - **The lease.** After a large silent loss a stencil soon runs nothing until the 15 s are over.
 - **Placement knows hosts, but neither sites nor who can reach whom.** Across 80 ms, older code took
   up to 67 s over graphs with 2 to 8 s of compute, among faults and other graphs. I did not separate
