@@ -219,3 +219,25 @@ same as before, and do not include that count.
 **The storm** was run with 8 peers. With 2,000 keys it refused, and with 20,000 it met its targets. Its
 count of reports comes from the workers' cores, which never hear of a hedged fetch. On one machine
 there are none; between machines, each small fetch from a frozen holder may add a request to the relay.
+
+## The second audit's own rule for changed values
+
+That audit's driver allowed an error to name only a random task. After six objections it also allowed
+one that names a persisted output with a random task behind it. A third reviewer judged that.
+
+**Widening it was right, but the wider rule is not as strict as the promises.** The design asks for a
+loud failure when a persisted value changes after it was seen, and such an output is the value that
+changed. But the rule accepted *any* `TaskError` with such a key, as the first rule had for random
+tasks. A missing input blamed on that task would have passed, against promise 2, and so would a failure
+over a value that had not changed or had not been read. The driver did print each error's words for its
+author to read. Its records were not kept, so its eight errors cannot be judged again.
+
+In [the third audit](closing-audit.md#the-third-audit), each random task and persisted output noted the
+time and a digest of every run. An error then had to say that the value had changed, and the named value
+had to have been made before the first read was submitted, and again, differently, after it. All 10 errors
+met that, four of them by the runs of the random value that the output is a slice of. So the system kept the promise that the rule was too loose
+to hold it to. Like the simulator's, this check does not ask that the reader started.
+
+That audit's driver also objected to 7 refused submissions, since it had gained freezes of the scheduler
+and no rule for them. It was not changed or run again. Each refusal came 4.2 to 4.7 s into a freeze that
+was still going on, as promise 5 requires.

@@ -161,3 +161,58 @@ equal hashes, nested containers, aliases, tuples among `Task` objects, cycles an
 graphs of 40,000 tasks, 72 gave the same answers and 48 were rightly refused. With the thresholds lowered,
 19,037 small graphs sent 855,000 blocks down the new path: 11,314 were the same, 7,698 were rightly
 refused, and Dask itself raised on 25.
+
+## The third audit
+
+A third reviewer, who had written none of it, repeated the audit on 4b03d63. The machine was shared, at a
+load of 30 to 80.
+
+**One bug, since mended.** From b08134e a complaint counted for nothing if the scheduler had stalled at
+any time since the task was assigned. Against a holder that answers pings but never a fetch, an assignment
+comes to last 120 s. In the simulator, a stall of 2.2 s every 100 s or less then blocked the reader for
+all 1,500 s of stalls, and for 148 to 465 s more. Before, it had been freed after about 155 s. With a98c338
+it is freed after 155 to 276 s if the stalls are 5 s or more apart. Stalls a second apart still block it.
+The reviewer proposed that change, and so is not independent of it.
+
+Reading the changes to assigning and dispatch showed no hang. Nor did 30 million simulated transitions
+with the thresholds lowered, so that most runs count as crowds and put repairs off.
+
+### Eight large graphs at once
+
+The second audit's driver ran with eight analysts instead of three, and a lease of 6 s. It gained freezes of
+the scheduler, of up to 9 s, with two workers' ports cut meanwhile. The second run had instant tasks, to
+reach the path for crowds, and half its analysts only persisted random values.
+
+| Commit | Minutes | Faults | Graphs | Six or more open | Answers | Later reads | Repairs put off | Mismatches | Last call's end after the faults, s |
+|---|---|---|---|---|---|---|---|---|---|
+| 4b03d63 | 10 | 71 | 42 | 99% of the time | 38 | 16 | 212,784 | 231 | 58 |
+| 6e3db4d | 4.5 | 39 | 56 | 69% | 51 | 41 | 74,961 | 368 | 50 |
+
+| Promise | What the records show |
+|---|---|
+| 1 | No answer, later read or last write was wrong, nor any of 1,408 small graphs. Eight planted failures were named |
+| 2 | The only other errors of tasks were 10 for persisted values, and [each had really changed](changed-checks.md#the-second-audits-own-rule-for-changed-values) |
+| 3 | The first run's 68 logs passed chaos's own examination: they replayed, none of 154 stale reports or results changed a decision, no worker was given up without cause, and none kept a value |
+| 4 | Every call ended. Sampled twice a second, no worker idled beside ready tasks after the faults, or for over 1.1 s during them |
+| 5 | Seven submissions were refused, each within 5 s of the start of a freeze. The scheduler was never restarted |
+| Writes | None of 10,500 in graphs without random tasks was repeated |
+
+### The documents
+
+The tables in `docs/machines.md` match `machines.json`, and the throughput and real-data figures in
+`docs/performance.md` match their files. Its other figures have no file, and were not measured again. The
+survey of machines and the night were not checked. Every test and scenario that the guarantees name exists.
+
+| Claim | Evidence | Now |
+|---|---|---|
+| The longest single wait is 17 s | A fetch backs off to 60 s, and writing off a mute holder took 154 s | Stated as a limit of promise 4 |
+| Recomputing starts within 60 ms | 97 ms on real machines | Both given |
+| The storm was right on 800 workers | It had 301 | Corrected |
+| The older run with faults on 291 machines | One machine never rejoined | Said |
+| 800 workers are 93% busy | On one machine; 74% on 100 | The README gives both |
+| Up to 3.8 times Dask on real data | One run, of an earlier commit | Said |
+| Up to 5,000 slots of 100 ms | 290 real ones took 79% of the core | Said |
+| Values pass through the scheduler only when workers are cut off | Slow small fetches do too | Corrected |
+
+**Not explained.** `late-replies` spent about 70 s on its last 150 tasks. Its links stay up to 10 s late
+throughout, so its failures never stop and promise 4 does not apply. But nobody has shown that to be the cause.
