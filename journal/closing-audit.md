@@ -165,7 +165,10 @@ refused, and Dask itself raised on 25.
 ## The third audit
 
 A third reviewer, who had written none of it, repeated the audit on 4b03d63. The machine was shared, at a
-load of 30 to 80.
+load of 30 to 80. **Chaos passed at its first try**, on seed 77413: 30 minutes, 694 faults, 20,417
+answers and 823 logs. Its worst recovery was 33.4 s, against about 22 s in earlier runs, for the same
+17.4 s of compute; the cause was not looked for. Two changes to the core, 6e3db4d and a98c338, came after
+it began. Both were read, and the first was in the second run below.
 
 **One bug, since mended.** From b08134e a complaint counted for nothing if the scheduler had stalled at
 any time since the task was assigned. Against a holder that answers pings but never a fetch, an assignment
@@ -192,7 +195,7 @@ reach the path for crowds, and half its analysts only persisted random values.
 |---|---|
 | 1 | No answer, later read or last write was wrong, nor any of 1,408 small graphs. Eight planted failures were named |
 | 2 | The only other errors of tasks were 10 for persisted values, and [each had really changed](changed-checks.md#the-second-audits-own-rule-for-changed-values) |
-| 3 | The first run's 68 logs passed chaos's own examination: they replayed, none of 154 stale reports or results changed a decision, no worker was given up without cause, and none kept a value |
+| 3 | All 119 logs passed chaos's own examination: they replayed, none of 3,501 stale reports or results changed a decision, no worker was given up without cause, and none kept a value |
 | 4 | Every call ended. Sampled twice a second, no worker idled beside ready tasks after the faults, or for over 1.1 s during them |
 | 5 | Seven submissions were refused, each within 5 s of the start of a freeze. The scheduler was never restarted |
 | Writes | None of 10,500 in graphs without random tasks was repeated |
