@@ -219,3 +219,25 @@ survey of machines and the night were not checked. Every test and scenario that 
 
 **Not explained.** `late-replies` spent about 70 s on its last 150 tasks. Its links stay up to 10 s late
 throughout, so its failures never stop and promise 4 does not apply. But nobody has shown that to be the cause.
+
+## Chaos on 6e3db4d
+
+A fourth reviewer, who had written none of it, ran chaos once on 6e3db4d. The machine was shared, at a load
+of about 90. **It failed**, on seed 33405: 30 minutes, 665 faults, 20,017 answers and 827 logs. One graph broke
+promise 4, by ending 72 s after the last fault, with the right answer. Every other check passed. The reviewer
+did not run it again.
+
+**Fair sharing starved the graph**, as a replay of the scheduler's log shows. It was a `dask.array` graph of
+280 tasks, and had finished 240 when every worker was killed. Its first 68 reruns, on new executors, reported
+37 s of slot time, where the whole graph needs about 1 s. That was presumably the first import of
+`dask.array` on a loaded machine. Billing it put the graph's clock 33 s ahead of its user's other graphs.
+About 50 of those were open at any time, and their clocks advanced by under 0.6 s a second. So from 4 s after
+the fault until 68 s it was assigned nothing, though 87 of its tasks were ready. Then it finished within 4 s.
+
+Nothing bounds such a debt, so a graph waits for about as long as it takes each of its rivals to use as much.
+The load made the debt large, but the promise makes no exception for that. The graph had no bands, and 6e3db4d
+did not touch fair sharing.
+
+Reading 6e3db4d showed no way to a wrong answer or a hang, but no test covers the end of bands. And a worker
+that is silent or full when a graph is cut gets no band, nor does its return end them, which can cost speed.
+The change's effect on speed was [measured on real machines](real-machines.md#after-bands-were-made-to-end).
