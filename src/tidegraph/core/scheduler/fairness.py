@@ -11,6 +11,7 @@ from tidegraph.core.scheduler.graph import Graph
 from tidegraph.core.scheduler.state import SchedulerState
 
 HEAD_START_MICROS: Final = 200_000  # for each slot
+LONGEST_WAIT: Final = 10.0
 
 
 def rank(g: Graph) -> tuple[float, int, float]:
@@ -29,6 +30,18 @@ def charge(s: SchedulerState, g: Graph, micros: int) -> None:
     g.clock = max(g.clock, user.graph_clock - head_start)
     user.graph_clock = max(user.graph_clock + share, g.clock)
     g.clock += micros
+    g.served_at = s.now
+
+
+def forgive(s: SchedulerState) -> None:
+    """A graph that has long had no slot at all stops paying for the past, among its user's graphs.
+
+    A few slow runs, such as those that import a library, could otherwise shut it out for minutes.
+    What its user owes to other users stands.
+    """
+    for g in s.runnable.values():
+        if s.now > g.served_at + LONGEST_WAIT and not any(load.runs for load in g.loads.values()):
+            g.clock = min(g.clock, g.user.graph_clock)
 
 
 def correct(g: Graph, micros: int) -> None:

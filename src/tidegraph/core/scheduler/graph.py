@@ -156,6 +156,7 @@ class Graph:
         self.estimates = [0] * submit.groups  # microseconds; 0 until measured
         self.typical = 0
         self.clock = 0.0
+        self.served_at = 0.0
         self.held_bytes = 0
         self.bulky = False  # has made a value worth following
         self.home = array("i")  # see ``bands``

@@ -6,7 +6,7 @@ scheduler was stalled, that is one tick, so its own pauses never kill a worker.
 
 from typing import Final
 
-from tidegraph.core.scheduler import backups, bands, repair, setbacks
+from tidegraph.core.scheduler import backups, bands, fairness, repair, setbacks
 from tidegraph.core.scheduler.state import SchedulerState, Worker
 from tidegraph.protocol.control import Grant, PeersGone, Ping, Pong, Status, StatusChanged
 from tidegraph.protocol.jobs import Ending
@@ -133,6 +133,7 @@ def broadcast_deaths(s: SchedulerState) -> None:
 
 def tick(s: SchedulerState) -> None:
     s.size_windows()
+    fairness.forgive(s)
     for w in list(s.workers.values()):
         w.silent_ticks += 1
         # The first tick may come just after the worker spoke, so it does not count.

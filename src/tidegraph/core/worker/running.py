@@ -9,12 +9,15 @@ from tidegraph.core.worker.state import (
     ASKING,
     DEFERRED,
     ENDED,
+    FETCHING,
     GATHERING,
+    LOADING,
     MEMORY,
     NEVER,
     REMOTE,
     RUNNING,
     UNMADE,
+    WANTED,
     Lane,
     Run,
     Slot,
@@ -122,7 +125,7 @@ def watch_starvation(w: WorkerState) -> None:
 
     No retraction would come for them: by its count of runs, the scheduler takes them to be running.
     """
-    if not w.deferred or w.incoming or not any(slot.free for slot in w.slots):
+    if not w.deferred or not any(slot.free for slot in w.slots) or _inputs_are_coming(w):
         w.starved_at = NEVER
     elif w.now < w.starved_at:
         w.starved_at = min(w.starved_at, w.now + STARVED_AFTER)
@@ -130,6 +133,16 @@ def watch_starvation(w: WorkerState) -> None:
         w.counters["handed back for want of memory"] += len(w.deferred)
         w.starved_at = NEVER
         hand_back(w, list(w.deferred.values()))
+
+
+def _inputs_are_coming(w: WorkerState) -> bool:
+    """Replicas are fetched too, but give an idle slot nothing to do."""
+    return bool(w.incoming) and any(
+        value.state in (WANTED, FETCHING, LOADING)
+        for run in w.runs.values()
+        if run.state == GATHERING
+        for value in run.inputs
+    )
 
 
 def start_runs(w: WorkerState) -> None:
