@@ -241,3 +241,15 @@ did not touch fair sharing.
 Reading 6e3db4d showed no way to a wrong answer or a hang, but no test covers the end of bands. And a worker
 that is silent or full when a graph is cut gets no band, nor does its return end them, which can cost speed.
 The change's effect on speed was [measured on real machines](real-machines.md#after-bands-were-made-to-end).
+
+## What followed the last two failures
+
+Both were mended in 4c84617, and neither fix has been through the 30-minute chaos run.
+
+* **Starvation by debt** (chaos, seed 33405). A graph with ready tasks and no run for 10 s is brought back
+  to the front of its user's graphs. Capping every debt was rejected by reasoning: a graph of long
+  tasks would be forgiven while it held slots, and take the cluster. Debts between users stand for the
+  same reason, so the same wait could in principle come from there.
+* **An idle slot** (the soak, seed 200159, 900 million transitions in). A worker hands back a run that
+  has waited half a second for memory beside an idle slot, unless something is being fetched. A steady
+  trickle of replicas kept resetting that clock, for 4 s. Only fetches of a staged run's inputs count now.

@@ -81,3 +81,11 @@ dead workers, and being put off each time: 77 million times in all. The long ste
 reviews, which kept the backlog. Queues are now tried lowest first, so the first refusal settles it,
 and a graph that has refused is left alone for the rest of the step. On the core alone, with twelve
 graphs, refusals fell from 202,000 to 2,800.
+
+## What is left
+
+The night now ends (`docs/performance.md`), but its first finished run recomputed 56 million tasks, most in its last
+1,000 s. Random graphs that had repeated a tenth of their tasks when three quarters done repeated about
+as many as they had in all by the end. Hardly any value was being lost by then. Our reading, not tested,
+is that a graph keeps only its latest 50,000 checkpoints and remade values, so a lapsed value that looked
+cheap is not, and its ancestors are remade more than once. Raising that limit is the first thing to try.
