@@ -92,7 +92,7 @@ async def chunks() -> None:
             for variant in ("executor", "fresh segments"):
                 async with Bench() as bench:
                     if variant == "fresh segments":
-                        bench.store.pool._idle_limit = 0
+                        bench.store.pool.idle_limit = 0
                     chain = Chain(bench, (np.ones, size // 8), step, length, 1)
                     times[variant] = await median_seconds(chain.in_executor)
             figures = ", ".join(f"{how} {1e3 * t / length:.2f}" for how, t in times.items())

@@ -65,6 +65,13 @@ most, so there is still waste: with little room, intermediates of 100-200 MB spi
 counted. They now last two ticks, and ties go to the same spare so that the others do age. That
 took the reduction's shared memory from 247 MB to 183.
 
+**Dropping a replica freed nothing.** Its segment became a spare, the next sample counted that as
+overhead, and live values were spilled to make room for an empty buffer. This showed as a test that
+failed 11 times in 96, and the event logs had the overhead jump by the replica's 57 MB just before each
+spill. Spares are now limited to the room that is left below the spilling mark, or 1/32 of the limit if
+that is more. The same test, unchanged, then passed 96 times in 96. Leaving spares out of the decision to
+spill would have kept more recycling, but would let them take an eighth of the limit on top; it was not built.
+
 **Serving a spilled value woke a thread for each megabyte.** Reading from the page cache with
 `RWF_NOWAIT` first cut the time that a rechunk's merges waited from 4.2 s to 0.8.
 

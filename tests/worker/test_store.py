@@ -6,7 +6,7 @@ import random
 import pytest
 
 from tests.net.support import on_loop, until
-from tests.worker.rig import EPOCH, Holder, content, open_files_under, put
+from tests.worker.rig import EPOCH, MEMORY, Holder, content, open_files_under, put
 from tidegraph.protocol.worker_io import Loaded, Spilled
 from tidegraph.runtime.worker.memory import cgroup_limits
 from tidegraph.values.segments import read_segment
@@ -51,6 +51,17 @@ async def test_damaged_values_are_lost_and_their_neighbours_are_not(truncate, tm
             file.truncate() if truncate else file.write(b"damage")
         assert await load(holder, [1, 2]) == Loaded(2, [2])
         assert content(holder.memory[1]) == VALUES[1]
+
+
+@pytest.mark.parametrize("room", [MEMORY, 0])
+@on_loop
+async def test_a_freed_segment_is_kept_for_reuse_only_if_there_is_room(room, tmp_path):
+    with Holder(tmp_path) as holder:
+        store, size = holder.store, holder.store.pool.idle_limit // 2
+        store.add({1: store.pool.allocate(1, size)[0]})
+        store.ration_spares(room)
+        store.delete([1])
+        assert store.pool.idle_bytes == (size if room else 0)
 
 
 @on_loop

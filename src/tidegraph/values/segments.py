@@ -196,7 +196,7 @@ class SegmentPool:
         self.epoch = epoch
         self.idle_bytes = 0
         self.released: deque[Spare] = deque()
-        self._idle_limit = idle_limit
+        self.idle_limit = idle_limit
         self._budget = budget
         self._dispose = dispose
         self._closed = False
@@ -265,13 +265,13 @@ class SegmentPool:
         unwanted = []
         while self.released:
             spare = self.released.popleft()
-            if spare[1] <= self._idle_limit and self._recycle(spare[0]):
+            if spare[1] <= self.idle_limit and self._recycle(spare[0]):
                 self._released_in[spare[0]] = self._period
                 self.take_back([spare])
             else:
                 unwanted.append(spare)
         oldest = 0
-        while self.idle_bytes > self._idle_limit or len(self._warm) - oldest > 64:
+        while self.idle_bytes > self.idle_limit or len(self._warm) - oldest > 64:
             self.idle_bytes -= self._warm[oldest][1]
             oldest += 1
         self.discard(unwanted + self._warm[:oldest])

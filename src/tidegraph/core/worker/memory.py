@@ -83,10 +83,14 @@ def stand_down(w: WorkerState, status: Status) -> None:
         stop_keeping(w, expected)
 
 
+def room_before_spilling(w: WorkerState) -> int:
+    return int(SPILL_ABOVE * w.settings.memory_limit) - w.memory_in_use() - w.incoming
+
+
 def _make_room(w: WorkerState) -> None:
     limit = w.settings.memory_limit
     leaving = sum([value.size for values in w.spills.values() for value in values])
-    excess = w.memory_in_use() + w.incoming - leaving - SPILL_ABOVE * limit
+    excess = -room_before_spilling(w) - leaving
     if excess <= 0:
         if not w.spills:
             w.spill_retry_at = NEVER

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any, Final
 
 from tidegraph.core.worker import WorkerCore
+from tidegraph.core.worker.memory import room_before_spilling
 from tidegraph.eventlog import LoggedCore
 from tidegraph.net.dialer import Dialer
 from tidegraph.net.transfer import Fetcher
@@ -164,7 +165,9 @@ class Incarnation:
             self._sample_memory()  # the core rests a large executor until it is seen to shrink
         stimuli, self._stimuli, self._stepping = self._stimuli, [], False
         try:
-            for instruction in self._core.step(clock(), stimuli):
+            instructions = self._core.step(clock(), stimuli)
+            self._store.ration_spares(room_before_spilling(self._core.core))
+            for instruction in instructions:
                 _PERFORM[type(instruction)](self, instruction)
             self._flush()
             while self._dropped:

@@ -66,8 +66,8 @@ class Store:
         post: Callable[[WorkerStimulus], None],
     ) -> None:
         self.memory: dict[int, Stored] = {}
-        idle_limit = min(memory_limit // 8, _MOST_IDLE_BYTES)
-        self.pool = SegmentPool(epoch, idle_limit, descriptor_budget(), _close_soon)
+        self._most_idle = min(memory_limit // 8, _MOST_IDLE_BYTES)
+        self.pool = SegmentPool(epoch, self._most_idle, descriptor_budget(), _close_soon)
         self.heap_bytes = 0  # of the values in memory, those that are not in segments
         self.bytes_spilled = 0
         self.bytes_loaded = 0
@@ -84,6 +84,13 @@ class Store:
     def has_spilled(self) -> bool:
         """Whether any value is on disk now."""
         return bool(self._disk)
+
+    def ration_spares(self, room: int) -> None:
+        """Keep freed segments for reuse only as far as there is room, or else just a few.
+
+        Otherwise dropping a large value would free nothing, and others would be spilled for it.
+        """
+        self.pool.idle_limit = max(self._most_idle // 4, min(room, self._most_idle))
 
     def add(self, values: dict[int, Stored]) -> None:
         self.memory.update(values)
