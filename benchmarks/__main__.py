@@ -33,7 +33,7 @@ class _Benchmarks(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in _HOMES:
             return None
-        module = importlib.import_module(f"benchmarks.{_HOMES[cmd_name]}")
+        module = importlib.import_module(f"benchmarks.commands.{_HOMES[cmd_name]}")
         command: click.Command = getattr(module, cmd_name.replace("-", "_"))
         return command
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from matplotlib.figure import Figure
 
-from benchmarks.report import Row
+from benchmarks.support.report import Row
 
 _HERE = Path(__file__).parent
 _SCALING = ("scaling", "steady", "compared")

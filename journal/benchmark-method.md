@@ -5,7 +5,8 @@ So each was tried with the settings that might matter, before any comparison was
 
 Dask distributed 2026.11, Ray 2.61, Python 3.11, 32 cores. **The machine was shared throughout**,
 at load averages of 10 to 30, and the same configuration moved by 10 to 20% between runs. Only
-larger differences count. The flags remain in `benchmarks/engines.py`, for trying on a quiet machine.
+larger differences count. The flags remain in `benchmarks/support/engines.py`, for trying on a quiet
+machine.
 
 ## Dask on tiny tasks
 

@@ -3,7 +3,7 @@
 Nothing runs until the structure is whole, so compiling is on the serial path of every graph. At
 200,000 tasks a second there are 5 µs a task for everything, and `dask.order` alone takes 21-58.
 
-Figures are µs a task from `python -m benchmarks.compile_costs`, on a 32-core machine that was
+Figures are µs a task from `python -m benchmarks.parts.compile_costs`, on a 32-core machine that was
 shared with other work (load about 15). Plain graphs are medians of three; the rest are one run.
 
 ## Plain graphs

@@ -43,7 +43,7 @@ targets. Now every task is searched, with a verdict cached for each function and
 Fused routines also carry their steps' keys, so that an error can name the user's task. That took a
 climatology's recipes from 163 to 233 bytes a task, and the other graphs' by at most 2. The time
 for both was lost in the noise of a heavily shared machine: structure took 5.1-9.5 µs a task before
-and 2.7-9.0 after (`python -m benchmarks.compile_costs`, one run each).
+and 2.7-9.0 after (`python -m benchmarks.parts.compile_costs`, one run each).
 
 ## State between tasks
 

@@ -4,7 +4,7 @@ The log is always on, so it sits on the path of every task. It must hold every s
 acted on, even after a SIGKILL; stay within a size; and never stop a graph.
 
 All figures are from one 32-core virtual machine (Python 3.11, ext4) that other work was sharing,
-at a load average of 10 to 20. `python -m benchmarks.eventlog_costs` repeats the synthetic ones.
+at a load average of 10 to 20. `python -m benchmarks.parts.eventlog_costs` repeats the synthetic ones.
 
 ## What a step costs
 

@@ -1,6 +1,6 @@
 # User code runs in a child process, and hands results over through shared memory
 
-Figures are from `python -m benchmarks.worker_costs`, on a 32-core virtual machine that was
+Figures are from `python -m benchmarks.parts.worker_costs`, on a 32-core virtual machine that was
 running other work (load 8 to 24). Each is a median of five; a range spans separate invocations.
 
 ## Executors against threads

@@ -1,6 +1,6 @@
 # The scheduler's bottlenecks, in the order found
 
-Figures are microseconds a task. "Core" is `python -m benchmarks.scheduler_core`: the core alone,
+Figures are microseconds a task. "Core" is `python -m benchmarks.parts.scheduler_core`: the core alone,
 with instant workers. "Whole" is the wall time of a `get` of 200,000 zero-work tasks on 16 workers.
 Both were taken on a shared machine, twice each, and differences under 15% mean nothing. Results
 from a quiet machine are in `docs/performance.md`.

@@ -1,7 +1,7 @@
 # One memfd for each large value, recycled under a file lock
 
 Figures are from a 32-core virtual machine that was running other work (load 8 to 24). Times for
-tasks are from `python -m benchmarks.worker_costs chunks`; a range spans three invocations.
+tasks are from `python -m benchmarks.parts.worker_costs chunks`; a range spans three invocations.
 
 ## One arena, or a file for each value
 

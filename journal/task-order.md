@@ -2,7 +2,7 @@
 
 A task's number is its priority, so the order decides how much a cluster must hold. The measure
 here is the most values that a serial run would hold for later readers, on Zarr-backed xarray
-graphs of 6,000 chunks a variable and one random array (`python -m benchmarks.compile_costs`).
+graphs of 6,000 chunks a variable and one random array (`python -m benchmarks.parts.compile_costs`).
 
 | | post-order | `dask.order` | chosen |
 |---|---|---|---|

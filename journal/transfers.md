@@ -1,6 +1,6 @@
 # Transfers: checked pieces, received in place, on the event loop
 
-Figures are from `python -m benchmarks.worker_costs transfers`, between two processes over
+Figures are from `python -m benchmarks.parts.worker_costs transfers`, between two processes over
 loopback, on a 32-core virtual machine that was running other work (load 8 to 24). Each is a median
 of five; a range spans three invocations. The raw socket uses blocking calls and no checksum, and
 receives into pages that already exist.

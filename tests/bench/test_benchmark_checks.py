@@ -8,11 +8,11 @@ import dask
 import pytest
 from dask.local import get_sync
 
-from benchmarks.climate import WORKLOADS, AnomalyVariance, Weather
-from benchmarks.graphs import SHAPES, Graph, chain_beside_tree, inputs_of
-from benchmarks.report import figure, percentile
-from benchmarks.storm import await_serving
-from benchmarks.trials import WrongAnswerError, timed_get
+from benchmarks.commands.storm import await_serving
+from benchmarks.support.report import figure, percentile
+from benchmarks.support.trials import WrongAnswerError, timed_get
+from benchmarks.workloads.climate import WORKLOADS, AnomalyVariance, Weather
+from benchmarks.workloads.graphs import SHAPES, Graph, chain_beside_tree, inputs_of
 
 
 @pytest.mark.parametrize("shape", SHAPES)

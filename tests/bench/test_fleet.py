@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from click.testing import CliRunner
 
-from benchmarks.fleet import fleet
+from benchmarks.commands.fleet import fleet
 from tidegraph import LocalCluster
 
 

@@ -11,7 +11,7 @@ import dask.array as da
 import numpy as np
 import pytest
 
-from benchmarks.footprint import footprints
+from benchmarks.support.footprint import footprints
 from tests.client.helpers import Gate, count_run, eventually, runs
 from tests.worker.rig import open_files_under
 from tests.worker.test_worker_process import CHUNK, counter, joined, two_passes

@@ -1,4 +1,4 @@
-from benchmarks.scheduler_core import answers
+from benchmarks.parts.scheduler_core import answers
 from tidegraph.core.scheduler import SchedulerCore
 from tidegraph.graph.compiler import compile_graph
 from tidegraph.protocol import control

@@ -8,8 +8,8 @@ import random
 
 import pytest
 
-from benchmarks.graphs import SHAPES, Graph
-from benchmarks.scheduler_core import answers
+from benchmarks.parts.scheduler_core import answers
+from benchmarks.workloads.graphs import SHAPES, Graph
 from tidegraph.core.scheduler import SchedulerCore
 from tidegraph.graph.compiler import compile_graph
 from tidegraph.protocol import control

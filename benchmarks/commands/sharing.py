@@ -7,14 +7,14 @@ from multiprocessing.synchronize import Event
 
 import click
 
-from benchmarks import options
-from benchmarks.clusters import add_user, meanwhile, warm_cluster
-from benchmarks.faults import Saboteur
-from benchmarks.graphs import Graph, stencil, tree
-from benchmarks.processes import SPAWN, Child
-from benchmarks.report import Row, benchmark, figure, percentile
-from benchmarks.tasks import Run, read_trace
-from benchmarks.trials import deadline, require_right, timed_get, trace_file
+from benchmarks.support import options
+from benchmarks.support.clusters import add_user, meanwhile, warm_cluster
+from benchmarks.support.processes import SPAWN, Child
+from benchmarks.support.report import Row, benchmark, figure, percentile
+from benchmarks.support.saboteur import Saboteur
+from benchmarks.support.trials import deadline, require_right, timed_get, trace_file
+from benchmarks.workloads.graphs import Graph, stencil, tree
+from benchmarks.workloads.tasks import Run, read_trace
 from tidegraph import Client
 
 _SMALL_GRAPH = 100

@@ -19,10 +19,10 @@ from typing import Any
 import numpy as np
 import uvloop
 
-from benchmarks import options
-from benchmarks.report import Row, benchmark, figure
-from benchmarks.scheduler_alone import _Client, _on_loop, _Rig, _workers_port
-from benchmarks.trials import require_right
+from benchmarks.support import options
+from benchmarks.support.report import Row, benchmark, figure
+from benchmarks.support.scripted import FAN_IN, Rig, ScriptedClient, on_loop, workers_port
+from benchmarks.support.trials import require_right
 from tidegraph.core.worker import WorkerCore
 from tidegraph.net.dialer import worker_dialer
 from tidegraph.protocol import wire
@@ -32,7 +32,6 @@ from tidegraph.protocol.scheduler_io import WakeAt
 
 _PROCESSES = 16
 _DOOMED_WORKERS = 4  # in each process that is killed
-_FAN_IN = 8
 _CLAIMED_MICROS = 50_000  # slow enough that tasks are assigned and reported one by one
 _SMALLEST, _SIZES = 5000, 25_013  # too large to upload, and too small to attract readers
 _SLOW_ONE_IN, _SLOW_SECONDS = 499, 1.0
@@ -45,11 +44,11 @@ def _value(task: int, inputs: int) -> int:
 
 
 def _serial_answer(tasks: int) -> int:
-    parents = (tasks - 1) // _FAN_IN
-    leaves = parents * (_FAN_IN - 1) + 1
+    parents = (tasks - 1) // FAN_IN
+    leaves = parents * (FAN_IN - 1) + 1
     values = _value(np.arange(leaves), 0).tolist()
     for parent in range(parents):
-        values.append(_value(len(values), sum(values[parent * _FAN_IN : (parent + 1) * _FAN_IN])))
+        values.append(_value(len(values), sum(values[parent * FAN_IN : (parent + 1) * FAN_IN])))
     return values[-1]
 
 
@@ -134,7 +133,7 @@ class _Worker:
 
 
 async def _be_workers(path: Path, delays: list[tuple[float, float]]) -> None:
-    async with _workers_port(path) as address:
+    async with workers_port(path) as address:
         _workers = [_Worker(path, address, up, down) for up, down in delays]
         await asyncio.Future()
 
@@ -142,7 +141,7 @@ async def _be_workers(path: Path, delays: list[tuple[float, float]]) -> None:
 async def _be_fickle_client(path: Path) -> None:
     """Cancel graphs midway, so that whatever the late links say about them is stale."""
     while True:
-        client = _Client(path)
+        client = ScriptedClient(path)
         graph = await client.upload_tree(20_000)
         await asyncio.sleep(0.3)
         client.dialer.send([Close(graph)])
@@ -150,7 +149,7 @@ async def _be_fickle_client(path: Path) -> None:
         await asyncio.sleep(2)
 
 
-async def _compute(client: _Client, tasks: int) -> Outputs:
+async def _compute(client: ScriptedClient, tasks: int) -> Outputs:
     await client.upload_tree(tasks)
     return await client.expect(Outputs)
 
@@ -166,13 +165,13 @@ async def _measure(tasks: int, workers: int, late: float, deaths: int, seed: int
     lasting = workers - deaths * _DOOMED_WORKERS
     crews = [links(len(range(i, lasting, _PROCESSES)), late) for i in range(_PROCESSES)]
     crews += [links(_DOOMED_WORKERS, 0.5) for _ in range(deaths)]
-    with _Rig(tls=False) as rig:
-        doomed = [rig.start(_on_loop, _be_workers, rig.path, crew) for crew in crews][_PROCESSES:]
-        client = _Client(rig.path)
+    with Rig(tls=False) as rig:
+        doomed = [rig.start(on_loop, _be_workers, rig.path, crew) for crew in crews][_PROCESSES:]
+        client = ScriptedClient(rig.path)
         await client.until(lambda status: len(status.cluster.workers) == workers)
         await asyncio.sleep(11)  # the joins' stalls are forgotten, and late pongs have begun
-        rig.start(_on_loop, _be_fickle_client, rig.path)
-        watcher, began = _Client(rig.path), time.monotonic()
+        rig.start(on_loop, _be_fickle_client, rig.path)
+        watcher, began = ScriptedClient(rig.path), time.monotonic()
         answer = asyncio.ensure_future(_compute(client, tasks))
         samples, killed_at = [await watcher.status()], []
         while not (await asyncio.wait([answer], timeout=1))[0]:

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from benchmarks.processes import process_tree
+from benchmarks.support.processes import process_tree
 
 Inode = tuple[int, int]
 

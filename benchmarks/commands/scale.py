@@ -5,8 +5,8 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from benchmarks import options
-from benchmarks.clusters import (
+from benchmarks.support import options
+from benchmarks.support.clusters import (
     connect,
     longest_stall_ms,
     meanwhile,
@@ -14,12 +14,12 @@ from benchmarks.clusters import (
     run,
     warm_cluster,
 )
-from benchmarks.faults import Saboteur
-from benchmarks.graphs import SHAPES, Graph, chain_beside_tree, irregular, tree
-from benchmarks.processes import Sampler
-from benchmarks.report import Row, benchmark, figure
-from benchmarks.tasks import read_trace
-from benchmarks.trials import deadline, timed_get, trace_file, wait_for_runs, warm_up
+from benchmarks.support.processes import Sampler
+from benchmarks.support.report import Row, benchmark, figure
+from benchmarks.support.saboteur import Saboteur
+from benchmarks.support.trials import deadline, timed_get, trace_file, wait_for_runs, warm_up
+from benchmarks.workloads.graphs import SHAPES, Graph, chain_beside_tree, irregular, tree
+from benchmarks.workloads.tasks import read_trace
 from tidegraph import Client
 
 _SECONDS_TO_RETURN_MEMORY = 5

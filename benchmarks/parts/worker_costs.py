@@ -1,6 +1,6 @@
 """What a worker's parts cost, without a scheduler: executors, shared memory and transfers.
 
-Run as ``python -m benchmarks.worker_costs [tiny] [chunks] [transfers]``. Each figure is the
+Run as ``python -m benchmarks.parts.worker_costs [tiny] [chunks] [transfers]``. Each figure is the
 median of five runs.
 """
 

@@ -1,6 +1,6 @@
 """What compiling costs the client, and how much its order holds in memory beside Dask's.
 
-Run as ``python -m benchmarks.compile_costs [TASKS]``. Times are microseconds a task.
+Run as ``python -m benchmarks.parts.compile_costs [TASKS]``. Times are microseconds a task.
 """
 
 import sys
@@ -20,7 +20,7 @@ from dask.base import collections_to_expr
 from dask.core import flatten
 from dask.order import order
 
-from benchmarks.graphs import SHAPES, Graph
+from benchmarks.workloads.graphs import SHAPES, Graph
 from tidegraph.graph.compiler import compile_graph
 from tidegraph.graph.order import _post_order
 from tidegraph.graph.scan import Scan

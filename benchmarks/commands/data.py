@@ -14,16 +14,15 @@ from typing import TYPE_CHECKING
 import click
 import psutil
 
-from benchmarks import options
-from benchmarks.compare import best, failure, require_finished
-from benchmarks.engines import Engine
-from benchmarks.footprint import footprints
-from benchmarks.processes import Child, ChildError, Sampler, process_tree
-from benchmarks.report import Row, benchmark, figure
-from benchmarks.trials import require_right, warm_up
+from benchmarks.support import options
+from benchmarks.support.engines import Engine, best, failure, require_finished
+from benchmarks.support.footprint import footprints
+from benchmarks.support.processes import Child, ChildError, Sampler, process_tree
+from benchmarks.support.report import Row, benchmark, figure
+from benchmarks.support.trials import require_right, warm_up
 
 if TYPE_CHECKING:
-    from benchmarks.climate import Workload
+    from benchmarks.workloads.climate import Workload
 
 _GB = 1e9
 _SMALL_CHUNK = 10_000_000
@@ -73,7 +72,7 @@ def _contest(
     name: str, total: int, chunk: int, engines: list[Engine], timeout: float, seed: int
 ) -> Iterator[tuple[Engine, Row]]:
     """Run one workload on each engine, in a new process with a new cluster."""
-    from benchmarks.climate import WORKLOADS, Weather
+    from benchmarks.workloads.climate import WORKLOADS, Weather
 
     with tempfile.TemporaryDirectory(prefix="bench-") as scratch:
         real, small = Path(scratch, "real"), Path(scratch, "warm")

@@ -9,8 +9,8 @@ from multiprocessing.synchronize import Event
 
 import psutil
 
-from benchmarks.processes import SPAWN, Child
-from benchmarks.report import Row
+from benchmarks.support.processes import SPAWN, Child
+from benchmarks.support.report import Row
 from tidegraph import Client
 from tidegraph.protocol.wire import StatusReport
 

@@ -9,8 +9,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from benchmarks.graphs import Graph, tree
-from benchmarks.tasks import count_runs
+from benchmarks.workloads.graphs import Graph, tree
+from benchmarks.workloads.tasks import count_runs
 
 Get = Callable[..., Any]  # Dask's scheduler contract: get(graph, keys)
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from benchmarks.tasks import DIGEST_SIZE, mix, sleep_and_mix
+from benchmarks.workloads.tasks import DIGEST_SIZE, mix, sleep_and_mix
 
 Key = tuple[str, int]
 Task = tuple[Any, ...]

@@ -17,11 +17,11 @@ from urllib.parse import urlsplit
 import psutil
 from prometheus_client.parser import text_string_to_metric_families
 
-from benchmarks import options
-from benchmarks.clusters import command, meanwhile, run
-from benchmarks.graphs import SHAPES, Graph
-from benchmarks.report import Row, benchmark, figure
-from benchmarks.trials import warm_up
+from benchmarks.support import options
+from benchmarks.support.clusters import command, meanwhile, run
+from benchmarks.support.report import Row, benchmark, figure
+from benchmarks.support.trials import warm_up
+from benchmarks.workloads.graphs import SHAPES, Graph
 from tidegraph import Client
 
 _POLL_SECONDS = 2.0  # as the page does

@@ -9,9 +9,9 @@ import numpy as np
 import psutil
 from numpy.typing import NDArray
 
-from benchmarks import options
-from benchmarks.report import Row, benchmark, figure
-from benchmarks.trials import deadline, require_right, warm_up
+from benchmarks.support import options
+from benchmarks.support.report import Row, benchmark, figure
+from benchmarks.support.trials import deadline, require_right, warm_up
 from tidegraph import Client, LocalCluster
 
 _READERS_PER_WORKER = 20

@@ -14,7 +14,7 @@ from typing import Any, Generic, Self, TypeVar
 
 import psutil
 
-from benchmarks.trials import WrongAnswerError
+from benchmarks.support.trials import WrongAnswerError
 
 T = TypeVar("T")
 SPAWN = multiprocessing.get_context("spawn")

@@ -9,14 +9,20 @@ from multiprocessing.synchronize import Semaphore
 
 import click
 
-from benchmarks import options
-from benchmarks.clusters import add_user, longest_stall_ms, meanwhile, resident_bytes, status
-from benchmarks.faults import Saboteur
-from benchmarks.graphs import SHAPES, Graph
-from benchmarks.processes import SPAWN, Child
-from benchmarks.report import Row, benchmark, figure
-from benchmarks.tasks import read_trace
-from benchmarks.trials import deadline, require_right, trace_file
+from benchmarks.support import options
+from benchmarks.support.clusters import (
+    add_user,
+    longest_stall_ms,
+    meanwhile,
+    resident_bytes,
+    status,
+)
+from benchmarks.support.processes import SPAWN, Child
+from benchmarks.support.report import Row, benchmark, figure
+from benchmarks.support.saboteur import Saboteur
+from benchmarks.support.trials import deadline, require_right, trace_file
+from benchmarks.workloads.graphs import SHAPES, Graph
+from benchmarks.workloads.tasks import read_trace
 from tidegraph import Client, LocalCluster
 from tidegraph.runtime.executor import heap
 

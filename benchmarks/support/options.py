@@ -5,7 +5,7 @@ from typing import Any, TypeVar
 
 import click
 
-from benchmarks.graphs import SHAPES
+from benchmarks.workloads.graphs import SHAPES
 
 F = TypeVar("F", bound=Callable[..., Any])
 

@@ -16,8 +16,10 @@ from dataclasses import dataclass
 from functools import cache
 from typing import Any
 
-from benchmarks.graphs import inputs_of
-from benchmarks.trials import Get
+import click
+
+from benchmarks.support.trials import Get
+from benchmarks.workloads.graphs import inputs_of
 
 _DASK_BASE = {
     "logging.distributed": "error",
@@ -69,8 +71,23 @@ class Engine:
         yield from {"tidegraph": _tidegraph, "dask": _dask, "ray": _ray}[self.family](self)
 
 
+def failure(error: Exception) -> str:
+    return "timeout" if isinstance(error, TimeoutError) else f"failed ({error})"
+
+
+def best(results: dict[Engine, float], family: str) -> float | None:
+    """The lowest figure among the variants of one engine."""
+    return min((x for engine, x in results.items() if engine.family == family), default=None)
+
+
+def require_finished(unfinished: list[Engine]) -> None:
+    """A peer that fails or times out is a result; Tidegraph doing so is also an error."""
+    if any(engine.family == "tidegraph" for engine in unfinished):
+        raise click.ClickException("Tidegraph did not finish every run")
+
+
 def _tidegraph(engine: Engine) -> Iterator[Get]:
-    from benchmarks.clusters import connect
+    from benchmarks.support.clusters import connect
 
     if "network" in engine.flags:
         os.environ["TIDEGRAPH_SHARE_MEMORY"] = "0"

@@ -11,12 +11,12 @@ from dataclasses import dataclass
 
 import click
 
-from benchmarks import options
-from benchmarks.engines import Engine
-from benchmarks.graphs import SHAPES, Graph, tree
-from benchmarks.processes import Child, ChildError
-from benchmarks.report import Row, benchmark, figure, percentile
-from benchmarks.trials import Get, require_right, timed_get, warm_up
+from benchmarks.support import options
+from benchmarks.support.engines import Engine, best, failure, require_finished
+from benchmarks.support.processes import Child, ChildError
+from benchmarks.support.report import Row, benchmark, figure, percentile
+from benchmarks.support.trials import Get, require_right, timed_get, warm_up
+from benchmarks.workloads.graphs import SHAPES, Graph, tree
 
 CASES = [*SHAPES, "heavy", "xarray"]
 _HEAVY_SECONDS = 0.002
@@ -44,7 +44,7 @@ class Case:
     def _run_xarray(self, seed: int) -> tuple[int, float]:
         from dask.base import optimize
 
-        from benchmarks.climate import AnomalyVariance, Weather
+        from benchmarks.workloads.climate import AnomalyVariance, Weather
 
         total = self.size * self.tasks // _XARRAY_TASKS_PER_CHUNK
         workload = AnomalyVariance(Weather(seed, total, self.size))
@@ -69,21 +69,6 @@ def _runs(engine: Engine, case: Case, seeds: range) -> Iterator[tuple[int, float
         yield Case(case.shape, min(case.tasks, _WARM_UP_TASKS), case.size).run(get, seeds.stop)
         for seed in seeds:
             yield case.run(get, seed)
-
-
-def failure(error: Exception) -> str:
-    return "timeout" if isinstance(error, TimeoutError) else f"failed ({error})"
-
-
-def best(results: dict[Engine, float], family: str) -> float | None:
-    """The lowest figure among the variants of one engine."""
-    return min((x for engine, x in results.items() if engine.family == family), default=None)
-
-
-def require_finished(unfinished: list[Engine]) -> None:
-    """A peer that fails or times out is a result; Tidegraph doing so is also an error."""
-    if any(engine.family == "tidegraph" for engine in unfinished):
-        raise click.ClickException("Tidegraph did not finish every run")
 
 
 @benchmark

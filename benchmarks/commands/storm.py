@@ -21,11 +21,11 @@ from typing import NamedTuple
 import click
 import psutil
 
-from benchmarks import options
-from benchmarks.processes import SPAWN, process_tree, signal_tree
-from benchmarks.report import Row, benchmark, figure
-from benchmarks.tasks import DIGEST_SIZE, count_runs, mix, read_trace, sleep_and_mix
-from benchmarks.trials import deadline, require_right, trace_file
+from benchmarks.support import options
+from benchmarks.support.processes import SPAWN, process_tree, signal_tree
+from benchmarks.support.report import Row, benchmark, figure
+from benchmarks.support.trials import deadline, require_right, trace_file
+from benchmarks.workloads.tasks import DIGEST_SIZE, count_runs, mix, read_trace, sleep_and_mix
 from tidegraph import Client, Job, LocalCluster
 from tidegraph.eventlog.reader import Log, find_logs
 from tidegraph.eventlog.replay import Replay

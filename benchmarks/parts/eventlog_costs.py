@@ -1,6 +1,6 @@
 """What the event log costs: a step, and the stall for a snapshot of a large core.
 
-Run as ``python -m benchmarks.eventlog_costs [GIGABYTES]``.
+Run as ``python -m benchmarks.parts.eventlog_costs [GIGABYTES]``.
 """
 
 import array

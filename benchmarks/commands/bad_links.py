@@ -22,13 +22,13 @@ from pathlib import Path
 
 import click
 
-from benchmarks import options
-from benchmarks.clusters import await_workers, meanwhile, run
-from benchmarks.graphs import Graph, stencil
-from benchmarks.lookout import lookout
-from benchmarks.processes import signal_tree
-from benchmarks.report import Row, benchmark
-from benchmarks.trials import deadline, warm_up
+from benchmarks.support import options
+from benchmarks.support.clusters import await_workers, meanwhile, run
+from benchmarks.support.lookout import lookout
+from benchmarks.support.processes import signal_tree
+from benchmarks.support.report import Row, benchmark
+from benchmarks.support.trials import deadline, warm_up
+from benchmarks.workloads.graphs import Graph, stencil
 from tidegraph import Client
 from tidegraph.eventlog.reader import Log, find_logs
 from tidegraph.eventlog.replay import Replay

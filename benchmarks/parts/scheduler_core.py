@@ -1,7 +1,7 @@
 """The scheduler's core alone, with workers that finish everything at once.
 
 It shows what a task costs the core, and how large its batches are, without the noise of processes.
-Run as ``python -m benchmarks.scheduler_core [TASKS [WORKERS [BATCH]]]``.
+Run as ``python -m benchmarks.parts.scheduler_core [TASKS [WORKERS [BATCH]]]``.
 """
 
 import gc
@@ -9,7 +9,7 @@ import sys
 import time
 from collections import deque
 
-from benchmarks.graphs import SHAPES, Graph
+from benchmarks.workloads.graphs import SHAPES, Graph
 from tidegraph.core.scheduler import SchedulerCore
 from tidegraph.graph.compiler import compile_graph
 from tidegraph.protocol import control, jobs

@@ -13,8 +13,8 @@ from typing import Any
 
 import psutil
 
-from benchmarks.graphs import Graph
-from benchmarks.trials import deadline, timed_get, warm_up
+from benchmarks.support.trials import deadline, timed_get, warm_up
+from benchmarks.workloads.graphs import Graph
 from tidegraph import Client, LocalCluster
 
 _NOT_WORKING = (psutil.STATUS_ZOMBIE, psutil.STATUS_DEAD, psutil.STATUS_STOPPED)

@@ -20,15 +20,15 @@ from typing import Any
 
 import click
 
-from benchmarks import options
-from benchmarks.clusters import await_workers
-from benchmarks.graphs import SHAPES, Graph, stencil
-from benchmarks.lookout import lookout
-from benchmarks.processes import SPAWN, Child, signal_tree
-from benchmarks.report import Row
-from benchmarks.storm import FAULTS, READERS_PER_PEER, await_serving, storm_graph
-from benchmarks.tasks import DIGEST_SIZE
-from benchmarks.trials import Get, deadline, require_right, timed_get, warm_up
+from benchmarks.commands.storm import FAULTS, READERS_PER_PEER, await_serving, storm_graph
+from benchmarks.support import options
+from benchmarks.support.clusters import await_workers
+from benchmarks.support.lookout import lookout
+from benchmarks.support.processes import SPAWN, Child, signal_tree
+from benchmarks.support.report import Row
+from benchmarks.support.trials import Get, deadline, require_right, timed_get, warm_up
+from benchmarks.workloads.graphs import SHAPES, Graph, stencil
+from benchmarks.workloads.tasks import DIGEST_SIZE
 from tidegraph import Client
 
 _TASK_REPORTS = ("Unreachable", "Returned", "Dropped", "RelayPull")

@@ -1,0 +1,1 @@
+"""What the commands share: engines and clusters, faults, measuring, options and reports."""

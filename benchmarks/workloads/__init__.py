@@ -1,0 +1,1 @@
+"""What is computed, and the serial answers that check it. Workers import these."""
