@@ -22,12 +22,13 @@ VOTERS: Final = range(3, 28)  # inputs, up to a neighbourhood in three dimension
 
 
 def cut(s: SchedulerState, g: Graph) -> None:
-    """Give the roots their homes, if the graph is of the kind."""
-    g.banded = False
+    """Give the roots their homes, if the graph is of the kind. Its tasks must be known as slow."""
+    g.home = array("i")
+    if not s.slots or len(s.accepting) < len(s.workers):
+        return  # one that is silent or paused would come back to find no band
     count = len(g.roots)
-    if s.slots and count // s.slots in ROOTS_PER_SLOT and len(g.state) >= LEAST_DEPTH * count:
+    if count // s.slots in ROOTS_PER_SLOT and len(g.state) >= LEAST_DEPTH * count:
         s.counters["graphs cut into bands"] += 1
-        g.banded = True
         g.home = array("i", [0]) * len(g.state)
         slots = np.repeat(list(s.accepting), [w.slots for w in s.accepting.values()])
         view(g.home)[view(g.roots)] = slots[np.arange(count) * s.slots // count]
@@ -36,20 +37,20 @@ def cut(s: SchedulerState, g: Graph) -> None:
 def dissolve(s: SchedulerState) -> None:
     """A worker has come or gone. Uneven bands would fall behind, and leave a long tail."""
     for g in s.graphs.values():
-        if g.banded:
-            g.banded, g.home = False, array("i")
+        if g.home:
+            g.home = array("i")
 
 
 def apply_to(g: Graph) -> bool:
-    return bool(g.banded) and not (g.quick or g.bulky)
+    return bool(g.home) and not (g.quick or g.bulky)
 
 
 def home_for(s: SchedulerState, g: Graph, task: int, default: int) -> int:
     """The home of most of a task's inputs, or else of the middle one."""
     start, end = g.input_start[task], g.input_start[task + 1]
-    if end - start not in VOTERS:
-        return default
     home, accepting = g.home, s.accepting
+    if not home or end - start not in VOTERS:
+        return default
     votes = [home[x] if home[x] in accepting else g.holder[x] for x in sorted(g.inputs[start:end])]
     winner = votes[len(votes) // 2]
     if 2 * votes.count(winner) < len(votes):

@@ -43,7 +43,8 @@ _UNKNOWN: Final = -(1 << 31)
 
 def consider(s: SchedulerState, g: Graph, tasks: list[int], micros: list[int]) -> None:
     """Work out the lineage of tasks that have just finished, and keep those that are worth it."""
-    threshold, nominal = _threshold(s, g), nominal_cost(s, g)
+    threshold = _threshold(s, g)
+    nominal = threshold // TASKS_PER_CHECKPOINT
     if len(tasks) >= s.settings.bulk or not g.wide.isdisjoint(tasks):
         tasks, micros = _consider_in_bulk(s, g, tasks, micros, threshold, nominal)
     lineage, inputs, input_start = g.lineage, g.inputs, g.input_start

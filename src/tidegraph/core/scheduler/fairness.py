@@ -3,6 +3,9 @@
 A clock advances by the slot time that its owner is given, and the lowest clock goes first. One
 that has fallen behind, by being idle or new, is brought up to just behind the clock last served.
 So nobody saves up credit, and a small graph has enough to run to its end at the head of the queue.
+
+Estimates can be far too low, as when a run has to import a library. The bill then leaves a debt
+that would shut its owner out for minutes, so waiting for a turn is bounded: see ``relieve``.
 """
 
 from typing import Final
@@ -12,10 +15,12 @@ from tidegraph.core.scheduler.state import SchedulerState
 
 HEAD_START_MICROS: Final = 200_000  # for each slot
 LONGEST_WAIT: Final = 10.0
+ALLOWED_SLOTS: Final = 2  # a starved user's allowance is this much slot time, tick by tick
 
 
-def rank(g: Graph) -> tuple[float, int, float]:
-    return g.user.clock, -g.submit.priority, g.clock
+def rank(g: Graph) -> tuple[bool, float, int, float]:
+    user = g.user
+    return user.allowance <= 0, user.clock, -g.submit.priority, g.clock
 
 
 def charge(s: SchedulerState, g: Graph, micros: int) -> None:
@@ -25,7 +30,11 @@ def charge(s: SchedulerState, g: Graph, micros: int) -> None:
     # it, would keep the older graphs waiting for ever.
     share = micros / max(1, len(s.runnable))
     user.clock = max(user.clock, s.user_clock - head_start)
-    s.user_clock = max(s.user_clock + share / user.weight, user.clock)
+    if user.allowance > 0:  # out of turn, so its clock says nothing of where the front is
+        user.allowance -= micros
+    else:
+        s.user_clock = max(s.user_clock + share / user.weight, user.clock)
+        user.served_at = s.now
     user.clock += micros / user.weight
     g.clock = max(g.clock, user.graph_clock - head_start)
     user.graph_clock = max(user.graph_clock + share, g.clock)
@@ -33,15 +42,27 @@ def charge(s: SchedulerState, g: Graph, micros: int) -> None:
     g.served_at = s.now
 
 
-def forgive(s: SchedulerState) -> None:
-    """A graph that has long had no slot at all stops paying for the past, among its user's graphs.
+def relieve(s: SchedulerState) -> None:
+    """At each tick, help whoever has ready tasks but has long had no slot at all.
 
-    A few slow runs, such as those that import a library, could otherwise shut it out for minutes.
-    What its user owes to other users stands.
+    A graph is forgiven what it owes to its own user's other graphs. A debt to other users stands,
+    or hiding the length of one's tasks would pay. But the debtor may go first for a slot or two.
     """
+    for user in s.users.values():
+        user.allowance = 0
+    since = s.now - LONGEST_WAIT
     for g in s.runnable.values():
-        if s.now > g.served_at + LONGEST_WAIT and not any(load.runs for load in g.loads.values()):
+        if g.served_at < since and not _is_running(g):
             g.clock = min(g.clock, g.user.graph_clock)
+    for user in dict.fromkeys(g.user for g in s.runnable.values()):
+        waiting = user.served_at < since and user.clock > s.user_clock
+        if waiting and not any(g.user is user and _is_running(g) for g in s.graphs.values()):
+            s.counters["allowances for starved users"] += 1
+            user.allowance = int(ALLOWED_SLOTS * s.tick_seconds * 1e6)
+
+
+def _is_running(g: Graph) -> bool:
+    return bool(g.outputs_left) and any(load.runs for load in g.loads.values())
 
 
 def correct(g: Graph, micros: int) -> None:

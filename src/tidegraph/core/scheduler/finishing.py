@@ -93,7 +93,7 @@ def _account(s: SchedulerState, g: Graph, results: Results, caught_up: list[int]
         kind = group[tasks[index]]
         g.typical = estimates[kind] = (cost + (estimates[kind] or cost)) >> 1
     g.quick = not g.bulky and g.typical <= QUICK_MICROS
-    if g.banded is None and not (g.quick or g.bulky):
+    if g.home is None and not (g.quick or g.bulky):
         bands.cut(s, g)
 
 

@@ -82,13 +82,8 @@ def _current_rows(s: SchedulerState, w: Worker, report: Report) -> Report | None
     if isinstance(report, Finished):
         require(is_whole(report) and _plausible(report), "impossible results")
 
-    if type(report) is Copied and _all_backups(s, w, g, report):
-        current = [True]
-    elif isinstance(report, Copied | Dropped):
-        current = [
-            g.assignment[t] == a and g.state[t] == DONE and is_at(g, t, w.id)
-            for t, a in zip(tasks, report.assignments, strict=True)
-        ]
+    if isinstance(report, Copied | Dropped):
+        current = _held(s, w, g, report)
     else:
         current = _assigned(g, tasks, report.assignments, [w.id] * len(tasks))
     if not all(current):
@@ -100,14 +95,17 @@ def _current_rows(s: SchedulerState, w: Worker, report: Report) -> Report | None
     return report
 
 
-def _all_backups(s: SchedulerState, w: Worker, g: Graph, report: TaskReport) -> bool:
-    """The usual case of a long report: it confirms backups that this worker was told to make."""
-    if len(report.tasks) < s.settings.bulk:
-        return False
-    index = bulk.ints(report.tasks)
-    return bool((view(g.backup).take(index) == -w.id).all()) and (
-        view(g.assignment).take(index).tolist() == report.assignments
-    )
+def _held(s: SchedulerState, w: Worker, g: Graph, report: TaskReport) -> list[bool]:
+    tasks, assignments = report.tasks, report.assignments
+    if len(tasks) >= s.settings.bulk:  # usually these are all backups that it was told to make
+        index = bulk.ints(tasks)
+        ordered = (view(g.backup).take(index) == -w.id).all()
+        if ordered and view(g.assignment).take(index).tolist() == assignments:
+            return [True] * len(tasks)
+    return [
+        g.assignment[t] == a and g.state[t] == DONE and is_at(g, t, w.id)
+        for t, a in zip(tasks, assignments, strict=True)
+    ]
 
 
 def wholly_current(s: SchedulerState, g: Graph, results: Results) -> bool:

@@ -83,6 +83,8 @@ class User:
         self.weight = weight
         self.clock = 0.0  # slot time received, over weight
         self.graph_clock = 0.0  # where the clock of this user's last-served graph stood
+        self.served_at = 0.0  # in its turn
+        self.allowance = 0  # slot time that it may have out of turn
         self.busy_micros = 0
 
 
@@ -159,8 +161,7 @@ class Graph:
         self.served_at = 0.0
         self.held_bytes = 0
         self.bulky = False  # has made a value worth following
-        self.home = array("i")  # see ``bands``
-        self.banded: bool | None = None  # not decided until its tasks are seen to be slow
+        self.home: array[int] | None = None  # see ``bands``; empty if it has none
         self.quick = False  # a message about a task costs more than running it anywhere
 
         # Replicas, by task and then worker; true once confirmed. The main copy is not listed.

@@ -36,10 +36,9 @@ class SchedulerCore(SchedulerState):
         """Apply what has happened, and return what to do about it."""
         self.now = now
         self.budget = self.settings.slice_size
-        tick = self.settings.lease / membership.TICKS_PER_LEASE
-        if now > self.tick_at + tick:
+        if now > self.tick_at + self.tick_seconds:
             self.last_before_stall = self.last_assignment
-            self.excusing_until = now + tick
+            self.excusing_until = now + self.tick_seconds
         self._record(stimuli)
         self._act()
         return self._flush()
@@ -158,7 +157,7 @@ class SchedulerCore(SchedulerState):
             membership.tick(self)
             lifecycle.expire_detached(self)
         if self.tick_at == NEVER and (self.workers or self.detached or self.graphs):
-            self.tick_at = self.now + self.settings.lease / membership.TICKS_PER_LEASE
+            self.tick_at = self.now + self.tick_seconds
         if self.gone:
             membership.broadcast_deaths(self)
         if self.reachability_changed:

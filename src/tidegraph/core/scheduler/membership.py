@@ -7,13 +7,12 @@ scheduler was stalled, that is one tick, so its own pauses never kill a worker.
 from typing import Final
 
 from tidegraph.core.scheduler import backups, bands, fairness, repair, setbacks
-from tidegraph.core.scheduler.state import SchedulerState, Worker
+from tidegraph.core.scheduler.state import TICKS_PER_LEASE, SchedulerState, Worker
 from tidegraph.protocol.control import Grant, PeersGone, Ping, Pong, Status, StatusChanged
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.scheduler_io import Dismiss, LinkChanged, Probe, WorkerJoined
 from tidegraph.protocol.views import DeathView
 
-TICKS_PER_LEASE: Final = 15
 SILENT_TICKS: Final = 3  # unanswered pings before a worker's data is no longer relied on
 FULL_TICKS: Final = 10
 LONGEST_ROUND_TRIP: Final = 0.25  # a longer one is a fault, and no reason to queue more work
@@ -133,7 +132,7 @@ def broadcast_deaths(s: SchedulerState) -> None:
 
 def tick(s: SchedulerState) -> None:
     s.size_windows()
-    fairness.forgive(s)
+    fairness.relieve(s)
     for w in list(s.workers.values()):
         w.silent_ticks += 1
         # The first tick may come just after the worker spoke, so it does not count.

@@ -87,7 +87,7 @@ def _sweep(s: SchedulerState, g: Graph) -> int:
 
 
 def _let_lapse(s: SchedulerState, g: Graph, found: Ints) -> Ints:
-    """Write off a crowd of small values, to be remade only when their readers' turn comes.
+    """Write off a large graph's small values, to be remade only when their readers' turn comes.
 
     Remaking them now would be wasted if their readers are far off and deaths are frequent: a large
     shuffle could spend all its time replacing pieces. Returns the tasks that still need a review.

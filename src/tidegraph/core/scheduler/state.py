@@ -24,6 +24,7 @@ from tidegraph.protocol.scheduler_io import (
 from tidegraph.protocol.views import DeathView
 
 NEVER: Final = float("inf")
+TICKS_PER_LEASE: Final = 15
 
 # Work assigned ahead, for each slot. In a large cluster it is longer, so that refills, which cost
 # the scheduler more than tasks do, come no more often than it can afford.
@@ -86,6 +87,7 @@ class SchedulerState:
 
     def __init__(self, settings: SchedulerSettings) -> None:
         self.settings = settings
+        self.tick_seconds = settings.lease / TICKS_PER_LEASE
         self.now = 0.0
         self.last_assignment = 0
         self.last_before_stall = 0  # the last assignment that has waited through a stall of ours
