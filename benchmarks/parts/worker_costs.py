@@ -20,7 +20,7 @@ import numpy as np
 import psutil
 import uvloop
 
-from tests.net.support import new_cluster
+from tests.support.dialing import new_cluster
 from tests.worker.rig import EPOCH, MEMORY, Bench, Holder, Loaded, put
 from tidegraph.net.clusterfile import ClusterFile
 from tidegraph.net.transfer import Fetcher

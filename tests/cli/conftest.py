@@ -1,5 +1,6 @@
 import pytest
-from command_line import Shell
+
+from tests.support.shell import Shell
 
 
 @pytest.fixture

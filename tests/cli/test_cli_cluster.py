@@ -7,9 +7,9 @@ from operator import add
 
 import psutil
 import pytest
-from command_line import waits_for
 
-from tests.client.helpers import eventually
+from tests.support.tasks import waits_for
+from tests.support.waiting import eventually
 from tidegraph import Client, ClusterError, JobCancelled
 
 

@@ -9,10 +9,11 @@ import sys
 from pathlib import Path
 
 import pytest
-from command_line import Shell, waits_for
 
 import tidegraph
-from tests.client.helpers import eventually
+from tests.support.shell import Shell
+from tests.support.tasks import waits_for
+from tests.support.waiting import eventually
 from tidegraph import Client
 from tidegraph.eventlog.reader import find_logs
 from tidegraph.eventlog.retention import size_of

@@ -10,7 +10,7 @@ from operator import add
 import psutil
 import pytest
 
-from tests.client.helpers import eventually
+from tests.support.waiting import eventually
 from tidegraph import Client
 from tidegraph.net import blocking
 from tidegraph.net.clusterfile import ClusterFile

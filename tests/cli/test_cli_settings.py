@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from tests.client.helpers import eventually
+from tests.support.waiting import eventually
 from tidegraph.cli import settings
 
 

@@ -11,7 +11,8 @@ import pandas as pd
 import pytest
 import xarray as xr
 
-from tests.client.helpers import count_run, eventually, holds_nothing, runs
+from tests.support.tasks import count_run, runs
+from tests.support.waiting import eventually, holds_nothing
 from tidegraph import Client, GraphError, GraphLost, TaskError
 
 

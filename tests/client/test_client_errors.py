@@ -13,7 +13,8 @@ import numpy as np
 import pytest
 from dask.task_spec import Task, TaskRef
 
-from tests.client.helpers import Gate, count_run, eventually, holds_nothing, runs, tree_sum
+from tests.support.tasks import Gate, count_run, runs, tree_sum
+from tests.support.waiting import eventually, holds_nothing
 from tidegraph import Client, ClusterError, GraphError, LocalCluster, TaskError, at_most_once
 
 

@@ -8,7 +8,8 @@ from collections.abc import Iterator
 import dask.array as da
 import pytest
 
-from tests.client.helpers import Gate, eventually, holds_nothing, tree_sum
+from tests.support.tasks import Gate, tree_sum
+from tests.support.waiting import eventually, holds_nothing
 from tidegraph import Client, GraphLost, LocalCluster, SchedulerUnavailable
 
 TINY = {"x": (abs, -1)}

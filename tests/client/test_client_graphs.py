@@ -9,7 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from tests.client.helpers import Gate, eventually, holds_nothing, is_running, tree_sum
+from tests.support.tasks import Gate, tree_sum
+from tests.support.waiting import eventually, holds_nothing, is_running
 from tidegraph import Client, JobCancelled, current_task
 
 GRAPH = {"a": 1, ("b", 0): (operator.add, "a", 10), "c": (lambda x: None, "a"), "alias": "a"}

@@ -6,7 +6,7 @@ import random
 import numpy as np
 import pytest
 
-from tests.client.helpers import Gate
+from tests.support.tasks import Gate
 from tidegraph import ClusterError, LocalCluster
 from tidegraph.graph.compiler import compile_graph
 

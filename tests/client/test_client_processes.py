@@ -12,7 +12,9 @@ import dask.array as da
 import psutil
 import pytest
 
-from tests.client.helpers import Gate, eventually, holds_nothing, is_running, start_script
+from tests.support.shell import start_script
+from tests.support.tasks import Gate
+from tests.support.waiting import eventually, holds_nothing, is_running
 from tidegraph import Client, GraphLost, JobCancelled, LocalCluster, TaskError
 
 

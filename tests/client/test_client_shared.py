@@ -4,8 +4,9 @@ from collections.abc import Iterator
 
 import pytest
 
-from tests.cli.command_line import Shell
-from tests.client.helpers import Gate, eventually, tree_sum
+from tests.support.shell import Shell
+from tests.support.tasks import Gate, tree_sum
+from tests.support.waiting import eventually
 from tidegraph import (
     Client,
     ClusterError,

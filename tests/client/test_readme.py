@@ -3,7 +3,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.client.helpers import start_script
+from tests.support.shell import start_script
 
 
 @pytest.mark.slow

@@ -16,7 +16,8 @@ import pytest
 import xarray as xr
 import zarr
 
-from tests.client.helpers import Gate, count_run, eventually, holds_nothing, runs
+from tests.support.tasks import Gate, count_run, runs
+from tests.support.waiting import eventually, holds_nothing
 from tidegraph import Client, LocalCluster
 
 PLAIN = {"consolidated": False}

@@ -15,7 +15,7 @@ import pandas as pd
 import pytest
 from dask.array.utils import assert_eq
 
-from tests.client.helpers import count_run, runs
+from tests.support.tasks import count_run, runs
 from tidegraph import Client, LocalCluster, TaskError, at_most_once, current_task
 
 tools = types.ModuleType("tools_of_the_analyst")

@@ -9,9 +9,10 @@ from operator import add
 
 import pytest
 
-from tests.cli.command_line import eventually, waits_for
 from tests.dashboard.chromium import chromium
 from tests.dashboard.watched import HOSTILE
+from tests.support.tasks import waits_for
+from tests.support.waiting import eventually
 from tidegraph.net.users import revoke_user
 
 pytestmark = pytest.mark.skipif(not shutil.which("chromedriver"), reason="needs Chromium")

@@ -13,8 +13,9 @@ from operator import add
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from tests.cli.command_line import eventually, waits_for
 from tests.dashboard.watched import HOSTILE, fetch
+from tests.support.tasks import waits_for
+from tests.support.waiting import eventually
 from tidegraph.dashboard import ration
 from tidegraph.net.sockets import raise_file_limit
 from tidegraph.net.tls import Certificate

@@ -7,7 +7,8 @@ from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.parse import urlencode, urlsplit
 
-from tests.cli.command_line import Shell, eventually
+from tests.support.shell import Shell
+from tests.support.waiting import eventually
 from tidegraph import Client
 from tidegraph.net.clusterfile import ClusterFile
 from tidegraph.net.credentials import http_token

@@ -16,7 +16,8 @@ import kubernetes_validate
 import pytest
 import yaml
 
-from tests.cli.command_line import Shell, eventually
+from tests.support.shell import Shell
+from tests.support.waiting import eventually
 from tidegraph.cli import tidegraph
 from tidegraph.cli.settings import Setting
 

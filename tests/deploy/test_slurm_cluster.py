@@ -13,8 +13,8 @@ import dask.array as da
 import numpy as np
 import pytest
 
-from tests.cli.command_line import Shell
 from tests.docs.pages import blocks
+from tests.support.shell import Shell
 from tidegraph import Client, LocalCluster
 from tidegraph.deploy import SlurmError, SlurmJob, SlurmWorkers
 

@@ -9,8 +9,8 @@ import subprocess
 
 import pytest
 
-from tests.client.helpers import eventually
 from tests.faults.rig import Node, Rig
+from tests.support.waiting import eventually
 
 ISOLATED = ("unshare", "--map-root-user", "--net")
 

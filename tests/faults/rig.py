@@ -12,9 +12,9 @@ from typing import Any
 import msgspec
 import psutil
 
-from tests.client.helpers import eventually, holds_nothing
 from tests.faults.proxy import Proxy
 from tests.faults.tasks import Diary, blend, cell
+from tests.support.waiting import eventually, holds_nothing
 from tidegraph import Client
 from tidegraph.eventlog.reader import find_logs
 from tidegraph.eventlog.replay import Replay, check

@@ -5,8 +5,8 @@ import time
 
 import pytest
 
-from tests.client.helpers import eventually
 from tests.faults.rig import AMPLE, BRIEF, Stencil
+from tests.support.waiting import eventually
 
 slow = pytest.mark.slow
 

@@ -2,7 +2,7 @@
 
 import os
 
-from tests.client.helpers import eventually
+from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster
 
 # Executors are the only processes that are given a hash seed of 0.

@@ -3,7 +3,7 @@
 import contextlib
 import resource
 
-from tests.client.helpers import eventually
+from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster
 from tidegraph.eventlog.reader import find_logs
 from tidegraph.eventlog.replay import check

@@ -13,7 +13,8 @@ import uvloop
 
 from tests.faults.nonsense import Inventor
 from tests.faults.rig import AMPLE, Stencil
-from tests.net.support import Recorder, until
+from tests.support.dialing import Recorder
+from tests.support.loops import until
 from tidegraph.net import blocking, transfer_frames
 from tidegraph.net.clusterfile import ClusterFile
 from tidegraph.net.dialer import client_dialer, worker_dialer

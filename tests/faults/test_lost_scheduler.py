@@ -8,8 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.client.helpers import eventually
 from tests.faults.rig import AMPLE, PATIENCE, Stencil
+from tests.support.waiting import eventually
 from tidegraph import GraphLost, SchedulerUnavailable
 
 pytestmark = pytest.mark.slow

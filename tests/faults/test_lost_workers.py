@@ -8,9 +8,9 @@ import zlib
 import dask
 import pytest
 
-from tests.client.helpers import eventually
 from tests.faults.rig import AMPLE, BRIEF, NO_SPARES, PATIENCE, Stencil
 from tests.faults.tasks import blend
+from tests.support.waiting import eventually
 
 slow = pytest.mark.slow
 

@@ -5,9 +5,9 @@ import time
 
 import pytest
 
-from tests.client.helpers import eventually, holds_nothing
 from tests.faults.network import ISOLATED, Network, require_namespaces
 from tests.faults.rig import AMPLE, PATIENCE, Stencil
+from tests.support.waiting import eventually, holds_nothing
 from tidegraph import GraphLost, SchedulerUnavailable
 
 pytestmark = pytest.mark.slow

@@ -11,8 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 import dask
 import pytest
 
-from tests.client.helpers import eventually
 from tests.faults.rig import AMPLE, BRIEF, NO_SPARES, PATIENCE
+from tests.support.waiting import eventually
 from tidegraph import TaskError
 
 slow = pytest.mark.slow

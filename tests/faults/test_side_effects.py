@@ -5,8 +5,8 @@ import time
 
 import pytest
 
-from tests.client.helpers import eventually, is_running
 from tests.faults.rig import AMPLE, BRIEF, NO_SPARES, PATIENCE
+from tests.support.waiting import eventually, is_running
 from tidegraph import TaskError, at_most_once, current_task
 
 slow = pytest.mark.slow

@@ -10,8 +10,9 @@ import dask
 import numpy as np
 import pytest
 
-from tests.client.helpers import count_run, eventually, runs
 from tests.faults.rig import AMPLE, BRIEF, PATIENCE, Stencil
+from tests.support.tasks import count_run, runs
+from tests.support.waiting import eventually
 from tidegraph import TaskError
 
 slow = pytest.mark.slow

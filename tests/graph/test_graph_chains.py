@@ -5,8 +5,8 @@ import dask.dataframe as dd
 import numpy as np
 import pandas as pd
 import pytest
-from serial_runner import Run, columns, get
 
+from tests.graph.serial_runner import Run, columns, get
 from tidegraph.graph.compiler import compile_graph
 from tidegraph.graph.cookbook import is_private
 

@@ -15,8 +15,8 @@ import xarray as xr
 import zarr
 from dask._expr import FinalizeCompute
 from dask.base import collections_to_expr
-from serial_runner import Run, columns, get
 
+from tests.graph.serial_runner import Run, columns, get
 from tidegraph.errors import GraphError
 from tidegraph.graph.compiler import compile_graph
 from tidegraph.graph.once import at_most_once

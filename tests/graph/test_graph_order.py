@@ -4,8 +4,8 @@ import dask
 import dask.array as da
 import numpy as np
 import pytest
-from serial_runner import columns
 
+from tests.graph.serial_runner import columns
 from tidegraph.graph.compiler import compile_graph
 from tidegraph.graph.edges import Edges
 from tidegraph.graph.streaming import peak_held

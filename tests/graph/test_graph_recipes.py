@@ -6,8 +6,8 @@ import operator
 import numpy as np
 import pytest
 from dask._task_spec import Task
-from serial_runner import Run
 
+from tests.graph.serial_runner import Run
 from tidegraph.graph import blobs
 from tidegraph.graph.compiler import compile_graph
 from tidegraph.graph.cookbook import Cookbook, RecipeError

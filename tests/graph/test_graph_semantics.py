@@ -12,8 +12,8 @@ import dask
 import numpy as np
 import pytest
 from dask._task_spec import Alias, DataNode, Dict, GraphNode, List, Set, Task, TaskRef, Tuple
-from serial_runner import Run, columns, get
 
+from tests.graph.serial_runner import Run, columns, get
 from tidegraph.errors import GraphError
 from tidegraph.graph.compiler import compile_graph
 

@@ -12,7 +12,8 @@ import numpy as np
 import pytest
 
 from benchmarks.support.footprint import footprints
-from tests.client.helpers import Gate, count_run, eventually, runs
+from tests.support.tasks import Gate, count_run, runs
+from tests.support.waiting import eventually
 from tests.worker.rig import open_files_under
 from tests.worker.test_worker_process import CHUNK, counter, joined, two_passes
 from tidegraph import Client, ClusterError, LocalCluster, TaskError

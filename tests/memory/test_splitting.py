@@ -10,7 +10,7 @@ import pytest
 from dask._task_spec import Task, TaskRef
 from dask.array.chunk import getitem
 
-from tests.client.helpers import count_run, runs
+from tests.support.tasks import count_run, runs
 from tidegraph import Client, LocalCluster
 from tidegraph.client.rechunking import PIECE_BYTES
 

@@ -4,7 +4,7 @@ import stat
 
 import pytest
 
-from tests.net.support import new_cluster
+from tests.support.dialing import new_cluster
 from tidegraph.net.clusterfile import ClusterFile
 from tidegraph.net.credentials import WORKER
 from tidegraph.net.failures import ClusterFileError

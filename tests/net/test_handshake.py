@@ -10,7 +10,9 @@ import socket
 import psutil
 import pytest
 
-from tests.net.support import Proxy, new_cluster, on_loop, until
+from tests.support.dialing import new_cluster
+from tests.support.loops import on_loop, until
+from tests.support.proxy import Proxy
 from tidegraph.net import blocking, handshake
 from tidegraph.net.connections import Listener, dial
 from tidegraph.net.credentials import WORKER, Principal, Role

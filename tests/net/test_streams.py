@@ -8,7 +8,9 @@ import struct
 import msgspec
 import pytest
 
-from tests.net.support import Proxy, Recorder, new_cluster, on_loop, until
+from tests.support.dialing import Recorder, new_cluster
+from tests.support.loops import on_loop, until
+from tests.support.proxy import Proxy
 from tidegraph.net.connections import Listener, dial
 from tidegraph.net.dialer import WINDOW, client_dialer, worker_dialer
 from tidegraph.net.frames import MAX_FRAME, Link, frame_header

@@ -8,7 +8,8 @@ import struct
 import time
 from array import array
 
-from tests.net.support import Recorder, until
+from tests.support.dialing import Recorder
+from tests.support.loops import until
 from tidegraph.eventlog import LogSettings
 from tidegraph.net.clusterfile import ClusterFile
 from tidegraph.net.connections import Listener

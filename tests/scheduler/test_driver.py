@@ -7,8 +7,9 @@ import random
 import msgspec
 import pytest
 
-from tests.net.support import Proxy, on_loop, until
 from tests.scheduler.scripted import running
+from tests.support.loops import on_loop, until
+from tests.support.proxy import Proxy
 from tidegraph.net.credentials import WORKER
 from tidegraph.net.failures import Rejected
 from tidegraph.net.handshake import Identity

@@ -3,7 +3,8 @@
 import asyncio
 import contextlib
 
-from tests.net.support import new_cluster, on_loop
+from tests.support.dialing import new_cluster
+from tests.support.loops import on_loop
 from tidegraph.net.handshake import Identity
 from tidegraph.net.sockets import listen
 from tidegraph.runtime.scheduler.probe import Pace, Probe

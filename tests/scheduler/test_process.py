@@ -9,8 +9,8 @@ import sys
 import msgspec
 import pytest
 
-from tests.net.support import on_loop, until
 from tests.scheduler.scripted import Crowd, running
+from tests.support.loops import on_loop, until
 from tidegraph.net.clusterfile import ClusterFile
 from tidegraph.net.failures import ClusterFileError
 from tidegraph.net.users import add_user

@@ -10,7 +10,7 @@ import msgspec
 import pytest
 
 from tests.eventlog.test_log_files import files_limited_to
-from tests.net.support import on_loop, until
+from tests.support.loops import on_loop, until
 from tidegraph.net.failures import ProtocolError
 from tidegraph.protocol.wire import MISSING, PIECE_BYTES, BlobPiece, PullBlob, RecipeChunk, Uploaded
 from tidegraph.runtime.scheduler.disk import MEMORY_BYTES, Disk, Spool

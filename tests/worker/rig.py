@@ -6,9 +6,8 @@ import itertools
 import os
 from array import array
 
-import psutil
-
-from tests.net.support import new_cluster, until
+from tests.support.dialing import new_cluster
+from tests.support.loops import until
 from tidegraph.graph.compiler import compile_graph
 from tidegraph.graph.environment import MODULES_BLOB, Environment, pack_preamble
 from tidegraph.net.connections import Listener
@@ -39,13 +38,6 @@ def put(store, value, data):
 
 def content(stored):
     return bytes(stored if isinstance(stored, memoryview) else view_of(stored))
-
-
-def is_gone(pid):
-    try:
-        return psutil.Process(pid).status() == psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return True
 
 
 def open_files_under(folder, pid="self"):

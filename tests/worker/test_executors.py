@@ -15,8 +15,9 @@ import zipfile
 import numpy as np
 import pytest
 
-from tests.net.support import on_loop, until
-from tests.worker.rig import EPOCH, Bench, is_gone
+from tests.support.loops import on_loop, until
+from tests.support.waiting import is_running
+from tests.worker.rig import EPOCH, Bench
 from tidegraph.errors import TaskError
 from tidegraph.graph.environment import Environment
 from tidegraph.protocol.names import NONE_SIZE, fencing_token
@@ -382,7 +383,7 @@ async def test_killing_an_executor_kills_its_descendants():
     async with Bench() as bench:
         pid = await bench.call(lambda: os.spawnlp(os.P_NOWAIT, "sleep", "sleep", "600"))
         bench.slot.kill(0)
-        await until(lambda: is_gone(pid))
+        await until(lambda: not is_running(pid))
 
 
 _DOOMED_WORKER = """
@@ -413,4 +414,4 @@ async def test_executors_die_with_a_killed_worker(stopped, pytestconfig):
                 os.kill(pids[0], signal.SIGSTOP)
         finally:
             worker.kill()
-    await until(lambda: all(map(is_gone, pids)))
+    await until(lambda: not any(map(is_running, pids)))

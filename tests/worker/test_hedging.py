@@ -5,7 +5,8 @@ import contextlib
 
 import pytest
 
-from tests.net.support import Proxy, on_loop, until
+from tests.support.loops import on_loop, until
+from tests.support.proxy import Proxy
 from tests.worker.rig import EPOCH, Holder, put
 from tidegraph.net.transfer import PrivateMemory
 from tidegraph.net.transfer_frames import TransferError

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from tests.net.support import on_loop, until
+from tests.support.loops import on_loop, until
 from tests.worker.rig import EPOCH, MEMORY, Holder, content, open_files_under, put
 from tidegraph.protocol.worker_io import Loaded, Spilled
 from tidegraph.runtime.worker.memory import cgroup_limits

@@ -7,7 +7,9 @@ import time
 
 import pytest
 
-from tests.net.support import Proxy, new_cluster, on_loop, until
+from tests.support.dialing import new_cluster
+from tests.support.loops import on_loop, until
+from tests.support.proxy import Proxy
 from tests.worker.rig import EPOCH, MEMORY, Holder, content, open_files_under, put
 from tidegraph.net.connections import dial
 from tidegraph.net.transfer import Fetcher, PrivateMemory

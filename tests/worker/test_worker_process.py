@@ -11,8 +11,9 @@ import numpy as np
 import psutil
 import pytest
 
-from tests.net.support import PATIENCE, on_loop
-from tests.worker.rig import is_gone, open_files_under
+from tests.support.loops import PATIENCE, on_loop
+from tests.support.waiting import is_running
+from tests.worker.rig import open_files_under
 from tidegraph import Client, LocalCluster, TaskError
 from tidegraph.net.clusterfile import ClusterFile
 from tidegraph.net.transfer import Fetcher, PrivateMemory
@@ -162,7 +163,7 @@ def test_a_worker_starts_afresh_when_dismissed_and_when_the_epoch_changes():
         with Client(cluster) as client:
             assert wait_for(lambda: joined(client)) == {pid: 1}
             assert len({first, second, executor()}) == 3
-        wait_for(lambda: is_gone(first) and is_gone(second))
+        wait_for(lambda: not is_running(first) and not is_running(second))
 
 
 def test_workers_wait_for_a_scheduler_and_die_with_their_launcher(tmp_path):
@@ -177,7 +178,7 @@ def test_workers_wait_for_a_scheduler_and_die_with_their_launcher(tmp_path):
             for pid in joined(client):
                 assert not any("numpy" in m.path for m in psutil.Process(pid).memory_maps())
             launcher.kill()
-            wait_for(lambda: all(map(is_gone, descendants)))
+            wait_for(lambda: not any(map(is_running, descendants)))
 
 
 @on_loop

@@ -1,26 +1,13 @@
-"""Tasks that tests can watch and hold up through files, and ways to wait without guessing."""
+"""Tasks that tests can watch and hold up through files, and a graph of any size."""
 
 import operator
 import os
-import subprocess
-import sys
-import textwrap
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-import psutil
-
-from tidegraph import Client
-
-
-def eventually(condition: Callable[[], Any], seconds: float = 60) -> Any:
-    deadline = time.monotonic() + seconds
-    while not (outcome := condition()):
-        assert time.monotonic() < deadline, "the condition never came true"
-        time.sleep(0.01)
-    return outcome
+from tests.support.waiting import eventually
 
 
 class Gate:
@@ -45,6 +32,19 @@ class Gate:
         self._opened.touch()
 
 
+def waits_for(gate: Path, started: Path | None = None) -> Callable[..., int]:
+    """A task that runs until ``gate`` exists. It is a closure so that it travels by value."""
+
+    def wait(*inputs: object) -> int:
+        if started is not None:
+            started.touch()
+        while not gate.exists():
+            time.sleep(0.01)
+        return 1
+
+    return wait
+
+
 def count_run(tally: Path, value: Any = None) -> Any:
     with tally.open("a") as file:
         file.write("x")
@@ -64,22 +64,3 @@ def tree_sum(leaves: int) -> tuple[dict[Any, Any], Any, int]:
         layer = [(f"sum{len(groups)}", i) for i in range(len(groups))]
         graph.update({key: (sum, group) for key, group in zip(layer, groups, strict=True)})
     return graph, layer[0], 3 * sum(range(leaves))
-
-
-def is_running(pid: int) -> bool:
-    try:
-        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return False
-
-
-def holds_nothing(client: Client) -> bool:
-    return not client.status().cluster.graphs
-
-
-def start_script(folder: Path, source: str, *arguments: object, **options: Any) -> subprocess.Popen:
-    """Run a script that has no ``__main__`` guard, in a process group of its own."""
-    script = folder / "script.py"
-    script.write_text(textwrap.dedent(source))
-    options = {"stdout": subprocess.PIPE, "text": True, "start_new_session": True} | options
-    return subprocess.Popen([sys.executable, "-u", script, *map(str, arguments)], **options)

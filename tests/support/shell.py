@@ -1,4 +1,4 @@
-"""Run ``tidegraph`` as a user would: as processes, in a folder of their own."""
+"""Run ``tidegraph`` and scripts as a user would: as processes, in a folder of their own."""
 
 import contextlib
 import json
@@ -6,12 +6,11 @@ import os
 import signal
 import subprocess
 import sys
-import time
-from collections.abc import Callable
+import textwrap
 from pathlib import Path
 from typing import Any
 
-from tests.client.helpers import eventually
+from tests.support.waiting import eventually
 
 _COMMAND = [sys.executable, "-m", "tidegraph"]
 
@@ -73,14 +72,9 @@ class Shell:
                 process.wait()
 
 
-def waits_for(gate: Path, started: Path | None = None) -> Callable[..., int]:
-    """A task that runs until ``gate`` exists. It is a closure so that it travels by value."""
-
-    def wait(*inputs: object) -> int:
-        if started is not None:
-            started.touch()
-        while not gate.exists():
-            time.sleep(0.01)
-        return 1
-
-    return wait
+def start_script(folder: Path, source: str, *arguments: object, **options: Any) -> subprocess.Popen:
+    """Run a script that has no ``__main__`` guard, in a process group of its own."""
+    script = folder / "script.py"
+    script.write_text(textwrap.dedent(source))
+    options = {"stdout": subprocess.PIPE, "text": True, "start_new_session": True} | options
+    return subprocess.Popen([sys.executable, "-u", script, *map(str, arguments)], **options)

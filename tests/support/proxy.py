@@ -1,76 +1,14 @@
-"""Shared by the tests of connections and of the scheduler's process."""
+"""A proxy on the test's own event loop, so that a fault can fall between any two reads.
+
+It has no queue, and so it cannot hold bytes back and deliver them later. ``tests/faults/proxy.py``
+can, from a thread, for tests of whole processes.
+"""
 
 import asyncio
 import contextlib
-import functools
 from collections.abc import Callable
 
-import uvloop
-
-from tidegraph.net.clusterfile import Certificates, ClusterFile
-from tidegraph.net.credentials import Credential
 from tidegraph.net.sockets import split_address
-from tidegraph.net.tls import generate_certificate
-from tidegraph.protocol.wire import ClientHello
-
-PATIENCE = 30.0
-
-
-def on_loop(test):
-    """Run an async test, and fail it if any callback raised meanwhile."""
-
-    @functools.wraps(test)
-    def run(*args, **kwargs):
-        escaped = []
-
-        async def main():
-            asyncio.get_running_loop().set_exception_handler(lambda _, info: escaped.append(info))
-            await test(*args, **kwargs)
-
-        uvloop.run(main())
-        assert not escaped
-
-    return run
-
-
-async def until(condition: Callable[[], object]):
-    async with asyncio.timeout(PATIENCE):
-        while not (outcome := condition()):
-            await asyncio.sleep(0.002)
-    return outcome
-
-
-def new_cluster(address: str, tls: bool = False) -> ClusterFile:
-    certificates = None
-    if tls:
-        certificates = Certificates(generate_certificate("a"), generate_certificate("b"))
-    return ClusterFile(address, Credential.generate(), certificates)
-
-
-class Recorder:
-    """A dialer's handler that remembers everything."""
-
-    def __init__(self, hello=None):
-        self._hello = hello or ClientHello("ada")
-        self.welcomes, self.messages, self.links, self.ends, self.failures = [], [], [], [], []
-
-    def hello(self):
-        return self._hello
-
-    def joined(self, welcome):
-        self.welcomes.append(welcome)
-
-    def received(self, messages):
-        self.messages += messages
-
-    def link_changed(self, up):
-        self.links.append(up)
-
-    def ended(self, reason):
-        self.ends.append(reason)
-
-    def dial_failed(self, error):
-        self.failures.append(error)
 
 
 class Proxy:

@@ -1,0 +1,28 @@
+"""Wait for something to come true, instead of guessing how long it takes."""
+
+import time
+from collections.abc import Callable
+from typing import Any
+
+import psutil
+
+from tidegraph import Client
+
+
+def eventually(condition: Callable[[], Any], seconds: float = 60) -> Any:
+    deadline = time.monotonic() + seconds
+    while not (outcome := condition()):
+        assert time.monotonic() < deadline, "the condition never came true"
+        time.sleep(0.01)
+    return outcome
+
+
+def is_running(pid: int) -> bool:
+    try:
+        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+def holds_nothing(client: Client) -> bool:
+    return not client.status().cluster.graphs
