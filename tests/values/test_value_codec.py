@@ -8,7 +8,8 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from tidegraph.values import LARGE, Parts, decode, encode, fingerprint
+from tidegraph.values import Parts, decode, encode, fingerprint
+from tidegraph.values.segments import LARGE
 
 GRID = np.arange(24.0).reshape(2, 3, 4)
 

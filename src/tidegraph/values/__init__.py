@@ -13,12 +13,11 @@ In an executor::
 In a client, ``decode(blob)`` gives a result and ``decode_failure(blob, key, ...)`` a TaskError.
 """
 
-from tidegraph.values.codec import LARGE, Parts, decode, encode
+from tidegraph.values.codec import Parts, decode, encode
 from tidegraph.values.failures import Stage, decode_failure, encode_failure
 from tidegraph.values.fingerprints import fingerprint
 
 __all__ = [
-    "LARGE",
     "Parts",
     "Stage",
     "decode",

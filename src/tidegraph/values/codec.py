@@ -26,9 +26,7 @@ import cloudpickle
 
 from tidegraph.values import arrays, classes, frames
 from tidegraph.values.foreign import reduce_foreign
-
-LARGE: Final = 1 << 16
-"""``encode`` returns ``Parts`` for a blob of at least this many bytes, and otherwise ``bytes``."""
+from tidegraph.values.segments import LARGE
 
 ALIGNMENT: Final = 64
 PICKLE, BYTES, ARRAY, NUMBER, BUFFERED = b"\x80BANP"
@@ -79,7 +77,10 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
 
 def encode(value: object, pickler: Callable[..., Any] = ValuePickler) -> bytes | Parts:
-    """Serialise a value, never to an empty blob. Raises whatever pickling it raises."""
+    """Serialise a value, never to an empty blob. Raises whatever pickling it raises.
+
+    From ``LARGE`` bytes it gives ``Parts``, which can be written straight into a segment.
+    """
     kind = type(value)
     if kind in SCALARS:
         blob = pickle.dumps(value, 5)
