@@ -8,6 +8,7 @@
 * ``workload``, ``shapes`` and ``faults`` make up a ``run`` from a seed; ``plans`` are its graphs.
 * ``oracle`` checks promises 1 and 2; ``driver``, ``ledger`` and ``forgery`` promise 3; and
   ``liveness`` promise 4. ``moves`` and the two audits check the cores from the inside.
+* ``soak`` runs many seeds; ``report`` says what they reached, and ``trace`` how one failed.
 * ``scenario`` plays the scripted races in the repository's ``scenarios/`` folder.
 """
 

@@ -211,14 +211,14 @@ def cut_from_peers(nemesis: Nemesis, world: World, rng: Random, victim: Worker) 
 
 
 def serve_nobody(nemesis: Nemesis, world: World, rng: Random, victim: Worker) -> None:
-    world.lossy = world.copies_spoilt = True
+    world.spoil_copies()
     manner = rng.choice(("refusing", "stonewalling"))
     setattr(victim, manner, True)
     nemesis.later(2 * nemesis.spell(), setattr, victim, manner, False)
 
 
 def corrupt_transfers(nemesis: Nemesis, world: World, rng: Random, victim: Worker) -> None:
-    world.lossy = world.copies_spoilt = True  # a holder whose answers fail is written off
+    world.spoil_copies()  # a holder whose answers fail is written off
     world.network.corruption = rng.choice((0.1, 0.5, 0.9))
     nemesis.later(nemesis.spell(), setattr, world.network, "corruption", 0.0)
 
@@ -228,7 +228,7 @@ def kill_executor(nemesis: Nemesis, world: World, rng: Random, victim: Worker) -
 
 
 def damage_spills(nemesis: Nemesis, world: World, rng: Random, victim: Worker) -> None:
-    world.lossy = world.copies_spoilt = True
+    world.spoil_copies()
     disk = max(world.living_workers(), key=lambda worker: len(worker.store.disk)).store.disk
     share = rng.choice((0.3, 1.0))
     disk.update({name: None for name in disk if rng.random() < share})

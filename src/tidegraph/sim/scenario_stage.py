@@ -154,13 +154,14 @@ class Stage:
 
     def refuse_fetches(self, worker: str) -> None:
         """It still answers the scheduler, but fails every transfer, relayed or not."""
-        self.world.lossy = self.world.copies_spoilt = self.world.workers[worker].refusing = True
+        self.world.spoil_copies()
+        self.world.workers[worker].refusing = True
 
     def corrupt_transfers(self, chance: str) -> None:
         self.world.network.corruption = float(chance)
 
     def damage_spills(self, worker: str) -> None:
-        self.world.lossy = self.world.copies_spoilt = True
+        self.world.spoil_copies()
         disk = self.world.workers[worker].store.disk
         check(disk, "nothing has been spilled by", worker)
         disk.update(dict.fromkeys(disk))

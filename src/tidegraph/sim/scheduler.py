@@ -135,9 +135,8 @@ class Scheduler(Driver):
             case io.FromClient(_, [jobs.Close(graph)]):
                 self.jobs[graph].closed = True
             case io.FromClient(_, [jobs.Attach(graph)]):
-                self.jobs[graph].sought_early = self.jobs[graph].spooled < len(
-                    self.jobs[graph].starts
-                )
+                job = self.jobs[graph]
+                job.sought_early = job.spooled < len(job.starts)
             case io.RecipesSpooled(graph, count):
                 self.jobs[graph].spooled = count
             case io.SpoolFailed(graph):

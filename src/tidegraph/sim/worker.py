@@ -223,10 +223,8 @@ class Worker(Driver):
 
     def _fetch(self, fetch: io.Fetch) -> None:
         self.begin(fetch.fetch)
-        self.world.tempt(
-            "relay" if fetch.relay else "fetch", self.scheduler.workers[fetch.peer.worker]
-        )
         holder = self.scheduler.workers[fetch.peer.worker]
+        self.world.tempt("relay" if fetch.relay else "fetch", holder)
         check(holder is not self, "a worker fetches from itself:", fetch)
         outcome = partial(self._fetched, fetch.fetch)
         self.world.network.fetch(self, holder, fetch.values, fetch.relay, fetch.patience, outcome)

@@ -107,6 +107,10 @@ class World:
     def living_workers(self) -> list[Worker]:
         return [worker for worker in self.workers.values() if worker.alive]
 
+    def spoil_copies(self) -> None:
+        """From now on a value may be lost although nobody died, and the checks allow for that."""
+        self.lossy = self.copies_spoilt = True
+
     def latency(self) -> float:
         return self.conditions.latency * (1 + self.conditions.jitter * self.rng.random())
 
