@@ -154,6 +154,7 @@ def _trial(links: str, workers: int, graph: Graph, timeout: float, seed: int) ->
         "seconds": seconds,
         "slots busy": len(graph.tasks) * graph.seconds / workers / seconds,
         "scheduler's core": seen["scheduler_core_used"],
+        "switchboard's core": seen["switchboard_core_used"],
         "fetches a worker": statistics.mean(map(len, fetches)),
         "from peers": statistics.mean(len(set(peers)) for peers in fetches),
         "relayed, in all": seen["counters"].get("received RelayPull", 0),

@@ -38,6 +38,12 @@ def _scheduler_here(status: StatusReport) -> psutil.Process | None:
     return psutil.Process(status.driver.pid)
 
 
+def switchboard_seconds(status: StatusReport) -> float:
+    """The processor time of the scheduler's second process, which must be on this machine."""
+    pid = getattr(status.driver, "switchboard_pid", 0)  # older commits have none
+    return sum(psutil.Process(pid).cpu_times()[:2]) if pid else 0.0
+
+
 def _totals(status: StatusReport) -> Counter[str]:
     counts = Counter(status.cluster.counters)
     counts.update({f"received {kind}": n for kind, n in status.driver.received.items()})
@@ -68,6 +74,7 @@ def _watch(cluster_file: str, stop: Event) -> Iterator[Row]:
             }
             if scheduler:
                 sample["scheduler_cpu"] = round(sum(scheduler.cpu_times()[:2]), 2)
+                sample["switchboard_cpu"] = round(switchboard_seconds(status), 2)
             samples.append(sample)
             for death in view.deaths:
                 if death.time > first.cluster.now:
@@ -85,6 +92,7 @@ def _watch(cluster_file: str, stop: Event) -> Iterator[Row]:
         "timeline": {column: [sample[column] for sample in samples] for column in samples[0]},
     }
     if scheduler:
-        used = samples[-1]["scheduler_cpu"] - samples[0]["scheduler_cpu"]
-        row["scheduler_core_used"] = used / max(1.0, now - began - 1)
+        for process in ("scheduler", "switchboard"):
+            used = samples[-1][f"{process}_cpu"] - samples[0][f"{process}_cpu"]
+            row[f"{process}_core_used"] = used / max(1.0, now - began - 1)
     yield row

@@ -78,6 +78,12 @@ _scheduler = settings(
         help="Copy a value to another machine once it would take about this long to remake (less, "
         "for small values in a small cluster); 0 for never.",
     ),
+    setting(
+        "--direct-connections",
+        type=click.IntRange(0),
+        default=64,
+        help="With more workers than this, a second process serves new connections' sockets.",
+    ),
     setting("--spool-dir", type=FOLDER, help="Where recipes wait.  [default: $TMPDIR]"),
     setting(
         "--spool-memory",
@@ -182,6 +188,7 @@ def _scheduler_config(options: dict[str, Any]) -> "SchedulerConfig":
         log=_log(options, options["log_dir"] or path.with_name(f"{path.stem}-logs")),
         spool_dir=options["spool_dir"],
         spool_memory=options["spool_memory"],
+        direct_connections=options["direct_connections"],
     )
 
 

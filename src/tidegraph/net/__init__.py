@@ -6,4 +6,5 @@
 * ``connections``: listening and dialing with the handshake. ``blocking`` dials without a loop.
 * ``frames`` and ``stream``: checked frames, and a numbered stream that outlives its connection.
 * ``dialer`` and ``sessions``: the two ends of a stream to the scheduler.
+* ``switchboard``, ``trunk`` and ``extensions``: a second process for a large cluster's sockets.
 """

@@ -3,7 +3,7 @@
 import asyncio
 import socket
 import ssl
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import TypeVar, cast
 
 from tidegraph.net import handshake
@@ -17,6 +17,9 @@ _MOST_UNREAD = 1024
 
 _T = TypeVar("_T")
 _P = TypeVar("_P", bound=asyncio.BaseProtocol)
+
+Divert = Callable[[socket.socket, asyncio.Protocol], Awaitable[asyncio.Transport | None]]
+"""May take a new socket and give a transport for it, which does any encrypting."""
 
 
 async def dial(
@@ -70,14 +73,19 @@ class Listener(Porch):
         *,
         timeout: float = handshake.TIMEOUT,
         max_strangers: int = MAX_STRANGERS,
+        divert: Divert | None = None,
     ) -> None:
         super().__init__(sock, self._challenge, timeout, max_strangers)
         self.door = door  # may be replaced, when the credentials change
         self._protocol = protocol
+        self._divert = divert
 
     async def _challenge(self, sock: socket.socket) -> None:
         door, greeter = self.door, _Greeter()
-        transport, _ = await self._loop.connect_accepted_socket(lambda: greeter, sock, ssl=door.tls)
+        transport = await self._divert(sock, greeter) if self._divert else None
+        if transport is None:
+            connecting = self._loop.connect_accepted_socket(lambda: greeter, sock, ssl=door.tls)
+            transport, _ = await connecting
         try:
             principal = await greeter.drive(transport, handshake.answer(door))
             greeter.hand_over(transport, self._protocol(principal))

@@ -14,7 +14,7 @@ logger = logging.getLogger(__name__)
 
 MAX_STRANGERS: Final = 1024
 _ACCEPTS_PER_TURN = 32
-_HANDSHAKES_PER_TURN = 8  # with TLS, the steps of each take about 3 ms in all
+HANDSHAKES_PER_TURN: Final = 8  # with TLS, the steps of each take about 3 ms in all
 
 
 class Porch:
@@ -39,7 +39,7 @@ class Porch:
         self._timeout = timeout
         self._max_strangers = max_strangers
         self._strangers: dict[asyncio.Task[None], None] = {}  # oldest first
-        self._turnstile = asyncio.Semaphore(_HANDSHAKES_PER_TURN)
+        self._turnstile = asyncio.Semaphore(HANDSHAKES_PER_TURN)
         self._loop = asyncio.get_running_loop()
         sock.setblocking(False)
         self._watch()

@@ -256,6 +256,7 @@ class DriverView(msgspec.Struct):
     dashboard_certificate: str = ""  # as PEM, if it is encrypted
     worker_labels: dict[int, str] = {}
     stranded: int = 0  # spooled bytes that are in memory because the disk would not take them
+    switchboard_pid: int = 0  # if one is running
 
 
 class StatusReport(msgspec.Struct, tag=True):

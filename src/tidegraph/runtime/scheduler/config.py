@@ -17,3 +17,4 @@ class SchedulerConfig:
     log: LogSettings = field(default_factory=LogSettings)
     spool_dir: Path | None = None  # for nameless files; the system's temporary folder by default
     spool_memory: int = 1 << 30  # for what a full spool disk will not take
+    direct_connections: int = 64  # with more workers than this, new ones go to the switchboard

@@ -17,6 +17,7 @@ from tidegraph.core.scheduler import SchedulerCore, views
 from tidegraph.eventlog import LoggedCore
 from tidegraph.net.clusterfile import ClusterFile
 from tidegraph.net.connections import Listener
+from tidegraph.net.extensions import Switchboard
 from tidegraph.net.handshake import Door, Identity
 from tidegraph.net.sessions import Sessions
 from tidegraph.net.tls import listening_context
@@ -75,6 +76,8 @@ class Driver:
         self._listener: Listener | None = None
         self._sessions = Sessions(cluster.epoch, self.members.begin)
         self._sessions.pacer.behind = self.inbox.is_behind
+        certificate = cluster.tls.scheduler if cluster.tls else None
+        self._switchboard = Switchboard(certificate, self._is_crowded)
         self._stalls = StallMeter()
         self._started = time.monotonic()
         self._steps = 0
@@ -93,7 +96,12 @@ class Driver:
             lambda: Identity(self.cluster.epoch),
             listening_context(tls.scheduler) if tls else None,
         )
-        self._listener = Listener(self._sock, door, self._sessions.greet)
+        greet, divert = self._sessions.greet, self._switchboard.adopt
+        self._listener = Listener(self._sock, door, greet, divert=divert)
+
+    def _is_crowded(self) -> bool:
+        arriving = self._listener.strangers if self._listener else 0
+        return len(self.members.workers) + arriving > self.config.direct_connections
 
     def stop(self) -> None:
         if not self.stopped.done():
@@ -104,6 +112,7 @@ class Driver:
         if self._listener is not None:
             self._listener.close()
         self._sessions.end_all("the scheduler has shut down")
+        self._switchboard.close()
         self._ticker.cancel()
         self._stalls.close()
         for data in self.graphs:
@@ -134,6 +143,7 @@ class Driver:
             worker_labels={number: w.hello.label for number, w in self.members.workers.items()},
             worker_counters=dict(self.members.worker_counters),
             stranded=self.disk.stranded,
+            switchboard_pid=self._switchboard.pid,
             dashboard=self.dashboard,
             dashboard_certificate=self.dashboard_certificate,
         )
@@ -234,6 +244,7 @@ class Driver:
             await asyncio.sleep(seconds)
             self.members.tick(seconds)
             self._sessions.reassure()
+            self._switchboard.tick()
             self.logged.catch_up(time.monotonic())
 
 

@@ -1,0 +1,201 @@
+"""The scheduler's side of its ``switchboard``: starting it, watching it, and transports through it.
+
+Nothing depends on the switchboard for long. If it dies or stops answering, its connections are
+lost like any others, and their streams resume through a new one. If that keeps happening, the
+scheduler does without.
+"""
+
+import asyncio
+import itertools
+import logging
+import socket
+import subprocess
+import sys
+import threading
+from collections.abc import Callable
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from tidegraph.net.tls import Certificate
+from tidegraph.net.trunk import ABORT, CLOSE, CREDIT, DATA, ECHO, LOST, OPEN, WINDOW, Trunk
+
+logger = logging.getLogger(__name__)
+
+SILENT_TICKS: Final = 5  # a third of a lease, which leaves workers time to dial again
+MOST_FAILURES: Final = 3
+_FORGET_AFTER_TICKS: Final = 600
+_RETRY_SECONDS: Final = 0.01
+
+_PACKAGE_ROOT: Final = str(Path(__file__).parents[2])
+_PROGRAM: Final = f"""import sys
+if {_PACKAGE_ROOT!r} not in sys.path: sys.path.insert(0, {_PACKAGE_ROOT!r})
+from tidegraph.net.switchboard import main; main()"""
+
+
+class Extension(asyncio.Transport):
+    """A connection whose socket the switchboard has. After a pause, a window's worth may come."""
+
+    def __init__(self, process: "_Process", number: int, protocol: asyncio.Protocol) -> None:
+        super().__init__()
+        self._process, self._number, self._protocol = process, number, protocol
+        self._put = process.trunk.put
+        self._unpaid = 0
+        self._paused = self._closing = False
+
+    def write(self, data: bytes) -> None:  # type: ignore[override]
+        if not self._closing:
+            self._put(DATA, self._number, data)
+
+    def arrived(self, data: bytes) -> None:
+        if not self._closing:
+            self._unpaid += len(data)
+            self._protocol.data_received(data)
+            self._pay()
+
+    def _pay(self) -> None:
+        while self._unpaid >= WINDOW and not self._paused:
+            self._unpaid -= WINDOW
+            self._put(CREDIT, self._number)
+
+    def pause_reading(self) -> None:
+        self._paused = True
+
+    def resume_reading(self) -> None:
+        self._paused = False
+        self._pay()
+
+    def set_protocol(self, protocol: asyncio.BaseProtocol) -> None:
+        assert isinstance(protocol, asyncio.Protocol)
+        self._protocol = protocol
+
+    def is_closing(self) -> bool:
+        return self._closing
+
+    def close(self) -> None:
+        self._closing = True
+        self._put(CLOSE, self._number)
+
+    def abort(self) -> None:
+        self._put(ABORT, self._number)
+        self.lost()
+
+    def lost(self) -> None:
+        self._closing = True
+        if self._process.extensions.pop(self._number, None) is not None:
+            asyncio.get_running_loop().call_soon(self._protocol.connection_lost, None)
+
+
+class _Process:
+    """One life of the switchboard. Sockets go to it through the ``hatch``."""
+
+    def __init__(self, certificate: Certificate | None, on_failure: Callable[[str], None]) -> None:
+        self.extensions: dict[int, Extension] = {}
+        self.silent_ticks = 0
+        self.over = False
+        self._on_failure = on_failure
+        self._numbers = itertools.count(1)
+        self.trunk = Trunk(self._on_record, lambda: self.fail("it has exited"))
+        trunk, their_trunk = socket.socketpair()
+        self._hatch, their_hatch = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        self._hatch.setblocking(False)
+        with their_trunk, their_hatch:
+            fds = their_trunk.fileno(), their_hatch.fileno()
+            command = [sys.executable, "-P", "-c", _PROGRAM, *map(str, fds)]
+            self.child = subprocess.Popen(command, stdin=subprocess.PIPE, pass_fds=fds)
+        secret = msgspec.json.encode(certificate)
+        threading.Thread(target=self.child.communicate, args=[secret], daemon=True).start()
+        loop = asyncio.get_running_loop()
+        self._joining = loop.create_task(loop.connect_accepted_socket(lambda: self.trunk, trunk))
+
+    async def adopt(self, sock: socket.socket, protocol: asyncio.Protocol) -> Extension:
+        with sock:
+            while True:
+                try:
+                    socket.send_fds(self._hatch, [b"."], [sock.fileno()])
+                    break
+                except BlockingIOError:
+                    await asyncio.sleep(_RETRY_SECONDS)
+        number = next(self._numbers)
+        extension = self.extensions[number] = Extension(self, number, protocol)
+        self.trunk.put(OPEN, number)
+        protocol.connection_made(extension)
+        return extension
+
+    def _on_record(self, kind: int, number: int, data: bytes) -> None:
+        self.silent_ticks = 0
+        if (extension := self.extensions.get(number)) is None:
+            return
+        if kind == LOST:
+            extension.lost()
+            return
+        try:
+            extension.arrived(data)
+        except Exception:
+            # As the event loop would for a socket: one connection pays, and not all.
+            logger.exception("closing a connection whose data could not be handled")
+            extension.abort()
+
+    def fail(self, reason: str) -> None:
+        if not self.over:
+            self.child.kill()
+            self.close()
+            self._on_failure(reason)
+
+    def close(self) -> None:
+        """It sends on what it has been given, and exits."""
+        self.over = True
+        self._hatch.close()
+        self._joining.add_done_callback(lambda _: self.trunk.close())
+        for extension in list(self.extensions.values()):
+            extension.lost()
+
+
+class Switchboard:
+    """Takes over new connections while ``wanted()``. Its process starts with the first."""
+
+    def __init__(self, certificate: Certificate | None, wanted: Callable[[], bool]) -> None:
+        self._certificate = certificate
+        self._wanted = wanted
+        self._process: _Process | None = None
+        self._failures = 0
+        self._calm_ticks = 0
+
+    @property
+    def pid(self) -> int:
+        return self._process.child.pid if self._process else 0
+
+    async def adopt(self, sock: socket.socket, protocol: asyncio.Protocol) -> Extension | None:
+        """Gives None, and leaves the socket alone, if the scheduler should serve it itself."""
+        if self._failures >= MOST_FAILURES or not self._wanted():
+            return None
+        if self._process is None:
+            try:
+                self._process = _Process(self._certificate, self._failed)
+            except OSError as error:
+                self._failed(f"it could not be started: {error}")
+                return None
+        return await self._process.adopt(sock, protocol)
+
+    def tick(self) -> None:
+        """Silence is counted in ticks, so the scheduler's own stalls are not blamed on it."""
+        self._calm_ticks += 1
+        if self._calm_ticks > _FORGET_AFTER_TICKS:
+            self._failures = 0
+        if (process := self._process) is not None:
+            process.silent_ticks += 1
+            process.trunk.put(ECHO, 0)
+            if process.silent_ticks > SILENT_TICKS:
+                process.fail("it stopped answering")
+
+    def close(self) -> None:
+        if self._process is not None:
+            self._process.close()
+            self._process = None
+
+    def _failed(self, reason: str) -> None:
+        logger.warning("the switchboard is lost, and its connections will resume: %s", reason)
+        self._process = None
+        self._failures += 1
+        self._calm_ticks = 0

@@ -1,0 +1,125 @@
+"""A process that reads, writes and encrypts a large cluster's connections for the scheduler.
+
+With hundreds of workers nearly every frame needs system calls of its own, and those are half of
+what a task costs. The switchboard only moves bytes. It authenticates nobody, parses no frame and
+keeps nothing that a stream cannot send again, so losing it is no worse than losing some links.
+``extensions`` is the scheduler's side.
+"""
+
+import asyncio
+import signal
+import socket
+import ssl
+import sys
+from typing import Final, cast
+
+import msgspec
+import uvloop
+
+from tidegraph.net import handshake
+from tidegraph.net.porch import HANDSHAKES_PER_TURN
+from tidegraph.net.tls import Certificate, listening_context
+from tidegraph.net.trunk import ABORT, CLOSE, CREDIT, DATA, ECHO, LOST, OPEN, WINDOW, Trunk
+
+_SPACING: Final = 0.002  # each write wakes the scheduler, so a trickle is left to gather
+_FAREWELL_SECONDS: Final = 0.05
+
+
+class _Line(asyncio.Protocol):
+    """One real connection."""
+
+    def __init__(self, number: int, trunk: Trunk, lines: dict[int, "_Line"]) -> None:
+        self._number, self._trunk, self._lines = number, trunk, lines
+        self._unpaid = 0
+        self.transport: asyncio.Transport | None = None  # until TLS has been agreed
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        if self._number not in self._lines:
+            self.transport.abort()
+
+    def data_received(self, data: bytes) -> None:
+        self._trunk.put(DATA, self._number, data)
+        self._unpaid += len(data)
+        if self._unpaid >= WINDOW and self.transport and not self.transport.is_closing():
+            self.transport.pause_reading()
+
+    def credit(self) -> None:
+        self._unpaid -= WINDOW
+        if self._unpaid < WINDOW and self.transport and not self.transport.is_closing():
+            self.transport.resume_reading()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if self._lines.pop(self._number, None) is not None:
+            self._trunk.put(LOST, self._number)
+
+
+class _Switchboard:
+    def __init__(self, hatch: socket.socket, tls: ssl.SSLContext | None) -> None:
+        self._hatch, self._tls = hatch, tls
+        self._loop = asyncio.get_running_loop()
+        self._lines: dict[int, _Line] = {}
+        self._opening: set[asyncio.Task[None]] = set()
+        self._turnstile = asyncio.Semaphore(HANDSHAKES_PER_TURN)
+        self._over = asyncio.Event()
+        self._trunk = Trunk(self._on_record, self._over.set, _SPACING)
+
+    async def serve(self, trunk: socket.socket) -> None:
+        await self._loop.connect_accepted_socket(lambda: self._trunk, trunk)
+        await self._over.wait()
+        await asyncio.sleep(_FAREWELL_SECONDS)
+
+    def _on_record(self, kind: int, number: int, data: bytes) -> None:
+        line = self._lines.get(number)
+        if kind == ECHO:
+            self._trunk.put(ECHO, 0)
+        elif kind == OPEN:
+            self._open(number)
+        elif line is None:
+            pass  # news of its loss is on the way
+        elif kind == CREDIT:
+            line.credit()
+        elif kind == ABORT:
+            del self._lines[number]
+            if line.transport is not None:
+                line.transport.abort()
+        elif line.transport is None or line.transport.is_closing():
+            pass
+        elif kind == DATA:
+            line.transport.write(data)
+        elif kind == CLOSE:
+            line.transport.close()
+
+    def _open(self, number: int) -> None:
+        _, fds, _, _ = socket.recv_fds(self._hatch, 1, 1)
+        if not fds:  # we are out of descriptors, and the kernel has closed it
+            self._trunk.put(LOST, number)
+            return
+        line = self._lines[number] = _Line(number, self._trunk, self._lines)
+        task = self._loop.create_task(self._connect(line, socket.socket(fileno=fds[0])))
+        self._opening.add(task)
+        task.add_done_callback(self._opening.discard)
+
+    async def _connect(self, line: _Line, sock: socket.socket) -> None:
+        async with self._turnstile:
+            await asyncio.sleep(0)
+        try:
+            async with asyncio.timeout(handshake.TIMEOUT):
+                await self._loop.connect_accepted_socket(lambda: line, sock, ssl=self._tls)
+        except OSError as error:
+            sock.close()
+            line.connection_lost(error)
+
+
+async def _serve(trunk: socket.socket, hatch: socket.socket, tls: ssl.SSLContext | None) -> None:
+    await _Switchboard(hatch, tls).serve(trunk)
+
+
+def main() -> None:
+    """The arguments are two descriptors. The certificate, which is secret, is on standard input."""
+    for number in (signal.SIGINT, signal.SIGTERM):  # the scheduler has goodbyes to send through us
+        signal.signal(number, signal.SIG_IGN)
+    trunk, hatch = (socket.socket(fileno=int(fd)) for fd in sys.argv[1:])
+    certificate = msgspec.json.decode(sys.stdin.buffer.read(), type=Certificate | None)
+    tls = listening_context(certificate) if certificate else None
+    uvloop.run(_serve(trunk, hatch, tls))
