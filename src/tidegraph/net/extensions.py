@@ -12,6 +12,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Final
@@ -24,6 +25,7 @@ from tidegraph.net.trunk import ABORT, CLOSE, CREDIT, DATA, ECHO, LOST, OPEN, WI
 logger = logging.getLogger(__name__)
 
 SILENT_TICKS: Final = 5  # a third of a lease, which leaves workers time to dial again
+_START_SECONDS: Final = 5.0  # before which no silence counts, however short the lease
 MOST_FAILURES: Final = 3
 _FORGET_AFTER_TICKS: Final = 600
 _RETRY_SECONDS: Final = 0.01
@@ -93,6 +95,7 @@ class _Process:
     def __init__(self, certificate: Certificate | None, on_failure: Callable[[str], None]) -> None:
         self.extensions: dict[int, Extension] = {}
         self.silent_ticks = 0
+        self.starting_until = time.monotonic() + _START_SECONDS
         self.over = False
         self._on_failure = on_failure
         self._numbers = itertools.count(1)
@@ -124,7 +127,7 @@ class _Process:
         return extension
 
     def _on_record(self, kind: int, number: int, data: bytes) -> None:
-        self.silent_ticks = 0
+        self.silent_ticks, self.starting_until = 0, 0.0
         if (extension := self.extensions.get(number)) is None:
             return
         if kind == LOST:
@@ -184,7 +187,7 @@ class Switchboard:
         if self._calm_ticks > _FORGET_AFTER_TICKS:
             self._failures = 0
         if (process := self._process) is not None:
-            process.silent_ticks += 1
+            process.silent_ticks += time.monotonic() > process.starting_until
             process.trunk.put(ECHO, 0)
             if process.silent_ticks > SILENT_TICKS:
                 process.fail("it stopped answering")
