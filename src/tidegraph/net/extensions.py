@@ -94,7 +94,7 @@ class _Process:
 
     def __init__(self, certificate: Certificate | None, on_failure: Callable[[str], None]) -> None:
         self.extensions: dict[int, Extension] = {}
-        self.silent_ticks = 0
+        self.silent_ticks = self.age_ticks = 0
         self.starting_until = time.monotonic() + _START_SECONDS
         self.over = False
         self._on_failure = on_failure
@@ -179,7 +179,13 @@ class Switchboard:
             except OSError as error:
                 self._failed(f"it could not be started: {error}")
                 return None
+        if self._process.starting_until and self._process.age_ticks > 1:
+            return None  # it is slow to start, and leases are running
         return await self._process.adopt(sock, protocol)
+
+    def is_behind(self) -> bool:
+        """Whether more bulk data would only delay every connection's small messages."""
+        return self._process is not None and self._process.trunk.backlog > 4 * WINDOW
 
     def tick(self) -> None:
         """Silence is counted in ticks, so the scheduler's own stalls are not blamed on it."""
@@ -188,6 +194,7 @@ class Switchboard:
             self._failures = 0
         if (process := self._process) is not None:
             process.silent_ticks += time.monotonic() > process.starting_until
+            process.age_ticks += 1
             process.trunk.put(ECHO, 0)
             if process.silent_ticks > SILENT_TICKS:
                 process.fail("it stopped answering")

@@ -59,7 +59,7 @@ class _Switchboard:
         self._hatch, self._tls = hatch, tls
         self._loop = asyncio.get_running_loop()
         self._lines: dict[int, _Line] = {}
-        self._opening: set[asyncio.Task[None]] = set()
+        self._opening: dict[int, asyncio.Task[None]] = {}
         self._turnstile = asyncio.Semaphore(HANDSHAKES_PER_TURN)
         self._over = asyncio.Event()
         self._trunk = Trunk(self._on_record, self._over.set, _SPACING)
@@ -83,6 +83,8 @@ class _Switchboard:
             del self._lines[number]
             if line.transport is not None:
                 line.transport.abort()
+            elif task := self._opening.get(number):
+                self._loop.call_soon(task.cancel)  # by then it has started, and owns the socket
         elif line.transport is None or line.transport.is_closing():
             pass
         elif kind == DATA:
@@ -97,18 +99,18 @@ class _Switchboard:
             return
         line = self._lines[number] = _Line(number, self._trunk, self._lines)
         task = self._loop.create_task(self._connect(line, socket.socket(fileno=fds[0])))
-        self._opening.add(task)
-        task.add_done_callback(self._opening.discard)
+        self._opening[number] = task
+        task.add_done_callback(lambda _: self._opening.pop(number))
 
     async def _connect(self, line: _Line, sock: socket.socket) -> None:
-        async with self._turnstile:
-            await asyncio.sleep(0)
         try:
+            async with self._turnstile:
+                await asyncio.sleep(0)
             async with asyncio.timeout(handshake.TIMEOUT):
                 await self._loop.connect_accepted_socket(lambda: line, sock, ssl=self._tls)
-        except OSError as error:
+        except (OSError, asyncio.CancelledError):
             sock.close()
-            line.connection_lost(error)
+            line.connection_lost(None)
 
 
 async def _serve(trunk: socket.socket, hatch: socket.socket, tls: ssl.SSLContext | None) -> None:

@@ -44,6 +44,7 @@ class Trunk(asyncio.Protocol):
         self._transport: asyncio.Transport | None = None
         self._unsent: list[bytes] = []
         self._sent_at = 0.0
+        self._ended = False
         self._parts: list[bytes] = []
         self._missing = 0  # bytes to wait for before the parts are worth another look
 
@@ -56,15 +57,22 @@ class Trunk(asyncio.Protocol):
                 self._loop.call_soon(self._flush)
         self._unsent += (_HEADER.pack(kind, connection, len(data)), data)
 
+    @property
+    def backlog(self) -> int:
+        return self._transport.get_write_buffer_size() if self._transport else 0
+
     def close(self) -> None:
         self._flush()
-        if self._transport is not None:
-            self._transport.close()
+        self._ended = True
+        if self._transport is not None and not self._transport.is_closing():
+            # Were it closed outright, the other end's next write would fail, and it would stop
+            # without reading our last records.
+            self._transport.write_eof()
 
     def _flush(self) -> None:
         if self._transport is not None and self._unsent:
             unsent, self._unsent = self._unsent, []
-            if not self._transport.is_closing():
+            if not (self._ended or self._transport.is_closing()):
                 self._transport.write(b"".join(unsent))
             self._sent_at = time.monotonic()
 

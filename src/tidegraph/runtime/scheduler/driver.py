@@ -78,6 +78,7 @@ class Driver:
         self._sessions.pacer.behind = self.inbox.is_behind
         certificate = cluster.tls.scheduler if cluster.tls else None
         self._switchboard = Switchboard(certificate, self._is_crowded)
+        self.rotation.behind = self._switchboard.is_behind
         self._stalls = StallMeter()
         self._started = time.monotonic()
         self._steps = 0

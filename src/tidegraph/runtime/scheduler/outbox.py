@@ -8,7 +8,7 @@ milliseconds of each turn of the event loop.
 import asyncio
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Final
 
 import msgspec
@@ -129,6 +129,7 @@ class Rotation:
 
     def __init__(self) -> None:
         self._waiting: dict[Party, None] = {}
+        self.behind: Callable[[], bool] = lambda: False
         self._due = False
         self._loop = asyncio.get_running_loop()
 
@@ -142,6 +143,9 @@ class Rotation:
             self._loop.call_soon(self._serve)
 
     def _serve(self) -> None:
+        if self.behind():
+            self._loop.call_later(0.001, self._serve)
+            return
         deadline = time.monotonic() + _TURN_SECONDS
         try:
             while self._waiting and time.monotonic() < deadline:

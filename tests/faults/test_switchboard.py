@@ -1,0 +1,80 @@
+"""Every connection goes through the scheduler's second process, and that process is harmed."""
+
+import os
+import signal
+
+import numpy as np
+import psutil
+import pytest
+
+from tests.faults.rig import AMPLE, NO_SPARES, PATIENCE, Stencil
+from tests.support.waiting import eventually, is_running
+from tidegraph import GraphLost
+from tidegraph.net.extensions import MOST_FAILURES
+
+SWITCHED = "--direct-connections=0"
+
+
+def switchboard(rig):
+    return rig.client.status().driver.switchboard_pid
+
+
+def accepted_by(pid, rig):
+    port = int(rig.client.status().driver.address.rpartition(":")[2])
+    sockets = psutil.Process(pid).net_connections()
+    return sum(s.laddr.port == port and s.status == psutil.CONN_ESTABLISHED for s in sockets)
+
+
+@pytest.mark.parametrize("tls", ["--tls", "--no-tls"])
+def test_many_windows_of_data_cross_it_each_way(rig, tls):
+    rig.start(2, AMPLE, SWITCHED, tls)
+    assert (accepted_by(switchboard(rig), rig), accepted_by(rig.scheduler.pid, rig)) == (3, 0)
+    data = np.random.default_rng(1).bytes(30_000_000)
+    graph = {("part", i): (lambda whole, i: whole[i::5000][:999], "data", i) for i in range(5000)}
+    parts = rig.client.get(graph | {"data": data}, list(graph))
+    assert list(parts) == [data[i::5000][:999] for i in range(5000)]
+
+
+def test_a_small_cluster_has_none(rig):
+    rig.start(2)
+    assert not switchboard(rig)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("harm", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+def test_losing_it_again_and_again_costs_no_worker_and_no_value(rig, diary, harm):
+    rig.start(3, AMPLE, SWITCHED, NO_SPARES, "--tls")
+    work = Stencil(rig)
+    for failure in range(1, MOST_FAILURES + 1):
+        work.reach(3 * failure)
+        os.kill(pid := switchboard(rig), harm)
+        work.allow(3 * failure + 1)
+        eventually(lambda pid=pid: not is_running(pid), PATIENCE)
+    work.finish()
+    assert not switchboard(rig), "the scheduler should have given up on it"
+    assert not diary.repeats() and not rig.deaths()
+
+
+@pytest.mark.slow
+def test_it_is_not_blamed_for_the_schedulers_freeze(rig):
+    rig.start(2, 3, SWITCHED)
+    work, pid = Stencil(rig), switchboard(rig)
+    work.reach(4)
+    os.kill(rig.scheduler.pid, signal.SIGSTOP)
+    work.allow(8)
+    assert not psutil.wait_procs([psutil.Process(pid)], timeout=10)[0]
+    rig.scheduler.thaw()
+    work.finish()
+    assert switchboard(rig) == pid
+
+
+@pytest.mark.parametrize("end", [signal.SIGKILL, signal.SIGTERM])
+def test_it_ends_with_the_scheduler(rig, end):
+    rig.start(1, AMPLE, SWITCHED)
+    work, pid = Stencil(rig), switchboard(rig)
+    work.reach(2)
+    os.kill(rig.scheduler.pid, end)
+    with pytest.raises(GraphLost):
+        work.job.result(PATIENCE)
+    eventually(lambda: not is_running(pid))
+    rig.start_scheduler()
