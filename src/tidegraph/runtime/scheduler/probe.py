@@ -78,7 +78,11 @@ class Probe:
 
     async def has_exited(self) -> bool:
         """True if it has hung up and nothing listens, or if a later incarnation answers."""
+        if self._ticket.tls is not None and not self._hung_up:
+            await self._pace.turn()  # when every link breaks at once, resuming them comes first
         for pause in _PAUSES:
+            if self._linked():
+                return False
             try:
                 caller = await dial(self._address, self._ticket, _Caller, timeout=_TIMEOUT)
             except TimeoutError:
