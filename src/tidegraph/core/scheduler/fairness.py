@@ -16,6 +16,7 @@ from tidegraph.core.scheduler.state import SchedulerState
 HEAD_START_MICROS: Final = 200_000  # for each slot
 LONGEST_WAIT: Final = 10.0
 ALLOWED_SLOTS: Final = 2  # a starved user's allowance is this much slot time, tick by tick
+RELIEF_SHARE: Final = 0.1  # of the cluster, for all allowances together
 
 
 def rank(g: Graph) -> tuple[bool, float, int, float]:
@@ -30,10 +31,13 @@ def charge(s: SchedulerState, g: Graph, micros: int) -> None:
     # it, would keep the older graphs waiting for ever.
     share = micros / max(1, len(s.runnable))
     user.clock = max(user.clock, s.user_clock - head_start)
-    if user.allowance > 0:  # out of turn, so its clock says nothing of where the front is
+    user.relieved = user.allowance > 0
+    if user.relieved:  # out of turn, so its clock says nothing of where the front is
         user.allowance -= micros
+        s.relief -= micros
     else:
-        s.user_clock = max(s.user_clock + share / user.weight, user.clock)
+        # A long task must not carry the front past users who wait, and so erase their credit.
+        s.user_clock = max(s.user_clock + min(share, HEAD_START_MICROS) / user.weight, user.clock)
         user.served_at = s.now
     user.clock += micros / user.weight
     g.clock = max(g.clock, user.graph_clock - head_start)
@@ -46,26 +50,31 @@ def relieve(s: SchedulerState) -> None:
     """At each tick, help whoever has ready tasks but has long had no slot at all.
 
     A graph is forgiven what it owes to its own user's other graphs. A debt to other users stands,
-    or hiding the length of one's tasks would pay. But the debtor may go first for a slot or two.
+    or hiding the length of one's tasks would pay. But the debtor may go first for a slot or two,
+    while the cluster has relief to give.
     """
     for user in s.users.values():
         user.allowance = 0
+    most = int(ALLOWED_SLOTS * s.tick_seconds * 1e6)
+    s.relief = min(most, s.relief + int(RELIEF_SHARE * s.slots * s.tick_seconds * 1e6))
     since = s.now - LONGEST_WAIT
     for g in s.runnable.values():
         if g.served_at < since and not _is_running(g):
             g.clock = min(g.clock, g.user.graph_clock)
     for user in dict.fromkeys(g.user for g in s.runnable.values()):
-        waiting = user.served_at < since and user.clock > s.user_clock
+        waiting = s.relief > 0 and user.served_at < since and user.clock > s.user_clock
         if waiting and not any(g.user is user and _is_running(g) for g in s.graphs.values()):
             s.counters["allowances for starved users"] += 1
-            user.allowance = int(ALLOWED_SLOTS * s.tick_seconds * 1e6)
+            user.allowance = most
 
 
 def _is_running(g: Graph) -> bool:
     return bool(g.outputs_left) and any(load.runs for load in g.loads.values())
 
 
-def correct(g: Graph, micros: int) -> None:
+def correct(s: SchedulerState, g: Graph, micros: int) -> None:
     """Bill or refund the difference between an estimate and what was used."""
+    if g.user.relieved:
+        s.relief -= micros
     g.user.clock += micros / g.user.weight
     g.clock += micros

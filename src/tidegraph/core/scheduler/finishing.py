@@ -77,7 +77,7 @@ def _account(s: SchedulerState, g: Graph, results: Results, caught_up: list[int]
                 s.charge(s.workers[worker], g, 0, -count, 0)
 
     count, spent = len(tasks), sum(micros)
-    fairness.correct(g, spent + count * OVERHEAD_MICROS - charged)
+    fairness.correct(s, g, spent + count * OVERHEAD_MICROS - charged)
     s.finished += count
     g.done += count
     g.busy_micros += spent

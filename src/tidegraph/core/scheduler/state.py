@@ -119,6 +119,7 @@ class SchedulerState:
 
         self.users: dict[str, User] = {}
         self.user_clock = 0.0
+        self.relief = 0  # slot time that may yet be given out of turn, to all users together
         self.clients: dict[int, Client] = {}
         self.graphs: dict[int, Graph] = {}
         self.detached: dict[int, Detached] = {}
