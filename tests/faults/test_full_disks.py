@@ -8,13 +8,15 @@ from tidegraph import Client, LocalCluster
 from tidegraph.eventlog.reader import find_logs
 from tidegraph.eventlog.replay import check
 
+ROOM = 100_000
+
 
 @contextlib.contextmanager
-def full_disks(pids, room=100_000):
-    """No file of these processes can grow past ``room`` bytes, so some write is cut short."""
+def full_disks(pids):
+    """No file of these processes can grow past ``ROOM`` bytes, so some write is cut short."""
     _, hard = resource.getrlimit(resource.RLIMIT_FSIZE)
     for pid in pids:
-        resource.prlimit(pid, resource.RLIMIT_FSIZE, (room, hard))
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, (ROOM, hard))
     yield
     for pid in pids:
         resource.prlimit(pid, resource.RLIMIT_FSIZE, (hard, hard))
@@ -27,19 +29,23 @@ def lengths(count):
 
 
 def test_a_spell_of_full_disks_fails_no_graph_and_leaves_no_gap_in_any_log(tmp_path):
+    def shortest_log():
+        logs = [log.path for log in find_logs(tmp_path)]
+        sizes = [sum(f.stat().st_size for f in log.glob("*.events")) for log in logs]
+        return min(sizes) if len(sizes) == 3 else 0
+
+    def work_fills_every_log():
+        """One graph may not, since a worker that is slow to start gets little of it."""
+        assert client.get(lengths(20_000), "total") == 500 * 20_000
+        assert client.status().driver.log_error
+        return shortest_log() == ROOM
+
     with LocalCluster(workers=2, log_dir=tmp_path) as cluster, Client(cluster) as client:
         with full_disks([cluster.scheduler_pid, *cluster.worker_pids]):
-            assert client.get(lengths(20_000), "total") == 500 * 20_000
-            assert client.status().driver.log_error
+            eventually(work_fills_every_log)
         eventually(lambda: not client.status().driver.log_error)
         assert client.get(lengths(100), "total") == 500 * 100
-
-        def have_grown():
-            sizes = [sum(f.stat().st_size for f in log.glob("*.events")) for log in logs]
-            return min(sizes) > 100_000
-
-        logs = [log.path for log in find_logs(tmp_path)]
-        eventually(have_grown)
+        eventually(lambda: shortest_log() > ROOM)
     verdicts = [check(log) for log in find_logs(tmp_path)]
     assert len(verdicts) == 3
     for verdict in verdicts:
