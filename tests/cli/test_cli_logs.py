@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -152,11 +153,11 @@ def test_a_full_log_disk_is_reported_and_stops_no_graph(shell):
     shell.start("up", "--workers", 1, "--log-limit", "400kB")
     shell.await_workers(1)
     eventually(lambda: len(find_logs(shell.log_dir)) == 2)
-    blocked = [
-        log.path / f"{n:06d}.events" for log in find_logs(shell.log_dir) for n in range(1, 20)
-    ]
-    for path in blocked:
-        path.symlink_to("/dev/full")
+    logs = [log.path for log in find_logs(shell.log_dir)]
+    for log in logs:
+        (log / "000001.events").symlink_to("/dev/full")
+        # A failed attempt removes that link. This makes the later ones fail, until it is removed.
+        (log / "000001.snapshot").mkdir()
 
     with Client(shell.cluster_file) as client:
 
@@ -164,11 +165,15 @@ def test_a_full_log_disk_is_reported_and_stops_no_graph(shell):
             compute_a_sum(client, 500)
             return client.status().driver.log_error
 
-        assert "No space left on device" in eventually(log_error)
+        reported = r"cannot begin a new segment .*(No space left on device|Is a directory)"
+        assert re.search(reported, eventually(log_error))
         eventually(lambda: log_error() and shell.messages().count("cannot write the event") == 2)
-        assert "No space left on device" in shell.succeed("status")
-        for path in blocked:
-            path.unlink(missing_ok=True)
+        assert shell.messages().count("No space left on device") == 2
+        eventually(lambda: "Is a directory" in log_error())
+        assert re.search(reported, shell.succeed("status"))
+        assert shell.messages().count("cannot write the event") == 2
+        for log in logs:
+            (log / "000001.snapshot").rmdir()
         eventually(lambda: not log_error() and shell.messages().count(" again") == 2)
     shell.close()
     assert "All 2 logs" in shell.succeed("replay", shell.log_dir)
