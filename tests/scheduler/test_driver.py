@@ -160,15 +160,17 @@ async def test_recipes_that_have_left_the_page_cache_still_precede_their_assignm
 @on_loop
 async def test_spools_share_the_memory_that_stands_in_for_their_disk(tmp_path):
     folder = tmp_path / "spool"
-    async with running(tmp_path, spool_dir=folder, spool_memory=1_500_000) as (driver, crowd):
+    async with running(tmp_path, spool_dir=folder, spool_memory=2_500_000) as (driver, crowd):
         folder.rmdir()
         first, second = await crowd.client(), await crowd.client()
         graph = await first.submit(recipes(1000, 1000))
         await until(lambda: driver.status().driver.stranded == 1_000_000)
-        await second.submit(recipes(1000, 1000))
+        await second.submit(recipes(1000, 2000))  # alone, these would fit
         assert (await second.first(GraphFailed)).ending is Ending.NO_SPACE
         await crowd.worker()
         assert await first.result(graph) == recipes(1000, 1000)
+        await until(lambda: driver.status().driver.stranded >= 2_000_000)  # its uploads as well
+        assert not first.of(GraphFailed)
         first.send(Close(graph))
         await until(lambda: not driver.status().driver.stranded)
 
