@@ -1,13 +1,13 @@
 """Start, watch and steer a cluster of real processes from the command line."""
 
 import signal
-import socket
 import urllib.request
 from operator import add
 
 import psutil
 import pytest
 
+from tests.support.shell import reserved_address
 from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
 from tidegraph import Client, ClusterError, JobCancelled
@@ -18,11 +18,6 @@ def has_ended(process: psutil.Process) -> bool:
         return process.status() == psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return True
-
-
-def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as sock:
-        return sock.getsockname()[1]
 
 
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL])
@@ -43,11 +38,11 @@ def test_up_runs_graphs_and_leaves_no_process(shell, ending):
 
 
 def test_status_why_cancel_and_drain(shell):
-    port = free_port()
-    shell.start("scheduler", "--tls", "--http", f"127.0.0.1:{port}")
-    workers = shell.start("worker", "--count", 2, "--machine", "node7")
-    shell.await_workers(2)
-    assert urllib.request.urlopen(f"http://127.0.0.1:{port}/healthz").status == 200
+    with reserved_address() as http:
+        shell.start("scheduler", "--tls", "--http", http)
+        workers = shell.start("worker", "--count", 2, "--machine", "node7")
+        shell.await_workers(2)
+    assert urllib.request.urlopen(f"http://{http}/healthz").status == 200
 
     started = shell.folder / "started"
     graph = {("slow", 0): (waits_for(shell.folder / "never", started),)}

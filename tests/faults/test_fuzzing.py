@@ -15,6 +15,7 @@ from tests.faults.nonsense import Inventor
 from tests.faults.rig import AMPLE, Stencil
 from tests.support.dialing import Recorder
 from tests.support.loops import until
+from tests.support.shell import reserved_address
 from tidegraph.net import blocking, transfer_frames
 from tidegraph.net.clusterfile import ClusterFile
 from tidegraph.net.dialer import client_dialer, worker_dialer
@@ -56,9 +57,7 @@ def throw(sock: socket.socket, data: bytes) -> None:
 
 @pytest.mark.parametrize("tls", ["--no-tls", pytest.param("--tls", marks=slow)])
 def test_random_bytes_on_every_port_before_and_after_the_handshake(rig, tls):
-    with listen("127.0.0.1") as spare:
-        http = f"127.0.0.1:{spare.getsockname()[1]}"
-    with bystander(rig, tls, f"--http={http}"):
+    with reserved_address() as http, bystander(rig, tls, f"--http={http}"):
         cluster, status = ClusterFile.read(rig.cluster_file), rig.client.status()
         holder = status.cluster.workers[0]
         inventor = Inventor(0, {"epoch": [status.driver.epoch], "worker": [holder.worker]})

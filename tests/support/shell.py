@@ -4,9 +4,11 @@ import contextlib
 import json
 import os
 import signal
+import socket
 import subprocess
 import sys
 import textwrap
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -78,3 +80,12 @@ def start_script(folder: Path, source: str, *arguments: object, **options: Any) 
     script.write_text(textwrap.dedent(source))
     options = {"stdout": subprocess.PIPE, "text": True, "start_new_session": True} | options
     return subprocess.Popen([sys.executable, "-u", script, *map(str, arguments)], **options)
+
+
+@contextlib.contextmanager
+def reserved_address() -> Iterator[str]:
+    """A server that asks for this address gets it, and one that asks for any port does not."""
+    with socket.socket() as sock:
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        sock.bind(("127.0.0.1", 0))
+        yield f"127.0.0.1:{sock.getsockname()[1]}"
