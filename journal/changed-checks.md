@@ -241,3 +241,23 @@ to hold it to. Like the simulator's, this check does not ask that the reader sta
 That audit's driver also objected to 7 refused submissions, since it had gained freezes of the scheduler
 and no rule for them. It was not changed or run again. Each refusal came 4.2 to 4.7 s into a freeze that
 was still going on, as promise 5 requires.
+
+## Tests that could fail by chance
+
+The tests on real processes were run while their threads were held up at random, for up to 0.7 s, on a
+shared machine. Three failed although the system was right, and two more had a race that was found by
+reading. No reviewer has judged these changes yet.
+
+| Check | What it had assumed | The change |
+|---|---|---|
+| `test_a_spell_of_full_disks...` (8f5c930) | One graph makes both workers' logs outgrow 100 kB. A worker's reached 66 kB, since the other did most of the tasks | The graph is repeated, and checked each time, until all three logs have hit the limit. Before, nothing showed that a worker's log had hit it while the disk was full |
+| `test_a_full_log_disk...` (13f0cf6) | A link to `/dev/full` lasts. The failed attempt removes it, so the log mended itself after 1 s, sometimes before `status` had run | The first attempt still finds no space. A folder in the snapshot's place fails the later ones until the test removes it. The failure must outlast a retry, and be reported once |
+| `test_spools_share_the_memory...` (148aaf0) | A graph with 1 MB of recipes fits in 1.5 MB. Its uploads are 1 MB more, and it passed only if it ended before their write was refused | Of 2.5 MB, a second graph's 2 MB would fit alone, and must be refused. The first must be right, and must not have failed once its uploads are stranded too |
+| Two tests with an HTTP port (6d9bbfe) | A port that was free stays free. Of 100,000 other listeners, 18 were given it | It stays bound until the scheduler has it, and none of 100,000 was given it. No assertion changed |
+
+**One was left as it is.** `test_a_reduction_holds_no_more_as_its_input_grows_tenfold` allows the peak to
+grow by 100 MB. On a busy machine it grew by 7 to 41 MB in 36 trials. With threads held up for as long as
+0.25 s it grew by 24 to 178 MB, and by over 100 in 7 trials of 24. The longer graph meets more stalls,
+and the scheduler lets 128 MiB for each slot gather before it holds roots back, which it never had to do.
+A late `Pong` also widens a worker's window. Without that widening, 3 trials of 20 were still over, and
+the most was 120 MB. So the test can fail on a machine that stalls so badly.
