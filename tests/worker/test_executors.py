@@ -379,6 +379,23 @@ async def test_a_task_can_use_a_process_pool():
 
 
 @on_loop
+async def test_a_tasks_child_can_be_terminated_as_soon_as_it_is_forked():
+    """A process pool does this to a child that is slow to start, and then waits for it."""
+
+    def fork_and_terminate():
+        for _ in range(100):
+            if not (child := os.fork()):
+                time.sleep(30)
+                os._exit(0)
+            os.kill(child, signal.SIGTERM)
+            assert os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) == -signal.SIGTERM
+        return signal.pthread_sigmask(signal.SIG_BLOCK, ())
+
+    async with Bench() as bench:
+        assert await bench.call(fork_and_terminate) == set()
+
+
+@on_loop
 async def test_killing_an_executor_kills_its_descendants():
     async with Bench() as bench:
         pid = await bench.call(lambda: os.spawnlp(os.P_NOWAIT, "sleep", "sleep", "600"))

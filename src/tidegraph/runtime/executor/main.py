@@ -6,6 +6,7 @@ import gc
 import os
 import signal
 import sys
+import threading
 import traceback
 from typing import Final, NoReturn
 
@@ -56,5 +57,19 @@ def _serve(socket: int, journal: int, lifeline: int, worker: int, epoch: int) ->
             signal.signal(number, signal.SIG_DFL)
 
     os.register_at_fork(after_in_child=disown)
+    _hold_signals_across_forks()
     gc.freeze()
     runner.serve()
+
+
+def _hold_signals_across_forks() -> None:
+    """Until a child has dropped our handlers, they would swallow a signal meant to end it."""
+    forking = threading.local()
+
+    def hold() -> None:
+        forking.mask = signal.pthread_sigmask(signal.SIG_BLOCK, _WORKERS_SIGNALS)
+
+    def release() -> None:
+        signal.pthread_sigmask(signal.SIG_SETMASK, forking.mask)
+
+    os.register_at_fork(before=hold, after_in_parent=release, after_in_child=release)
