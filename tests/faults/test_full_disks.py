@@ -41,6 +41,8 @@ def test_a_spell_of_full_disks_fails_no_graph_and_leaves_no_gap_in_any_log(tmp_p
         return shortest_log() == ROOM
 
     with LocalCluster(workers=2, log_dir=tmp_path) as cluster, Client(cluster) as client:
+        # Unlike a full disk, the limit would refuse a starting worker its shared memory.
+        eventually(shortest_log)
         with full_disks([cluster.scheduler_pid, *cluster.worker_pids]):
             eventually(work_fills_every_log)
         eventually(lambda: not client.status().driver.log_error)
