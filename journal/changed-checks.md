@@ -255,6 +255,16 @@ reading. No reviewer has judged these changes yet.
 | `test_spools_share_the_memory...` (148aaf0) | A graph with 1 MB of recipes fits in 1.5 MB. Its uploads are 1 MB more, and it passed only if it ended before their write was refused | Of 2.5 MB, a second graph's 2 MB would fit alone, and must be refused. The first must be right, and must not have failed once its uploads are stranded too |
 | Two tests with an HTTP port (6d9bbfe) | A port that was free stays free. Of 100,000 other listeners, 18 were given it | It stays bound until the scheduler has it, and none of 100,000 was given it. No assertion changed |
 
+The first of these then failed once in another way, which its old form shared. The limit on files' sizes
+also refuses shared memory, so a worker that was still starting never got its executor. The test now
+waits for each worker's first step.
+
+**One failure was the system's, and its test is unchanged.** `test_a_task_can_use_a_process_pool` hung
+once, with no thread held up. The pool had sent SIGTERM to a child that had only just been forked, and
+still had the executor's handler, which ignores it. The pool then waited for that child for ever. Those
+signals are now blocked across a fork. A new test terminates 100 children as soon as each is forked, and
+failed before the fix.
+
 **One was left as it is.** `test_a_reduction_holds_no_more_as_its_input_grows_tenfold` allows the peak to
 grow by 100 MB. On a busy machine it grew by 7 to 41 MB in 36 trials. With threads held up for as long as
 0.25 s it grew by 24 to 178 MB, and by over 100 in 7 trials of 24. The longer graph meets more stalls,
