@@ -4,6 +4,7 @@ import asyncio
 import functools
 from collections.abc import Callable
 
+import pytest
 import uvloop
 
 PATIENCE = 30.0
@@ -17,7 +18,15 @@ def on_loop(test):
         escaped = []
 
         async def main():
-            asyncio.get_running_loop().set_exception_handler(lambda _, info: escaped.append(info))
+            task = asyncio.current_task()
+
+            def note(_, info):
+                escaped.append(info)
+                # A timeout is raised by a signal's handler, so it ends up here too.
+                if isinstance(info.get("exception"), pytest.fail.Exception):
+                    task.cancel()
+
+            asyncio.get_running_loop().set_exception_handler(note)
             await test(*args, **kwargs)
 
         uvloop.run(main())
