@@ -1,7 +1,9 @@
 """Every connection goes through the scheduler's second process, and that process is harmed."""
 
+import contextlib
 import os
 import signal
+import socket
 
 import numpy as np
 import psutil
@@ -11,12 +13,22 @@ from tests.faults.rig import AMPLE, NO_SPARES, PATIENCE, Stencil
 from tests.support.waiting import eventually, is_running
 from tidegraph import GraphLost
 from tidegraph.net.extensions import MOST_FAILURES
+from tidegraph.net.porch import MAX_STRANGERS
+from tidegraph.net.sockets import raise_file_limit, split_address
 
 SWITCHED = "--direct-connections=0"
 
 
 def switchboard(rig):
     return rig.client.status().driver.switchboard_pid
+
+
+def start(rig, workers, lease, *options):
+    """Workers come once it is answering, since the scheduler does not wait long for it."""
+    rig.start(0, lease, SWITCHED, *options)
+    pid = switchboard(rig)
+    rig.add_workers(workers)
+    return pid
 
 
 def accepted_by(pid, rig):
@@ -27,12 +39,23 @@ def accepted_by(pid, rig):
 
 @pytest.mark.parametrize("tls", ["--tls", "--no-tls"])
 def test_many_windows_of_data_cross_it_each_way(rig, tls):
-    rig.start(2, AMPLE, SWITCHED, tls)
-    assert (accepted_by(switchboard(rig), rig), accepted_by(rig.scheduler.pid, rig)) == (3, 0)
+    pid = start(rig, 2, AMPLE, tls)
+    assert (accepted_by(pid, rig), accepted_by(rig.scheduler.pid, rig)) == (3, 0)
     data = np.random.default_rng(1).bytes(30_000_000)
     graph = {("part", i): (lambda whole, i: whole[i::5000][:999], "data", i) for i in range(5000)}
     parts = rig.client.get(graph | {"data": data}, list(graph))
     assert list(parts) == [data[i::5000][:999] for i in range(5000)]
+
+
+def test_it_keeps_no_more_strangers_than_the_scheduler_would(rig):
+    rig.start(0, AMPLE, SWITCHED, "--tls")
+    process, address = psutil.Process(switchboard(rig)), rig.client.status().driver.address
+    raise_file_limit()
+    with contextlib.ExitStack() as stack:
+        for _ in range(2 * MAX_STRANGERS):
+            stack.enter_context(socket.create_connection(split_address(address))).send(b"\x16")
+            assert process.num_fds() < 1.5 * MAX_STRANGERS
+        assert rig.connect().status()
 
 
 def test_a_small_cluster_has_none(rig):
@@ -43,7 +66,7 @@ def test_a_small_cluster_has_none(rig):
 @pytest.mark.slow
 @pytest.mark.parametrize("harm", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
 def test_losing_it_again_and_again_costs_no_worker_and_no_value(rig, diary, harm):
-    rig.start(3, AMPLE, SWITCHED, NO_SPARES, "--tls")
+    start(rig, 3, AMPLE, NO_SPARES, "--tls")
     work = Stencil(rig)
     for failure in range(1, MOST_FAILURES + 1):
         work.reach(3 * failure)

@@ -12,7 +12,7 @@ from tidegraph.protocol.names import graph_id
 DEBTOR, RIVAL = graph_id(1, 1), graph_id(2, 1)
 
 
-def after_a_slow_start(rival, tasks, slots):
+def after_a_slow_start(rival, tasks, slots, always=False):
     """The two graphs 30 s later, on workers that finish 50 ms tasks as fast as they are given."""
     core = SchedulerCore(io.SchedulerSettings())
     core.step(0, [io.WorkerJoined(control.Peer(w, "", ""), 1, 1 << 32, 0.0) for w in slots])
@@ -31,7 +31,7 @@ def after_a_slow_start(rival, tasks, slots):
                 stimuli.append(io.FromWorker(sent.worker, answers(sent, batch=1)))
                 for report in stimuli[-1].messages:
                     if isinstance(report, control.Finished):
-                        cold = report.graph == DEBTOR and not core.graphs[DEBTOR].done
+                        cold = report.graph == DEBTOR and (always or not core.graphs[DEBTOR].done)
                         report.micros = [300_000_000 if cold else 50_000]
     return core.graphs[DEBTOR], core.graphs[RIVAL]
 
@@ -46,3 +46,8 @@ def test_a_graph_billed_for_a_few_slow_runs_does_not_starve(rival):
 def test_a_debt_to_another_user_is_still_paid():
     debtor, rival = after_a_slow_start("another user", 5000, slots=range(1, 6))
     assert 100 < debtor.done < rival.done / 10
+
+
+def test_tasks_that_are_all_long_do_not_keep_earning_a_turn():
+    debtor, _ = after_a_slow_start("another user", 5000, slots=[1], always=True)
+    assert debtor.done <= 4  # its first window, and one more out of turn

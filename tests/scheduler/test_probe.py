@@ -46,3 +46,25 @@ async def test_a_refusal_alone_is_not_believed_of_a_worker_that_had_to_wait():
             first, *_, last = stack.enter_context(probing(sock, 20, linked=False))
         assert await first.has_exited()
         assert not await last.has_exited()
+
+
+@on_loop
+async def test_when_every_link_breaks_the_ports_are_tried_a_few_at_a_time():
+    """All at once, their handshakes kept a scheduler too busy to let any worker back in."""
+    callers, most = [], 0
+    with listen("127.0.0.1") as sock, probing(sock, 60, linked=False) as probes:
+        sock.setblocking(False)
+        for probe in probes:
+            probe.close()  # so that only these calls are counted
+        looks = [asyncio.create_task(probe.has_exited()) for probe in probes]
+        while (before := len(callers)) < 60:
+            await asyncio.sleep(0)
+            with contextlib.suppress(BlockingIOError):
+                while True:
+                    callers.append(sock.accept()[0])
+            most = max(most, len(callers) - before)
+        for look in looks:
+            look.cancel()
+    for caller in callers:
+        caller.close()
+    assert most <= 8

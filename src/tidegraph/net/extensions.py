@@ -203,6 +203,7 @@ class Switchboard:
         if self._process is not None:
             self._process.close()
             self._process = None
+        self._wanted = lambda: False  # a stranger may still be on its way in
 
     def _failed(self, reason: str) -> None:
         logger.warning("the switchboard is lost, and its connections will resume: %s", reason)

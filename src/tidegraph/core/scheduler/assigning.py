@@ -297,7 +297,7 @@ def fill(s: SchedulerState, w: Worker, g: Graph, limit: int) -> int:
             limit -= filling.take(None, roots_end, limit)
     if local is not None and not local:
         del g.local[w.id]
-    if g.quick and s.crowded:
+    if s.gathers(g):
         _gather(filling, limit)
     elif (
         limit > 0 and g.local and (not filling.tasks or len(filling.tasks) < w.slots - w.load.runs)
@@ -325,7 +325,7 @@ def _take_oversized(filling: Filling) -> int:
 
 
 def _gather(filling: Filling, limit: int) -> None:
-    """Take quick tasks from everyone's queue, since other graphs will keep those workers busy."""
+    """Take quick tasks from everyone's queue: see ``SchedulerState.gathers``."""
     g = filling.g
     filling.s.counters["fills from every queue"] += 1
     # The lowest task is never put off for another, so starting with it always gets somewhere.

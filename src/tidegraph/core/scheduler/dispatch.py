@@ -76,8 +76,7 @@ def _serve(s: SchedulerState, w: Worker, sharing: bool) -> bool:
         mending = g.put_off_at == s.now and bool(g.reviews)
         if not (g.halted or mending) and g.failure is None:
             limit = g.unassigned()
-            # With a graph for every few workers, dividing quick tasks only multiplies messages.
-            if sharing and not (s.crowded and g.quick):
+            if sharing and not s.gathers(g):
                 limit = -(-limit // len(s.idle)) if w.id in s.idle else limit // (len(s.idle) + 1)
             if (limit or w.id in g.tips) and fill(s, w, g, limit):
                 served = True

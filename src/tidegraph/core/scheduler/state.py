@@ -38,6 +38,8 @@ PROMPT_CLUSTER_RUNS: Final = 3000
 PROMPT_SECONDS: Final = 60.0
 MIN_RUNS_PER_SLOT: Final = 32
 MAX_RUNS_PER_SLOT: Final = 1024
+MANY_SLOTS: Final = 128
+BRIEF_WINDOW_MICROS: Final = 20_000  # too soon over for any of it to be worth moving
 
 
 class Worker:
@@ -230,6 +232,16 @@ class SchedulerState:
         runs = PROMPT_CLUSTER_RUNS if self.now < self.prompt_until else CLUSTER_RUNS
         share = runs // max(1, self.slots)
         self.runs_per_slot = max(MIN_RUNS_PER_SLOT, min(MAX_RUNS_PER_SLOT, share))
+
+    def gathers(self, g: Graph) -> bool:
+        """Should a graph's ready tasks go to whoever has room, rather than be shared out?
+
+        Dividing quick tasks only multiplies messages if other graphs will keep the workers busy,
+        or if there are far more slots than the scheduler could keep busy with such tasks.
+        """
+        large = self.slots >= MANY_SLOTS
+        brief = self.runs_per_slot * g.typical <= BRIEF_WINDOW_MICROS
+        return g.quick and (self.crowded or (large and brief))
 
     def window(self, w: Worker) -> int:
         return max(self.window_micros, w.round_trips) * w.slots
