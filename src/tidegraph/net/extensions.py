@@ -13,7 +13,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Final
 
@@ -29,6 +29,7 @@ _START_SECONDS: Final = 5.0  # before which no silence counts, however short the
 MOST_FAILURES: Final = 3
 _FORGET_AFTER_TICKS: Final = 600
 _RETRY_SECONDS: Final = 0.01
+_BACKLOG: Final = 4 << 20  # of bulk data, which takes the switchboard a few milliseconds
 
 _PACKAGE_ROOT: Final = str(Path(__file__).parents[2])
 _PROGRAM: Final = f"""import sys
@@ -49,6 +50,10 @@ class Extension(asyncio.Transport):
     def write(self, data: bytes) -> None:  # type: ignore[override]
         if not self._closing:
             self._put(DATA, self._number, data)
+
+    def writelines(self, parts: Iterable[bytes]) -> None:  # type: ignore[override]
+        for part in parts:  # the trunk joins them anyway
+            self.write(part)
 
     def arrived(self, data: bytes) -> None:
         if not self._closing:
@@ -101,6 +106,7 @@ class _Process:
         self._numbers = itertools.count(1)
         self.trunk = Trunk(self._on_record, lambda: self.fail("it has exited"))
         trunk, their_trunk = socket.socketpair()
+        trunk.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BACKLOG)  # so that both stay busy
         self._hatch, their_hatch = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._hatch.setblocking(False)
         with their_trunk, their_hatch:
@@ -185,7 +191,7 @@ class Switchboard:
 
     def is_behind(self) -> bool:
         """Whether more bulk data would only delay every connection's small messages."""
-        return self._process is not None and self._process.trunk.backlog > 4 * WINDOW
+        return self._process is not None and self._process.trunk.backlog > _BACKLOG
 
     def tick(self) -> None:
         """Silence is counted in ticks, so the scheduler's own stalls are not blamed on it."""

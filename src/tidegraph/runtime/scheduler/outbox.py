@@ -129,7 +129,7 @@ class Rotation:
 
     def __init__(self) -> None:
         self._waiting: dict[Party, None] = {}
-        self.behind: Callable[[], bool] = lambda: False
+        self.behind: Callable[[], bool] = lambda: False  # while true, nobody is served
         self._due = False
         self._loop = asyncio.get_running_loop()
 
