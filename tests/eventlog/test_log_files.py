@@ -255,6 +255,17 @@ def test_a_snapshot_that_finds_no_room_leaves_no_gap(tmp_path):
     assert not assert_replays(only_log(tmp_path), busy, from_snapshots=True).notes
 
 
+def test_a_segment_that_finds_no_room_is_reported_at_the_first_attempt(tmp_path):
+    busy = Busy(LogSettings(tmp_path, SMALL_LIMIT))
+    full = busy.path / "000001.events"
+    full.symlink_to("/dev/full")
+    busy.work_until(lambda: not full.is_symlink())  # the attempt removes it
+    assert "No space left on device" in busy.logged.problem
+    busy.work_until(lambda: busy.logged.problem is None, seconds_a_round=1.0)
+    busy.logged.close()
+    assert not assert_replays(only_log(tmp_path), busy).notes
+
+
 def test_past_its_buffer_a_failing_disk_is_reported_once_and_logging_resumes(tmp_path, caplog):
     busy = Busy(LogSettings(tmp_path, buffer=5000))
     busy.work(10)
