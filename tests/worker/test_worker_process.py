@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import resource
 import signal
 import subprocess
 import sys
@@ -179,6 +180,17 @@ def test_workers_wait_for_a_scheduler_and_die_with_their_launcher(tmp_path):
                 assert not any("numpy" in m.path for m in psutil.Process(pid).memory_maps())
             launcher.kill()
             wait_for(lambda: not any(map(is_running, descendants)))
+
+
+def test_a_worker_that_is_refused_shared_memory_says_so_and_leaves(tmp_path, capfd):
+    with workers(tmp_path / "cluster.json") as worker, LocalCluster(0) as cluster:
+        resource.prlimit(worker.pid, resource.RLIMIT_FSIZE, (100_000, 100_000))
+        (tmp_path / "cluster.json").symlink_to(cluster.cluster_file)
+        assert worker.wait(PATIENCE) == 1
+        assert "Cannot start a worker: [Errno 27] File too large" in capfd.readouterr().err
+        with Client(cluster) as client:
+            [death] = wait_for(lambda: client.status().cluster.deaths)
+            assert "lease" not in death.reason
 
 
 @on_loop

@@ -173,10 +173,17 @@ class _Worker:
         if self._status.done():
             return
         assert self._dialer.cluster is not None
-        self._has_joined, self._complaint = True, ""
+        self._complaint = ""
         self._listener.door = self._dialer.cluster.worker_door(self._identity, self._is_welcome)
         self._analysts = set()
-        self.holdings = Incarnation(self._config, self._dialer, welcome, self._stop, self._broke)
+        try:
+            holdings = Incarnation(self._config, self._dialer, welcome, self._stop, self._broke)
+        except OSError as error:
+            logger.error("Cannot start a worker: %s", error)
+            if not self._has_joined:  # one that has worked before tries again when its lease ends
+                self._stop(1)
+            return
+        self.holdings, self._has_joined = holdings, True
         logger.info("Joined as worker %d, at %s", welcome.id, self._address)
 
     def received(self, messages: list[SchedulerToWorker]) -> None:
