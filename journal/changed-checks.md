@@ -246,7 +246,7 @@ was still going on, as promise 5 requires.
 
 The tests on real processes were run while their threads were held up at random, for up to 0.7 s, on a
 shared machine. Three failed although the system was right, and two more had a race that was found by
-reading. No reviewer has judged these changes yet.
+reading. The next section judges these changes.
 
 | Check | What it had assumed | The change |
 |---|---|---|
@@ -271,3 +271,30 @@ grow by 100 MB. On a busy machine it grew by 7 to 41 MB in 36 trials. With threa
 and the scheduler lets 128 MiB for each slot gather before it holds roots back, which it never had to do.
 A late `Pong` also widens a worker's window. Without that widening, 3 trials of 20 were still over, and
 the most was 120 MB. So the test can fail on a machine that stalls so badly.
+
+## From c116ade to 44b9604
+
+Judged by a reviewer who had made none of the changes. Each fault was planted in a copy of the code, and
+both forms of the test were run against it.
+
+| Check | Verdict | Faults caught: old, new |
+|---|---|---|
+| A spell of full disks (8f5c930) | Right, and stricter. The loop is no retry: a wrong answer or a missing report in any round fails it | 4 and 4 of 4 |
+| Its wait for first steps (284e610) | Right, but **the failure had also shown a bug; mended** | The same |
+| A full log disk (13f0cf6) | Right to make the fault last, but **weaker in one way; mended** | 6 and 5 of 7; now 7 |
+| Spools that share memory (148aaf0) | Right, and stricter: only the new one notices a budget that is 30% too large, or too small | 2 and 4 of 4 |
+| Reserved ports (6d9bbfe) | As strict: a reserved port does not pass for a server | 1 and 1 of 1, in each test |
+| `on_loop` (44b9604) | Stricter: a hang now fails at its timeout. A callback's error still fails the test | |
+| `test_debts.py` (1c4f304) | The old case keeps its numbers and assertions, with a client for each graph. Two cases are new | 1 and 3 of 3 |
+| Moves (031a5b3, 388abba) | Compared as syntax trees: only imports and names differ, and `is_gone` is `not is_running` | |
+| The simulator's tidying (64cdff9) | Read: no change in behaviour | |
+
+**The log disk.** The new test accepts either error in the status, so it passed when the status hid the
+first failure, and when it hid "No space left on device" altogether. The old one failed both times.
+`test_a_segment_that_finds_no_room_is_reported_at_the_first_attempt` now catches both, on a virtual clock.
+In another way the new test is the stricter: only it notices a warning that is repeated at each retry.
+
+**The starting worker.** A full disk does not refuse shared memory, so the test was wrong to. But a worker
+that was refused it logged no error, and stayed joined until its lease ran out, again and again. A graph
+that had been given to it took 15 s. It now logs the reason, and exits if it has never worked. One that has
+worked before still waits out its lease and tries again. The test of the first case failed before the fix.
