@@ -38,10 +38,13 @@ def _scheduler_here(status: StatusReport) -> psutil.Process | None:
     return psutil.Process(status.driver.pid)
 
 
-def switchboard_seconds(status: StatusReport) -> float:
-    """The processor time of the scheduler's second process, which must be on this machine."""
+def _switchboard_seconds(status: StatusReport) -> dict[int, float]:
+    """The processor time of the scheduler's second process, by pid, since it may be replaced."""
     pid = getattr(status.driver, "switchboard_pid", 0)  # older commits have none
-    return sum(psutil.Process(pid).cpu_times()[:2]) if pid else 0.0
+    try:
+        return {pid: sum(psutil.Process(pid).cpu_times()[:2])} if pid else {}
+    except psutil.NoSuchProcess:
+        return {}
 
 
 def _totals(status: StatusReport) -> Counter[str]:
@@ -58,6 +61,7 @@ def _watch(cluster_file: str, stop: Event) -> Iterator[Row]:
         yield {}
         samples: list[dict[str, float]] = []
         deaths: dict[int, tuple[float, str, str]] = {}
+        switchboards: dict[int, float] = {}
         stall, memory, over = 0.0, 0, False
         while not over:
             over = stop.wait(1)
@@ -74,7 +78,8 @@ def _watch(cluster_file: str, stop: Event) -> Iterator[Row]:
             }
             if scheduler:
                 sample["scheduler_cpu"] = round(sum(scheduler.cpu_times()[:2]), 2)
-                sample["switchboard_cpu"] = round(switchboard_seconds(status), 2)
+                switchboards |= _switchboard_seconds(status)
+                sample["switchboard_cpu"] = round(sum(switchboards.values()), 2)
             samples.append(sample)
             for death in view.deaths:
                 if death.time > first.cluster.now:

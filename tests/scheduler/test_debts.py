@@ -51,3 +51,24 @@ def test_a_debt_to_another_user_is_still_paid():
 def test_tasks_that_are_all_long_do_not_keep_earning_a_turn():
     debtor, _ = after_a_slow_start("another user", 5000, slots=[1], always=True)
     assert debtor.done <= 4  # its first window, and one more out of turn
+
+
+def test_the_deepest_of_several_debtors_has_its_turn():
+    core = SchedulerCore(io.SchedulerSettings())
+    core.step(0, [io.WorkerJoined(control.Peer(1, "", ""), 1, 1 << 32, 0.0)])
+    debts, stimuli = {graph_id(n, 1): 100_000_000 * (n - 1) for n in range(1, 6)}, []
+    for client, name in enumerate(debts, 1):
+        keys = [("x", i) for i in range(10 if client == 5 else 5000)]
+        compiled = compile_graph(dict.fromkeys(keys, (abs, 1)), keys)
+        core.step(0, [io.ClientJoined(client, f"user {client}")])
+        core.step(0, [io.FromClient(client, [compiled.submit(name)])])
+        stimuli.append(io.FromClient(client, list(compiled.structure(name))))
+        stimuli.append(io.RecipesSpooled(name, len(keys)))
+    for step in range(600):
+        instructions, stimuli = core.step(step / 10, stimuli), []
+        for sent in [each for each in instructions if isinstance(each, io.ToWorker)]:
+            stimuli.append(io.FromWorker(1, answers(sent, batch=1)))
+            for report in stimuli[-1].messages:
+                if isinstance(report, control.Finished):
+                    report.micros = [50_000 + debts.pop(report.graph, 0)]
+    assert core.graphs[graph_id(5, 1)].collecting

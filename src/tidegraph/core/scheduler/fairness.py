@@ -5,7 +5,7 @@ that has fallen behind, by being idle or new, is brought up to just behind the c
 So nobody saves up credit, and a small graph has enough to run to its end at the head of the queue.
 
 Estimates can be far too low, as when a run has to import a library. The bill then leaves a debt
-that would shut its owner out for minutes, so waiting for a turn is bounded: see ``relieve``.
+that would shut its owner out for minutes, were it not for ``relieve``.
 """
 
 from typing import Final
@@ -21,7 +21,9 @@ RELIEF_SHARE: Final = 0.1  # of the cluster, for all allowances together
 
 def rank(g: Graph) -> tuple[bool, float, int, float]:
     user = g.user
-    return user.allowance <= 0, user.clock, -g.submit.priority, g.clock
+    if user.allowance > 0:  # by turns, or the deepest debtor would wait behind the others
+        return False, user.relieved_at, -g.submit.priority, g.clock
+    return True, user.clock, -g.submit.priority, g.clock
 
 
 def charge(s: SchedulerState, g: Graph, micros: int) -> None:
@@ -35,6 +37,7 @@ def charge(s: SchedulerState, g: Graph, micros: int) -> None:
     if user.relieved:  # out of turn, so its clock says nothing of where the front is
         user.allowance -= micros
         s.relief -= micros
+        user.relieved_at = s.now
     else:
         # A long task must not carry the front past users who wait, and so erase their credit.
         s.user_clock = max(s.user_clock + min(share, HEAD_START_MICROS) / user.weight, user.clock)

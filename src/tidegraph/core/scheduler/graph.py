@@ -84,6 +84,7 @@ class User:
         self.clock = 0.0  # slot time received, over weight
         self.graph_clock = 0.0  # where the clock of this user's last-served graph stood
         self.served_at = 0.0  # in its turn
+        self.relieved_at = 0.0  # out of its turn
         self.relieved = False  # its latest work was given out of turn
         self.allowance = 0  # slot time that it may have out of turn
         self.busy_micros = 0
