@@ -27,6 +27,8 @@ describes it as it is.
 
 - [The scheduler's process: what a message costs, and what stalls the loop](scheduler-process.md)
 - [The scheduler's bottlenecks, in the order found](scheduler-speed.md)
+- [A second process for a large cluster's sockets](switchboard.md)
+- [Fair shares when an estimate was wrong](debts.md)
 - [Keeping a grid's columns in place](bands.md)
 - [Stalls of a scheduler that is crowded, or large](stalls.md)
 - [Where recipes and tiny results wait](spools.md)
@@ -38,7 +40,6 @@ describes it as it is.
 - [One memfd for each large value, recycled under a file lock](shared-memory.md)
 - [Transfers: checked pieces, received in place, on the event loop](transfers.md)
 - [Bad links between workers: ask the relay as well](bad-links.md)
-- [What real machines showed](real-machines.md)
 - [Peak memory, and moving large data once](memory.md)
 - [Where the time went in real workloads](data-speed.md)
 

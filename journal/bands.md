@@ -45,6 +45,18 @@ quarter lost with notice took 64 s against 76, and the late fall was gone. A fre
 and a silent loss 82 against 88, but [the rate still halved late in both](real-machines.md). Bands outlast
 a worker's silence, until its lease ends, and the model's account does not explain what remains.
 
+**The late fall is the critical path.** With a freeze added, the model shows it too, although its scheduler
+takes no time. On 400 workers and 187 layers, a tenth frozen took 56.8 s where the live slots' work was 47.9.
+The columns that waited out the lease have as many layers to go as before, and the rest finish without them.
+Three cures were tried there, once each, and none was built:
+
+| Seconds | A tenth frozen | A quarter silent | A quarter killed |
+|---|---|---|---|
+| As it is | 56.8 | 63.8 | 59.1 |
+| Bands end at the first silence | 57.0 | 62.8 | 59.1 |
+| Tasks numbered layer by layer | 56.7 | 63.7 | 62.0 |
+| ... and after a loss, the lowest ready task goes to any worker | 56.0 | 59.8 | 67.4 |
+
 **Holding reports back** was the other plan for large clusters. In the model, a worker with a queue
 that waits up to 150 ms sends 0.77 frames a task instead of 1.29. At about 11 µs a frame that is
 under a tenth of what such a task costs the scheduler, so it was not built.

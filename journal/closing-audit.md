@@ -244,12 +244,12 @@ The change's effect on speed was [measured on real machines](real-machines.md#af
 
 ## What followed the last two failures
 
-Both were mended in 4c84617, and neither fix has been through the 30-minute chaos run.
+Both were mended in 4c84617. Seed 33405 was then run once more, on that code, on a heavily loaded machine, and passed.
 
 * **Starvation by debt** (chaos, seed 33405). A graph with ready tasks and no run for 10 s is brought back
   to the front of its user's graphs. Capping every debt was rejected by reasoning: a graph of long
   tasks would be forgiven while it held slots, and take the cluster. Debts between users stand for the
-  same reason, so the same wait could in principle come from there.
+  same reason, and have [a remedy of their own](debts.md).
 * **An idle slot** (the soak, seed 200159, 900 million transitions in). A worker hands back a run that
   has waited half a second for memory beside an idle slot, unless something is being fetched. A steady
   trickle of replicas kept resetting that clock, for 4 s. Only fetches of a staged run's inputs count now.

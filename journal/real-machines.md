@@ -91,28 +91,32 @@ workers must also still meet their peers.
 **The longest stall was 105 to 131 ms in all six runs of 6e3db4d**, and 94 to 116 ms on 3a4ac5b. The target
 is 100. No profile was taken, so I cannot say whether the code made the difference.
 
+## With a switchboard
+
+[A second process](switchboard.md) then took over the sockets, and quick tasks were no longer divided among 800
+workers. Every run after that was right. Stalls were 34 to 99 ms, except for 189 with 60 clients. The guess above
+about the late fall [held in a model](bands.md): it is the critical path through the columns that waited.
+
 ## What only real machines revealed
 
 Links between workers fail or start slowly while every link to the scheduler is sound, and a
 stencil passes each such delay on. Placement that looked harmless on one machine made every worker
 a peer of every other. A task that reports alone costs the scheduler several times what one in a
-batch does. And a really full disk takes the spool and the log together.
+batch does. And a really full disk takes the spool and the log together. One machine also misleads about
+remedies: it made the switchboard look a quarter slower where 100 machines showed it a sixth faster.
 
 ## What now limits the design
 
-- **The scheduler's core, at about 80 us for a task that reports alone.** That is 12,000 stencil
-  tasks a second, against 74,000 for instant tasks that report in batches. The profile of 2 million
-  tasks on 800 workers is flat: 42% core (dispatching 18, finishing 17), 3% log, 20% sending, 8%
-  receiving and 17% in the event loop itself. A thousand slots of 100 ms tasks would need 80% of
-  that core at best, so the target of under half is out of this design's reach as it stands.
-  [Holding reports back](bands.md) would save under a tenth.
+- **The scheduler's core, at about 60 us for a task that reports alone**, when it is busy. That is 15,000
+  stencil tasks a second. A thousand slots of 100 ms tasks would need about 60% of it at best, and half as
+  much again in the switchboard, so the target of under half is probably out of reach at that size.
 - **The relay and the checkpoints spend that same core**, and do not ask whether it is full. The
   2 million tasks made 297,000 checkpoints.
-- **Sixty clients' graphs together** ran at 25,000 tasks a second: 55,000 at best, and under 20,000
-  for most of the second half. Six million instant tasks brought 1.5 million backups and 181,000
-  requests to the relay, and the scheduler stalled for 282 ms. That run was not profiled.
-- **Bands are cut once**, and end when any worker comes or goes. The rate can still halve late in a run
-  with a silent loss or a freeze.
+- **Sixty clients' graphs together** run at 29,000 instant tasks a second on 800 workers. That is less than on
+  32, since an assignment holds only 32 tasks, and most inputs are on another machine. Stalls reach 189 ms.
+- **Bands are cut once**, and end when any worker comes or goes.
+- **A deep grid cannot make up for a freeze**, since its critical path has grown by a lease.
+- **A crowd of workers that join with TLS** can keep a new client waiting past its 4 s.
 - **The lease.** After a large silent loss a stencil soon runs nothing until the 15 s are over.
 - **Placement knows hosts, but neither sites nor who can reach whom.** Across 80 ms, older code took
   up to 67 s over graphs with 2 to 8 s of compute, among faults and other graphs. I did not separate

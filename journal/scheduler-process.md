@@ -54,6 +54,7 @@ Processor time of the scheduler's process, with 800 connections from scripted wo
 core, 17% the call that writes to a socket, 9% the loop's polling and reading, and the rest is flat:
 no line of the driver reaches 2%. Moving sockets to another process could win the 26% and part of
 the rest, which would not be enough unless the core's cost for a lone report halved too.
+(That was [built later](switchboard.md), for large clusters.)
 
 The batched runs also stalled, for 66 to 234 ms. In the two long stalls that were sampled, the
 commonest place was the core's search for superseded checkpoints.
