@@ -107,7 +107,7 @@ remedies: it made the switchboard look a quarter slower where 100 machines showe
 
 ## What now limits the design
 
-- **The scheduler's core, at about 60 us for a task that reports alone**, when it is busy. That is 15,000
+- **The scheduler's core, at about 60 us for a task that reports alone**, when it is busy. That is 14,300
   stencil tasks a second. A thousand slots of 100 ms tasks would need about 60% of it at best, and half as
   much again in the switchboard, so the target of under half is probably out of reach at that size.
 - **The relay and the checkpoints spend that same core**, and do not ask whether it is full. The

@@ -41,8 +41,8 @@ switchboard on or off:
 |---|---|---|
 | 598,400 tasks of 50 ms, s | 72.6, 75.6 | 60.4, 65.5, 61.3 |
 | ... longest stall, ms | 174, 157 | 126, 120, 124 |
-| 60 clients with 50,000 instant tasks each, s | 198 | 184, 168 |
-| Workers joining a second, at most | 141 | 248 |
+| 60 clients with 50,000 instant tasks each, s | 198 | 184, and 168 under a profiler |
+| Workers joining a second, at most | 141, 194 | 248, 242 |
 
 The order was on, on, off, off, on. One more run with it off **failed**: its client was refused, having
 waited 4 s behind 800 workers' handshakes. That can still happen with it on, and did once on an overloaded
