@@ -253,3 +253,62 @@ Both were mended in 4c84617. Seed 33405 was then run once more, on that code, on
 * **An idle slot** (the soak, seed 200159, 900 million transitions in). A worker hands back a run that
   has waited half a second for memory beside an idle slot, unless something is being fetched. A steady
   trickle of replicas kept resetting that clock, for 4 s. Only fetches of a staged run's inputs count now.
+
+## The fourth audit
+
+Another reviewer, who had written none of it, repeated the audit on 4ff5008. The machine was shared, at a load
+of 20 to 80. **Chaos passed twice, each at its first try**: seed 40417 with 701 faults, and seed 40961 with 666
+and `TIDEGRAPH_DIRECT_CONNECTIONS=0`. In the second, the switchboard held 99% of the sockets that were sampled.
+
+**One bug, since mended.** Among 16 users on four slots, four had run one long task each, of 15 to 60 s. Every
+worker was then killed and replaced. The deepest debtor's graph of 2 s ended **168 s after that fault**, in both of
+two runs, since lesser debtors always took the [relief](debts.md) first. On a3b210d it took 18 s. The reviewer
+proposed that change, and so is not independent of it.
+
+### Large graphs through the switchboard
+
+The second audit's driver ran with TLS and every connection through the switchboard. Three users sent graphs of
+100,000 tasks, and a fourth sent small ones and `at_most_once` tasks. The switchboard was killed or frozen, and the
+scheduler was frozen, with and without it, or restarted. The driver is not kept.
+
+| Commit | Slots | Workers were also | Faults | Large graphs | Answers | Later reads | Last call's end after the faults, s |
+|---|---|---|---|---|---|---|---|
+| 4ff5008 | 8 | briefly frozen | 37 | 128 | 91 | 38 | 33 |
+| 4ff5008 | 152 | killed, drained and frozen | 47 | 109 | 80 | 32 | 42 |
+
+| Promise | What the records show |
+|---|---|
+| 1 | No answer, later read or last write was wrong. Every planted failure that ran was named |
+| 2 | The only other errors of tasks were for persisted values that had really changed, and `at_most_once` tasks around a lost worker |
+| 3 | Every log replayed, no stale report changed a decision, and no worker kept a value |
+| 4 | Every call ended, and no worker was seen idle beside ready tasks for over 0.6 s |
+| 5 | Nothing was accepted while the scheduler was down, and small graphs were refused within 4.1 s. Only restarts lost graphs |
+| Writes | None was repeated in a graph without random tasks, and no `at_most_once` task started twice |
+| Losing the switchboard costs no work | In the first run it was lost 10 times. No worker was given up, and no write repeated |
+
+### What is new, or was in no earlier list
+
+| Promise | Evidence | Verdict |
+|---|---|---|
+| A kill is noticed at once, and no living worker is given up | 136 encrypted workers under load. 60 kills were noticed within 0.7 s, also just after joining or as the switchboard died; four took 5.6 s while it hung | Holds; **qualified** |
+| The scheduler's stalls count against nobody | A hung switchboard's 6 s do count: a worker frozen for 13 s just before was given up. Submissions are refused meanwhile | **Stated as a limit** |
+| The relay, detached jobs, revocation and garbage, through the switchboard | One try each, the first two across its death | Holds |
+| The switchboard ends with its scheduler | A `LocalCluster` of 70 whose owner was killed left no process | Holds |
+| Fair shares, by weight | Three mixes of tasks of 0.1 to 15 s, with a kill a minute. After four minutes, every share was within 3 points | Holds |
+| Quick tasks kept together leave no slot idle | Twelve graphs of quick and then slow tasks, on 128 slots. All slots were at work within 0.6 s | Holds. A fan-in took a fifth longer than on 4c84617, in two runs |
+| Ctrl-C cancels; large graphs queue; detached jobs expire; the order of settings; the dashboard's token | Their tests, run again | Holds |
+
+### The documents
+
+The latest runs in `docs/machines.md` match `machines.json`, and the two finished nights match their output. The
+survey of 297 machines could not be checked, since its readings were not kept. Nor could the night of 8fbb888, or
+the switchboard's figures from one machine.
+
+| Claim | Evidence | Now |
+|---|---|---|
+| Without the switchboard, at most 141 workers join a second | Another run reached 194 | Both given |
+| 800 workers ran 15,000 tasks a second | 14,300 between the start and the tail | Corrected |
+| The last machines were a quarter faster | Known only from a stencil, on later code | Said |
+| One night's scheduler took 10.5 GB | 10,514 MiB, which is 11.0 GB | Corrected |
+| A night's tail comes of checkpoints that have aged out | The journal calls that untested | Said |
+| The survey timed round trips | It timed connecting | Corrected |
