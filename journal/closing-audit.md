@@ -263,18 +263,21 @@ and `TIDEGRAPH_DIRECT_CONNECTIONS=0`. In the second, the switchboard held 99% of
 **One bug, since mended.** Among 16 users on four slots, four had run one long task each, of 15 to 60 s. Every
 worker was then killed and replaced. The deepest debtor's graph of 2 s ended **168 s after that fault**, in both of
 two runs, since lesser debtors always took the [relief](debts.md) first. On a3b210d it took 18 s. The reviewer
-proposed that change, and so is not independent of it.
+proposed that change, and so is not independent of it. Chaos was then run once on a3b210d, and passed: seed 41777,
+with 730 faults.
 
 ### Large graphs through the switchboard
 
 The second audit's driver ran with TLS and every connection through the switchboard. Three users sent graphs of
 100,000 tasks, and a fourth sent small ones and `at_most_once` tasks. The switchboard was killed or frozen, and the
-scheduler was frozen, with and without it, or restarted. The driver is not kept.
+scheduler was frozen, with and without it, or restarted. Graphs without an answer were refused, lost with
+the scheduler, or failed as below. The driver is not kept.
 
 | Commit | Slots | Workers were also | Faults | Large graphs | Answers | Later reads | Last call's end after the faults, s |
 |---|---|---|---|---|---|---|---|
 | 4ff5008 | 8 | briefly frozen | 37 | 128 | 91 | 38 | 33 |
 | 4ff5008 | 152 | killed, drained and frozen | 47 | 109 | 80 | 32 | 42 |
+| a3b210d | 152 | the same | 38 | 85 | 56 | 21 | 22 |
 
 | Promise | What the records show |
 |---|---|
