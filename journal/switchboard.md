@@ -88,3 +88,5 @@ Yet no scheduler can keep 800 slots busy with instant tasks, so there is nothing
 
 Each is one run. On real machines the 60 clients then took 103 s against 184 and 168. But that was a new set
 of machines, which ran the stencil a quarter faster, so only part of the gain is the change's.
+It has a cost: on 128 slots, [the audit](closing-audit.md#the-fourth-audit) found one graph of quick and then slow
+tasks a fifth slower than before, in two runs.
