@@ -2,50 +2,28 @@
 
 import pytest
 
-from benchmarks.parts.scheduler_core import answers
 from benchmarks.workloads.graphs import Graph, stencil
-from tidegraph.core.scheduler import SchedulerCore
-from tidegraph.graph.compiler import compile_graph
-from tidegraph.protocol import control
+from tests.scheduler.stepping import Stepper, joined
 from tidegraph.protocol import scheduler_io as io
-from tidegraph.protocol.names import graph_id
 
 WORKERS = 8
-NAME = graph_id(1, 1)
 
 
-def joined(worker):
-    return io.WorkerJoined(control.Peer(worker, "", ""), 1, 1 << 32, 0.0)
-
-
-class Grid:
+class Grid(Stepper):
     """A stencil four times as wide as the cluster, whose tasks claim to take 100 ms."""
 
     def __init__(self, *before):
-        graph = stencil(Graph(seed=1), 100 * 4 * WORKERS, 4 * WORKERS)
-        compiled = compile_graph(graph.tasks, graph.outputs)
-        self.core = SchedulerCore(io.SchedulerSettings())
-        self.core.step(0, [*map(joined, range(1, WORKERS + 1)), *before, io.ClientJoined(1, "a")])
-        self.core.step(0, [io.FromClient(1, [compiled.submit(NAME)])])
-        self.stimuli = [
-            io.FromClient(1, list(compiled.structure(NAME))),
-            io.RecipesSpooled(NAME, compiled.tasks),
-        ]
-        self.graph = self.core.graphs[NAME]
+        super().__init__(WORKERS, *before)
+        grid = stencil(Graph(seed=1), 100 * 4 * WORKERS, 4 * WORKERS)
+        self.graph = self.submit("a", grid.tasks, grid.outputs)
 
     def run(self, until):
         """Gives the share of the inputs assigned meanwhile that were on another worker."""
         far = []
         while self.graph.done < until:
-            instructions, self.stimuli = self.core.step(self.core.now + 0.01, self.stimuli), []
+            orders = self.step(self.core.now + 0.01, lambda _: 100_000)
             assert self.core.now < 60
-            for sent in [each for each in instructions if isinstance(each, io.ToWorker)]:
-                orders = [m for m in sent.messages if isinstance(m, control.Assign)]
-                far += [holder != sent.worker for order in orders for holder in order.holders]
-                self.stimuli.append(io.FromWorker(sent.worker, answers(sent, batch=1)))
-                for report in self.stimuli[-1].messages:
-                    if isinstance(report, control.Finished):
-                        report.micros = [100_000]
+            far += [holder != worker for worker, order in orders for holder in order.holders]
         return sum(far) / len(far)
 
 

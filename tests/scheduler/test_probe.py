@@ -22,20 +22,26 @@ def probing(sock, count, linked):
             probe.close()
 
 
-@on_loop
-async def test_handshakes_begin_a_few_at_a_time_even_if_none_is_answered():
+async def most_calls_in_a_turn(sock, count):
+    """Accept this many connections, and answer none."""
     callers, most = [], 0
-    with listen("127.0.0.1") as sock, probing(sock, 60, linked=True):
-        sock.setblocking(False)
-        async with asyncio.timeout(8):  # less than a handshake is given
-            while (before := len(callers)) < 60:
-                await asyncio.sleep(0)
-                with contextlib.suppress(BlockingIOError):
-                    while True:
-                        callers.append(sock.accept()[0])
-                most = max(most, len(callers) - before)
+    sock.setblocking(False)
+    async with asyncio.timeout(8):  # less than a handshake is given
+        while (before := len(callers)) < count:
+            await asyncio.sleep(0)
+            with contextlib.suppress(BlockingIOError):
+                while True:
+                    callers.append(sock.accept()[0])
+            most = max(most, len(callers) - before)
     for caller in callers:
         caller.close()
+    return most
+
+
+@on_loop
+async def test_handshakes_begin_a_few_at_a_time_even_if_none_is_answered():
+    with listen("127.0.0.1") as sock, probing(sock, 60, linked=True):
+        most = await most_calls_in_a_turn(sock, 60)
     assert most <= 8
 
 
@@ -51,20 +57,11 @@ async def test_a_refusal_alone_is_not_believed_of_a_worker_that_had_to_wait():
 @on_loop
 async def test_when_every_link_breaks_the_ports_are_tried_a_few_at_a_time():
     """All at once, their handshakes kept a scheduler too busy to let any worker back in."""
-    callers, most = [], 0
     with listen("127.0.0.1") as sock, probing(sock, 60, linked=False) as probes:
-        sock.setblocking(False)
         for probe in probes:
             probe.close()  # so that only these calls are counted
         looks = [asyncio.create_task(probe.has_exited()) for probe in probes]
-        while (before := len(callers)) < 60:
-            await asyncio.sleep(0)
-            with contextlib.suppress(BlockingIOError):
-                while True:
-                    callers.append(sock.accept()[0])
-            most = max(most, len(callers) - before)
+        most = await most_calls_in_a_turn(sock, 60)
         for look in looks:
             look.cancel()
-    for caller in callers:
-        caller.close()
     assert most <= 8
