@@ -122,6 +122,11 @@ class Stage:
         stream.deliver(len(stream.frames))
         stream.release()
 
+    def lag(self, worker: str, by: str) -> None:
+        """From now on, everything that it says reaches the scheduler this much later."""
+        self.world.workers[worker].troubled = True
+        self.world.workers[worker].up.lag = _seconds(by)
+
     def kill(self, *workers: str) -> None:
         for name in workers:
             self.world.workers[name].kill()
