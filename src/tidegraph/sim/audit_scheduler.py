@@ -66,7 +66,7 @@ def _audit_workers(s: SchedulerState) -> None:
             raise Violation(f"the load of worker {name} is {vars(w.load)}, not {vars(total)}")
         if (name in s.accepting, name in s.idle, name in s.loaded, name in s.silent) != (
             accepting,
-            accepting and spare < 0,
+            accepting and spare < 0 and w.lag <= s.bearable_lag,
             accepting and spare > 0,
             not s.responsive[name],
         ):

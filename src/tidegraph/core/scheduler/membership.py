@@ -6,7 +6,7 @@ scheduler was stalled, that is one tick, so its own pauses never kill a worker.
 
 from typing import Final
 
-from tidegraph.core.scheduler import backups, bands, fairness, repair, setbacks
+from tidegraph.core.scheduler import backups, bands, fairness, lateness, repair, setbacks
 from tidegraph.core.scheduler.state import TICKS_PER_LEASE, SchedulerState, Worker
 from tidegraph.protocol.control import Grant, PeersGone, Ping, Pong, Status, StatusChanged
 from tidegraph.protocol.jobs import Ending
@@ -61,8 +61,11 @@ def on_pong(s: SchedulerState, w: Worker, pong: Pong) -> None:
     silence, w.silent_ticks = w.silent_ticks, 0
     w.heard = max(w.heard, pong.sent)
     w.memory, w.spilled = pong.memory, pong.spilled
+    age = s.now - pong.ping_sent
+    # By then the next ping is on its way, so a worker that has caught up shows it at once.
+    w.lag = age if age > max(s.tick_seconds, LONGEST_ROUND_TRIP) else 0.0
     # Quick to fall and slow to rise: a late answer is more often a busy moment than a long wire.
-    sample = max(0.0, min(s.now - pong.ping_sent, LONGEST_ROUND_TRIP))
+    sample = max(0.0, min(age, LONGEST_ROUND_TRIP))
     w.round_trip = min(sample, w.round_trip + (sample - w.round_trip) / 8)
     w.round_trips = int(3e6 * w.round_trip)
     if silence > SILENT_TICKS:
@@ -144,6 +147,7 @@ def tick(s: SchedulerState) -> None:
             _reassess(s, w)
         if not w.linked:
             s.instructions.append(Probe(w.id))
+    lateness.reconsider(s)
     for g in s.graphs.values():
         if g.newer or g.older:
             backups.age(s, g)

@@ -54,6 +54,7 @@ class Worker:
         self.heard = joined.sent  # its clock, at its last sign of life
         self.round_trip = 0.0
         self.round_trips = 0  # a few of them, in microseconds
+        self.lag = 0.0  # how late its last answer was, if too late; see ``lateness``
         self.memory = 0
         self.spilled = 0
         self.load = Load()
@@ -109,6 +110,7 @@ class SchedulerState:
         self.window_micros = WINDOW_MICROS
         self.runs_per_slot = MAX_RUNS_PER_SLOT
         self.prompt_until = -NEVER
+        self.bearable_lag = 0.0  # a worker that answers later than this is given no tasks
         # Accepting workers by load, and those whose load or local queue changed in this step.
         self.idle: dict[int, Worker] = {}
         self.roomy: dict[int, Worker] = {}
@@ -250,12 +252,13 @@ class SchedulerState:
         name = w.id
         spare = w.load.runs - w.load.ahead - w.slots
         accepting = name in self.accepting
-        if accepting and spare < 0:
+        wanted = accepting and w.lag <= self.bearable_lag
+        if wanted and spare < 0:
             self.idle[name] = w
             self.roomy.pop(name, None)
         else:
             self.idle.pop(name, None)
-            if accepting and self.has_room(w):
+            if wanted and self.has_room(w):
                 self.roomy[name] = w
             else:
                 self.roomy.pop(name, None)
