@@ -90,6 +90,24 @@ def test_late_replies_race_with_stealing_and_deaths(rig):
     assert rig.count("retractions")
 
 
+@slow
+def test_a_late_worker_has_no_part_in_a_deep_graph_until_it_catches_up(rig):
+    rig.start(2)
+    worker = rig.add_worker(link=True)
+
+    def takes_part(salt):
+        before = len(rig.diary.runs())
+        Stencil(rig, salt=salt).finish()
+        return worker.pid in {run.worker for run in rig.diary.runs()[before:]}
+
+    worker.link.up.delay = 5
+    rig.await_state(worker, "late")
+    assert not takes_part("late")
+    worker.link.heal()
+    rig.await_state(worker, "active")
+    assert takes_part("prompt") and not rig.deaths()
+
+
 @pytest.mark.parametrize("fault", [pytest.param("hold", marks=slow), "cut"])
 def test_a_holder_that_only_the_scheduler_can_reach(rig, fault):
     rig.start(1)

@@ -140,7 +140,8 @@ class Job:
                 self._connection.post(flight.cancel)
             raise
         if not ended:
-            raise TimeoutError(f"job {self.id} is not done after {timeout} s: {self._latest()}")
+            seen = f"; when last asked, {self._latest()}" if flight.view else ""
+            raise TimeoutError(f"job {self.id} is not done after {timeout} s{seen}")
         if (error := self._failure()) is not None:
             raise error
 

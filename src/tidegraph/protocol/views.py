@@ -25,7 +25,7 @@ class WorkerView(msgspec.Struct):
     worker: int
     address: str
     host: str
-    state: str  # active, paused, full, draining or silent
+    state: str  # active, late, paused, full, draining or silent
     slots: int
     assigned: int
     finished: int

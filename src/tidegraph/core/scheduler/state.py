@@ -248,11 +248,14 @@ class SchedulerState:
     def window(self, w: Worker) -> int:
         return max(self.window_micros, w.round_trips) * w.slots
 
+    def passes_over(self, w: Worker) -> bool:
+        return w.lag > self.bearable_lag
+
     def classify(self, w: Worker) -> None:
         name = w.id
         spare = w.load.runs - w.load.ahead - w.slots
         accepting = name in self.accepting
-        wanted = accepting and w.lag <= self.bearable_lag
+        wanted = accepting and not self.passes_over(w)
         if wanted and spare < 0:
             self.idle[name] = w
             self.roomy.pop(name, None)

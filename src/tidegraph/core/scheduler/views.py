@@ -135,7 +135,7 @@ def _worker_view(s: SchedulerState, w: Worker) -> WorkerView:
         w.id,
         w.peer.address,
         w.peer.host,
-        w.status.name.lower() if s.responsive[w.id] else "silent",
+        _condition(s, w),
         w.slots,
         w.load.runs,
         w.finished,
@@ -143,3 +143,9 @@ def _worker_view(s: SchedulerState, w: Worker) -> WorkerView:
         w.memory_limit,
         w.spilled,
     )
+
+
+def _condition(s: SchedulerState, w: Worker) -> str:
+    if not s.responsive[w.id]:
+        return "silent"
+    return "late" if w.lag and w.id in s.accepting else w.status.name.lower()

@@ -8,6 +8,7 @@ import {
 const TROUBLE = {
   silent: "not answering",
   full: "out of memory and disk",
+  late: "answering seconds late",
   paused: "short of memory",
   draining: "handing over its data",
 };
