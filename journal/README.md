@@ -12,6 +12,7 @@ describes it as it is.
 - [A full disk costs memory](full-disks.md)
 - [What a death costs: checkpoints, and when to recompute](recovery.md)
 - [Graphs that outlast their workers](steady-deaths.md)
+- [Workers whose messages arrive late](late-workers.md)
 - [Closing the gaps in security](security.md)
 
 ## The client and its graphs

@@ -1,0 +1,90 @@
+# Workers whose messages arrive late
+
+## The problem, and how we knew
+
+`test_late_replies_race_with_stealing_and_deaths` timed out once in CI. It runs a stencil of 192 tiny
+tasks in 8 layers while three of six workers have links that are 1, 4 and 10 s late, and allows 90 s.
+The job was done a moment after the limit, so nothing had hung. Run 96 times, the test took 43 to
+95 s when it passed, in steps of 10 s, and it failed 6 times.
+
+A worker was judged only by silence: the time since *any* answer. A link that delays everything by
+10 s is silent once, and then delivers an answer every second like any other. So its worker was given
+a share of each layer, and each layer waited 10 s for its report. Retraction could not help, since
+the answer to that comes over the same link. No promise was broken, because the fault never stopped.
+But in the simulator one such worker among twelve made a 0.4 s stencil take 380 s. A cluster was
+far better off without it.
+
+We had seen this twice and let it pass. The test was the slowest of its file, and nobody asked why.
+And [the audit](closing-audit.md) noted that the `late-replies` benchmark spent 70 s on its last 150
+tasks, guessed the cause, and stopped there because promise 4 did not apply. **A fault test that
+usually needs three quarters of its limit is already reporting something.**
+
+## Options
+
+A worker is *late* if its last `Pong` answered a ping more than a tick old, which is 1 s by default.
+That limit has a useful property: the next ping has been sent by then, so a worker that was only
+paused answers that one too, and is late for no time at all.
+
+1. **As before** (60dc2f8).
+2. **Late workers get tasks only if nobody else can** (938d500).
+3. **They get tasks while the prompt workers' backlog is more than twice their lag** (kept).
+
+`python -m benchmarks.parts.late_workers` runs the production cores in virtual time, with 12 workers
+whose links turn late as the graph is submitted. These are medians of five graphs, in seconds.
+
+| Graph, and its mean task | Late links | Without those workers | 1 | 2 | 3 |
+|---|---|---|---|---|---|
+| stencil, 0.002 s | one, 10 s | 0.4 | 380.1 | 10.2 | 10.2 |
+| stencil, 0.002 s | three, 1-10 s | 0.5 | 350.1 | 10.3 | 10.3 |
+| stencil, 0.002 s | half, 2 s | 0.7 | 76.1 | 2.5 | 2.5 |
+| stencil, 0.1 s | one, 10 s | 18.2 | 382.1 | 18.7 | 18.7 |
+| stencil, 0.1 s | three, 1-10 s | 22.2 | 273.3 | 22.6 | 22.6 |
+| stencil, 0.1 s | half, 2 s | 33.2 | 79.3 | 33.3 | 33.3 |
+| stencil, 20.0 s | one, 10 s | 1101.4 | 1056.0 | 1111.6 | 1046.6 |
+| stencil, 20.0 s | three, 1-10 s | 1333.2 | 1067.0 | 1360.8 | 1040.2 |
+| stencil, 20.0 s | half, 2 s | 2003.0 | 1082.9 | 1968.7 | 1080.9 |
+| tangle, 0.1 s | one, 10 s | 20.6 | 30.4 | 20.8 | 20.8 |
+| tangle, 0.1 s | three, 1-10 s | 23.6 | 61.1 | 23.7 | 23.6 |
+| tangle, 0.1 s | half, 2 s | 33.4 | 91.5 | 33.2 | 32.5 |
+| shuffle, 0.1 s | one, 10 s | 17.6 | 34.4 | 17.5 | 17.5 |
+| shuffle, 0.1 s | three, 1-10 s | 21.5 | 36.4 | 21.3 | 21.0 |
+| shuffle, 0.1 s | half, 2 s | 32.1 | 30.6 | 31.9 | 28.8 |
+| tree, 0.01 s | one, 10 s | 1.9 | 110.1 | 10.1 | 10.1 |
+| tree, 0.01 s | three, 1-10 s | 2.3 | 100.2 | 10.2 | 10.2 |
+| tree, 0.01 s | half, 2 s | 3.4 | 15.2 | 3.4 | 3.4 |
+| tree, 1.0 s | one, 10 s | 190.0 | 244.4 | 190.2 | 187.1 |
+| tree, 1.0 s | three, 1-10 s | 230.6 | 248.4 | 230.8 | 201.3 |
+| tree, 1.0 s | half, 2 s | 341.1 | 221.0 | 340.8 | 212.1 |
+| chains, 20.0 s | one, 10 s | 1270.3 | 1177.8 | 1295.2 | 1175.6 |
+| chains, 20.0 s | three, 1-10 s | 1651.6 | 1175.2 | 1520.5 | 1175.2 |
+| chains, 20.0 s | half, 2 s | 2149.1 | 1173.5 | 2119.3 | 1173.5 |
+
+Option 2 is simpler, and as good wherever tasks are short. But it throws away a slot that a 2 s delay
+hardly affects when tasks take 20 s, and with half the links late that nearly doubles the time. Option 3
+matched the better of the other two in every row, to within 1%.
+
+Not built:
+
+- **Treating a late worker as silent.** Its values are sound and its peers can fetch them at once, but
+  their readers would be parked.
+- **Giving it up.** That recomputes what it holds, and it would only join again.
+- **Running its tasks elsewhere as well.** This would remove the one wait that is left. But it repeats
+  side effects without a death, which a delay shorter than the lease is promised not to do.
+
+## How it works
+
+A late worker stays among those *accepting*. It is only left out of the two lists from which workers
+are filled. So it still takes backups, which matters when it is the only other machine, and its queue
+can still be retracted. `lateness.py` works out the backlog once a tick.
+
+The backlog comes from estimates, and an estimate of zero must not keep a task from the only free
+worker for ever. So the time for which every prompt worker has been busy without finishing anything
+counts too. The backlog is endless if there is no prompt worker, or if a task was too big for one. That
+also covers an overloaded scheduler, to which everyone looks late. The scenarios `late_worker_*` show each case.
+
+## What is left
+
+- Tasks given out before the first late answer cost one lag: the 10 s in the table's short rows.
+- The backlog is the whole cluster's. On a saturated cluster a late worker is used, and may then get part
+  of a small or deep graph, which waits for it as before while other graphs keep the slots busy.
+- A lag shorter than a tick is not noticed, and can cost that much for each layer.
