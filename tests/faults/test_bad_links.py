@@ -91,6 +91,31 @@ def test_late_replies_race_with_stealing_and_deaths(rig):
 
 
 @slow
+def test_a_worker_dies_while_its_reports_are_still_on_their_way(rig):
+    """Late workers are soon passed over, so here each has a run before its link turns late."""
+    rig.start(3)
+    late = rig.add_workers(3, link=True)
+    work = Stencil(rig, width=24, depth=8, size=1000)
+    work.reach(3)
+
+    def waiting():
+        return {run.worker: run.key for run in rig.diary.runs("layer3")}
+
+    eventually(lambda: len(waiting()) == len(rig.workers))
+    doomed_key, retractions = waiting()[late[2].pid], rig.count("retractions")
+    for worker, seconds in zip(late, (1, 4, 10), strict=True):
+        worker.link.up.delay = seconds
+    late[0].link.down.delay = 1
+    work.allow(5)
+    time.sleep(0.5)
+    for victim in rig.workers[0], late[2]:
+        victim.kill()
+    work.finish()
+    assert doomed_key in rig.diary.repeats() and len(rig.deaths()) == 2
+    assert rig.count("retractions") > retractions
+
+
+@slow
 def test_a_late_worker_has_no_part_in_a_deep_graph_until_it_catches_up(rig):
     rig.start(2)
     worker = rig.add_worker(link=True)
