@@ -165,6 +165,30 @@ async def test_a_frame_that_takes_longer_than_the_lease_gets_through(tmp_path):
                 rig.server.sessions.reassure()
 
 
+@pytest.mark.parametrize("kept", [0, 10, 100], ids=["none", "part of its header", "part of it"])
+@pytest.mark.parametrize("way", ["up", "down"])
+@on_loop
+async def test_a_last_frame_that_is_cut_short_is_sent_again(tmp_path, way, kept):
+    """No later frame comes to show the gap, and both ends go on hearing from each other."""
+    async with connected(tmp_path, lease=1.5) as rig:
+        session, message = rig.server.all[0], piece(1, b"last" * 10_000)
+
+        def shorten_once(data):
+            if b"last" not in data:
+                return data
+            rig.proxy.tamper = lambda data: data
+            return data[:kept]
+
+        rig.proxy.tamper = shorten_once
+        (rig.dialer if way == "up" else session.stream).send([message])
+        async with asyncio.timeout(30):
+            while not rig.heard.messages:
+                await asyncio.sleep(0.02)
+                rig.server.sessions.reassure()
+        assert rig.heard.messages == [message] and not rig.heard.ends
+        assert rig.heard.links[:2] == [False, True]
+
+
 @on_loop
 async def test_a_lost_welcome_does_not_make_a_second_session(tmp_path):
     async with connected(tmp_path) as rig:

@@ -116,7 +116,7 @@ class Dialer(Generic[_M]):
 
     async def flush(self) -> None:
         """Wait until the scheduler has everything sent so far, or the session ends."""
-        self._stream.signal(Beat())
+        self._stream.beat()
         await self._until(lambda: not self._stream.backlog)
 
     def restart(self, reason: str) -> None:
@@ -159,13 +159,16 @@ class Dialer(Generic[_M]):
         while (link := self._stream.link) is not None and quiet < _QUIET_TICKS:
             assert self.welcome is not None
             link.heard = False
+            stream = self._stream
+            acked, waiting = stream.acked, stream.backlog
             self._link_lost.clear()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(self.welcome.lease / _TICKS_PER_LEASE):
                     await self._link_lost.wait()
             quiet = 0 if link.heard else quiet + 1
-            if quiet:
-                self._stream.signal(Beat())
+            # A scheduler that waits for the rest of a frame keeps speaking, even if that is lost.
+            if quiet or (waiting and stream.acked == acked):
+                self._stream.beat()
 
     async def _connect(self) -> None:
         """Return when there is a link that has been heard from, new or old."""
@@ -275,7 +278,7 @@ class Dialer(Generic[_M]):
             self.welcome = welcome
             self._handler.joined(welcome)
         else:
-            self._stream.signal(Beat())  # for whoever is waiting for a flush
+            self._stream.beat()  # for whoever is waiting for a flush
             self._progress.set()
             self._handler.link_changed(True)
 
@@ -283,8 +286,12 @@ class Dialer(Generic[_M]):
         stream = self._stream
         fresh = stream.arrived(number, ack, payloads)
         self._progress.set()
-        if not number and payloads[0] and isinstance(signal := decode_signal(payloads[0]), End):
-            self._end(signal.reason)
+        if not number and payloads[0]:
+            match decode_signal(payloads[0]):
+                case Beat() as beat:
+                    stream.check(beat)
+                case End(reason):
+                    self._end(reason)
         for payload in fresh:
             if stream is not self._stream:
                 return  # an earlier one ended the session

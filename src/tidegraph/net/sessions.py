@@ -89,8 +89,9 @@ class Session(abc.ABC):
 
     def _on_signal(self, payload: Payload) -> None:
         match decode_signal(payload):
-            case Beat():
-                self.stream.acknowledge()
+            case Beat() as beat:
+                self.stream.check(beat)
+                self.stream.beat()
             case End(reason):
                 self.end(f"it left: {reason[:200]}")
             case signal:

@@ -33,7 +33,9 @@ class Open(Record):
 
 
 class Beat(Record):
-    """Answer with an acknowledgement."""
+    """Shows whether the last frames went missing. The scheduler answers one with its own."""
+
+    sent: int
 
 
 class End(Record):
@@ -67,13 +69,13 @@ def send_signal(link: Link, signal: Signal, ack: int = 0) -> None:
 class Stream:
     """One end. Messages may be sent whether or not it has a link."""
 
-    __slots__ = ("_acked", "_owed", "_unacked", "backlog", "link", "received")
+    __slots__ = ("_owed", "_unacked", "acked", "backlog", "link", "received")
 
     def __init__(self) -> None:
         self.link: Link | None = None
         self.received = 0
         self.backlog = 0  # bytes sent and not yet acknowledged
-        self._acked = 0
+        self.acked = 0
         self._unacked: deque[bytes] = deque()
         self._owed = 0  # bytes received and not yet acknowledged
 
@@ -90,24 +92,24 @@ class Stream:
         self.backlog += len(payload)
         if self.link is not None:
             self._owed = 0
-            self.link.write(self._acked + len(self._unacked), self.received, payload)
+            self.link.write(self.acked + len(self._unacked), self.received, payload)
 
     def resume(self, link: Link, ack: int) -> None:
         """Carry on over ``link``, whose other end has everything up to ``ack``."""
         self.arrived(0, ack, [])
         self.link = link
-        for number, payload in enumerate(self._unacked, self._acked + 1):
+        for number, payload in enumerate(self._unacked, self.acked + 1):
             link.write(number, self.received, payload)
 
     def arrived(self, number: int, ack: int, payloads: list[Payload]) -> list[Payload]:
         """Account for frames from ``number`` on, and give those that the stream has not had."""
-        if ack > self._acked:
+        if ack > self.acked:
             unacked = self._unacked
-            if ack > self._acked + len(unacked):
+            if ack > self.acked + len(unacked):
                 raise ProtocolError("acknowledgement of a frame that was never sent")
-            for _ in range(ack - self._acked):
+            for _ in range(ack - self.acked):
                 self.backlog -= len(unacked.popleft())
-            self._acked = ack
+            self.acked = ack
         if not number:
             return []
         if number > self.received + 1:
@@ -124,6 +126,13 @@ class Stream:
         if self.link is not None:
             self._owed = 0
             self.link.write(0, self.received, b"")
+
+    def beat(self) -> None:
+        self.signal(Beat(self.acked + len(self._unacked)))
+
+    def check(self, beat: Beat) -> None:
+        if beat.sent > self.received:
+            raise FramesLost("the end of the stream is missing")
 
     def signal(self, signal: Signal) -> None:
         if self.link is not None:
