@@ -219,6 +219,7 @@ survey of machines and the night were not checked. Every test and scenario that 
 
 **Not explained.** `late-replies` spent about 70 s on its last 150 tasks. Its links stay up to 10 s late
 throughout, so its failures never stop and promise 4 does not apply. But nobody has shown that to be the cause.
+(It was: see [late workers](late-workers.md).)
 
 ## Chaos on 6e3db4d
 

@@ -26,3 +26,27 @@ never existed, holding tasks until its lease ran out.
 
 **The handshake runs inside TLS.** Authenticating first would keep strangers away from the TLS stack.
 But someone in the middle could pass the proofs along and then start TLS as the client.
+
+## A last frame that never arrives
+
+After [one fault test](late-workers.md) had timed out, we looked at how long each of the others takes. One
+that shortens random chunks of the control streams usually took 10 s, but in 150 runs it reached 38, 44, 52
+and 70. All had passed. Their logs showed the time going after the answer, while the graph was not released,
+and ending by chance.
+
+**It was a hang, which further damage happened to cure.** A gap in a stream was noticed only when a later frame
+came, and a client that has sent its last request sends none. Two mechanisms that should have helped did not:
+
+- If part of the frame arrived, the scheduler took the link for slow and spoke each tick. So the client was never
+  quiet, and never sent the `Beat` that would have exposed the gap.
+- If none of it arrived, in either direction, a `Beat` was answered as if all were well.
+
+Workers were safe, since pings are numbered frames. TCP does not lose bytes, so this takes a faulty proxy. But the
+failure is over after one frame, and the client would have waited for ever: that breaks promise 4.
+
+Now a `Beat` says how many frames were sent, and the scheduler answers with its own. The dialer also beats when a
+tick passes with nothing of its backlog acknowledged. `test_a_last_frame_that_is_cut_short_is_sent_again` hung in
+four of its six forms before. The fault test is unchanged, and its longest run of 400 took under 25 s.
+
+The alternative was for the scheduler to speak only while bytes keep coming. That leaves the second case, and
+would have a sender give up on a link that the scheduler has itself paused.
