@@ -63,7 +63,7 @@ Option 2 is simpler, and as good wherever tasks are short. But it throws away a 
 hardly affects when tasks take 20 s, and with half the links late that nearly doubles the time. Option 3
 matched the better of the other two in every row, to within 1%.
 
-On real processes the unchanged test now takes 13 to 27 s, and passed 96 times of 96. `late-replies`, with 58
+On real processes the unchanged test now takes 13 to 26 s, and passed 96 times of 96 on each of 633fa6e and 31c8f57. `late-replies`, with 58
 late links among 800, went from 91.3, 91.4 and 90.2 s to 27.3, 30.7 and 26.9, in turns (2790b12 and 633fa6e). So the
 audit's guess was right. Its rate of messages is as it was, and short of its target: 37,000 to 47,000 a second
 before, and 41,000 to 47,000 after.
