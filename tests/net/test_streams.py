@@ -181,12 +181,30 @@ async def test_a_last_frame_that_is_cut_short_is_sent_again(tmp_path, way, kept)
 
         rig.proxy.tamper = shorten_once
         (rig.dialer if way == "up" else session.stream).send([message])
-        async with asyncio.timeout(30):
-            while not rig.heard.messages:
-                await asyncio.sleep(0.02)
-                rig.server.sessions.reassure()
-        assert rig.heard.messages == [message] and not rig.heard.ends
-        assert rig.heard.links[:2] == [False, True]
+        await recovered(rig, message)
+
+
+@on_loop
+async def test_a_lost_last_frame_is_sent_again_although_the_next_beat_is_cut_short(tmp_path):
+    async with connected(tmp_path, lease=1.5) as rig:
+        message, victims = piece(1, b"last"), [(b"last", 0), (b"Beat", 20)]
+
+        def shorten_in_turn(data):
+            return data[: victims.pop(0)[1]] if victims and victims[0][0] in data else data
+
+        rig.proxy.tamper = shorten_in_turn
+        rig.server.all[0].stream.send([message])
+        await recovered(rig, message)
+
+
+async def recovered(rig, message):
+    """Wait for a new link to bring the message, while the server ticks as a scheduler does."""
+    async with asyncio.timeout(30):
+        while not rig.heard.messages:
+            await asyncio.sleep(0.02)
+            rig.server.sessions.reassure()
+    assert rig.heard.messages == [message] and not rig.heard.ends
+    assert rig.heard.links[:2] == [False, True]
 
 
 @on_loop

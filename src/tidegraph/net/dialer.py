@@ -160,14 +160,15 @@ class Dialer(Generic[_M]):
             assert self.welcome is not None
             link.heard = False
             stream = self._stream
-            acked, waiting = stream.acked, stream.backlog
+            received, acked, waiting = stream.received, stream.acked, stream.backlog
             self._link_lost.clear()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(self.welcome.lease / _TICKS_PER_LEASE):
                     await self._link_lost.wait()
             quiet = 0 if link.heard else quiet + 1
-            # A scheduler that waits for the rest of a frame keeps speaking, even if that is lost.
-            if quiet or (waiting and stream.acked == acked):
+            # Hearing something proves little: a scheduler that waits for the rest of a frame keeps
+            # speaking, even if that rest is lost. Only the stream's own progress does.
+            if stream.received == received or (waiting and stream.acked == acked):
                 self._stream.beat()
 
     async def _connect(self) -> None:
