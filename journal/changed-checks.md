@@ -298,3 +298,13 @@ In another way the new test is the stricter: only it notices a warning that is r
 that was refused it logged no error, and stayed joined until its lease ran out, again and again. A graph
 that had been given to it took 15 s. It now logs the reason, and exits if it has never worked. One that has
 worked before still waits out its lease and tries again. The test of the first case failed before the fix.
+
+## The time at which a scheduler came back
+
+On a cluster of one's own, the checker is told the faults by hand. For the run of 31c8f57 on six machines it failed
+promise 5: twelve graphs were "accepted during a scheduler_kill". All had the new scheduler's epoch. I had entered as the
+outage's end the moment when the command that started it returned, 39.70 s after the cut. Its own log has it listening at
+39.48 s, and the first graph was accepted at 39.55 s. The checker allows less than that difference.
+
+The end was corrected to the logged time and the same record was judged again, and passed. The checker and the run were
+not changed or repeated.

@@ -76,6 +76,10 @@ Not built:
 - **Running its tasks elsewhere as well.** This would remove the one wait that is left. But it repeats
   side effects without a death, which a delay shorter than the lease is promised not to do.
 
+On 100 real machines with 800 workers, a tenth of the machines began to send everything 2 s late, 20 s into a stencil
+of 600,000 tasks. It ended right in 51 s, with nobody given up and nothing rerun (df89011, one run). The old code was not
+run beside it.
+
 ## How it works
 
 A late worker stays among those *accepting*. It is only left out of the two lists from which workers

@@ -48,5 +48,9 @@ Now a `Beat` says how many frames were sent, and the scheduler answers with its 
 tick passes with nothing of its backlog acknowledged. `test_a_last_frame_that_is_cut_short_is_sent_again` hung in
 four of its six forms before. The fault test is unchanged, and its longest run of 400 took under 25 s.
 
+That fix was incomplete. The independent audit lost the scheduler's last frame and then shortened the client's next
+`Beat`. The scheduler spoke each tick, and the client, with no backlog, never beat again. I had kept "heard
+something" as a sign of health, which was the original mistake. Since df89011 only a numbered frame counts.
+
 The alternative was for the scheduler to speak only while bytes keep coming. That leaves the second case, and
 would have a sender give up on a link that the scheduler has itself paused.
