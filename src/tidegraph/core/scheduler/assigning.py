@@ -40,6 +40,7 @@ class Filling:
         self.ahead = 0
         self.micros = 0
         self.unready_edges = 0
+        self.full = False  # the worker has no room for another ready task
         self.put_off = False  # a repair was; new roots would only be more to lose
         self.careful = bool(g.damaged or g.spreading or g.imports or s.silent)
 
@@ -85,8 +86,12 @@ class Filling:
                 else:
                     g.tips[me] = follower
             if task < 0:
-                if not sibling and (taken >= limit or not (room or count - ahead < empty_slots)):
-                    break
+                if not sibling:
+                    if not (room or count - ahead < empty_slots):
+                        self.full = True
+                        break
+                    if taken >= limit:
+                        break
                 if heap is None:
                     if g.next_root >= roots_end:
                         break
@@ -326,17 +331,21 @@ def _take_oversized(filling: Filling) -> int:
 
 def _gather(filling: Filling, limit: int) -> None:
     """Take quick tasks from everyone's queue: see ``SchedulerState.gathers``."""
-    g = filling.g
+    g, spooled = filling.g, filling.g.spooled
+    if filling.full or limit <= 0:
+        return  # there is a queue for each worker, so even looking at them all is costly
     filling.s.counters["fills from every queue"] += 1
     # The lowest task is never put off for another, so starting with it always gets somewhere.
-    for worker, heap in sorted(g.local.items(), key=lambda queue: queue[1][0]):
-        if limit <= 0 or filling.spent:
+    heads = [(heap[0], worker) for worker, heap in g.local.items() if heap[0] < spooled]
+    for _, worker in sorted(heads):
+        if limit <= 0 or filling.spent or filling.full:
             return
+        heap = g.local[worker]
         filling.put_off, before = False, len(heap)
         limit -= filling.take(heap, 0, limit)
         if not heap:
             del g.local[worker]
-        elif heap[0] < g.spooled and not (filling.put_off and len(heap) < before):
+        elif heap[0] < spooled and not (filling.put_off and len(heap) < before):
             return  # it has no more room, or what is left must wait
 
 
