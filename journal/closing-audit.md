@@ -316,3 +316,53 @@ the switchboard's figures from one machine.
 | One night's scheduler took 10.5 GB | 10,514 MiB, which is 11.0 GB | Corrected |
 | A night's tail comes of checkpoints that have aged out | The journal calls that untested | Said |
 | The survey timed round trips | It timed connecting | Corrected |
+
+## The fifth audit
+
+Another reviewer, who had written none of it, checked [late workers](late-workers.md) and the
+[counted `Beat`](streams.md#a-last-frame-that-never-arrives) on 31c8f57. The machine was shared, at a load of 25 to 70.
+**Chaos passed at its first try**, on seed 50519, with 694 faults.
+
+**One bug, since mended.** If a client's last frame from the scheduler was lost, and its next `Beat` was cut short,
+it waited for ever, which breaks promise 4. It was found by reading, and shown on real processes: no answer in 75 s,
+against 2.4 s on df89011. Neither chaos nor the load below hit it. The reviewer proposed that change, and so is not
+independent of it.
+
+### Late and damaged links
+
+Twelve clients and six workers each had a proxy. For 25 to 45 s at a time, links were up to 10 s late, or dropped and
+shortened chunks, or both, and workers were killed. Then the faults stopped, and no client began another graph until every
+call had ended and every graph was released. Large graphs had 100,000 tasks. The driver is not kept.
+
+| Commit | Faults | Chunks damaged | Calms | Large graphs | Answers | Later reads | Small answers | Last call's end after the faults, s |
+|---|---|---|---|---|---|---|---|---|
+| 31c8f57 | 517 | 1,191 | 12 | 60 | 48 | 24 | 4,608 | 5.2 |
+| df89011 | 474 | 1,293 | 11 | 62 | 48 | 24 | 3,950 | 6.4 |
+| df89011, with TLS and the switchboard | 477 | 919 | 11 | 50 | 37 | 11 | 3,869 | 8.4 |
+
+| Promise | What the records show |
+|---|---|
+| 1 | No answer, later read or last write was wrong. Every planted failure that ran was named |
+| 2 | The only other errors of tasks were for 5 persisted values that had really changed, and 11 `at_most_once` tasks around a kill |
+| 3 | All 153 logs replayed, no stale report changed a decision, and no worker kept a value |
+| 4 | In every calm, all calls ended and all graphs were released. During faults, prompt workers were seen idle beside ready tasks for up to 3 s, and late ones for longer, as intended |
+| 5 | The scheduler never failed. Clients on bad links were refused within 4.1 s, and eight graphs were lost with a connection that stayed broken for a lease. The guarantees **now say** so |
+| Writes | Of 20,700 in graphs without random tasks, four were repeated, each around its worker's death. None of 4,673 `at_most_once` tasks started twice |
+
+A scheduler frozen for 25 s drew five writes from each dialer, and a client held the GIL for 22 s during an upload.
+Neither closed a connection, with or without TLS. Two things cost time but break no promise:
+
+- With TLS, one shortened record cost a worker its lease. The scheduler waits for the rest, and the worker hears pings,
+  so it does not dial again. The right answer took 17 s.
+- A damaged handshake can take 10 s to time out. Two submissions were so refused 6.5 s after the faults had stopped.
+
+### The tests and the documents
+
+No existing fault test changed. The tests of the last frame fail when any of the fix's three parts is removed, and
+the one added with df89011 fails without it. The test of passing over fails if a late worker is used, or never
+forgiven. The test of a death with reports under way does not assert that its victim had finished a task, but in
+five runs of six it had started another.
+
+The tables and the counts of runs in both journals match their outputs, and the review's four cases gave the same
+times again. Three sentences were corrected: not all 13,769 workloads had lags, "about 2 tasks" was 2 to 16, and
+workers were not wholly "safe". The timings of `late-replies` have no file, and the runs on real machines were not checked.

@@ -61,7 +61,7 @@ whose links turn late as the graph is submitted. These are medians of five graph
 
 Option 2 is simpler, and as good wherever tasks are short. But it throws away a slot that a 2 s delay
 hardly affects when tasks take 20 s, and with half the links late that nearly doubles the time. Option 3
-matched the better of the other two in every row, to within 1%.
+was at least as fast as the better of the other two in every row.
 
 On real processes the unchanged test now takes 13 to 26 s, and passed 96 times of 96 on each of 633fa6e and 31c8f57. `late-replies`, with 58
 late links among 800, went from 91.3, 91.4 and 90.2 s to 27.3, 30.7 and 26.9, in turns (2790b12 and 633fa6e). So the
@@ -102,11 +102,11 @@ All my trials had a prompt majority and one kind of task. An independent review 
 | A stencil beside another user's oversized tasks | 150 | **201** | 1.8 | Those count only if they fit no prompt worker |
 
 The median bounds the harm of any wrong guess at half the slots. It also covers an overloaded scheduler,
-to which everyone looks late. Then 13,769 of the simulator's random workloads ran with lasting or flapping
-lags, and every graph ended.
+to which everyone looks late. Then 13,769 of the simulator's random workloads ran, about 10,000 of them with
+lasting or flapping lags, and every graph ended.
 
-The review also found that **the fix weakens the test that prompted it.** Its late workers now run about
-2 tasks, not 23 to 45, so the one that is killed has no report under way. That test is unchanged, and
+The review also found that **the fix weakens the test that prompted it.** On 633fa6e its late workers ran
+2 to 16 tasks, mostly 2, instead of 23 to 45, so the one that is killed has no report under way. That test is unchanged, and
 `test_a_worker_dies_while_its_reports_are_still_on_their_way` was added to keep the race. Likewise
 `late-replies` now drops 2,700 to 6,200 stale `Finished` reports a run, not 53,000 to 65,000.
 

@@ -41,7 +41,8 @@ came, and a client that has sent its last request sends none. Two mechanisms tha
   quiet, and never sent the `Beat` that would have exposed the gap.
 - If none of it arrived, in either direction, a `Beat` was answered as if all were well.
 
-Workers were safe, since pings are numbered frames. TCP does not lose bytes, so this takes a faulty proxy. But the
+Workers could not hang, since pings are numbered frames, although with TLS a shortened record
+[can cost one its lease](closing-audit.md#the-fifth-audit). TCP does not lose bytes, so this takes a faulty proxy. But the
 failure is over after one frame, and the client would have waited for ever: that breaks promise 4.
 
 Now a `Beat` says how many frames were sent, and the scheduler answers with its own. The dialer also beats when a
