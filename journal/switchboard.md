@@ -90,3 +90,13 @@ Each is one run. On real machines the 60 clients then took 103 s against 184 and
 of machines, which ran the stencil a quarter faster, so only part of the gain is the change's.
 It has a cost: on 128 slots, [the audit](closing-audit.md#the-fourth-audit) found one graph of quick and then slow
 tasks a fifth slower than before, in two runs.
+
+**It also halved the scheduler's batched rate, and we did not notice.** `messages` was not run again after this change,
+and the old figure went on being quoted. When it was run for another reason, it gave 55,000 to 68,000 tasks a second, against
+a target of 100,000, and the core took 12 µs a task instead of 3. The profile was nearly all in `_gather`. For each of 31,000
+messages it sorted 800 queues, although roots had already filled the worker, and it tried every queue whose head had
+no recipe yet. How many those are depends on the upload's pace, so one local run in eight looked fine.
+
+Since d0ee03c a full worker skips all that. In turns with 2790b12 it gave 124,000, 160,000 and 118,000 against 58,000,
+68,000 and 60,000. The scheduler's instructions were identical in 1,500 seeds of the simulator. The lesson: after a change
+to dispatch, run every benchmark whose figure is quoted, and not only those that the change was for.
