@@ -95,7 +95,7 @@ tasks a fifth slower than before, in two runs.
 and the old figure went on being quoted. When it was run for another reason, it gave 55,000 to 68,000 tasks a second, against
 a target of 100,000, and the core took 12 µs a task instead of 3. The profile was nearly all in `_gather`. For each of 31,000
 messages it sorted 800 queues, although roots had already filled the worker, and it tried every queue whose head had
-no recipe yet. How many those are depends on the upload's pace, so one local run in eight looked fine.
+no recipe yet. How many those are depends on the upload's pace, so one local run in seven looked fine.
 
 Since d0ee03c a full worker skips all that. In turns with 2790b12 it gave 124,000, 160,000 and 118,000 against 58,000,
 68,000 and 60,000. The scheduler's instructions were identical in 1,500 seeds of the simulator. The lesson: after a change
