@@ -326,7 +326,9 @@ Another reviewer, who had written none of it, checked [late workers](late-worker
 **One bug, since mended.** If a client's last frame from the scheduler was lost, and its next `Beat` was cut short,
 it waited for ever, which breaks promise 4. It was found by reading, and shown on real processes: no answer in 75 s,
 against 2.4 s on df89011. Neither chaos nor the load below hit it. The reviewer proposed that change, and so is not
-independent of it.
+independent of it. Chaos was then run once on df89011, through the switchboard, and passed: seed 52361, with 716 faults.
+To make room for it, seed 51287 on 31c8f57 was stopped after 10 minutes. The checker objected only that its history
+stops early. This audit covers no code later than df89011.
 
 ### Late and damaged links
 
