@@ -308,3 +308,13 @@ outage's end the moment when the command that started it returned, 39.70 s after
 
 The end was corrected to the logged time and the same record was judged again, and passed. The checker and the run were
 not changed or repeated.
+
+**A reviewer who had not made the correction found it right,** and got both verdicts again. The outage is to be given
+"for exactly the time that it was down", and that line is logged just after the port opens. The scheduler's clock had been
+moved and put back, but 596 submissions after the restart show it within 3 ms of the clients'. Nothing was accepted
+between the cut and the logged time, and the same 149 refusals are judged. The earlier end also starts promise 4's 60 s sooner.
+
+**The worst recovery fell from 38.7 to 28.6 s, which is no gain.** That figure counts only graphs submitted before a
+fault's end. One was submitted 0.07 s after the logged time, and took 38.9 s among 24 graphs on six slots. It dropped
+out of the figure, though promise 4 still judges it. The 28.6 s is only a lower bound: it is the whole calm before the
+scheduler's machine vanished, and that graph was still finishing tasks when it was lost. So the documents now give 39 s.
