@@ -368,3 +368,27 @@ five runs of six it had started another.
 The tables and the counts of runs in both journals match their outputs, and the review's four cases gave the same
 times again. Three sentences were corrected: not all 13,769 workloads had lags, "about 2 tasks" was 2 to 16, and
 workers were not wholly "safe". The timings of `late-replies` have no file, and the runs on real machines were not checked.
+
+## After the last fix: d0ee03c
+
+Checked by a reviewer who had not written it. No bug was found, and no test changed. Chaos was run once, and passed: seed 60613,
+with 673 faults. Its cluster is too small to be sure of reaching the changed code. So graphs of 100,000 instant tasks also ran with TLS, while
+workers were killed, drained and frozen, and the scheduler was frozen and restarted. Each run's last fault killed two workers
+and froze a third for good. The driver is not kept.
+
+| Slots | Large graphs at once | Faults | Large graphs | Answers | Fills from every queue | Last open call's end after the faults, s |
+|---|---|---|---|---|---|---|
+| 160 | 3 | 35 | 96 | 81 | 34,217 | 17 |
+| 6 | 9 | 21 | 113 | 94 | 20,099 | 29 |
+| 160, loaded for long afterwards | 3 | 17 | 75 | 56 | 23,508 | 18 |
+
+| Promise | What the records show |
+|---|---|
+| 1 | No answer, later read or last write was wrong. Every planted failure that ran was named |
+| 2 | The only other errors of tasks were for 10 persisted values that had really changed, and 5 `at_most_once` tasks around a kill |
+| 3 | All 158 logs replayed, no stale report changed a decision, and no worker kept a value |
+| 4 | Every call ended. From 60 s after the third run's faults, for 75 s, `status` never showed a worker without work beside ready tasks. During faults it did, for up to 2.6 s |
+| 5 | No small graph was accepted while the scheduler was down, and they were refused within 4.1 s. Only restarts lost graphs |
+| The fix changes no decision | The core from before it replayed all 112,084 of the schedulers' steps with the same instructions. It looked through every queue 135,249 times, against 77,824 |
+
+The same reviewer checked [the corrected time of an outage](changed-checks.md#the-time-at-which-a-scheduler-came-back).
