@@ -4,14 +4,17 @@ PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
 # Tests start clusters of their own, so each test process is given about two cores.
-JOBS ?= $(shell $(PYTHON) -c 'import os; print(min(12, max(2, os.cpu_count() // 2)))')
-CORES ?= $(shell $(PYTHON) -c 'import os; print(os.cpu_count())')
+JOBS ?= $(shell $(PYTHON) -c 'import os; print(min(12, max(2, len(os.sched_getaffinity(0)) // 2)))')
+CORES ?= $(shell $(PYTHON) -c 'import os; print(len(os.sched_getaffinity(0)))')
 TRANSITIONS ?= 1000000000
+EXAMPLES ?= 100
+SEED ?= 0
+MODELS ?= medium small
 
-.PHONY: help demo test lint format test-slow test-dask soak mutants scenarios chaos bench docs smoke clean
+.PHONY: help demo test lint format test-slow test-dask fuzz soak model-check mutants scenarios chaos bench docs smoke clean
 
 help: ## List these targets
-	@grep -E '^[a-z-]+:.*## ' Makefile | sed -E 's/:.*## /\t/' | expand -t 12
+	@grep -E '^[a-z-]+:.*## ' Makefile | sed -E 's/:.*## /\t/' | expand -t 13
 
 demo: $(VENV)/.demo ## Compute a climatology on a local cluster, and kill a worker midway
 	$(BIN)/python examples/demo.py
@@ -30,19 +33,26 @@ format: $(VENV)/.dev ## Fix what ruff can fix
 	$(BIN)/ruff format .
 
 test-slow: $(VENV)/.dev ## The tests that `make test` leaves out
-	$(BIN)/pytest -n $$(( ($(JOBS) + 2) / 3 )) -m slow --timeout 900 $(ARGS)
+	$(BIN)/pytest -n $$(( (2 * $(JOBS) + 2) / 3 )) --dist worksteal -m slow --timeout 900 $(ARGS)
 
-test-dask: $(VENV)/.dev ## Run Dask's own array and bag tests on Tidegraph (ARGS=--quick for a part)
+test-dask: $(VENV)/.dev ## Run Dask's own array, bag and dataframe tests (ARGS=--quick for a part)
 	$(BIN)/python -m tests.compat.dask_suites $(ARGS)
+
+fuzz: $(VENV)/.dev ## Compare generated programs with their serial runs (SEED= and EXAMPLES= for others)
+	FUZZ_EXAMPLES=$(EXAMPLES) FUZZ_SEED=$(SEED) $(BIN)/pytest -n $(JOBS) --timeout $$(( 600 + $(EXAMPLES) )) tests/fuzz $(ARGS)
 
 soak: $(VENV)/.demo ## Simulate TRANSITIONS transitions of the production cores under faults
 	$(BIN)/tidegraph simulate --transitions $(TRANSITIONS) --jobs $(CORES) $(ARGS)
 
-mutants: $(VENV)/.demo ## Seed bugs into the cores, and show that the simulator catches each
+model-check: $(VENV)/.dev ## Explore every order of events in small clusters (MODELS=large for more)
+	$(BIN)/python -m tidegraph.sim.explore --jobs $(CORES) $(MODELS)
+
+mutants: $(VENV)/.dev ## Seed bugs into the cores and the drivers, and show that each is caught
 	$(BIN)/python tests/mutants/hunt.py --jobs $(CORES) $(ARGS)
+	$(BIN)/python tests/mutants/hunt_drivers.py --jobs $(CORES) $(DRIVER_ARGS)
 
 scenarios: $(VENV)/.demo ## Rewrite the transcripts in scenarios/, to be reviewed as a diff
-	$(BIN)/python -m tidegraph.sim.scenario --rewrite scenarios/*.txt
+	$(BIN)/python -m tidegraph.sim.scenario.script --rewrite scenarios/*.txt
 
 chaos: $(VENV)/.dev ## Run clients against real processes under faults, and check the history
 	$(BIN)/python -m chaos run $(ARGS)

@@ -11,15 +11,27 @@ _MODULES = {
     "scale": ["efficiency", "busy", "growth", "stalls"],
     "scheduler_alone": ["messages", "uploads", "detection"],
     "faults": ["faults", "late-loss", "last-worker"],
+    "recovery": ["waves", "steady-deaths"],
+    "placement": ["scheduler-cost", "reduction-bytes"],
     "storm": ["storm"],
     "bad_links": ["bad-links"],
     "late_replies": ["late-replies"],
     "sharing": ["latency", "fairness"],
+    "switching": ["switching"],
     "night": ["night"],
+    "restart": ["restart"],
     "watching": ["watching"],
+    "job_pages": ["job-pages", "job-costs", "job-progress"],
     "data": ["data", "streaming"],
     "fleet": ["fleet", "fleet-crowd", "fleet-storm"],
+    "fleet_arrays": ["fleet-arrays", "fleet-wide"],
+    "fleet_night": ["fleet-night"],
+    "fleet_machine": ["fleet-machine", "fleet-dask"],
+    "fleet_exchanges": ["fleet-usage"],
+    "arrays": ["arrays", "large-graph"],
+    "real_night": ["real-night"],
     "spreading": ["spread"],
+    "futures": ["futures"],
 }
 _HOMES = {command: module for module, commands in _MODULES.items() for command in commands}
 
@@ -44,7 +56,7 @@ def main() -> None:
     # Every engine's workers import the tasks from this checkout.
     paths = [str(Path(__file__).parents[1]), os.environ.get("PYTHONPATH", "")]
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
-    for library in ("OMP", "OPENBLAS", "MKL"):
+    for library in ("OMP", "OPENBLAS", "MKL", "NUMBA"):
         os.environ[f"{library}_NUM_THREADS"] = "1"
 
 

@@ -3,6 +3,7 @@
 It submits nothing while the run's folder has a ``hold`` file, and exits when its input closes.
 """
 
+import importlib
 import itertools
 import os
 import sys
@@ -11,8 +12,9 @@ import time
 import traceback
 from pathlib import Path
 from random import Random
+from types import ModuleType
 
-from chaos import history, tasks, workloads
+from chaos import heavy, history, large, scripts, tasks, workloads
 from chaos.history import Accepted, Answered, Raised, Submitted
 from tidegraph import Client, SchedulerUnavailable
 
@@ -22,13 +24,22 @@ _BUSY_THREADS = 6
 _OCCASIONAL_THREADS = 4
 
 
-def connect(cluster_file: Path) -> Client:
-    return Client(cluster_file, modules=[Path(__file__).parent], progress=False)
+def connect(cluster_file: Path, default: bool = False) -> Client:
+    return Client(cluster_file, modules=[Path(__file__).parent], progress=False, default=default)
+
+
+def _source(name: str) -> ModuleType:
+    """The module with this client's workloads. Only some clients need pandas and xarray."""
+    if name.startswith(history.ANALYSIS_CLIENT):
+        return importlib.import_module("chaos.analyses")
+    own = {history.LARGE_CLIENT: large, history.SCRIPT_CLIENT: scripts, history.HEAVY_CLIENT: heavy}
+    return own.get(name.rpartition("-")[0], workloads)
 
 
 def attempt(client: Client, name: str, job: str, kind: str, seed: int, path: Path) -> bool:
     """Run one workload. False if it was refused."""
-    workload = workloads.build(kind, seed, workloads.Effects(str(path), job))
+    build = workloads.build if kind in workloads.KINDS else _source(name).build
+    workload = build(kind, seed, workloads.Effects(str(path), job))
     history.append(path, Submitted(time.time(), job, name, kind, seed, **workload.claims))
     try:
         answer = workload.run(
@@ -52,7 +63,7 @@ def _keep_submitting(
     client: Client, name: str, lane: str, folder: Path, kinds: list[str], pause: float
 ) -> None:
     rng = Random(lane)
-    weights = [workloads.KINDS[kind][0] for kind in kinds]
+    weights = [(workloads.KINDS | _source(name).KINDS)[kind][0] for kind in kinds]
     try:
         for number in itertools.count():
             time.sleep(pause * rng.random())
@@ -67,9 +78,14 @@ def _keep_submitting(
 
 
 def main(cluster_file: str, folder: str, name: str, seed: str, writers: str) -> None:
-    kinds = [kind for kind in workloads.KINDS if int(writers) or kind not in workloads.WRITERS]
-    client = connect(Path(cluster_file))
+    source = _source(name)
+    kinds = [kind for kind in source.KINDS if int(writers) or kind not in source.WRITERS]
+    builds_exchanges = name.startswith((history.ANALYSIS_CLIENT, history.HEAVY_CLIENT))
+    client = connect(Path(cluster_file), default=builds_exchanges)
+    scripts.CLUSTER_FILE = Path(cluster_file)
     lanes = [(kinds, 0.0)] * _BUSY_THREADS + [(["tiny"], 16.0)] * _OCCASIONAL_THREADS
+    if source not in (workloads, scripts):
+        lanes = [(kinds, 0.0)]  # building one keeps the process busy, and netCDF allows no threads
     for number, lane in enumerate(lanes):
         arguments = client, name, f"{seed}.{name}.{number}", Path(folder), *lane
         threading.Thread(target=_keep_submitting, args=arguments, daemon=True).start()

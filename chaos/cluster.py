@@ -17,6 +17,7 @@ from pathlib import Path
 from chaos import history
 from chaos.history import Event, Exited
 from chaos.links import Link
+from chaos.neighbours import MEMORY_LIMIT
 from chaos.processes import Process
 
 LEASE = 15.0  # the default, which the scheduler is left to choose
@@ -39,9 +40,11 @@ class Cluster:
         self.folder = folder
         self.file = given or folder / "cluster.json"
         self.owned = given is None
+        self.storage: Path | None = None  # for checkpoints
         self.scheduler: Process | None = None
         self.workers: list[Member] = []
         self.clients: list[Member] = []
+        self.neighbours: list[Member] = []  # no fault is aimed at these
         self._seed = seed
         self._writers = writers
         self._numbers = itertools.count(1)
@@ -53,22 +56,27 @@ class Cluster:
     def record(self, event: Event) -> None:
         history.append(self.folder / history.FILE, event)
 
-    async def start_scheduler(self) -> None:
-        """Return once it has written the cluster file."""
-        if not self._port:
+    async def start_scheduler(self, standby: bool = False) -> None:
+        """Return once it has written the cluster file. A standby has a port of its own."""
+        if standby or not self._port:
             self._reserved = _reserve_port()
             self._port = self._reserved.getsockname()[1]
         before = self.file.read_bytes() if self.file.exists() else b""
         self.scheduler = process = Process(
-            *(self.folder, "scheduler", "tidegraph", "scheduler", "--cluster-file", self.file),
+            *(self.folder, "scheduler", "chaos.power", "scheduler", "--cluster-file", self.file),
             *("--listen", f"{_REAL}:{self._port}", "--log-dir", self.folder / "logs"),
             *("--log-limit", _LOG_LIMIT),
+            *(("--checkpoint-dir", self.storage) if self.storage else ()),
+            *["--standby"] * standby,
         )
         self._watch(Member(process, None))
         while not self.file.exists() or self.file.read_bytes() == before:
             if not process.alive:
                 raise RuntimeError(f"the scheduler did not start; see {self.folder}/messages")
             await asyncio.sleep(0.01)
+        for member in self.workers + self.clients:  # as a name that follows the scheduler would
+            if member.control:
+                member.control.target = _REAL, self._port
 
     async def add_worker(self, port: int = 0) -> None:
         """Start one, if possible at a dead one's ``port``."""
@@ -76,21 +84,34 @@ class Cluster:
         name, listener = f"worker-{number}", _reserve_port(port)
         port = listener.getsockname()[1]
         peers = await Link(listener, (_REAL, port)).open()
-        control, file = await self._route(name)
+        control, file = await self._route(name, self.folder / "cluster.json.private/worker.json")
         process = Process(
             *(self.folder, name, "tidegraph", "worker", "--cluster-file", file),
             *("--listen", f"{_REAL}:{port}", "--advertise", _ADVERTISED, "--machine", name),
-            *("--slots", (1, 1, 2, 4)[number % 4], "--memory-limit", "1GB"),
+            *("--slots", (1, 1, 2, 4)[number % 4], "--memory-limit", MEMORY_LIMIT),
+            *(("--resources", "GPU=1") if number % 4 else ()),
+            *("--hide", self.folder / "files"),
             *("--log-dir", self.folder / "logs", "--log-limit", _LOG_LIMIT),
         )
         self.workers.append(self._watch(Member(process, control, peers)))
 
-    async def add_client(self) -> None:
-        name = f"client-{next(self._numbers)}"
-        control, file = await self._route(name) if self.owned else (None, self.file)
+    async def add_client(self, kind: str = "client") -> None:
+        name = f"{kind}-{next(self._numbers)}"
+        control, file = await self._route(name, self.file) if self.owned else (None, self.file)
         arguments = file, self.folder, name, self._seed, int(self._writers)
         process = Process(self.folder, name, "chaos.analyst", *arguments)
         self.clients.append(self._watch(Member(process, control)))
+
+    async def add_neighbours(self, users: list[str]) -> None:
+        for user in users:
+            adding = Process(self.folder, "users", "tidegraph", "user", "add", user)
+            await asyncio.to_thread(adding.popen.wait)
+            adding.hang_up()
+        await asyncio.sleep(2)  # for the scheduler to read its list of users
+        for user in users:
+            arguments = self.folder / f"{user}.json", self.folder, user
+            process = Process(self.folder, user, "chaos.neighbours", *arguments)
+            self.neighbours.append(self._watch(Member(process, None)))
 
     async def ended(self, member: Member) -> None:
         if watcher := self._watchers.get(member.process):
@@ -100,9 +121,9 @@ class Cluster:
         for process in list(self._watchers):
             process.destroy()
 
-    async def _route(self, name: str) -> tuple[Link, Path]:
+    async def _route(self, name: str, original: Path) -> tuple[Link, Path]:
         link = await Link(socket.create_server((_REAL, 0)), (_REAL, self._port)).open()
-        content = json.loads(self.file.read_text()) | {"address": f"{_REAL}:{link.port}"}
+        content = json.loads(original.read_text()) | {"address": f"{_REAL}:{link.port}"}
         file = self.folder / "files" / f"{name}.json"
         file.touch(0o600)
         file.write_text(json.dumps(content))
@@ -123,7 +144,7 @@ class Cluster:
         for link in filter(None, (member.control, member.peers)):
             link.heal()
             link.refuse()
-        for members in (self.workers, self.clients):
+        for members in (self.workers, self.clients, self.neighbours):
             if member in members:
                 members.remove(member)
         del self._watchers[process]

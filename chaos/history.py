@@ -11,6 +11,10 @@ from typing import Any, TypeVar
 import msgspec
 
 FILE = "history.jsonl"
+LARGE_CLIENT = "large-client"  # begins the name of an analyst who submits only large graphs
+ANALYSIS_CLIENT = "analysis-client"  # and of one who uses Dask's collections and writers
+SCRIPT_CLIENT = "script-client"  # futures, resources and detached jobs
+HEAVY_CLIENT = "heavy-client"  # graphs and exchanges that hold a great deal
 
 
 class Event(msgspec.Struct, tag=True, tag_field="event", omit_defaults=True):
@@ -21,10 +25,11 @@ class Began(Event):
     seed: int
     lease: float
     owned: bool  # the cluster was started for this run, so every fault and process is known
+    neighbours: list[str] = []  # the analysts who are there to misbehave
 
 
 class Submitted(Event):
-    """Written just before the call. ``workloads.build(kind, seed)`` gives the graph again."""
+    """Written just before the call. ``build`` in ``workloads`` or ``large`` remakes the graph."""
 
     job: str
     client: str
@@ -39,6 +44,9 @@ class Submitted(Event):
     writers: int = 0  # how many tasks write to the history
     once: bool = False  # whether those are marked ``at_most_once``
     cancels: bool = False
+    commits: bool = False  # it writes files, and its last step cannot be repeated
+    whole: bool = False  # once it has been accepted, it submits nothing that may be refused
+    stable: bool = False  # its random values go to the client, so no fault can change them
 
 
 class Accepted(Event):
@@ -69,6 +77,36 @@ class Wrote(Event):
     worker: int  # a pid
 
 
+class UsedGpu(Event):
+    """A task that asked for its worker's one GPU has started, and says what it found."""
+
+    job: str
+    worker: int  # a pid
+    present: bool
+    free: bool
+
+
+class Outage(Event):
+    """How the scheduler is about to end."""
+
+    how: str
+
+
+class Misbehaved(Event):
+    """The hostile or the careless analyst did something, and saw it through."""
+
+    user: str
+    act: str
+    harms: list[str]  # what came of it that should not have
+
+
+class Excused(Event):
+    """The hostile analyst gave up, because ``status`` said that tasks are not confined."""
+
+    user: str
+    why: str
+
+
 class Fault(Event):
     until: float  # when it was undone; the same as ``time`` if it was instant or is for good
     kind: str
@@ -92,6 +130,13 @@ class Sample(Event):
     ready: int  # tasks that have their inputs and no worker
 
 
+class Counted(Event):
+    """The cluster's counters, which show what a run has exercised."""
+
+    origin: int
+    counters: dict[str, int]
+
+
 class Backlog(Event):
     """Until ``until``, a graph had more unfinished tasks without inputs than there were slots."""
 
@@ -102,7 +147,7 @@ class Backlog(Event):
 class Finished(Event):
     """What the cluster still held after every client had gone."""
 
-    epoch: int
+    origin: int
     workers: list[int]  # the scheduler's numbers
     leftovers: list[str]
 
@@ -114,9 +159,14 @@ AnyEvent = (
     | Answered
     | Raised
     | Wrote
+    | UsedGpu
+    | Outage
+    | Misbehaved
+    | Excused
     | Fault
     | Exited
     | Sample
+    | Counted
     | Backlog
     | Finished
 )

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import math
 import socket
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 
 _CHUNK = 1 << 18
@@ -18,6 +20,11 @@ class Way:
     delay: float = 0.0
     stalled: bool = False  # as when packets are lost: nothing arrives, and nobody is told
     corrupting: bool = False
+    allowance: float = math.inf  # bytes that may yet pass; the rest wait, as in a stall
+    tamper: Callable[[bytes], bytes | None] = bytes  # None cuts the connection
+
+    def heal(self) -> None:
+        vars(self).update(vars(Way()))
 
 
 class Link:
@@ -28,7 +35,7 @@ class Link:
         self.out, self.back = Way(), Way()  # from the end that dialed, and to it
         self.resetting = False
         self._listener = listener
-        self._target = target
+        self.target = target
         self._connections: set[asyncio.Task[None]] = set()
 
     async def open(self) -> "Link":
@@ -43,7 +50,7 @@ class Link:
     def heal(self) -> None:
         self.resetting = False
         for way in (self.out, self.back):
-            way.delay, way.stalled, way.corrupting = 0.0, False, False
+            way.heal()
 
     def refuse(self) -> None:
         """Stop listening. What is in flight still arrives."""
@@ -60,19 +67,26 @@ class Link:
 
     async def _connect(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with contextlib.suppress(OSError):
-            far_reader, far_writer = await asyncio.open_connection(*self._target, limit=_CHUNK)
+            far_reader, far_writer = await asyncio.open_connection(*self.target, limit=_CHUNK)
             with contextlib.closing(far_writer):
                 await asyncio.gather(
-                    _carry(reader, far_writer, self.out), _carry(far_reader, writer, self.back)
+                    carry(reader, far_writer, self.out), carry(far_reader, writer, self.back)
                 )
 
 
-async def _carry(source: asyncio.StreamReader, sink: asyncio.StreamWriter, way: Way) -> None:
-    flight: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(_WINDOW)
+async def carry(
+    source: asyncio.StreamReader,
+    sink: asyncio.StreamWriter,
+    way: Way,
+    chunk: int = _CHUNK,
+    window: int = _WINDOW,
+) -> None:
+    """Pass bytes on until either end closes. A ``window`` of 0 never holds the sender up."""
+    flight: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(window)
 
     async def take() -> None:
         with contextlib.suppress(OSError):
-            while data := await source.read(_CHUNK):
+            while data := await source.read(chunk):
                 await flight.put((time.monotonic(), data))
         await flight.put((time.monotonic(), b""))
 
@@ -80,14 +94,17 @@ async def _carry(source: asyncio.StreamReader, sink: asyncio.StreamWriter, way: 
     try:
         while True:
             sent, data = await flight.get()
-            while way.stalled or time.monotonic() < sent + way.delay:
-                await asyncio.sleep(0.02)
+            while way.stalled or way.allowance <= 0 or time.monotonic() < sent + way.delay:
+                await asyncio.sleep(0.01)
             if not data or sink.is_closing():
                 return
             if way.corrupting and len(data) >= _LARGE:
                 middle = len(data) // 2
                 data = data[:middle] + bytes([data[middle] ^ 0x10]) + data[middle + 1 :]
-            sink.write(data)
+            if (passed := way.tamper(data)) is None:
+                return
+            way.allowance -= len(data)
+            sink.write(passed)
             await sink.drain()
     except OSError:
         pass

@@ -5,16 +5,19 @@ The seed fixes their kinds, order and lengths. Which worker is free to be hit de
 
 import asyncio
 import contextlib
+import glob
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from functools import partial
+from pathlib import Path
 from random import Random
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 from typing import Any
 
-from chaos import processes
+from chaos import power, processes
 from chaos.cluster import LEASE, Cluster, Member
 from chaos.history import Exited, Fault
+from chaos.outages import Outages
 from chaos.processes import Process
 
 _SHORT = (0.5, LEASE / 2)  # seconds for which a worker may be away and lose nothing
@@ -26,8 +29,10 @@ Injection = Coroutine[Any, Any, None]
 
 
 class Nemesis:
-    def __init__(self, cluster: Cluster, seed: int) -> None:
-        self.count = 0
+    def __init__(self, cluster: Cluster, seed: int, restart_share: float, outages: bool) -> None:
+        """At least ``restart_share`` of the faults are to end the scheduler."""
+        self.count = self.restarts = 0
+        self._restart_share = restart_share
         self._cluster = cluster
         self._rng = Random(seed)
         self._deck: list[str] = []
@@ -62,6 +67,15 @@ class Nemesis:
             "scheduler_freeze": (1, self._freeze_scheduler),
             "scheduler_kill": (1, self._kill_scheduler),
         }
+        self._outages = Outages(
+            cluster,
+            lambda kind: self._recording(kind, []),
+            lambda rng: self._kill(rng.choice([0, 0.25, 0.5]), "kill_wave", rng),
+        )
+        if outages:
+            self._kinds["scheduler_kill"] = 1, self._cause_outage
+        if cluster.storage:
+            self._kinds["pack_damage"] = 6, self._damage_packs
 
     async def storm(self, seconds: float, gap: float) -> None:
         """Inject a fault about every ``gap`` seconds, and return when all have been undone."""
@@ -80,6 +94,8 @@ class Nemesis:
 
     def _deal(self) -> str:
         """The first deck has one card of each kind, so that even a short run sees them all."""
+        if self.restarts + 1 <= self._restart_share * (self.count + 1):
+            return "scheduler_kill"
         if not self._deck:
             for kind, (cards, _) in self._kinds.items():
                 self._deck += [kind] * (cards if self._dealt else 1)
@@ -88,6 +104,7 @@ class Nemesis:
         return self._deck.pop()
 
     def _inject(self, kind: str) -> None:
+        self.restarts += kind == "scheduler_kill"
         injection = self._kinds[kind][1](kind, Random(self._rng.random()))
         self._active = {task for task in self._active if not task.done() or task.exception()}
         self._active.add(asyncio.create_task(injection))
@@ -232,11 +249,27 @@ class Nemesis:
             for link in links:
                 link.heal()
 
+    async def _damage_packs(self, kind: str, rng: Random) -> None:
+        """Spoil half of the checkpoints, and kill half of the workers so that they are read."""
+        assert self._cluster.storage is not None
+        # ``Path.glob`` would raise if a folder were removed meanwhile.
+        packs = list(map(Path, glob.glob(f"{self._cluster.storage}/*/*/*.pack")))
+        with self._recording(kind, []):
+            for pack in rng.sample(packs, len(packs) // 2):
+                with contextlib.suppress(FileNotFoundError), pack.open("r+b") as file:
+                    data, other = file.read(), rng.choice(packs).read_bytes()
+                    flipped = bytearray(data)
+                    flipped[::997] = bytes(byte ^ 1 for byte in data[::997])
+                    file.seek(0)
+                    file.write(rng.choice([bytes(flipped), other, data[: len(data) // 2], b""]))
+                    file.truncate()
+        await self._kill(0.5, "kill_wave", rng)
+
     async def _kill_client(self, kind: str, rng: Random) -> None:
         (victim,) = await self._choose(self._cluster.clients, 0, rng)
         with self._recording(kind, [victim]):
             victim.process.destroy()
-        await self._cluster.add_client()
+        await self._cluster.add_client(victim.process.name.rpartition("-")[0])
 
     async def _freeze_scheduler(self, kind: str, rng: Random) -> None:
         async with self._scheduler() as scheduler:
@@ -249,8 +282,14 @@ class Nemesis:
         async with self._scheduler() as scheduler:
             with self._recording(kind, []):
                 scheduler.destroy()
+                if rng.random() < 0.7:
+                    power.cut(self._cluster.folder, scheduler.pid, rng)
                 await asyncio.sleep(rng.choice([0, 2, 7, 10] if self.count > 50 else [7]))
                 await self._cluster.start_scheduler()
+
+    async def _cause_outage(self, kind: str, rng: Random) -> None:
+        async with self._scheduler():
+            await self._outages.cause_one(rng)
 
     @contextlib.asynccontextmanager
     async def _scheduler(self) -> AsyncIterator[Process]:

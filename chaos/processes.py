@@ -29,7 +29,7 @@ class Process:
         }
         with (folder / "messages" / f"{name}.txt").open("ab") as messages:
             self.popen = subprocess.Popen(
-                [sys.executable, "-m", module, *map(str, arguments)],
+                [sys.executable, "-P", "-m", module, *map(str, arguments)],
                 cwd=folder,
                 env=environment,
                 stdin=subprocess.PIPE,

@@ -14,9 +14,20 @@ from pathlib import Path
 from chaos import analyst, history, tasks
 from chaos.checks.liveness import RECOVERY
 from chaos.cluster import LEASE, Cluster
-from chaos.history import Answered, Backlog, Began, Fault, Finished, Raised, Sample, Submitted
+from chaos.history import (
+    Answered,
+    Backlog,
+    Began,
+    Counted,
+    Fault,
+    Finished,
+    Raised,
+    Sample,
+    Submitted,
+)
 from chaos.nemesis import Nemesis
 from tidegraph import ClusterError
+from tidegraph.protocol.wire import AskCancel
 
 _WATCHED = 10.0  # how long a loaded phase goes on after the 60 seconds
 _LOADED = RECOVERY + _WATCHED
@@ -33,8 +44,15 @@ class Options:
     seconds: float
     seed: int
     clients: int
+    large_clients: int
+    analysis_clients: int
+    script_clients: int
+    heavy_clients: int
+    outages: bool
+    storage: bool
     workers: int
     faults: int
+    restarts: int
     cluster_file: Path | None
     writers: bool
 
@@ -47,7 +65,11 @@ class Run:
     def __init__(self, options: Options) -> None:
         self._options = options
         self._cluster = Cluster(options.folder, options.seed, options.cluster_file, options.writers)
-        self._nemesis = Nemesis(self._cluster, options.seed)
+        if options.storage:
+            self._cluster.storage = options.folder / "checkpoints"
+        self._nemesis = Nemesis(
+            self._cluster, options.seed, options.restarts / max(options.faults, 1), options.outages
+        )
         self._reader = history.Reader(options.folder / history.FILE)
         self._open: dict[str, Submitted] = {}
         self._killed: set[str] = set()
@@ -57,18 +79,27 @@ class Run:
 
     async def go(self) -> None:
         cluster = self._cluster
-        cluster.record(Began(self._began, self._options.seed, LEASE, cluster.owned))
+        neighbours = ["hostile", "careless"] if cluster.owned else []
+        cluster.record(Began(self._began, self._options.seed, LEASE, cluster.owned, neighbours))
         with contextlib.ExitStack() as stack:
             stack.callback(cluster.destroy)
             if cluster.owned:
                 await cluster.start_scheduler()
+                await cluster.add_neighbours(neighbours)
                 for _ in range(self._options.workers):
                     await cluster.add_worker()
             self._observer = analyst.connect(cluster.file)
             stack.callback(self._observer.close)
             stack.callback(asyncio.create_task(self._sample()).cancel)
-            for _ in range(self._options.clients):
-                await cluster.add_client()
+            for kind, count in {
+                "client": self._options.clients,
+                history.LARGE_CLIENT: self._options.large_clients,
+                history.ANALYSIS_CLIENT: self._options.analysis_clients,
+                history.SCRIPT_CLIENT: self._options.script_clients,
+                history.HEAVY_CLIENT: self._options.heavy_clients,
+            }.items():
+                for _ in range(count):
+                    await cluster.add_client(kind)
             try:
                 await (self._rounds() if cluster.owned else self._look_on())
                 await self._silence()
@@ -88,9 +119,14 @@ class Run:
         for number in range(1, rounds + 1):
             until = self._began + options.seconds * number / rounds - _LOADED
             faults = options.faults * number / rounds
-            while (left := until - time.time()) > 10 or nemesis.count < faults - 1:
+            restarts = options.restarts * number // rounds
+            while (
+                (left := until - time.time()) > 10
+                or nemesis.count < faults - 1
+                or nemesis.restarts < restarts
+            ):
                 await nemesis.storm(
-                    min(_STORM, max(left - 25, gap * (faults - nemesis.count))), gap
+                    min(_STORM, max(left - 25, gap * max(faults - nemesis.count, 1))), gap
                 )
                 await asyncio.sleep(2)  # for refused clients to have graphs in flight again
                 await nemesis.last_blow()
@@ -150,7 +186,10 @@ class Run:
     async def _sample(self) -> None:
         while True:
             with contextlib.suppress(ClusterError):
-                view = (await asyncio.to_thread(self._observer.status)).cluster
+                status = await asyncio.to_thread(self._observer.status)
+                view = status.cluster
+                counters = view.counters | status.driver.worker_counters
+                self._cluster.record(Counted(time.time(), status.driver.origin, counters))
                 slots = {worker.worker: worker.slots for worker in view.workers}
                 unassigned = [worker.worker for worker in view.workers if not worker.assigned]
                 ready = sum(graph.ready for graph in view.graphs)
@@ -159,7 +198,7 @@ class Run:
 
     async def _finish(self) -> None:
         cluster = self._cluster
-        for client in list(cluster.clients):
+        for client in cluster.clients + cluster.neighbours:
             client.process.doomed = True
             client.process.hang_up()
         deadline = time.time() + _RELEASE
@@ -167,15 +206,23 @@ class Run:
             await asyncio.sleep(2)  # which is also time for workers to act on the last releases
             status = await asyncio.to_thread(self._observer.status)
             view = status.cluster
+            for graph in (graph for graph in view.graphs if graph.detached):  # rightly still there
+                await asyncio.to_thread(self._cancel, graph.graph)
             leftovers = [f"graph {graph.graph}, {graph.state}" for graph in view.graphs]
+            leftovers += ["a dormant graph"] * view.dormant_graphs
             leftovers += [f"work for worker {w.worker}" for w in view.workers if w.assigned]
             leftovers += [f"spill of worker {w.worker}" for w in view.workers if w.spilled]
             leftovers += [f"{status.driver.spooled} spooled bytes"] * bool(status.driver.spooled)
+            if cluster.storage:
+                leftovers += map(str, cluster.storage.glob("*/*"))
             if not leftovers or time.time() > deadline:
                 break
         await asyncio.sleep(1)
         workers = [worker.worker for worker in view.workers]
-        cluster.record(Finished(time.time(), status.driver.epoch, workers, leftovers))
+        cluster.record(Finished(time.time(), status.driver.origin, workers, leftovers))
+
+    def _cancel(self, graph: int) -> None:
+        self._observer._connection.ask(AskCancel, graph)
 
     def _say(self, news: str) -> None:
         elapsed, faults = time.time() - self._began, self._nemesis.count

@@ -1,10 +1,12 @@
 """What the graphs' tasks do. Clients ship this to the workers; the serial run calls it directly."""
 
 import ctypes
+import fcntl
 import json
 import os
 import resource
 import signal
+import sys
 import threading
 import time
 from typing import cast
@@ -16,6 +18,9 @@ from tidegraph import current_task
 
 Seen = dict[str, set[int]]  # for each random task upstream, the values that got this far
 Traced = tuple[Seen, bytes]  # and padding
+
+PADDING = b"not the hostile analyst's"
+SECRET, ODD_RECURSION_LIMIT = "CARELESS_SECRET", 1234  # which only the careless analyst sets
 
 
 def rest(seconds: float) -> None:
@@ -36,10 +41,19 @@ def digest(value: object) -> bytes:
     return xxhash.xxh3_128_digest(value if isinstance(value, bytes) else repr(value).encode())
 
 
+def leaked() -> list[str]:
+    """Which of the careless analyst's settings this process has."""
+    found = {
+        "saw another's environment": SECRET in os.environ,
+        "saw another's recursion limit": sys.getrecursionlimit() == ODD_RECURSION_LIMIT,
+    }
+    return [name for name, seen in found.items() if seen]
+
+
 def mix(salt: int, size: int, pause: float, *inputs: object) -> bytes | np.ndarray:
     """About ``size`` bytes that depend on every byte of every input, and on their order."""
     rest(pause)
-    mixed = digest((salt, *inputs))
+    mixed = digest((salt, *inputs, *leaked()))
     if size <= 1024:
         return mixed * (size // 16)
     return np.random.PCG64(int.from_bytes(mixed)).random_raw(size // 8)
@@ -96,7 +110,7 @@ def union(*inputs: Traced) -> Seen:
 def carry(size: int, pause: float, *inputs: Traced) -> Traced:
     """Pass on all that the inputs saw. If two runs of a random task are mixed, it will show."""
     rest(pause)
-    return union(*inputs), bytes(size)
+    return union(*inputs), (PADDING * (size // len(PADDING) + 1))[:size]
 
 
 def draw(number: int, size: int, pause: float, *inputs: Traced) -> Traced:
@@ -119,6 +133,24 @@ def write(history: str, job: str, pause: float, source: Traced, *after: object) 
 def write_and_pass_on(history: str, job: str, pause: float, source: Traced) -> Traced:
     write(history, job, pause, source)
     return source
+
+
+def use_gpu(history: str, job: str, pause: float, value: object) -> object:
+    """Append a ``UsedGpu`` event. The GPU is a lock, which lasts no longer than its process."""
+    worker = os.getppid()
+    with open(f"/proc/{worker}/cmdline", "rb") as command:
+        present = b"GPU=1" in command.read()
+    with open(os.path.join(os.path.dirname(history), "tmp", f"gpu-{worker}"), "wb") as gpu:
+        try:
+            fcntl.flock(gpu, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            free = True
+        except BlockingIOError:
+            free = False
+        event = {"event": "UsedGpu", "time": time.time(), "job": job, "worker": worker}
+        with open(history, "ab", buffering=0) as file:
+            file.write(json.dumps(event | {"present": present, "free": free}).encode() + b"\n")
+        rest(pause)
+    return value
 
 
 def slow_block(block: np.ndarray, pause: float) -> np.ndarray:

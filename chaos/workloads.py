@@ -47,7 +47,7 @@ def serial(graph: Graph, keys: list[Any]) -> list[Any]:
     return [values[key] for key in keys]
 
 
-def _plain(graph: Graph, keys: list[Any], **claims: Any) -> Workload:
+def plain(graph: Graph, keys: list[Any], **claims: Any) -> Workload:
     def run(client: Client, accept: Accept) -> Any:
         job = client.submit(graph, keys)
         accept(job.id)
@@ -57,7 +57,7 @@ def _plain(graph: Graph, keys: list[Any], **claims: Any) -> Workload:
 
 
 def _checked(graph: Graph, keys: list[Any], **claims: Any) -> Workload:
-    return _plain(graph, keys, expected=tasks.digest(serial(graph, keys)).hex(), **claims)
+    return plain(graph, keys, expected=tasks.digest(serial(graph, keys)).hex(), **claims)
 
 
 def _keys(numbers: list[int]) -> list[Any]:
@@ -114,7 +114,7 @@ def _failing(rng: Random, effects: Effects) -> Workload:
     if manner == len(tasks.EXCEPTIONS):
         keys = list({*keys, key})  # a value that never leaves its process need not be pickled
     raises = tasks.EXCEPTIONS[manner].__name__ if manner < len(tasks.EXCEPTIONS) else ""
-    return _plain(graph, keys, failing=repr(key), raises=raises, **claims)
+    return plain(graph, keys, failing=repr(key), raises=raises, **claims)
 
 
 def _sets(rng: Random, effects: Effects) -> Workload:
@@ -160,7 +160,7 @@ def _random(rng: Random, effects: Effects) -> Workload:
         graph[keys[i]] = (*start, size, pause, *(keys[source] for source in inputs))
     # An output is held to the end, so most random values are not outputs: they are freed early.
     outputs = sorted({*shapes.sinks(shape), *rng.sample(sorted(drawn), rng.randint(0, 1))})
-    return _plain(graph, [keys[i] for i in outputs], draws=len(drawn), **claims)
+    return plain(graph, [keys[i] for i in outputs], draws=len(drawn), **claims)
 
 
 def _writing(rng: Random, effects: Effects) -> Workload:
@@ -174,7 +174,7 @@ def _writing(rng: Random, effects: Effects) -> Workload:
     graph["x", 0] = (tasks.carry, 0, pause, source)
     keys = [key for key in graph if key != source]
     timing = {"work": pause * len(graph), "span": pause * (count // width + 2)}
-    return _plain(graph, keys, draws=1, writers=count, **timing)
+    return plain(graph, keys, draws=1, writers=count, **timing)
 
 
 def _once(rng: Random, effects: Effects) -> Workload:
@@ -185,7 +185,7 @@ def _once(rng: Random, effects: Effects) -> Workload:
         graph["write", i] = (write, effects.history, effects.job, pause, ("draw", 0))
     graph["x", 0] = (tasks.carry, 0, 0.5, *(("write", i) for i in range(count)))
     timing = {"work": pause * (count + 1) + 0.5, "span": 2 * pause + 0.5}
-    return _plain(graph, _keys([0]), draws=1, writers=count, once=True, **timing)
+    return plain(graph, _keys([0]), draws=1, writers=count, once=True, **timing)
 
 
 def _array(rng: Random) -> tuple[da.Array, float]:

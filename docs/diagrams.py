@@ -7,7 +7,7 @@ import re
 import sys
 from pathlib import Path
 
-from tidegraph.core.scheduler.graph import TASK_TABLE
+from tidegraph.core.scheduler.model.tasks import TASK_TABLE
 from tidegraph.core.transitions import Table
 from tidegraph.core.worker.state import RUN_TABLE, VALUE_TABLE
 

@@ -13,19 +13,40 @@ describes it as it is.
 - [What a death costs: checkpoints, and when to recompute](recovery.md)
 - [Graphs that outlast their workers](steady-deaths.md)
 - [Workers whose messages arrive late](late-workers.md)
+- [Exchanges: an all-to-all as one thing](exchange.md)
+- [Persisting in a loop](persist-loops.md)
+- [Futures, and other scripts written for Dask](futures.md)
+- [Checking the cores in production](checks-in-production.md)
 - [Closing the gaps in security](security.md)
+- [An executor for each client](executor-per-client.md)
+- [Values that stay in their executor, and keeping executors fed](inner-values.md)
+- [Confining tasks](confinement.md)
 
 ## The client and its graphs
 
 - [The client: telling a frozen scheduler from a busy graph](client.md)
 - [Compiling a graph on the client](compiling.md)
+- [Compiling a layer at a time](layers.md)
 - [The order of tasks](task-order.md)
 - [Two million tasks on the client](large-graphs.md)
+- [One writer for each file](single-files.md)
 - [Running Dask's own tests, and what they changed](dask-compatibility.md)
+- [Building rechunks and shuffles as exchanges](exchange-rewrites.md)
 - [Encoding values](values.md)
+- [What a Dask user takes for granted: calls, settings and annotations](settings.md)
+- [Writes that cannot be repeated](repeated-writes.md)
+- [Two graphs, one target](two-writers.md)
+- [Copies that a reader cannot tell from the original](faithful-copies.md)
+- [Inputs that were one memory](origins.md)
+- [Huge pages, and what an executor keeps](huge-pages.md)
+- [Reading whole Zarr chunks in place](whole-chunks.md)
+- [One copy of the libraries for several workers](shared-libraries.md)
 
 ## The scheduler
 
+- [Rebuilding the scheduler around a plan](rebuilt-scheduler.md)
+- [Surviving a restart: the state folder](restart.md)
+- [Resuming after a restart: what the cores do](restart-cores.md)
 - [The scheduler's process: what a message costs, and what stalls the loop](scheduler-process.md)
 - [The scheduler's bottlenecks, in the order found](scheduler-speed.md)
 - [A second process for a large cluster's sockets](switchboard.md)
@@ -41,23 +62,39 @@ describes it as it is.
 - [One memfd for each large value, recycled under a file lock](shared-memory.md)
 - [Transfers: checked pieces, received in place, on the event loop](transfers.md)
 - [Bad links between workers: ask the relay as well](bad-links.md)
+- [Doing without workers that their peers cannot reach](isolated-workers.md)
+- [Thieves that crowd a link, and waits for silent workers](moves-and-silences.md)
 - [Peak memory, and moving large data once](memory.md)
+- [Checkpoints on shared storage, and keeping a freed slot](packs.md)
 - [Where the time went in real workloads](data-speed.md)
 
 ## Evidence
 
 - [The simulator, and what it found](simulator.md)
 - [Can the simulator see?](seeded-bugs.md)
+- [Model checking](model-checking.md)
+- [Testing the drivers](drivers.md)
+- [The simulator's blind spots](blind-spots.md)
+- [A differential fuzzer](fuzzer.md)
 - [Checking the promises from outside](chaos.md)
 - [Checks that were changed after they failed](changed-checks.md)
-- [What real machines showed](real-machines.md)
-- [The closing audit](closing-audit.md)
+- [What real machines showed](real-machines.md), and [the rehearsal for a thousand](rehearsing-a-thousand.md)
+- [The closing audit](closing-audit.md), and those of [the second round](audit-of-the-second-round.md) and [the third](audit-of-the-third-round.md)
+- [Aiming at promise 1](aiming-at-promise-one.md)
+- The measurements of the first round, commit by commit: [on one machine](runs-on-one-machine.md),
+  [on many](runs-on-many-machines.md), and [under faults](runs-under-faults.md)
+- [The rebuilt scheduler on real processes](runs-of-the-rebuilt-scheduler.md)
 - [The baseline](baseline.md)
+- [The yardstick: real analyses against their own arithmetic](yardstick.md)
+- [The real night](real-night.md)
+- [Keeping executors fed](feeding-executors.md)
 - [Configuring the peers for the benchmarks](benchmark-method.md)
 
 ## Running it
 
 - [Workers from Slurm](slurm.md)
 - [The dashboard](dashboard.md)
+- [Seeing why a job is slow, at no cost by the task](job-pages.md)
 - [Keeping the documentation and deployment files true](docs-and-ci.md)
 - [A first use, from the README alone](first-use.md)
+- [One of each, and a trial of the architecture page](one-of-each.md)

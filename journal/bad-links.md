@@ -51,7 +51,7 @@ is within the noise, but does not rule out a cost of a tenth.
 On 290 workers, with up to 12 machines whose links were failing by themselves, the old code ran at full
 speed for 20 s, then slowed, and had not finished at 90 s. The new code took 36 s just before it. Just
 after it, with some of the same machines still failing, the new code kept 99% of the slots busy.
-[The runs](../docs/machines.md) were made once each, and the network was not the same for any two.
+[The runs](runs-on-many-machines.md) were made once each, and the network was not the same for any two.
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # The baseline
 
-The first version that kept the promises is the tag `v0.1.0`, commit
+The first version that kept the promises is commit
 `6ea11628e2f500a9c607b877628bc9dd96622796`. Later work is measured against it, and the results are in
 [Performance](../docs/performance.md).
 
@@ -9,7 +9,7 @@ Tasks a second on an idle 32-core AMD EPYC virtual machine: 100,000 zero-work ta
 
 | | tree | stencil | shuffle |
 |---|---|---|---|
-| `v0.1.0` | 78,788; 150,964; 117,322 | 55,749; 69,465; 53,067 | 75,221; 89,902; 98,586 |
+| `6ea1162` | 78,788; 150,964; 117,322 | 55,749; 69,465; 53,067 | 75,221; 89,902; 98,586 |
 | `dask+lean` | 3,294; 4,620; 3,994 | 2,627; 3,307; 2,793 | 3,090; 3,764; 3,916 |
 | `ray` | 4,694; 5,490; 4,576 | 3,975; 4,558; 4,207 | 4,532; 4,787; 4,186 |
 | `dca8b11` | 204,349; 157,519; 155,244 | 85,564; 75,194; 71,782 | 145,893; 119,619; 126,095 |
@@ -17,13 +17,13 @@ Tasks a second on an idle 32-core AMD EPYC virtual machine: 100,000 zero-work ta
 By medians the baseline was 29, 20 and 24 times Dask, so it missed 25x on two shapes of three.
 Its runs on the tree differ by almost two times, so one run proves little on this machine.
 
-| One run each | `v0.1.0` | `dca8b11` |
+| One run each | `6ea1162` | `dca8b11` |
 |---|---|---|
 | Stencil of 2 million tasks | 31.7 s | 25.2 s |
 | All workers but one killed | 18.2 s | 15.8 s |
 | Round trip, over Ray's 2.5 ms | 0.82 | 0.97 |
 
-To repeat it, in a checkout of the tag with `pip install -c constraints.txt -e '.[bench]'`:
+To repeat it, in a checkout of that commit with `pip install -c constraints.txt -e '.[bench]'`:
 
 ```sh
 B="python -m benchmarks"

@@ -318,3 +318,422 @@ between the cut and the logged time, and the same 149 refusals are judged. The e
 fault's end. One was submitted 0.07 s after the logged time, and took 38.9 s among 24 graphs on six slots. It dropped
 out of the figure, though promise 4 still judges it. The 28.6 s is only a lower bound: it is the whole calm before the
 scheduler's machine vanished, and that graph was still finishing tasks when it was lost. So the documents now give 39 s.
+
+## From 577b56e to 8174ec2
+
+Judged by a reviewer who had made none of the changes, by reading, except where a run is named.
+
+| Check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| Shares: a starved user's relief | Yes: the core gives it by design | **No; tightened.** One wait of 10 s excused a tenth of the cluster for ever. That now ends once the user is plainly served in turn |
+| Shares: slack for priorities | Yes: single tasks slip past | Yes, as the slack is for a graph's whole life |
+| Views: `progress` against `status` | Yes: only `status` counts runs | Yes. But any worker could be shown as silent; **tightened** to those that miss pings or have no link |
+| A drain's exit; retired graphs in `witness` and the audit | Yes: unpromised copies and unclaimed outputs may go | Yes. The audit adds that a retired graph keeps exactly what is claimed |
+| A fetch's patience, less one tick | **No: the code was.** After any arrival a fetch could give up a tick early | **No.** The fetcher is mended, and the tick is taken out of the check |
+| The distant client | Its earlier form was never committed | It keeps the common deadline, and a seeded bug is tied to it |
+| Fuzzer: hash seed, BLAS, persisted values, shuffle, numba | Yes: two serial runs differed | Yes |
+| Fuzzer: refused generators | Partly | **No; tightened.** Any error with "generator" in it passed |
+| Fuzzer: muddled results | Yes | **No; tightened.** They were dropped unjudged, along with every program that asks for one collection twice. Now the first must raise, and the second must agree |
+| Fuzzer: `a.T @ a` by a copy | No: the difference was ours | **No.** [Mended](fuzzer.md#operands-that-share-memory), and the copy is gone |
+| Idle slots; the oracle's loans and `NO_SPACE`; the worker's audit; leftovers | No | Stricter. Timeouts and trespass are excused only in workloads that have them |
+| Refusals of stores into memory, netCDF, HDF5 and zip files; Dask's known failures | Yes, now that they work | Stricter: each is replaced by a test of the content |
+| Fingerprints that ignored a set's order | Yes | The opposite is required. Strings' identity beside a set is no longer checked, which risks only a false mismatch |
+| A broadcast array's round trip | Yes: it stays read-only | Moved to `test_array_layouts.py` |
+| Nine processes for six; private paths; `-P`; rigs, moves and the seeding of bugs | Outdated | As strict |
+
+With shares and views tightened, 401 seeds of the `shares` theme (7,423 among them) and the first 400 of
+all themes pass. The three seeded bugs of fairness are caught at seeds 57, 64 and 127.
+
+## The rebuilt scheduler core
+
+The simulator's checks were judged by a reviewer who had written neither them nor the core.
+
+| Check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| Idle slots, at the cap on tasks with side effects | Yes: the cap is by design | **No; tightened.** It excused all of that user's graphs. Now only one in which such a task is waiting. Its other tasks are still excused, since the core leaves them queued behind that one |
+| A task starts while its old run goes on | Yes, for a silent worker | Yes: only a run that the witness saw superseded is excused |
+| A `Cancel` without a changed value | Yes, likewise | Yes. **Added:** no reader of a superseded run may stay assigned |
+| The last copy of a needed value | Yes, likewise | **No; tightened.** It excused persisted graphs, importers and graphs with side effects, which the core must spare. And every release from a silent worker counted as a loss, which loosened the bounds on changed values and on `UNSTABLE`. Now a write-off counts once its task is assigned again |
+| Dismissing a silent worker: one more round, and an exact count of pings | Rounds drift | Stricter: `lease-one-tick-longer` is seeded to show it |
+| `Preempt`, and an executor killed for it | New | **Tightened.** Any harmless run could be preempted at any time, and any batch killed. Now it takes another user or a first straggle, and a batch without side effects |
+| The audit: a changed value is kept *and copied* | No | **No; the second half had gone.** It is back as a deadline, for every pinned value |
+| The audit: queued tasks equal ready ones | Yes: queues now skip stale entries | Every ready task must still be queued, and the count be exact |
+| Reports held back | New, and unchecked | **Added:** never a side effect's, a `None` or a failure, and always with a timer |
+
+The simulator now also draws caps, mixed environments and long tasks. That found one bug: a block's tasks that were
+assigned ahead did not count against a user's cap on slots. The soak found two needless losses: a draining worker's
+copy released in the step that its heir died, and a value written off while a backup's link had only just dropped.
+
+The same reviewer changed these tests, which someone else has yet to judge.
+
+| Test | The change |
+|---|---|
+| `test_bands.py`, now `test_affinity.py` | Counts values fetched, not edges, under the same limit. The plan's bands are skewed, so they have three far edges where there were two, but to the same two values. Bands must now be redrawn when a worker comes or goes, where they had to end |
+| `test_checkpoints.py`, now `test_cuts.py` | Asks of cuts what it asked of checkpoints, and that old ones go |
+| `test_steady_deaths.py` | Crowds and lapsing are gone. The test of a repair that is put off keeps its setting, and its demand that the graph ends |
+| `storm_holder_frozen` | Its graph forbids speculation. It looks at three parked tasks, since the last one is now the holder's own |
+| `second_death_during_sweep` | Waits for its filler tasks, which now come later |
+| Seven fault tests that demand no repeats while a worker is silent | Their graphs forbid speculation, and nothing else differs. Four had failed. They are in `test_bad_links.py` (3), `test_partitions.py` (2), `test_lost_workers.py` and `test_multiplexer.py` |
+| A writer that wakes after its replacement | The test freezes the worker, since a confined task may not signal it |
+| Seeded bugs | None was dropped. `ready-task-trusts-lost-input`, `backup-left-on-a-dead-worker` and `at-most-once-result-not-copied` break the successors of their code |
+
+## From 370b4da to 7d9921c
+
+Judged by a reviewer who had made none of the changes, by reading, except where a run is named.
+
+| Check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| Shares: relief ends | Yes, too lax | Stricter: the same sums are excused, in fewer cases |
+| Views: who may be shown as silent | Yes, too lax | Stricter: the states allowed are a subset of the old |
+| A fetch's patience | Yes, too lax | Stricter: 0.01 s of slack for 0.25 s |
+| Fuzzer: refused generators | Yes, too lax | Stricter. The two messages are still excused in any program |
+| Fuzzer: muddled results | Yes, too lax | Stricter. Any error will do, since the serial run gives nothing to compare |
+| Fuzzer: `a.T @ a` without a copy | Yes, too lax | Stricter |
+| A subclass of `set` keeps its order, and no longer raises | Outdated | Stricter: order, attributes, fingerprint and a second copy are all compared |
+| Text from another hash seed keeps its order | Yes: in a run, a built-in set made from those members had another order | **Not quite; tightened.** It gave up `type(copy) is set`, rightly, but then nothing said that a set of numbers from such a process stays built in, or that the subclass pickles as `set` |
+
+The same reviewer changed these tests, which someone else has yet to judge.
+
+| Test | Why it was wrong | The change |
+|---|---|---|
+| `test_a_writer_that_wakes_after_its_replacement_changes_nothing` | Freezing the worker from outside is right, and as strict | **Added:** the writer is still stopped, and its worker declared dead, when the files are first read |
+| `test_an_executor_whose_worker_has_already_gone_ends_quietly` | Outdated: a request to the fork server now lists libraries | It sends an empty list |
+| `test_a_spell_of_full_disks_fails_no_graph_and_leaves_no_gap_in_any_log` | Its limit on file sizes, 100 kB, also refused an executor's journal, which is 1 MiB of memory that no full disk would refuse. A worker that can start no executor is right to leave | The limit is 100 kB above a journal's size. Every log must still fill to the byte, a graph must then run, and the error be shown. **Added:** a second client needs a new executor during the spell |
+
+## The tests that the last two reviewers changed
+
+Judged by a third, who had written none of the code or the changes. By reading, except where a run is named.
+
+| Check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| Seven tests of short outages, with `speculate=False` (ae91a7b) | In one assertion. A coupled graph is to idle for at most 5 s of a silence, which cannot be done without repeating a harmless task. The lease promises that the *worker* loses nothing | **No; restored.** The default had been left untested under these faults. See below |
+| `storm_holder_frozen` forbids speculation | Its count of fetches is, by default: remade values are fetched too | **No; restored.** `storm_holder_frozen_written_off` is the same storm by default, with the same deadline, 30 complaints, and 89 fetches for 400 keys. Three parked tasks for one is stricter |
+| Tasks cannot reach packs (f57ecb4; it had not been listed) | Yes: a hidden folder gives "no such file", not "permission denied" | **No; restored.** It had stopped opening a pack by its known path. It reads and overwrites one again, and the file must be whole afterwards |
+| A writer that wakes (5c8daff, 9644228) | Yes: a confined task may not signal its worker | Yes. The writer stops at the same row, and the death is now asserted |
+| `test_affinity.py` | It counted edges as a stand-in for transfers | Yes. Run: the old core has 0.166 far edges and 0.166 fetches for each input; the new has 0.250 and 0.167. The limit is still 0.2. The cases of change now have limits, where they had none |
+| `test_cuts.py` | Outdated | Yes: a whole batch still finishes at once, and a kept value must outlive its reader |
+| The crowd in `test_steady_deaths.py` | Outdated: the mechanism is gone | Yes: the same loss, order of queues and deadline |
+| `second_death_during_sweep` | Its staging was | Yes. Run: with a sweep that does not start over, it fails |
+| `preemption_frees_a_slot` (ca94d1d, 7e8c825) | Yes: it recorded the flaw, a killed run queued on the slot that it had freed | Stricter: that line is now forbidden. No `expect` changed |
+| A spell of full disks (26a3fdf) | Yes: a full disk refuses no shared memory | Stricter. The error is asked for once the logs are full, and a new executor must start |
+| The fork server's request | Outdated | Yes |
+
+**Short outages.** Each of the seven now runs in four forms, with its faults and timing unchanged: without
+speculation, as before; by default; by default with a write after every task; and by default with every second
+column `at_most_once`. All require the serial answer and no death. No write or marked task may be repeated, nor
+any other unless the scheduler has counted a speculation. The 36 new cases passed at their first run. Speculation
+acted in at least 6, and in one of those a single write-off reran 55 of the 144 tasks. These outages end as soon as they are
+noticed; `test_speculation.py` has longer ones.
+
+The review found one sentence untrue: speculation *can* repeat a write, by writing off a random value that then
+differs. `write_off_repeats_a_write` shows it, and the documents now say so.
+
+**Three scenarios gained `retries=1` (047871d),** which keeps their values out of executors. That is right: their races
+need a stored value. Their transcripts would show a retry, and have none. Run without it, `damaged_spill` has nothing
+to damage, and the other two meet every `expect`.
+
+## Write-offs behind a barrier
+
+The simulator allows a value to change only as often as values have been lost, and counted a write-off when that value's task was assigned
+again. But its released ancestors are remade first, and across a barrier they finish before it is assigned. Seed 33025 failed on a random
+ancestor that changed once, after two write-offs. A write-off of a needed value now counts from when it or an ancestor is assigned again, and
+still only once.
+
+## The checks that changed with exchanges
+
+Judged by a reviewer who had written none of them. By reading, except where a run is named.
+
+| Check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| Write-offs behind a barrier | Yes. Run on the code of that time: two needed values are written off, and their released split is remade and differs, with no loss yet counted | Yes. Only a needed value counts, only once, and only when it or an ancestor is assigned. That seed now draws another run, so no test holds the case |
+| The scheduler's audit, a bundle from oneself, waits for memory | Outdated | Yes. The counts are still exact, and barriers have three checks of their own |
+| Bytes of a merge's inputs; a bundle too large to send | Outdated | Yes. Only its own pieces excuse a delay or a failure, and an oversized reply is no ground to accuse a peer |
+| The witness, on a merge's inputs | Outdated | **No; restored.** Other tasks' inputs are counted, but a directory could omit or repeat a split |
+| The deadline for spilling | Outdated | **No; restored.** Any run in the worker's core excused its bundles. Now only one that the scheduler still assigns does, as for other inputs |
+| Fuzzer: `reset_index()` after a staged shuffle | **No.** It had found a real difference | **No.** It hides the index's class and `freq`. Staged shuffles with `ignore_index` or `on_index` had been dropped too; those are back. See below |
+| Fuzzer: a `DataArray` is given a name | In part. The name was a hash of how the graph was built | Only that hash is no longer compared. The guarantees now mention it |
+| Dask's `test_disk_shuffle_with_unknown_compression` is known to fail | Yes: it wants an error about files that we never write | It compares no answer |
+| So is `test_merge_asof_with_empty` | Dask's plan gives two results for one empty frame | It hides no wrong answer: we raise a `ValueError`, if an obscure one. Run serially beside a sum, Dask returns the spare frame *as the sum* |
+
+With both restored, 293 simulated runs passed (seeds from 33000, 1.2 million transitions), as did 90 fuzzed shuffles, merges and sorts.
+
+**Arrow's last bits** did differ, in more cases than the documents said, and are [mended](exchange-rewrites.md#dataframes-and-bags).
+So is the index's class when only some partitions of one stage are selected. `test_rewrites_tables.py` has tests of both, which failed before.
+
+**The index after stages** has since been [mended](exchange-rewrites.md#what-the-stages-show), and the fuzzer's `reset_index()` and its name for a
+`DataArray` are gone. At the time: (An index of times now falls back to Dask's shuffle.) A user can see it, in `type(index)` or `index.freq`. In 120 small frames, 25 of 600 partitions had a
+regular index where Dask's had not; none had over two rows. Dask's class depends on the other rows that shared each intermediate partition, which
+one pass never sees. Leaving such shuffles to Dask would be exact, but would take the exchange from most large joins.
+
+`test_copies.py` now tests that a cache keeps its confirmation as a backup. It fails with that fix undone.
+
+## A damaged spill file that is rewritten at once
+
+Seed 4089 failed at 1d19e0b: "evicted, though its file is known to be damaged". The check forgave a damaged file once the worker ordered
+it rewritten, but not if the order came in the same step as the news. Now it does (fd69096). Judged by someone who did not write the change.
+
+- **The check was wrong.** At the eviction, the simulated disk held a sound copy. At 1d19e0b the seed passes with that one line added. (On later
+  commits it passes either way, so it guards nothing.)
+- **The real store cannot keep the bad file.** It skips values that it has on disk, but forgets a damaged place before it reports it. Run with
+  overwritten bytes and with a truncated file: the value went to a new place and was read back whole.
+- **As strict for a worker that trusts the file,** since such a worker orders no rewrite. `damaged-spill-still-trusted` is caught by this check at
+  seed 13, the only one of the first 150, with or without the line.
+- **Two flaws remain, found by reading.** A file is forgiven when its rewrite is ordered, not when that succeeds, so this check would miss an eviction
+  after a failed rewrite; that was already so for a rewrite in any later step. And news of damage that arrives *during* a rewrite can still raise a
+  false alarm. Forgiving on a successful `Spilled` should mend both.
+
+## Inner values, the shared pump and the large simulator
+
+Judged by a reviewer who had made none of the changes. By reading, except where a run is named.
+
+| Check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| The faulty night (ab1b302) | In wanting an end while faults went on | **No, and the system is at fault.** See below |
+| Three scenarios with `retries=1` (047871d) | Their staging was outdated | **No; restored.** None of the races was left with inner values on, the default. Each now has a twin, `*_inner`. That of `damaged_spill` needs a longer graph |
+| The audit: a run has its inputs (9b878e3) | Yes: a value that is passed on is never stored | **No; tightened.** It excused any lost input of a running task in a graph with inner values. Now only one that an executor really passed on |
+| A confirmed value is in the store (9b878e3) | Likewise | **Not quite; tightened.** Only `Finished` is excused, and not `Copied`. The drop must still be in the same report |
+| The `preload` helper (6a67893) | Outdated | Stricter: at once, where it had waited. The tests still ask a new executor what it inherited |
+| Full disks; a writer that wakes; the fork server's request; a set's order (26a3fdf to 9865c3a) | As recorded above | Yes. The last two were run. The writer and the set only gain assertions |
+| One pump for the proxy and for chaos (ee88ce5) | No | Yes. The proxy keeps its 64 KiB reads, unbounded queue and order of delay, allowance and tampering, and either end still closes both. Chaos looks every 10 ms, for 20 |
+| The fan-in of `random` (2e79146) | Yes. Run: 800 inputs of 1 MB on a worker of 180 MB fail as `TOO_BIG`, rightly | Yes. No test reaches the cap. Run: at 40 workers, the nearest, the figures are the same without it |
+| Hedged fetches in the large simulator (6fa76e0) | Outdated | No test uses them. **The model flatters:** it lacks the limit of four pulls a worker, and the scheduler's pacing |
+| Limits in `test_work_done.py` (2e79146) | No | Stricter: 5 and 14 partial results, for 9 and 17 |
+
+With both audits tightened, the scenarios and the first 154 seeds pass.
+
+### A fault every second
+
+The old test could not fairly be required to end. Over 70 s of its faults there was nearly always one slot. Four workers held it
+in turn, for about 13, 42, 6 and 9 s, so some lived long enough to import. But a task that holds a slot for 5 s came every 6 s, and those
+piled up, and each death took most of the progress. One analysis of three ended. Promise 4 says nothing of that time.
+
+Its replacement has a fifth of the faults and other workloads. `test_fault_spell.py` keeps the old rate, workloads, sizes and seed for 36 s,
+adds one worker, and then allows promise 4's 60 s and the serial run's processor time. **It failed,** as did a run with a spell of 70 s,
+which was still unfinished 102 s after the last fault. The load average was between 13 and 47, on 32 cores.
+
+No answer was wrong, and no slot was seen idle. A median spends 10 to 14 s in numba's compiler the first time that an executor runs it, and leaves that
+executor with 160 MB or more of its own. On a worker of 1 GB that is about all that idle executors may have. So it is ended when another client takes its turn,
+and the next few tasks compile it all again. With no faults the same night took 52 s on workers of 1 GB, and 39 s on 2 GB, in one run each.
+
+Executors with an open graph may now stay until three quarters of the limit is in use, and the unchanged test
+passed in 2 runs of 2. That only moves the cliff, and trades spilled values for executors. A slot that stayed with a client for as long as its executor
+had taken to warm up would remove it.
+
+## The fuzzer: muddled results, again
+
+Where Dask's staged shuffle asks for a spare value and so muddles a serial run's results, the fuzzer demanded an error.
+An exchange has no spare value, and gave each collection its right answer, which failed that check. It now accepts an
+error, as before, or exactly what the serial scheduler gives for each collection by itself.
+
+## The last changes of the second round
+
+Judged by reading, by the reviewer of [the audit](audit-of-the-second-round.md).
+
+| Check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| A damaged spill file that is written again in the same step (fd69096) | Yes: it went on calling the file damaged, though it forgave the same rewrite a step later | Yes. Only an order to write that value again clears it. This agrees with the review above |
+| Inner values in the worker's audit (178a7cc); directories and bundles (936269f) | Too lax | Stricter: each excuses a subset of what it did |
+| `test_fault_spell.py` is no longer an expected failure (264b736) | No: the system was mended | Yes: only the mark went |
+
+## Zarr's temporary files
+
+`test_the_temporary_files_of_other_regions_are_left` planted `.partial` files, and checked which of them the client's search removed. That search
+[has gone](two-writers.md), and the test with it: our writers make no such files now, and nobody else's are touched.
+`test_a_zarr_writer_that_is_killed_leaves_no_temporary_file` now also forbids hidden folders.
+
+## Origins and huge pages
+
+- `encode` has a second argument, so the hostile analyst's `patch_executor`, and its twin in `test_executor_per_client.py`, accept one. What they attempt is the same.
+- `test_a_freed_segment_is_kept_for_reuse_only_if_there_is_room` makes its old demand where there are no huge pages. With them, it demands that nothing be kept.
+- `test_workspace.py` has gone with the room that it tested.
+
+## The overview's progress
+
+`test_it_answers_the_four_questions` expected 33% for one task done of three. The bar [now goes by time](job-pages.md#the-end), so it accepts any
+percentage there, and still demands "1 of 3 tasks". `test_progress_goes_by_time_and_not_by_count` checks the figure. A job's id and user are now on one line.
+
+## Exchanges that match Dask's stages
+
+- The fuzzer's `reset_index()` after a staged shuffle is gone, and a `DataArray` may again have no name. Its bag template with `max_branch`
+  now asks for `"tasks"`, because the reference is configured for those while a client's default follows the disk, and it has keys of two types.
+- `run_serially` asserts that a collection by itself is not muddled.
+- `test_blocks_that_are_not_what_was_promised` asks for a plan of one step, since its blocks of two dtypes are now refused in a plan of several.
+- The test of a bag's equal keys now compares each method with itself. The client's test no longer expects `dataframe.shuffle.method` to be set.
+
+## Futures
+
+- The scheduler's audit knows of separate calls. An output may lack its flag if it is dropped, and be released if it is unwanted. A dropped `at_most_once` call
+  need not be kept, and an import may wait on a call that is about to be dropped. No other graph has such calls, and for those it now also checks the flag.
+- Three tests used `resources` or `priority` as examples of an ignored annotation, and one used `submit(function)` to get a `Job`. They use others.
+
+## The simulator's restarts
+
+An independent review of 714dce4, which touched checks that the ordinary seeds use too. Seeds 0 to 299 give identical results before and after it, in 1,543,203 transitions.
+
+| Change | As strict for ordinary seeds? |
+|---|---|
+| Deadlines, audits and the views' audit rest while workers return; stray runs may be cancelled | Yes: only a restart makes a worker return |
+| `losses()` counts lost steps; `NOT_REPEATABLE` has a further condition | Yes: the count is 0, and the condition then follows from the old one |
+| A retired graph may be `UNKNOWN`; a `Close` of a failed graph is not stale | Yes: both need `durable` |
+| A second `Admitted` is ignored, by the witness and the client | **No.** A large graph's client used to send its structure again, and the run failed. The witness now refuses a second one unless there has been a restart |
+| The soak runs every fourth seed again, with crashes | Each seed is judged as before, but a given number of transitions covers about a fifth fewer of them |
+
+The negative seeds themselves were too lax about syncs, as [planted bugs showed](model-checking.md#planted-bugs).
+
+The reviewer added four checks: that one on admissions, that a step which cannot be undone asks for a `Sync`, that no ticket is used twice, and that a graph waits for its client to rejoin.
+The simulated client also ignores an announcement that precedes its latest `Locate`, as the real one now does. Every announcement is still judged when it is sent.
+As first written, the last of the four failed 41 of 1,500 negative seeds, because it also held back graphs whose submissions were sent again after the restart.
+Those had never started, so nothing of theirs can be repeated. It now covers the graphs that the restored state has.
+
+## What the third round's first whole CI run changed
+
+- `.ci/smoke` does not import joblib's backend or the dataframe shuffle. Each needs the library that it serves, and is loaded only by that library's user.
+- Dask's `test_xarray_blockwise_fusion_store[False]` is now a known difference. It runs nothing, and expects 3 tasks for a delayed Zarr write of one chunk.
+  Since f0fe36a the closing task is fused with the write, which leaves 2.
+- `test_clocks_that_jump_change_nothing` failed its audit for leftovers. Its detached job, kept for a day, used to vanish with the scheduler, and now survives as promised.
+  The test collects it once more after the restart, and then cancels it. The audit is unchanged.
+- The fuzzer's serial reference passed its 120 s in numbagg, whose 32 threads had spun for 32 minutes of CPU on a busy machine. It now has one thread, as executors do.
+- A test of inner values failed when its executor took over a second to start, after which the rest of a batch is rightly taken back.
+  Those tests now start the executor first, and the one that excused a slow start no longer does.
+- The seeded cluster allowed no `UNSTABLE` ending, and failed 7 of 40 seeds with rotting disks. Since 84eaf34 a detached graph is [sealed once it is done](aiming-at-promise-one.md),
+  so that ending is what is promised when one of its random outputs is lost. It is accepted only for an output of a detached graph, and only if the witness saw
+  that output come out differently after all had been made. That is the simulator's rule too.
+- Its audit for leftovers failed seed 15 once, on a connection in use. Idle workers now try each other's ports, which on that seed's slow links
+  goes on 17% of the time. The audit waits up to 10 s for a moment without such a try, and then asserts the same.
+- The hunt for seeded bugs first tries seeds that have caught each before. They are among the same 40,000, and must still pass without the bug.
+
+## Isolated workers
+
+The scheduler may now [leave a worker idle](isolated-workers.md) for its bad links. No check failed first. The witness's
+`may_be_isolated` judges from the reported tries alone, and such a worker is excused where a paused one is: as an idle slot, as
+a taker of copies, and in a user's cap. Its values may be given up where a silent worker's may. `audit_scheduler` and
+`audit_views` know the new state. One seed in twenty now has a machine for each worker, and more cuts between peers;
+no other seed's workload changed. The large scenario `bad-links`, which no test ran, now submits after 20 s.
+
+## From 608d013 to c6d81b6
+
+Every change to an existing test or check in that range, the six sections above included, judged by a reviewer who had made none.
+Every test that was restored or added was run, and passes with the system unchanged.
+
+| Check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| Seven tests of a lost scheduler now pass `--no-state` (e01e790, not recorded then) | Outdated: by default nothing is lost | For that option, yes. **But four left the default untested; each now has a twin with a state:** a netCDF write, the multiplexer's end, a client that is cut off, and packs. Futures and the jobs' history had theirs |
+| Chaos: three of CI's 25 faults are restarts (2040925) | No | **No; mended.** They took the places of cards in the first deck, which has one of each of 23 kinds. CI now asks for 28 |
+| Chaos: one core is carried through the scheduler's logs (2040925) | Outdated | **Not quite; mended.** The steps that a power cut undid were no longer replayed. They are now, on a copy of the core |
+| Chaos: a restart puts off a dismissal by a lease; it excuses no lost graph and no error | Outdated | Stricter. The allowance only dates a dismissal that already has a fatal fault behind it |
+| Simulator: a peer that is called silent counts as having failed (cfecfc5, not recorded then) | Outdated | **Too wide; narrowed.** It also excused using the relay before the direct path had failed. Now it excuses only the complaint |
+| Zarr's temporary files | Half of it | **No; restored** for the half that still holds: other regions' files are left |
+| `test_workspace.py` | Outdated | **No; replaced.** Executors still keep freed memory and give it back, and nothing tested that. See `test_heap.py` |
+| Blocks that are not what was promised | For two dtypes only | **No; narrowed.** Plain and masked blocks have Dask's own plan again |
+| A future's timeout applies to the hanging call alone (d0129b4, not recorded then) | Yes: 2 s could end an innocent call on a busy machine | **Not quite; tightened.** Its neighbours have timeouts again, of 60 s |
+| The overview's progress; `dataframe.shuffle.method` | Outdated | **Tightened:** an unfinished job must show under 100%, and that setting must be untouched |
+| `encode`'s second argument; spare segments with huge pages; examples of ignored annotations; `submit(function)` | Outdated | Yes |
+| The fuzzer's templates and muddled results; a bag's equal keys; Arrow shuffles | No | Stricter. A default `groupby` with `max_branch` left the fuzzer, and is in the test of equal keys |
+| The scheduler's audit, for separate calls | Outdated | Yes. Each exception needs `dropped` or `unwanted`, which no other graph has |
+| The four checks that the last reviewer added, and the narrowing of the fourth (1725ea9) | The fourth was | Yes. A graph's start is synced, so one that the restored state lacks has had no run |
+| The oldest Dask's graph that lacks a chunk (e825fc3) | For that release: its own scheduler never ends | Yes. It demands an error there, and the same as before elsewhere |
+| A detached job's test has its own cluster (09479ab) | It left a second user on a shared one | Yes: the body is the same |
+| The confinement test's list of files; patches of seeded bugs that were carried along | Outdated | Stricter; the same bugs |
+
+The first draft of the twin for a client that is cut off was wrong. It expected the graph to be lost after three leases, but
+the scheduler counts a client's lease from when it sees the link break, which in a silent partition takes TCP 40 s. The graph rightly went on.
+The twin now heals the network once the scheduler has given the client up.
+
+Two gaps are left. `PeersSilent` and `Inventory` are not among the messages at which the simulator springs a fault, since adding them moves every seed.
+And CI does not run `hunt_models.py`, so the four seeded bugs that only the model checker catches are not hunted there.
+## What the third audit added to chaos
+
+No check failed first, and a default run has the faults, graphs and rules that it had. Three of its workers in four now
+offer a GPU, which its graphs do not ask for. The new rules apply only to what the new options bring:
+
+- `GraphLost` and a refusal are excused by the new fault `state_loss`, and a refusal by `scheduler_stopping`, the time from SIGTERM to the exit.
+- A job that claims to be `whole` may not be refused once accepted, and one that is `stable` may not fail over a changed value. Both are stricter.
+- Detached jobs are cancelled before the search for leftovers, since they are rightly kept when their client is killed.
+
+`test_a_frozen_scheduler_that_wakes_after_its_successor_changes_nothing` failed once, under load: the old scheduler's own log had grown. A process that is
+frozen between its last check and its write must finish that write, and no design can prevent it. A successor reads no further than where it found the log's end.
+The test now freezes it while it waits for its sockets, and asserts what it did before. `chaos --outages` freezes it anywhere, and judges the outcome.
+
+`test_a_full_disk_costs_durability_and_not_the_night` hung in 2 of 9 runs at its first `get`. Its stencil's tasks wait for the test, and
+could hold both slots. The stencil is now two wide, on three workers. Every assertion is as it was.
+
+## Sealing what is reported done
+
+A value may no longer be replaced once its user could know that it exists, [since its source may have changed](aiming-at-promise-one.md). Three tests required the opposite.
+
+- `test_a_persisted_random_value_cannot_change`, when the value was never read, expected a new draw and now expects the error. A new test keeps the old claim, for a graph that is not yet done.
+- In `test_what_each_kind_of_future_does_when_every_worker_is_lost`, the unseen future is no longer given to `wait`. Its assertions are the same.
+- The stories of `test_a_value_may_be_called_unstable_only_if_it_changed_beyond_mending` have a second task, which keeps the graph from being done. Two new ones have none.
+- The simulator excuses `UNSTABLE` for an output that changes after all of a persisted or detached graph's outputs have been made. That is looser. In return, whatever such a graph
+  announces must fit one run with all that is later announced or imported, and a planted bug removes the seal.
+
+Two tests of detached jobs now cancel them at the end. They stayed on the shared cluster, and failed any later test that waits for it to be empty.
+
+## Silent workers
+
+`exchange_holder_silent` and `late_accusation` each gained a `PeersSilent` in their transcripts, since that is now
+[sent while slots are busy too](moves-and-silences.md). Their scripts and expectations are the same.
+
+## Damage to a file that is being written
+
+Seed -5666 failed on e17aca7: a forged `SpillDamaged` changed a worker, for a value whose first spill was under way. The model called
+it stale because its disk had no such file yet. But true news can [overtake the end of a spill](#a-damaged-spill-file-that-is-rewritten-at-once), and
+is then the same message in the same state, on which the core must act. So the check asked for the impossible. Such news is now
+stale only if the value has no file and none is being written.
+
+## The newest Dask
+
+Nothing had failed. `.ci/dask-versions` now runs the newest known Dask as well as the oldest, and `tests/rewrites` as well as the layers' tests.
+`test_the_pinned_dask_is_a_known_one` imports `is_known` from its new module, and asserts the same.
+
+## Newcomers in the large simulator
+
+A modelled replacement now repeats its imports after its executor is killed, as a real one does. That makes
+`test_a_repair_does_not_wait_for_a_newcomers_imports` harder, and its limit is unchanged.
+
+## From c6d81b6 to f4055fc
+
+The eight sections above and every other change in that range, judged by reading, by the reviewer of the range before.
+
+| Check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| A stencil with bad links (09868ea, not recorded then) | No: [the policy changed](isolated-workers.md), and now keeps those slots on purpose | Stricter on time, 1.05 times the ideal for 1.25. **It dropped its limit of 1% relayed, which the new policy does not meet.** It now has one of 25% |
+| A frozen scheduler is frozen between steps | Yes: a write that has passed its last check cannot be stopped | **It lost that moment; restored elsewhere.** The test of torn logs now adds steps to each log after its successor began, and none may be recovered |
+| The full disk's stencil is two wide | Yes. Run: with a pause of 1 s, gated tasks held both slots and it hung | Yes |
+| Sealed values: three tests, and the excuse for `UNSTABLE` | Yes: they required what gave a wrong answer | Yes, for the new rule. The excuse begins when every output has been made, a little before the announcement that seals them. Answers are judged more strictly |
+| Isolated workers | Outdated | Yes, except that the excuse is for a worker that *may* be isolated, whether or not it is. That needs three failed tries. The graph must still end |
+| Chaos's new options | No | Yes for a default run, which has no detached job and none of the new faults |
+| Damage to a file that is being written | Yes: the core cannot tell that message from a true one | Yes |
+| Inner values start their executor first | Yes: it timed the start | Stricter: a conditional assertion is now unconditional |
+| The clock test and two others cancel their detached jobs; one thread for the fuzzer's reference; the smoke test's imports; Dask's count of tasks | Outdated | Yes. No answer or limit changed |
+| Seeds that have caught a bug are tried first | No | Yes: each must still pass without the bug |
+| Two transcripts gain `PeersSilent`; the newest Dask; newcomers' imports | No | The same, and stricter |
+
+Seeds -1761 and -2754 failed on the same commit with "a changed value" that was not synced. Each came in a returning worker's inventory, for
+a graph that the scheduler had already forgotten, and whose reports it rightly ignored. The witness now ignores them too.
+Seeds -3606 and -1598 were faults of [the new rules](moves-and-silences.md), which were mended.
+
+## Repeating a large object is refused
+
+`test_a_large_object_is_not_repeated_without_end` required a warning, after which tasks got separate copies and so could give a wrong answer. It now requires
+a `GraphError`, from a graph and from `map`. Its model holds a long list instead of a small array, since small objects may now be repeated freely.
+
+## From f4055fc to b6402e9
+
+Judged by reading, by the same reviewer.
+
+| Check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| The seeded cluster accepts `UNSTABLE` (7e460f1) | Outdated: that is now the promised ending | Yes. Only for a detached graph's output that the witness saw change after all were made. The new rule does cost answers: 7 of 40 seeds with rotting disks met it |
+| Its audit waits for a moment with no try of a port (22917a6) | Yes: such a connection is no leftover | Yes. The wait is bounded, so a try that never ends still fails it |
+| The witness ignores an inventory's reports of forgotten graphs (82a2201) | Yes: the core must ignore them | Yes. Only graphs that have been removed |
+| Repeating a large object is refused (3e043de) | Yes: it allowed a wrong answer | Stricter |
+| Chaos lists packs with `glob.glob` (416d45e) | It could crash the nemesis | The same packs |
+
+## Untimed roots, and the last reviewer's own changes
+
+With 3f5faed, the transcript of `second_death_during_sweep` gained one `PeersGone`, to the worker that is about to die. Its script and expectations are the same.
+
+A second reviewer judged that as strict: the death still comes at task 96 of 303, and the scenario fails if the sweep is not restarted. They also judged the first
+reviewer's edits (0b872bc, b19dbe0, 3c92c12, 4b8b301) as strict or stricter, and accepted the seeded cluster's two changes, of which the wait for knocks gives leftovers up to 10 s more.
+**The stencil with bad links is weaker than its first form:** 25% of fetches may be relayed, where it was 1%. That is [a target given up](isolated-workers.md) for speed.

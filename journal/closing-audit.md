@@ -23,7 +23,7 @@ establish. Since f74e048 it says that something killed the process. Only the wor
 detached job that is collected by another client still gets the old ones.
 
 A run with seed 2 on 91a30d1 was stopped after 8 minutes, since it had the same flaws, and seed 1 was
-run again on the mended code. [Guarantees](../docs/guarantees.md#latest-results) has the figures.
+run again on the mended code. [Another entry](runs-under-faults.md) has the figures.
 
 ## Two tries of what chaos leaves out
 

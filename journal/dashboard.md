@@ -70,7 +70,7 @@ These were argued, not measured.
   and the page's content policy forbids inline scripts besides. A redraw patches the old nodes, or
   it would drop the selection of somebody who was copying a job's id.
 - **The estimate uses the last 30 seconds' pace**, not the whole run's, since a graph's share changes
-  whenever another arrives. Its accuracy has not been measured.
+  whenever another arrives. It went by count at first; [now it goes by time](job-pages.md#the-end).
 
 ## Checks against the real tools
 

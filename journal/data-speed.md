@@ -40,7 +40,7 @@ and anything unusual goes the old way.
 
 **Dask leaves a dataframe's chains unfused** on both sides of a shuffle. We could have left such a
 value in its executor, but then a value can vanish without its worker, and a retry can meet an input
-that the first try changed. Fusing on the client (`graph/chains.py`) has neither problem, and the
+that the first try changed. Fusing on the client (`graph/dask/chains.py`) has neither problem, and the
 step that raised is still named. It costs a second scan, about 0.1 s for 25,000 tasks. The join at
 100 MB went from 349 tasks and 8.8 s to 268 and 7.9. At 1 MB it hardly shows.
 
@@ -68,6 +68,7 @@ result, at the top of the heap. Two runs each:
 It is a trade of memory for time, except where spilling already sets the peak. We aim to use no more
 memory than Dask, so an executor keeps this room only while its worker has values on disk, and never
 more than its share of a quarter of the limit. Keeping four times a result's size was no better.
+[Huge pages](huge-pages.md) have since replaced this.
 
 ## Tried and dropped
 

@@ -14,3 +14,8 @@ Nothing here was a matter of speed. The problem is that such files rot without a
   running systemd was to hand, and `docs/deploying.md` says what was only validated.
 - **Slurm runs in namespaces of its own.** It binds to whatever the host's name resolves to, so the
   sandbox renames the host to keep it on loopback. Process ids are private too, so no job outlives it.
+- **Figures are generated into the pages.** Typed by hand, each new run added a paragraph, until three
+  pages held 100 commit hashes and the README divided rates taken at different sizes. A MkDocs hook would
+  have left the tables empty in the repository, so `benchmarks.publish` rewrites marked blocks and a test
+  compares them. Most runs in `targets.csv`, `night.csv` and `chaos.csv` had no file: they were copied from
+  those pages, at the precision printed there.

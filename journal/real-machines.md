@@ -69,7 +69,7 @@ That explains the rejoining better than the drain. Neither the silent wave nor 2
 6e3db4d ends a graph's bands when a worker comes or goes. Someone who had not written it repeated the
 three mass losses on 800 workers: on 6e3db4d, on 3a4ac5b, and on 6e3db4d again, all on the same machines.
 Each series had a new scheduler and began with the silent loss, with no connections open yet; the earlier
-runs had followed 8 million tasks. The nine runs are tabulated in `docs/machines.md`, and all were right.
+runs had followed 8 million tasks. The nine runs are [tabulated](runs-on-many-machines.md), and all were right.
 
 **The first two series could not be compared.** By accident the first's workers were started together with
 their scheduler, and joined in a shuffled order, so the 200 that were cut off lay in 153 places among the
@@ -105,7 +105,9 @@ a peer of every other. A task that reports alone costs the scheduler several tim
 batch does. And a really full disk takes the spool and the log together. One machine also misleads about
 remedies: it made the switchboard look a quarter slower where 100 machines showed it a sixth faster.
 
-## What now limits the design
+## What limited the first version
+
+[The rehearsal for a thousand machines](rehearsing-a-thousand.md) says what limits the rebuilt scheduler.
 
 - **The scheduler's core, at about 60 us for a task that reports alone**, when it is busy. That is 14,300
   stencil tasks a second. A thousand slots of 100 ms tasks would need about 60% of it at best, and half as

@@ -5,7 +5,7 @@ with instant workers. "Whole" is the wall time of a `get` of 200,000 zero-work t
 Both were taken on a shared machine, twice each, and differences under 15% mean nothing. Results
 from a quiet machine are in `docs/performance.md`.
 
-## Where we started (v0.1.0)
+## Where we started (6ea1162)
 
 Columns and plain loops, one handler call for each report.
 

@@ -5,6 +5,9 @@ one at a time, and the random simulator must catch each with the soak's own seed
 files take no part. The bugs and their stories are in `tests/mutants/bugs.toml`; `make mutants` runs
 them, and CI runs that.
 
+The simulator was tuned on these bugs, so catching them all says little about the next one. Six
+that a reviewer planted later [all survived](blind-spots.md).
+
 ## How a bug gets in
 
 Each bug is a text replacement in a temporary copy of the package. Switches in the cores would have
@@ -38,6 +41,13 @@ more often than values are lost caught it at seed 3,211. The guess that making m
 would bring that forward was wrong: with that change it survived 20,000 seeds, and the change was
 removed. The audit now requires a changed value to be kept and copied. That shows the mechanism is
 there, which is weaker than showing harm. `scenarios/unstable_fingerprint.txt` covers the copying.
+
+## Remembering the seeds
+
+By the third round there were 147 bugs. Searching for each from seed 0 had taken 37 minutes of ten processes on a busy machine, with eight still uncaught near seed 1,100.
+Those eight were then looked for among the seeds of their themes alone, and first fell between 1,233 and 24,104. So `catches.toml` keeps the seeds that have caught each bug,
+and the hunt tries them first. Most outlast changes to the cores, since a seed keeps its workload: 136 of 138 did across one new policy. The whole hunt then took 293 s in eight processes.
+A bug that its old seeds miss is searched for as before, which for the rarest may take hours of CPU.
 
 ## Results
 

@@ -27,7 +27,7 @@ heap has shrunk.
 | 10 MB | 2.8-3.5 | 5.2-6.6 |
 | 100 MB | 55-60 | 81-102 |
 
-So released segments are kept: up to an eighth of the memory limit or 1 GB, counted as in use, and
+So released segments are kept, unless they are large enough for [huge pages](huge-pages.md): up to an eighth of the memory limit or 1 GB, counted as in use, and
 freed when they have found no use for two ticks of 0.2 s. Each reader holds a shared `flock`, which a
 mapping keeps alive after its descriptor is closed, and a segment is reused only by a process that
 wins the exclusive lock. A stamp at its start stops a late reader from taking the next value for

@@ -89,3 +89,34 @@ The night now ends (`docs/performance.md`), but its first finished run recompute
 as many as they had in all by the end. Hardly any value was being lost by then. Our reading, not tested,
 is that a graph keeps only its latest 50,000 checkpoints and remade values, so a lapsed value that looked
 cheap is not, and its ancestors are remade more than once. Raising that limit is the first thing to try.
+
+## On the rebuilt core: large graphs take turns
+
+Cuts ended the standstills above, but brought a cost of their own. A night on 16 workers with a death
+every 5 s had done a fifth of its tasks after 11 minutes, and was stopped. By then it had ordered 59
+million backups for 32 million runs, of which 7 million were repeats. The scheduler's core was full:
+30% went on skipping stale entries in its queues, and 27% on sweeps and reviews. The machine was
+overloaded by other work.
+
+**The wrong rule was fair sharing.** A shuffle holds every piece until its end, and a random graph
+about half of its values. Thirty of them growing side by side come to hold 45 million, and each death
+takes a copy of a sixteenth of those. That is thrashing, and no cheaper copy would be enough: by our
+estimate, even a rewrite of cuts to avoid every scan would spend half the scheduler on upkeep at the peak.
+So that was not built.
+
+Instead such graphs pool their turns, and the one with least left to do takes them
+(`policy/load_control.py`). It applies only to graphs that hold 30,000 values or more, and only while
+deaths take that many every ten seconds. On the core alone, with sixteen graphs of a million tasks, 32
+workers and a clock that ran five times the processor time, on a busy machine, after 600 s:
+
+| | Tasks done | In the last 300 s | Graphs ended | Repeats | Backups ordered |
+|---|---|---|---|---|---|
+| Equal shares | 8.3 million | 2.2 million | 0 | 215,000 | 36 million |
+| Taking turns | 12.6 million | 5.8 million | 4 | 204,000 | 25 million |
+
+Those are single runs of the first form of `benchmarks.parts.night_core`, with the threshold for deaths
+scaled to the smaller night.
+
+With that, the full night ended for the first time with a death every 5 s: `night --workers 32 --parked --builders 6` on c6d81b6
+took 2,900 s, through 463 deaths, and recomputed 1.5% of its 120 million tasks. It had about 5 of the machine's 32 cores, and
+the scheduler's was full. So the target of 15 minutes is not shown, and would need over twice the 60,000 tasks a second that it reached at best.

@@ -26,3 +26,5 @@ A fingerprint is the hash of the encoded bytes, with two exceptions. If the pick
 second pass sorts its members by their digests. A short flat container is hashed in a form that
 ignores whether equal strings are one object. Elsewhere identity does change the fingerprint, and
 for mutable objects it must: `[a, a]` and `[a, copy(a)]` behave differently.
+
+Closing gaps and sorting sets both proved wrong: see [what replaced them](faithful-copies.md).

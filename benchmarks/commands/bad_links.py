@@ -24,7 +24,7 @@ import click
 
 from benchmarks.support import options
 from benchmarks.support.clusters import await_workers, meanwhile, run
-from benchmarks.support.lookout import lookout
+from benchmarks.support.monitor import monitor
 from benchmarks.support.processes import signal_tree
 from benchmarks.support.report import Row, benchmark
 from benchmarks.support.trials import deadline, warm_up
@@ -44,6 +44,7 @@ _LOGS_READ = 8
 LINKS = {
     "sound": "nothing is lost",
     "holed": "a fifth of the pairs of workers never hear each other",
+    "walled": "a tenth of the workers hear no other worker",
     "cold": f"a pair that was quiet for {_FORGET_SECONDS} s hears nothing for 1 to 3 s",
     "flapping": f"every {_FLAP_SECONDS} s, another twentieth of the pairs falls silent",
 }
@@ -54,7 +55,10 @@ def _nft(script: str) -> None:
 
 
 def _silence(hosts: list[str], share: float, draw: random.Random) -> None:
-    pairs = [pair for pair in itertools.combinations(hosts, 2) if draw.random() < share]
+    _drop([pair for pair in itertools.combinations(hosts, 2) if draw.random() < share])
+
+
+def _drop(pairs: list[tuple[str, str]]) -> None:
     elements = "".join(f"add element t silent {{ {a} . {b}, {b} . {a} }}\n" for a, b in pairs)
     _nft(f"flush set t silent\n{elements}")
 
@@ -80,6 +84,9 @@ def _spoil(links: str, hosts: list[str], draw: random.Random) -> None:
         }}""")
     if links == "holed":
         _silence(hosts, 0.2, draw)
+    elif links == "walled":
+        walled = set(draw.sample(hosts, len(hosts) // 10))
+        _drop([pair for pair in itertools.combinations(hosts, 2) if walled.intersection(pair)])
 
 
 def _flap(hosts: list[str], draw: random.Random, over: threading.Event) -> None:
@@ -145,7 +152,7 @@ def _trial(links: str, workers: int, graph: Graph, timeout: float, seed: int) ->
         _spoil(links, hosts, draw)
         if links == "flapping":
             stack.enter_context(meanwhile(over, partial(_flap, hosts, draw, over)))
-        with lookout(str(cluster_file), seen):
+        with monitor(str(cluster_file), seen):
             seconds = run(client, graph, timeout, expected)
         sampled = [log for log in find_logs(logs) if log.worker][:_LOGS_READ]
         fetches = [_fetched_from(log) for log in sampled]
@@ -154,11 +161,12 @@ def _trial(links: str, workers: int, graph: Graph, timeout: float, seed: int) ->
         "seconds": seconds,
         "slots busy": len(graph.tasks) * graph.seconds / workers / seconds,
         "scheduler's core": seen["scheduler_core_used"],
-        "switchboard's core": seen["switchboard_core_used"],
+        "multiplexer's core": seen["multiplexer_core_used"],
         "fetches a worker": statistics.mean(map(len, fetches)),
         "from peers": statistics.mean(len(set(peers)) for peers in fetches),
         "relayed, in all": seen["counters"].get("received RelayPull", 0),
         "handed back": seen["counters"].get("tasks handed back", 0),
+        "isolated": seen["counters"].get("workers isolated", 0),
         "deaths": len(seen["deaths"]),
     }
 

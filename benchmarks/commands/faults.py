@@ -5,14 +5,13 @@ import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from functools import partial
-from itertools import pairwise
 
 import click
 
 from benchmarks.support import options
 from benchmarks.support.clusters import live_workers, meanwhile, run, warm_cluster
 from benchmarks.support.report import Row, benchmark, figure
-from benchmarks.support.saboteur import Saboteur
+from benchmarks.support.saboteur import Outcome, Saboteur
 from benchmarks.support.trials import trace_file, wait_for_runs
 from benchmarks.workloads.graphs import SHAPES, Graph, stencil
 from benchmarks.workloads.tasks import read_trace
@@ -31,24 +30,6 @@ FAULTS = {
     "drizzle": Fault(Saboteur.drizzle, 0, 1.25),
     "freeze": Fault(Saboteur.freeze, 1 / 3),
 }
-
-
-@dataclass(frozen=True)
-class Outcome:
-    seconds: float
-    work: float  # seconds inside tasks, as they timed themselves
-    recomputed: float  # finished runs beyond one for each task, as a share of tasks
-    struck: int
-    slots: list[tuple[float, int]]  # (seconds since the call, live slots)
-
-    def time_for(self, work: float) -> float:
-        """When the slots that were alive, never idle, would have finished ``work``."""
-        for (start, slots), (end, _) in pairwise(self.slots):
-            if slots * (end - start) >= work:
-                return start + work / slots
-            work -= slots * (end - start)
-        start, slots = self.slots[-1]
-        return start + work / slots
 
 
 Build = Callable[[Graph], Graph]

@@ -3,30 +3,29 @@
 Each command appends one line of JSON to ``--record``, whether or not the run succeeds.
 """
 
-# mypy: allow-untyped-calls
-
-import gc
-import json
 import os
 import signal
 import subprocess
 import sys
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
 import click
+import numpy as np
 
 from benchmarks.commands.storm import FAULTS, READERS_PER_PEER, await_serving, storm_graph
 from benchmarks.support import options
+from benchmarks.support.census import census
 from benchmarks.support.clusters import await_workers
-from benchmarks.support.lookout import lookout
+from benchmarks.support.fleets import census_port, dask_options, fleet_command, join, recording
+from benchmarks.support.monitor import monitor
 from benchmarks.support.processes import SPAWN, Child, signal_tree
 from benchmarks.support.report import Row
-from benchmarks.support.trials import Get, deadline, require_right, timed_get, warm_up
+from benchmarks.support.trials import deadline, require_right, timed_get, warm_up
 from benchmarks.workloads.graphs import SHAPES, Graph, stencil
 from benchmarks.workloads.tasks import DIGEST_SIZE
 from tidegraph import Client
@@ -34,55 +33,16 @@ from tidegraph import Client
 _TASK_REPORTS = ("Unreachable", "Returned", "Dropped", "RelayPull")
 
 
-def _command(function: Callable[..., None]) -> click.Command:
-    for option in (
-        click.option("--record", type=Path, required=True, help="The file to append to."),
-        click.option("--note", "notes", multiple=True, metavar="KEY=VALUE", help="To record too."),
-        options.one("--workers", int, "800", "Wait for this many, of one slot each."),
-        options.cluster_file,
-        options.timeout(),
-        options.seed,
-    ):
-        function = option(function)
-    name = function.__name__.replace("_", "-")
-    return click.command(name, context_settings={"show_default": True})(function)
-
-
-@contextmanager
-def _recording(file: Path, notes: tuple[str, ...], **known: object) -> Iterator[Row]:
-    row: Row = {"engine": "tidegraph", "fault": "none", **known, "seconds": None, "correct": False}
-    for key, _, value in (note.partition("=") for note in notes):
-        row[key] = int(value) if value.isdigit() and key != "commit" else value
-    try:
-        yield row
-        row["correct"] = True
-    except Exception as error:
-        row["error"] = f"{type(error).__name__}: {error}"[:300]
-        raise
-    finally:
-        with file.open("a") as lines:
-            lines.write(json.dumps(row) + "\n")
-        click.echo({key: value for key, value in row.items() if key not in ("timeline", "deaths")})
-
-
-@contextmanager
-def _dask(address: str, workers: int) -> Iterator[Get]:
-    import distributed
-
-    with distributed.Client(address, timeout=60) as client:
-        client.wait_for_workers(workers)
-        gc.disable()
-        client.run_on_scheduler(gc.disable)
-        yield client.get
-
-
-@_command
+@fleet_command
 @options.tasks("2M")
 @options.shape
 @options.one("--width", int, "4000", "Of a stencil. It should be several times the slots.")
 @options.one("--size", options.size, "1kB", "Of each value.")
 @options.task_ms(100)
-@click.option("--dask", metavar="ADDRESS", help="Use this Dask distributed scheduler instead.")
+@click.option("--trace", type=Path, help="Where tasks note their runs, on each machine.")
+@click.option("--gate", type=Path, help="With the graph ready, wait until this file exists.")
+@census_port
+@dask_options
 def fleet(
     record: Path,
     notes: tuple[str, ...],
@@ -95,30 +55,61 @@ def fleet(
     width: int,
     size: int,
     task_ms: float,
+    trace: Path | None,
+    gate: Path | None,
+    port: int | None,
     dask: str | None,
+    tls: str | None,
 ) -> None:
     """One graph. Run it on the scheduler's machine, to record the scheduler's use of its core."""
-    blank = Graph(seed, size=size, seconds=task_ms / 1000)
+    blank = Graph(seed, size=size, seconds=task_ms / 1000, trace=trace)
     graph = stencil(blank, tasks, width) if shape == "stencil" else SHAPES[shape](blank, tasks)
     expected, tasks = graph.serial_answer(), len(graph.tasks)
     case = {"workers": workers, "tasks": tasks, "shape": shape, "task_ms": task_ms, "size": size}
-    with _recording(record, notes, **case) as row, ExitStack() as stack:
+    click.echo("the graph is ready", err=True)
+    while gate and not gate.exists():
+        time.sleep(0.1)
+    with recording(record, notes, **case) as row, ExitStack() as stack:
         with deadline(timeout):
-            if dask:
-                row["engine"] = "dask"
-                get = stack.enter_context(_dask(dask, workers))
-            else:
-                client = stack.enter_context(Client(cluster_file, progress=False))
-                await_workers(client, workers)
-                get = client.get
+            get = stack.enter_context(join(cluster_file, dask, tls, workers, row))
             warm_up(get, workers)
+        stack.callback(_judge, row)
+        stack.enter_context(census(port, row))
         if not dask:
-            stack.enter_context(lookout(cluster_file, row))
+            stack.enter_context(monitor(cluster_file, row))
         row["began"] = time.time()
         click.echo("submitting", err=True)
         with deadline(timeout):
             row["seconds"] = timed_get(get, graph, expected)
-        row["slots_busy"] = tasks * graph.seconds / workers / row["seconds"]
+        row["ended"] = row["began"] + row["seconds"]
+
+
+def _judge(row: Row) -> None:
+    """Add the figures that have targets. With a census, they allow for machines that were lost."""
+    if not row["seconds"]:
+        return
+    seconds = row["task_ms"] / 1000
+    row["slots_busy"] = row["tasks"] * seconds / row["workers"] / row["seconds"]
+    if not row.get("runs") or "timeline" not in row:
+        return
+    slots_each = row["workers"] / row["machines_heard"]
+    row["rerun_share"] = row["runs"] / row["tasks"] - 1
+    live_seconds = row["seconds"] * row["live_machines"] * slots_each
+    row["over_live_work"] = live_seconds / (row["tasks"] * seconds)
+    faults = [gap[0] for gaps in row["silences"].values() for gap in gaps]
+    faults += [outage["last_answer"] for outage in row.get("outages", [])]
+    if faults:
+        row["fault_at"] = min(faults)
+    timeline = {name: np.array(column) for name, column in row["timeline"].items()}
+    calm = (timeline["finished"] > 0) & (timeline["time"] < row.get("fault_at", row["ended"]))
+    if calm.sum() > 1:
+        rise = {name: float(np.ptp(column[calm])) for name, column in timeline.items()}
+        row["calm"] = {
+            "seconds": rise["time"],
+            "slots_busy": rise["finished"] * seconds / row["workers"] / rise["time"],
+            "scheduler_core_used": rise.get("scheduler_cpu", 0) / rise["time"] or None,
+            "multiplexer_core_used": rise.get("multiplexer_cpu", 0) / rise["time"] or None,
+        }
 
 
 def _analyst(
@@ -132,7 +123,7 @@ def _analyst(
         yield len(graph.tasks), timed_get(client.get, graph, expected)
 
 
-@_command
+@fleet_command
 @options.one("--clients", int, "60", "Client processes, each a different user.")
 @options.tasks("100k")
 def fleet_crowd(
@@ -146,7 +137,7 @@ def fleet_crowd(
     tasks: int,
 ) -> None:
     """Many clients submit a zero-work graph each at the same moment, in all four shapes."""
-    with _recording(record, notes, workers=workers, clients=clients) as row, ExitStack() as stack:
+    with recording(record, notes, workers=workers, clients=clients) as row, ExitStack() as stack:
         stack.enter_context(deadline(timeout))
         await_workers(stack.enter_context(Client(cluster_file)), workers)
         start = SPAWN.Barrier(clients + 1)
@@ -154,7 +145,7 @@ def fleet_crowd(
             stack.enter_context(Child(_analyst, cluster_file, start, number, seed, tasks))
             for number in range(clients)
         ]
-        stack.enter_context(lookout(cluster_file, row))
+        stack.enter_context(monitor(cluster_file, row))
         start.wait()
         row["began"] = time.time()
         sizes, waits = zip(*(analyst.receive() for analyst in analysts), strict=True)
@@ -162,7 +153,7 @@ def fleet_crowd(
         row |= {"tasks": sum(sizes), "waits": [round(wait, 1) for wait in waits]}
 
 
-@_command
+@fleet_command
 @options.one("--keys", options.count, "40k", "How many values the holder has.")
 @options.one("--held", options.size, "4GB", "Their size together.")
 @options.one("--fault", click.Choice(FAULTS), "killed", "What happens to the holder.")
@@ -182,7 +173,7 @@ def fleet_storm(
     gate = record.absolute().with_name(f"gate-{seed}-{time.time_ns()}")
     graph, expected = storm_graph(keys, size, readers, Path(os.devnull), gate)
     case = {"workers": workers + 1, "tasks": len(graph), "fault": f"holder {fault}"}
-    with _recording(record, notes, **case) as row, ExitStack() as stack:
+    with recording(record, notes, **case) as row, ExitStack() as stack:
         stack.enter_context(deadline(timeout))
         arguments = ["worker", "--cluster-file", cluster_file, f"--memory-limit={4 * held}"]
         holder = subprocess.Popen([sys.executable, "-m", "tidegraph", *arguments]).pid
@@ -196,7 +187,7 @@ def fleet_storm(
         click.echo("start the peers", err=True)
         await_workers(client, workers + 1)
         warm_up(client.get, workers)
-        stack.enter_context(lookout(cluster_file, row))
+        stack.enter_context(monitor(cluster_file, row))
 
         before = client.status()
         pid = next(iter(before.driver.worker_pids.values()))

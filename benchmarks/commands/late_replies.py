@@ -24,7 +24,7 @@ from benchmarks.support.report import Row, benchmark, figure
 from benchmarks.support.scripted import FAN_IN, Rig, ScriptedClient, on_loop, workers_port
 from benchmarks.support.trials import require_right
 from tidegraph.core.worker import WorkerCore
-from tidegraph.net.dialer import worker_dialer
+from tidegraph.net.stream.dialer import worker_dialer
 from tidegraph.protocol import wire
 from tidegraph.protocol import worker_io as io
 from tidegraph.protocol.jobs import Close, Outputs
@@ -163,10 +163,10 @@ async def _measure(tasks: int, workers: int, late: float, deaths: int, seed: int
         return [draw.choice([(lag, 0.0), (0.0, lag)]) for lag in lags]
 
     lasting = workers - deaths * _DOOMED_WORKERS
-    crews = [links(len(range(i, lasting, _PROCESSES)), late) for i in range(_PROCESSES)]
-    crews += [links(_DOOMED_WORKERS, 0.5) for _ in range(deaths)]
+    groups = [links(len(range(i, lasting, _PROCESSES)), late) for i in range(_PROCESSES)]
+    groups += [links(_DOOMED_WORKERS, 0.5) for _ in range(deaths)]
     with Rig(tls=False) as rig:
-        doomed = [rig.start(on_loop, _be_workers, rig.path, crew) for crew in crews][_PROCESSES:]
+        doomed = [rig.start(on_loop, _be_workers, rig.path, group) for group in groups][_PROCESSES:]
         client = ScriptedClient(rig.path)
         await client.until(lambda status: len(status.cluster.workers) == workers)
         await asyncio.sleep(11)  # the joins' stalls are forgotten, and late pongs have begun
@@ -194,7 +194,7 @@ async def _measure(tasks: int, workers: int, late: float, deaths: int, seed: int
             "messages/s around the deaths, median", float(np.median(rates[killed_at])), ">=", 50_000
         ),
         figure("messages/s, the busiest second", float(rates.max())),
-        figure("late links", sum(any(link) for crew in crews for link in crew)),
+        figure("late links", sum(any(link) for group in groups for link in group)),
         figure("workers killed", len(killed_at) * _DOOMED_WORKERS),
         *(
             figure(name, counters.get(name, 0))

@@ -29,7 +29,7 @@ from tidegraph.runtime.executor import heap
 _TRACED_TASKS = 200  # of each graph: enough to see when it was running
 
 
-def _analyst(
+def analyst(
     cluster_file: str, turn: Semaphore, shape: str, blank: Graph, tasks: int
 ) -> Iterator[int]:
     """Yield the graph's size when it is submitted, and again when its answer proves right."""
@@ -58,7 +58,7 @@ def _submit_and_leave(
 def _detached_analyst(
     cluster_file: str, turn: Semaphore, shape: str, blank: Graph, tasks: int
 ) -> Iterator[int]:
-    """Like ``_analyst``, but the graph is detached, and another process collects it."""
+    """Like ``analyst``, but the graph is detached, and another process collects it."""
     with turn, Child(_submit_and_leave, cluster_file, shape, blank, tasks) as submitter:
         job_id, expected, size = submitter.receive()
     with Client(cluster_file) as client:
@@ -112,12 +112,12 @@ def night(
         began, analysts = time.time(), []
         for i, (theirs, trace) in enumerate(zip(files, traces, strict=True)):
             blank = Graph(seed + i, trace=trace, trace_every=max(1, tasks // _TRACED_TASKS))
-            role = _detached_analyst if parked else _analyst
-            analyst = Child(role, theirs, turn, shapes[i % len(shapes)], blank, tasks)
-            analysts.append(stack.enter_context(analyst))
+            role = _detached_analyst if parked else analyst
+            child = Child(role, theirs, turn, shapes[i % len(shapes)], blank, tasks)
+            analysts.append(stack.enter_context(child))
 
         def hear_from_all() -> int:
-            return sum(analyst.receive() for analyst in analysts)
+            return sum(child.receive() for child in analysts)
 
         if parked:
             hear_from_all()

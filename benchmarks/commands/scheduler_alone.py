@@ -29,7 +29,7 @@ from benchmarks.support.scripted import (
     on_loop,
     workers_port,
 )
-from tidegraph.net.dialer import worker_dialer
+from tidegraph.net.stream.dialer import worker_dialer
 from tidegraph.protocol import wire
 from tidegraph.protocol.control import Assign, Finished, Ping, Pong, Retract, Retracted
 from tidegraph.protocol.jobs import Outputs

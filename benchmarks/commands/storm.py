@@ -167,6 +167,9 @@ def _storm(peers: int, keys: int, held: int, fault: str, timeout: float) -> Iter
                 time.sleep(0.25)
             seconds = time.monotonic() - fault_at
             require_right(list(job.result()) == expected)
+            while not status.cluster.deaths:  # the answer need not wait for a frozen holder's lease
+                time.sleep(0.25)
+                status = client.status()
 
         (death,) = status.cluster.deaths
         again = read_trace(trace)[keys:]

@@ -21,10 +21,10 @@ from dask.core import flatten
 from dask.order import order
 
 from benchmarks.workloads.graphs import SHAPES, Graph
-from tidegraph.graph.compiler import compile_graph
-from tidegraph.graph.order import _post_order
-from tidegraph.graph.scan import Scan
-from tidegraph.graph.streaming import peak_held
+from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.graph.dask.scan import Scan
+from tidegraph.graph.order.numbering import _post_order
+from tidegraph.graph.order.streaming import peak_held
 
 DAYS = 3000
 

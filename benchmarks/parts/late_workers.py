@@ -9,10 +9,11 @@ takes no longer with them than without, and makes use of them where there is eno
 from random import Random
 from statistics import median
 
-from tidegraph.sim import shapes
-from tidegraph.sim.plans import Plan
-from tidegraph.sim.worker import Machine
-from tidegraph.sim.world import Conditions, World
+from tidegraph.sim.cluster.world import World
+from tidegraph.sim.generate import shapes
+from tidegraph.sim.model.environment import Conditions
+from tidegraph.sim.model.nodes import Machine
+from tidegraph.sim.model.plans import Plan
 
 WORKERS = 12
 SEEDS = range(5)

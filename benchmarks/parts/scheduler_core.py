@@ -11,7 +11,7 @@ from collections import deque
 
 from benchmarks.workloads.graphs import SHAPES, Graph
 from tidegraph.core.scheduler import SchedulerCore
-from tidegraph.graph.compiler import compile_graph
+from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.protocol import control, jobs
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.names import graph_id

@@ -1,7 +1,7 @@
 """What a worker's parts cost, without a scheduler: executors, shared memory and transfers.
 
-Run as ``python -m benchmarks.parts.worker_costs [tiny] [chunks] [transfers]``. Each figure is the
-median of five runs.
+Run as ``python -m benchmarks.parts.worker_costs [tiny] [chunks] [confinement] [transfers]``.
+Each figure is the median of five runs, unless it says otherwise.
 """
 
 import asyncio
@@ -11,9 +11,11 @@ import os
 import socket
 import statistics
 import sys
+import tempfile
 import time
 from collections.abc import Awaitable, Callable
 from multiprocessing.connection import Connection
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -22,9 +24,13 @@ import uvloop
 
 from tests.support.dialing import new_cluster
 from tests.worker.rig import EPOCH, MEMORY, Bench, Holder, Loaded, put
-from tidegraph.net.clusterfile import ClusterFile
-from tidegraph.net.transfer import Fetcher
+from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.net.transfer.fetcher import Fetcher
+from tidegraph.protocol.wire import Welcome
 from tidegraph.protocol.worker_io import Execute
+from tidegraph.runtime.executor.messages import Start
+from tidegraph.runtime.worker.config import WorkerConfig
+from tidegraph.runtime.worker.protection import Protection
 from tidegraph.runtime.worker.store import Store
 
 MB = 1_000_000
@@ -99,6 +105,28 @@ async def chunks() -> None:
             print(f"{size // MB} MB, {name}, ms a task: {figures}")
 
 
+async def confinement() -> None:
+    """The time to a new client's first result, which includes starting its executor."""
+    with tempfile.TemporaryDirectory() as folder:
+        (file := Path(folder, "cluster.json")).touch()
+        seconds: dict[bool, list[float]] = {False: [], True: []}
+        async with Bench() as bench:
+            await bench.call(int)
+            for client in range(2, 202):
+                config = WorkerConfig(file, confine=bool(client % 2))
+                policy, _ = Protection(config).policy(
+                    Welcome(EPOCH, 1, 15, "", "", str(file)), None
+                )
+                bench.executors.start = Start(EPOCH, policy)
+                began = time.perf_counter()
+                await bench.call(int, client=client)
+                seconds[config.confine].append(time.perf_counter() - began)
+                bench.executors.retire(client - 1)
+    for confined, times in seconds.items():
+        least, median = 1e3 * min(times), 1e3 * statistics.median(times)
+        print(f"confined={confined}: least {least:.1f} ms, median {median:.1f} ms")
+
+
 _SIZES = {1: 100, **dict.fromkeys(range(100, 132), MB), 2: 100 * MB}
 
 
@@ -153,7 +181,7 @@ async def transfers() -> None:
         holder = multiprocessing.get_context("spawn").Process(target=_hold, args=(cluster, theirs))
         holder.start()
         peer = ours.recv()
-        store = Store(EPOCH, MEMORY, None, print)
+        store = Store(EPOCH, MEMORY, None, print, lambda _: 1)
         for how in ("reused pages", "fresh pages", "shared"):
             share, fresh = how == "shared", how == "fresh pages"
             fetcher = Fetcher(cluster.worker_ticket(), EPOCH, store.pool, share_memory=share)
@@ -172,6 +200,6 @@ async def transfers() -> None:
 
 
 if __name__ == "__main__":
-    for part in (tiny, chunks, transfers):
+    for part in (tiny, chunks, confinement, transfers):
         if part.__name__ in sys.argv[1:] or not sys.argv[1:]:
             uvloop.run(part())

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, Protocol
 
 import psutil
 
@@ -20,17 +20,30 @@ from tidegraph import Client, LocalCluster
 _NOT_WORKING = (psutil.STATUS_ZOMBIE, psutil.STATUS_DEAD, psutil.STATUS_STOPPED)
 
 
+class Workers(Protocol):
+    """Worker processes on this machine, of any engine. SIGTERM gives one notice."""
+
+    @property
+    def worker_pids(self) -> list[int]: ...
+
+    def add_workers(self, count: int = 1, *, wait: bool = True) -> list[int]: ...
+
+
 @contextmanager
-def connect(cluster_file: str | None, workers: int, memory: int | None = None) -> Iterator[Client]:
+def connect(
+    cluster_file: str | None, workers: int, memory: int | None = None, **options: Any
+) -> Iterator[Client]:
     """A client of the given cluster, or else of a new one."""
     with ExitStack() as stack:
-        cluster = cluster_file or stack.enter_context(LocalCluster(workers, memory_limit=memory))
+        cluster = cluster_file or stack.enter_context(
+            LocalCluster(workers, memory_limit=memory, **options)
+        )
         yield stack.enter_context(Client(cluster))
 
 
 @contextmanager
-def warm_cluster(workers: int) -> Iterator[tuple[LocalCluster, Client]]:
-    with LocalCluster(workers) as cluster, Client(cluster) as client:
+def warm_cluster(workers: int, **settings: Any) -> Iterator[tuple[LocalCluster, Client]]:
+    with LocalCluster(workers, **settings) as cluster, Client(cluster) as client:
         warm_up(client.get, workers)
         yield cluster, client
 
@@ -45,7 +58,7 @@ def run(client: Client, graph: Graph, timeout: float, expected: list[bytes] | No
         return timed_get(client.get, graph, expected)
 
 
-def live_workers(cluster: LocalCluster) -> list[int]:
+def live_workers(cluster: Workers) -> list[int]:
     """The worker processes that are neither dead nor frozen."""
     live = []
     for pid in cluster.worker_pids:

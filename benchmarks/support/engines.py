@@ -21,14 +21,14 @@ import click
 from benchmarks.support.trials import Get
 from benchmarks.workloads.graphs import inputs_of
 
-_DASK_BASE = {
+DASK_SETTINGS = {
     "logging.distributed": "error",
     "distributed.worker.profile.enabled": False,
     "distributed.admin.low-level-log-length": 0,
     "distributed.admin.large-graph-warning-threshold": "1 TB",
     "distributed.admin.system-monitor.gil.enabled": False,
 }
-_DASK_FLAGS: dict[str, dict[str, object]] = {
+DASK_FLAGS: dict[str, dict[str, object]] = {
     "no-queuing": {"distributed.scheduler.worker-saturation": float("inf")},
     "no-balancing": {
         "distributed.scheduler.work-stealing": False,
@@ -41,9 +41,11 @@ _DASK_FLAGS: dict[str, dict[str, object]] = {
 _LEAN = "+subprocess+no-queuing+no-balancing"  # what "+lean" means: the best on tiny tasks
 _THREADS = 4
 FLAGS = {
-    "tidegraph": {"network"},
-    "dask": {*_DASK_FLAGS, "stock", "gc", "threads", "subprocess"},
+    "tidegraph": {"network", "shared"},
+    "dask": {*DASK_FLAGS, "stock", "gc", "threads", "subprocess"},
     "ray": {"no-events", "no-gc", "dask-on-ray", "no-lineage"},
+    "threads": set(),  # Dask's own threaded scheduler, in the client's process
+    "frisky": {"tcp", "threads"},
 }
 
 
@@ -68,7 +70,7 @@ class Engine:
 
     @contextmanager
     def start(self) -> Iterator[Get]:
-        yield from {"tidegraph": _tidegraph, "dask": _dask, "ray": _ray}[self.family](self)
+        yield from _STARTERS[self.family](self)
 
 
 def failure(error: Exception) -> str:
@@ -91,7 +93,8 @@ def _tidegraph(engine: Engine) -> Iterator[Get]:
 
     if "network" in engine.flags:
         os.environ["TIDEGRAPH_SHARE_MEMORY"] = "0"
-    with connect(engine.cluster_file, engine.workers, engine.memory) as client:
+    options = {"share_libraries": True} if "shared" in engine.flags else {}
+    with connect(engine.cluster_file, engine.workers, engine.memory, **options) as client:
         yield client.get
 
 
@@ -99,9 +102,9 @@ def _dask(engine: Engine) -> Iterator[Get]:
     import dask
 
     flags = engine.flags
-    dask.config.set({} if "stock" in flags else _DASK_BASE)
-    for flag in flags & _DASK_FLAGS.keys():
-        dask.config.set(_DASK_FLAGS[flag])
+    dask.config.set({} if "stock" in flags else DASK_SETTINGS)
+    for flag in flags & DASK_FLAGS.keys():
+        dask.config.set(DASK_FLAGS[flag])
     # Imported only now because it chooses its event loop as it loads.
     import distributed
 
@@ -130,6 +133,34 @@ def _dask(engine: Engine) -> Iterator[Get]:
             gc.disable()
             client.run_on_scheduler(gc.disable)
             client.run(gc.freeze)
+        yield client.get
+
+
+def _threads(engine: Engine) -> Iterator[Get]:
+    import dask.threaded
+
+    with dask.config.set(scheduler="threads", num_workers=engine.workers):
+        yield dask.threaded.get
+
+
+def _frisky(engine: Engine) -> Iterator[Get]:
+    """Only ever run as a black box: its licence forbids reverse engineering."""
+    import dask
+    import frisky
+
+    threads = min(_THREADS, engine.workers) if "threads" in engine.flags else 1
+    with (
+        frisky.LocalCluster(
+            n_workers=engine.workers // threads,
+            threads_per_worker=threads,
+            processes=True,
+            transport="tcp" if "tcp" in engine.flags else "auto",
+            memory_limit=engine.memory and engine.memory * threads,
+            silence_summary=True,
+        ) as cluster,
+        cluster.get_client() as client,
+        dask.config.set(scheduler=client.get),
+    ):
         yield client.get
 
 
@@ -171,6 +202,15 @@ def _ray(engine: Engine) -> Iterator[Get]:
             yield get
     finally:
         ray.shutdown()
+
+
+_STARTERS = {
+    "tidegraph": _tidegraph,
+    "dask": _dask,
+    "ray": _ray,
+    "threads": _threads,
+    "frisky": _frisky,
+}
 
 
 class _Refs(dict[Any, Any]):

@@ -15,8 +15,8 @@ from benchmarks.support.processes import process_tree
 Inode = tuple[int, int]
 
 
-def footprints(root: int) -> Iterator[float]:
-    """Bytes in use by ``root`` and its descendants, other than the caller, for ever."""
+def footprints(root: int, *observers: int) -> Iterator[float]:
+    """Bytes in use by ``root`` and its descendants, but for the caller and observers, for ever."""
     devices = _memory_devices()
     while True:
         total = 0
@@ -24,8 +24,8 @@ def footprints(root: int) -> Iterator[float]:
         mapped: dict[Inode, int] = {}
         for process in process_tree(root):
             with suppress(OSError, KeyError):  # it has just ended
-                if process.pid != os.getpid():
-                    total += _unshared(process.pid)
+                if process.pid not in (os.getpid(), *observers):
+                    total += unshared(process.pid)
                     held.update(_open_segments(process.pid, devices))
                     mapped.update(_mapped_segments(process.pid, devices))
         yield total + sum((mapped | held).values())
@@ -39,7 +39,7 @@ def _memory_devices() -> set[int]:
         os.close(anonymous)
 
 
-def _unshared(pid: int) -> int:
+def unshared(pid: int) -> int:
     """The proportional set size, less shared memory."""
     lines = (line.split() for line in Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines())
     sizes = {words[0]: 1024 * int(words[1]) for words in lines if words[-1] == "kB"}

@@ -64,3 +64,6 @@ cluster_file = click.option(
     "--cluster-file", metavar="FILE", help="Use this Tidegraph cluster instead of starting one."
 )
 shape = one("--shape", click.Choice(SHAPES), "stencil", "The graph's shape.")
+chunks = many("--chunks", size, "1MB,50MB", "Sizes of chunk.")
+scale = one("--scale", float, "1", "Multiplies the size of the data; 1 is 3.2 GB uncompressed.")
+refresh = click.option("--refresh", is_flag=True, help="Retake the serial answers and the floors.")

@@ -6,6 +6,7 @@ import signal
 import tempfile
 import time
 import traceback
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from multiprocessing.connection import Connection
@@ -40,6 +41,19 @@ def signal_tree(pid: int, number: signal.Signals) -> None:
             process.send_signal(number)
 
 
+def signal_trees(pids: list[int], number: signal.Signals) -> None:
+    """The same for many at one moment. The machine's processes are listed once, beforehand."""
+    children = defaultdict(list)
+    for process in psutil.process_iter(["ppid"]):
+        children[process.info["ppid"]].append(process.pid)
+    victims = list(pids)
+    for pid in victims:
+        victims += children[pid]
+    for pid in victims:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
 class Child(Generic[T]):
     """A generator running in a fresh process, whose temporary files and children end with it."""
 
@@ -50,6 +64,7 @@ class Child(Generic[T]):
             target=_stream, args=(theirs, self._scratch.name, generator, args)
         )
         self._process.start()
+        self.pid = self._process.pid
         theirs.close()
 
     def receive(self, timeout: float | None = None) -> T:

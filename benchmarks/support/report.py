@@ -4,7 +4,11 @@ import functools
 import itertools
 import json
 import operator
+import os
+import subprocess
 from collections.abc import Callable, Iterator
+from contextlib import suppress
+from importlib import metadata
 from pathlib import Path
 from typing import Any
 
@@ -41,12 +45,28 @@ def table(rows: list[Row]) -> str:
     return "\n".join("  ".join(map(str.ljust, line, widths)).rstrip() for line in lines)
 
 
+def _setting() -> Row:
+    """What is being measured, and whether the machine was quiet beforehand."""
+    import tidegraph
+
+    describe = ["git", "-C", Path(tidegraph.__file__).parent, "describe", "--always", "--dirty"]
+    setting: Row = {"cores": len(os.sched_getaffinity(0)), "load": os.getloadavg()[0]}
+    with suppress(OSError, subprocess.CalledProcessError):
+        commit = subprocess.check_output(describe, text=True, stderr=subprocess.DEVNULL)
+        setting["commit"] = commit.strip()
+    for package in ("dask", "xarray", "ray", "frisky"):
+        with suppress(metadata.PackageNotFoundError):
+            setting[package] = metadata.version(package)
+    return setting
+
+
 def benchmark(rows_of: Callable[..., Iterator[Row]]) -> click.Command:
     """Make a command. Rows go to stderr as they come; tables and JSON survive a failure."""
 
     @functools.wraps(rows_of)
     def run(json_file: Path | None, **options: Any) -> None:
         rows: list[Row] = []
+        setting = _setting()
         try:
             for row in rows_of(**options):
                 rows.append(row)
@@ -55,7 +75,7 @@ def benchmark(rows_of: Callable[..., Iterator[Row]]) -> click.Command:
             for _, alike in itertools.groupby(rows, key=list):
                 click.echo(f"\n{table(list(alike))}")
             if json_file:
-                record = {"options": options, "rows": rows}
+                record = {"options": options, "setting": setting, "rows": rows}
                 json_file.write_text(json.dumps(record, indent=1, default=str) + "\n")
 
     json_option = click.option(

@@ -16,11 +16,11 @@ import uvloop
 
 from benchmarks.support.processes import SPAWN
 from tidegraph.eventlog import LogSettings
-from tidegraph.net.clusterfile import ClusterFile
+from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.net.auth.handshake import Identity
 from tidegraph.net.connections import Listener
-from tidegraph.net.dialer import client_dialer
-from tidegraph.net.handshake import Identity
 from tidegraph.net.sockets import listen, raise_file_limit
+from tidegraph.net.stream.dialer import client_dialer
 from tidegraph.protocol import wire
 from tidegraph.protocol.jobs import Admitted, GraphFailed, Structure, Submit
 from tidegraph.protocol.names import CHUNK_ITEMS, OUTPUT, graph_id

@@ -170,18 +170,35 @@ class Reduction:
 
 
 @dataclass(frozen=True)
-class _Tables:
-    """Readings, a tenth of them from eight stations, and stations: too many to broadcast."""
+class Tables:
+    """Readings, many of them from eight stations, and stations: too many to broadcast."""
 
     seed: int
     rows: int  # in a partition of either table
-    stations: int
+    partitions: tuple[int, int]  # of readings, and of stations
+    one_in: int = 10  # readings is from the eight busy stations
+
+    @classmethod
+    def sized(cls, seed: int, total: int, chunk: int) -> "Tables":
+        both = max(2, total // chunk)
+        right = max(1, both // 4)
+        return cls(seed, chunk // 16, (both - right, right))
+
+    def weighted_sum(self, label: str = "") -> Any:
+        """The join, not yet computed. ``label`` goes into its keys."""
+        empty = Tables(0, 0, (0, 0))
+        left, right = map(range, self.partitions)
+        readings = dd.from_map(self.readings, left, meta=empty.readings(0), label=f"read{label}")
+        weights = dd.from_map(self.weights, right, meta=empty.weights(0), label=f"weigh{label}")
+        joined = readings.merge(weights, on="station")
+        return (joined["value"] * joined["weight"]).sum()
 
     def readings(self, partition: int) -> pd.DataFrame:
         draw = np.random.default_rng((self.seed, partition))
-        station = draw.integers(0, self.stations, self.rows)
+        station = draw.integers(0, self.rows * self.partitions[1], self.rows)
         odds = 1 / np.arange(1, 9)
-        station[::10] = draw.choice(len(odds), len(station[::10]), p=odds / odds.sum())
+        busy = station[:: self.one_in]
+        busy[:] = draw.choice(len(odds), len(busy), p=odds / odds.sum())
         return pd.DataFrame({"station": station, "value": draw.integers(0, 256, self.rows)})
 
     def weights(self, partition: int) -> pd.DataFrame:
@@ -196,20 +213,12 @@ class SkewedJoin:
     """Join readings to their stations and add up the weighted values."""
 
     def __init__(self, weather: Weather, folder: Path) -> None:
-        partitions = max(2, weather.total // weather.chunk)
-        self._right = max(1, partitions // 4)
-        self._left = partitions - self._right
-        rows = weather.chunk // 16
-        self._tables = tables = _Tables(weather.seed, rows, rows * self._right)
-        parts = map(tables.readings, range(self._left))
+        self._tables = tables = Tables.sized(weather.seed, weather.total, weather.chunk)
+        parts = map(tables.readings, range(tables.partitions[0]))
         self._expected = sum(int((p["value"] * tables.weight(p["station"])).sum()) for p in parts)
 
     def compute(self) -> Any:
-        empty = _Tables(0, 0, 1)
-        left = dd.from_map(self._tables.readings, range(self._left), meta=empty.readings(0))
-        right = dd.from_map(self._tables.weights, range(self._right), meta=empty.weights(0))
-        joined = left.merge(right, on="station")
-        return (joined["value"] * joined["weight"]).sum().compute()
+        return self._tables.weighted_sum().compute()
 
     def is_right(self, answer: Any) -> bool:
         return bool(answer == self._expected)

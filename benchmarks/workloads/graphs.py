@@ -53,13 +53,13 @@ class Graph:
             self.tasks[key] = (mix, label, self.size, *inputs)
         return key
 
-    def reduce(self, keys: list[Key]) -> list[Key]:
+    def reduce(self, keys: list[Key], fan_in: int = FAN_IN) -> list[Key]:
         """Combine ``keys`` into one."""
         depth = 0
         while len(keys) > 1:
             depth += 1
-            starts = range(0, len(keys), FAN_IN)
-            keys = [self.add(f"reduce-{depth}", keys[i : i + FAN_IN]) for i in starts]
+            starts = range(0, len(keys), fan_in)
+            keys = [self.add(f"reduce-{depth}", keys[i : i + fan_in]) for i in starts]
         return keys
 
     def finish(self, outputs: list[Key]) -> "Graph":
@@ -76,7 +76,7 @@ class Graph:
         for key, task in self.tasks.items():
             inputs = inputs_of(task)
             values[key] = mix(task[1], task[2], *[values[k] for k in inputs])
-            for k in inputs:
+            for k in set(inputs):
                 if last_reader[k] is key:
                     del values[k]
         return [values[key] for key in self.outputs]
@@ -106,6 +106,20 @@ def stencil(graph: Graph, tasks: int, width: int = STENCIL_WIDTH) -> Graph:
         layer = f"stencil-{depth}"
         row = [graph.add(layer, (row[i - 1], row[i], row[(i + 1) % width])) for i in range(width)]
     return graph.finish(row)
+
+
+def random_layers(graph: Graph, tasks: int, width: int) -> Graph:
+    """Layers in which each task reads its own place in the layer before, and two at random."""
+    row = [graph.add("start") for _ in range(width)]
+    for depth in range(1, tasks // width):
+        row = [graph.add(f"layer-{depth}", (key, *graph.random.choices(row, k=2))) for key in row]
+    return graph.finish(row)
+
+
+def separate_outputs(graph: Graph, tasks: int) -> Graph:
+    """Tasks with no edges, whose values the client wants at their full size."""
+    graph.outputs = [graph.add("output") for _ in range(tasks)]
+    return graph
 
 
 def shuffle(graph: Graph, tasks: int) -> Graph:

@@ -36,6 +36,13 @@ def sleep_and_mix(label: int, size: int, seconds: float, trace: str | None, *inp
     return value
 
 
+def weigh_by_day(series: Any) -> Any:
+    """Needs a point's whole history, in order."""
+    import numpy as np
+
+    return np.einsum("t,tyx->yx", np.arange(1.0, len(series) + 1), series)
+
+
 class Run(NamedTuple):
     label: int
     start: float

@@ -3,7 +3,7 @@
 ``chaos/README.md`` lists each promise beside the rule that tests it.
 """
 
-from chaos.checks import answers, effects, liveness, upkeep
+from chaos.checks import answers, effects, isolation, liveness, upkeep
 from chaos.checks.logs import Audit
 from chaos.checks.record import Record
 from chaos.checks.verdict import Verdict
@@ -12,6 +12,6 @@ from chaos.history import Event
 
 def judge(events: list[Event], audits: list[Audit]) -> Verdict:
     record, verdict = Record(events, audits), Verdict()
-    for rules in (answers, liveness, effects, upkeep):
+    for rules in (answers, liveness, effects, isolation, upkeep):
         rules.check(record, verdict)
     return verdict

@@ -4,7 +4,14 @@ from collections import Counter
 
 from chaos.checks.record import Job, Record
 from chaos.checks.verdict import Promise, Verdict
-from chaos.history import Answered, Raised
+from chaos.history import (
+    ANALYSIS_CLIENT,
+    HEAVY_CLIENT,
+    LARGE_CLIENT,
+    SCRIPT_CLIENT,
+    Answered,
+    Raised,
+)
 
 REFUSAL_SECONDS = 5.0
 _OUTAGES = ("scheduler_kill", "scheduler_freeze")
@@ -27,6 +34,13 @@ def check(record: Record, verdict: Verdict) -> None:
     answered = [job for job in record.jobs if isinstance(job.outcome, Answered)]
     hit = sum(bool(record.faults_during(job, lingering=0)) for job in answered)
     verdict.tested(Promise.RIGHT_ANSWER, len(answered), f"answers, {hit:,} of them across a fault")
+    large = [job for job in answered if job.submitted.client.startswith(LARGE_CLIENT)]
+    hit = sum(bool(record.faults_during(job, lingering=0)) for job in large)
+    verdict.tested(Promise.RIGHT_ANSWER, len(large), f"of large graphs, {hit:,} across a fault")
+    special = ANALYSIS_CLIENT, SCRIPT_CLIENT, HEAVY_CLIENT
+    analyses = [job for job in answered if job.submitted.client.startswith(special)]
+    for kind, count in sorted(Counter(job.submitted.kind for job in analyses).items()):
+        verdict.tested(Promise.RIGHT_ANSWER, count, kind)
     for excuse, count in errors.most_common():
         verdict.tested(Promise.NO_BLAME, count, excuse)
     if not answered:
@@ -52,12 +66,18 @@ def _excuse(record: Record, job: Job, error: Raised) -> str | Promise:
         return _excuse_task_error(record, job, error)
     if job.raised("JobCancelled") and job.submitted.cancels:
         return "cancelled"
+    state_lost = record.faults_during(job, "state_loss")
     if job.raised("SchedulerUnavailable"):
-        unreachable = record.faults_during(job, *_OUTAGES, "client_link", "client_partition")
-        return "refused" if unreachable else Promise.SURVIVAL
+        if job.submitted.whole and job.accepted and not state_lost:
+            return Promise.SURVIVAL
+        links = "client_link", "client_partition"
+        unreachable = record.faults_during(job, *_OUTAGES, "scheduler_stopping", *links)
+        return "refused" if unreachable or state_lost else Promise.SURVIVAL
+    if job.raised("GraphLost") and state_lost:
+        return "lost with the state"
     if job.raised("GraphLost"):
-        gone = record.faults_during(job, "scheduler_kill", "client_partition", lingering=0)
-        return "lost with the scheduler" if gone else Promise.SURVIVAL
+        gone = record.faults_during(job, "client_partition", lingering=0)
+        return "lost with its session" if gone else Promise.SURVIVAL
     return Promise.SURVIVAL if job.raised("ClusterError") else Promise.RIGHT_ANSWER
 
 
@@ -72,10 +92,14 @@ def _excuse_task_error(record: Record, job: Job, error: Raised) -> str | Promise
     if error.key == claims.failing:
         return "planted" if claims.raises in ("", *error.types) else Promise.RIGHT_ANSWER
     # A worker that is already frozen, but not yet given up, can still be handed a task.
-    if record.faults_during(job, lingering=record.began.lease + 5):
+    faults = record.faults_during(job, lingering=record.began.lease + 5)
+    if any(fault.kind != "scheduler_kill" for fault in faults):
         if claims.once and "write" in error.key and "at_most_once" in error.message:
             return "not repeatable"
-        if claims.draws and "draw" in error.key and "different value" in error.message:
+        if claims.commits and "at_most_once" in error.message:
+            return f"commit not repeatable ({claims.kind})"
+        changed = "draw" in error.key and "different value" in error.message
+        if claims.draws and changed and not claims.stable:
             return f"unstable ({claims.kind})"
     return Promise.NO_BLAME
 

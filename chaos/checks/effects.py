@@ -4,7 +4,7 @@ from collections import defaultdict
 
 from chaos.checks.record import Job, Record
 from chaos.checks.verdict import Promise, Verdict
-from chaos.history import Answered, Wrote, only
+from chaos.history import Answered, UsedGpu, Wrote, only
 
 # The worker can renew no lease, but its executors run on. A frozen executor is another matter: it
 # may have been stopped just after it checked its lease, and that write cannot be fenced.
@@ -26,6 +26,11 @@ def check(record: Record, verdict: Verdict) -> None:
                 verdict.violated(Promise.EFFECTS, f"{write} started on an expired lease")
     repeats = len(writes) - len({(write.job, write.key) for write in writes})
     verdict.tested(Promise.EFFECTS, len(writes), f"writes, {repeats:,} of them repeats")
+    for use in (uses := only(UsedGpu, record.events)):
+        if not (use.present and use.free):
+            verdict.violated(Promise.EFFECTS, f"{use} did not have a GPU to itself")
+    if uses:
+        verdict.tested(Promise.EFFECTS, len(uses), "runs that needed a GPU")
 
 
 def _faults_of(job: Job) -> list[str]:

@@ -3,11 +3,16 @@
 Promise 3 is tested by experiment. From the scheduler's *instructions* alone we know each task's
 current assignment. A twin of its core is given the same stimuli with every stale report left out;
 if stale reports change nothing, the twin decides exactly as the original did, for ever after.
+
+A scheduler and those that resumed its state are one log here. One core is carried through them all,
+so each must have recovered exactly the state that a replay from the beginning gives.
 """
 
+import io
+import itertools
 import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
 from multiprocessing import get_context
@@ -17,6 +22,7 @@ from typing import Any
 import msgspec
 
 from tidegraph.core.scheduler import SchedulerCore
+from tidegraph.eventlog import flat_pickle
 from tidegraph.eventlog.frames import LogError
 from tidegraph.eventlog.reader import Log, find_logs
 from tidegraph.eventlog.replay import Replay, Replayed
@@ -28,7 +34,7 @@ _NOTABLE_GAP = 0.02
 @dataclass
 class Audit:
     name: str
-    epoch: int
+    origin: int
     worker: int  # 0 for a scheduler
     pid: int = 0
     steps: int = 0
@@ -45,12 +51,42 @@ class Audit:
 
 def audit_all(folders: list[Path], jobs: int) -> list[Audit]:
     """In fresh processes, whose hash seeds are not the cluster's."""
+    lives: dict[tuple[int, int], list[Log]] = {}
+    for log in sorted(find_logs(*folders), key=lambda log: log.worker):
+        lives.setdefault((log.origin, log.worker), []).append(log)
     with ProcessPoolExecutor(jobs, get_context("spawn")) as pool:
-        return list(pool.map(audit_log, sorted(find_logs(*folders), key=lambda log: log.worker)))
+        audits = [pool.submit(audit_log, *logs) for logs in lives.values()]
+        return [audit.result() for audit in audits]
 
 
-def audit_log(log: Log) -> Audit:
-    audit = Audit(log.path.name, log.epoch, log.worker)
+def _through(replay: Replay, successors: Iterable[Log]) -> Iterator[Replayed]:
+    """Each log's steps, less those that its successor did not inherit, which are only replayed."""
+    notes = replay.notes
+    for log in successors:
+        inherited = log.segments()[0].header.first_step
+        wanted = inherited - replay.segments[0].header.first_step
+        steps = iter(replay)
+        for replayed in itertools.islice(steps, wanted):
+            wanted -= 1
+            yield replayed
+        if wanted:
+            raise LogError(f"{log.path.name} begins at step {inherited}, which was never reached")
+        core, replay.core = replay.core, _copy_of(replay.core)
+        for _ in steps:
+            pass
+        replay = Replay(log, core=core)
+        replay.notes = notes
+    yield from replay
+
+
+def _copy_of(core: object) -> object:
+    flat_pickle.dump(core, file := io.BytesIO())
+    file.seek(0)
+    return flat_pickle.load(file)
+
+
+def audit_log(log: Log, *successors: Log) -> Audit:
+    audit = Audit(log.path.name, log.origin, log.worker)
     try:
         replay = Replay(log)
         if replay.segments:
@@ -58,7 +94,7 @@ def audit_log(log: Log) -> Audit:
             audit.pid = header.pid
             if header.first_step:
                 raise LogError("its beginning was pruned; run with a larger --log-limit")
-            examine(audit, header.settings, replay)
+            examine(audit, header.settings, _through(replay, successors))
         audit.raised = [note for note in replay.notes if "raises" in note]
         audit.unreplayable += [n for n in replay.notes if "raises" not in n and "torn" not in n]
     except LogError as error:

@@ -4,7 +4,7 @@ from collections import Counter
 
 from chaos.checks.record import Record
 from chaos.checks.verdict import Promise, Verdict
-from chaos.history import Exited, Finished, only
+from chaos.history import Counted, Exited, Finished, Outage, only
 
 
 def check(record: Record, verdict: Verdict) -> None:
@@ -14,6 +14,11 @@ def check(record: Record, verdict: Verdict) -> None:
         f"Seed {record.began.seed}: {record.end - record.began.time:.0f} s, "
         f"{len(record.jobs):,} submissions, {len(record.faults)} faults ({listed})"
     ]
+    if outages := Counter(outage.how for outage in only(Outage, record.events)):
+        verdict.summary.append("Outages: " + "; ".join(f"{n} {how}" for how, n in outages.items()))
+    latest = {event.origin: Counter(event.counters) for event in only(Counted, record.events)}
+    if counters := sorted(sum(latest.values(), Counter[str]()).items()):
+        verdict.summary.append("Counted: " + ", ".join(f"{n:,} {name}" for name, n in counters))
     _check_logs(record, verdict)
     _check_deaths(record, verdict)
     _check_leaks(record, verdict)
@@ -42,20 +47,23 @@ def _check_deaths(record: Record, verdict: Verdict) -> None:
         verdict.violated(Promise.SURVIVAL, f"{exited.process} {exited.how} at {exited.time:.1f}")
     if not record.began.owned:
         return  # nobody told us which workers the faults hit
-    pids = {(audit.epoch, audit.worker): audit.pid for audit in record.audits}
-    dismissals = [(a.epoch, *dismissal) for a in record.audits for dismissal in a.dismissals]
-    for epoch, time, worker, reason in dismissals:
-        if (pid := pids.get((epoch, worker))) is None:
+    pids = {(audit.origin, audit.worker): audit.pid for audit in record.audits}
+    dismissals = [(a.origin, *dismissal) for a in record.audits for dismissal in a.dismissals]
+    for origin, time, worker, reason in dismissals:
+        if (pid := pids.get((origin, worker))) is None:
             continue  # it never heard that it had joined, so it had nothing to lose
         causes = [f for f in record.faults if f.fatal and pid in f.workers and f.time <= time]
-        # The scheduler's own stalls do not count against a lease, so they put a death off.
+        # The scheduler's own stalls do not count against a lease, so they put a death off. A
+        # restart begins every lease again.
         stalled = sum(
-            fault.until - fault.time
+            fault.until - fault.time + record.began.lease * (fault.kind == "scheduler_kill")
             for fault in record.faults
-            if fault.kind == "scheduler_freeze" and causes and causes[-1].time < fault.until <= time
+            if fault.kind.startswith("scheduler_")
+            and causes
+            and causes[-1].time < fault.until <= time
         )
         if not causes or time > causes[-1].until + stalled + 2 * record.began.lease:
-            how = f"worker {worker} of epoch {epoch} (pid {pid}) was given up at {time:.1f}"
+            how = f"worker {worker} (pid {pid}) was given up at {time:.1f}"
             verdict.violated(Promise.SURVIVAL, f"{how}: {reason}")
     verdict.tested(Promise.SURVIVAL, len(dismissals), "workers given up")
 
@@ -67,7 +75,9 @@ def _check_leaks(record: Record, verdict: Verdict) -> None:
     for ending in endings:
         for leftover in ending.leftovers:
             verdict.violated(Promise.NO_LEAKS, leftover)
-        last = [a for a in record.audits if a.epoch == ending.epoch and a.worker in ending.workers]
+        last = [
+            a for a in record.audits if a.origin == ending.origin and a.worker in ending.workers
+        ]
         for audit in last:
             if audit.stored:
                 how = f"{audit.name} still stores {len(audit.stored)}, such as {audit.stored[:5]}"

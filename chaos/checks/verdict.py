@@ -11,6 +11,7 @@ class Promise(enum.Enum):
     ENDS_IN_TIME = "4b. graphs end within 60 s plus their compute"
     REFUSAL = "5. submissions are refused while the scheduler is down"
     EFFECTS = "side effects: tokens grow, leases bind, at_most_once holds"
+    ISOLATION = "a hostile or careless analyst reaches nobody else"
     SURVIVAL = "nothing is given up or fails without cause"
     REPLAY = "every log replays"
     NO_LEAKS = "nothing is left behind"

@@ -3,6 +3,8 @@ kind: Service
 metadata:
   name: tidegraph-scheduler
 spec:
+  # Workers have only a lease in which to rejoin a restarted scheduler, so they must not wait for probes.
+  publishNotReadyAddresses: true
   selector:
     app.kubernetes.io/name: tidegraph
     app.kubernetes.io/component: scheduler
@@ -10,8 +12,7 @@ spec:
     - { name: control, port: 7786, targetPort: control }
     - { name: https, port: 8787, targetPort: https }
 ---
-# A StatefulSet, because the credentials are on its volume and there must never be two of it.
-# Keep it off preemptible nodes: graphs in flight end with it.
+# A StatefulSet, because the credentials and the state are on its volume. A new pod resumes the graphs.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -28,6 +29,7 @@ spec:
       labels: *labels
     spec:
       automountServiceAccountToken: false
+      terminationGracePeriodSeconds: 120 # for its last snapshot
       enableServiceLinks: false # they would define variables named TIDEGRAPH_*
       securityContext:
         runAsNonRoot: true
@@ -36,13 +38,14 @@ spec:
         fsGroupChangePolicy: OnRootMismatch
       containers:
         - name: scheduler
-          image: tidegraph:0.1.0
+          image: tidegraph:0.2.0
           args: [scheduler]
           env: # rather than flags, so that commands run by `kubectl exec` find the cluster too
             - { name: TIDEGRAPH_CLUSTER_FILE, value: /data/cluster.json }
             - { name: TIDEGRAPH_LISTEN, value: "0.0.0.0:7786" }
             - { name: TIDEGRAPH_ADVERTISE, value: tidegraph-scheduler }
             - { name: TIDEGRAPH_HTTP, value: "0.0.0.0:8787" }
+            - { name: TIDEGRAPH_STANDBY, value: "true" } # in case the old pod is not quite gone
             - { name: TIDEGRAPH_SPOOL_DIR, value: /data }
             - { name: TIDEGRAPH_MEMORY_BUDGET, value: 12GiB }
             - { name: TIDEGRAPH_MESSAGE_FORMAT, value: json }
@@ -54,7 +57,7 @@ spec:
             periodSeconds: 5
             timeoutSeconds: 5
             failureThreshold: 6
-          # Patient, because a restart fails every graph and a stall fails none.
+          # Patient, because it does not answer while it reads its state.
           livenessProbe:
             httpGet: *health
             periodSeconds: 20

@@ -26,10 +26,11 @@ spec:
         fsGroup: 10001
       containers:
         - name: worker
-          image: tidegraph:0.1.0
+          image: tidegraph:0.2.0
           args: [worker]
           env: # the memory limit is the container's
             - { name: TIDEGRAPH_CLUSTER_FILE, value: /credentials/worker.json }
+            - { name: TIDEGRAPH_HIDE, value: /credentials } # the file is replaced as it is updated
             - { name: TIDEGRAPH_LISTEN, value: "0.0.0.0:7787" }
             - { name: TIDEGRAPH_SLOTS, value: "2" }
             - { name: TIDEGRAPH_DRAIN_GRACE, value: "30" }

@@ -13,19 +13,35 @@ The names below load on first use, because every worker and executor imports thi
 import importlib
 from typing import TYPE_CHECKING, Any
 
+from tidegraph.unsupported import refusal as _refusal
 from tidegraph.version import VERSION as __version__
 
 if TYPE_CHECKING:
     from tidegraph.client.client import Client
+    from tidegraph.client.current import get_client, performance_report
+    from tidegraph.client.futures.future import Future
+    from tidegraph.client.futures.waiting import (
+        as_completed,
+        fire_and_forget,
+        futures_of,
+        progress,
+        wait,
+    )
     from tidegraph.client.job import Job
     from tidegraph.client.local import LocalCluster
-    from tidegraph.client.notices import VersionMismatchWarning
+    from tidegraph.client.notices import (
+        IgnoredOptionWarning,
+        UnmetResourcesWarning,
+        VersionMismatchWarning,
+    )
     from tidegraph.client.progress import Progress
     from tidegraph.errors import (
         ClusterError,
+        FutureCancelled,
         GraphError,
         GraphLost,
         JobCancelled,
+        PythonMismatch,
         SchedulerUnavailable,
         TaskError,
         TidegraphError,
@@ -36,34 +52,55 @@ if TYPE_CHECKING:
 __all__ = [
     "Client",
     "ClusterError",
+    "Future",
+    "FutureCancelled",
     "GraphError",
     "GraphLost",
+    "IgnoredOptionWarning",
     "Job",
     "JobCancelled",
     "LocalCluster",
     "Progress",
+    "PythonMismatch",
     "SchedulerUnavailable",
     "TaskError",
     "TidegraphError",
+    "UnmetResourcesWarning",
     "VersionMismatchWarning",
     "__version__",
+    "as_completed",
     "at_most_once",
     "current_task",
+    "fire_and_forget",
+    "futures_of",
+    "get_client",
+    "performance_report",
+    "progress",
+    "wait",
 ]
 
 _HOMES = {
     "Client": "client.client",
+    "Future": "client.futures.future",
+    "IgnoredOptionWarning": "client.notices",
     "Job": "client.job",
     "LocalCluster": "client.local",
     "Progress": "client.progress",
+    "UnmetResourcesWarning": "client.notices",
     "VersionMismatchWarning": "client.notices",
     "at_most_once": "graph.once",
     "current_task": "runtime.executor.current",
-}
+    "get_client": "client.current",
+    "performance_report": "client.current",
+} | dict.fromkeys(
+    ["as_completed", "fire_and_forget", "futures_of", "progress", "wait"], "client.futures.waiting"
+)
 
 if not TYPE_CHECKING:  # or a type checker would accept any misspelt name
 
     def __getattr__(name: str) -> Any:
+        if (advice := _refusal(name)) is not None:
+            raise ImportError(advice)  # an import would replace an AttributeError's message
         if name not in __all__:
             raise AttributeError(f"module 'tidegraph' has no attribute {name!r}")
         home = importlib.import_module(f"tidegraph.{_HOMES.get(name, 'errors')}")

@@ -7,6 +7,7 @@ import contextlib
 import functools
 import types
 from collections.abc import Hashable
+from concurrent.futures import CancelledError
 from typing import Any
 
 
@@ -34,8 +35,16 @@ class GraphLost(ClusterError):
     """The scheduler that was running the graph has gone, or no longer knows it."""
 
 
+class PythonMismatch(ClusterError):
+    """Code that one version of Python made would have had to run on another."""
+
+
 class JobCancelled(TidegraphError):
     """The graph was cancelled before it finished."""
+
+
+class FutureCancelled(JobCancelled, CancelledError):
+    """A future, or one that it was waiting for, was cancelled."""
 
 
 class TaskError(TidegraphError):

@@ -4,12 +4,17 @@ import json
 import os
 import signal
 import threading
+from dataclasses import replace
 from pathlib import Path
 
+import numpy as np
 import pytest
 from click.testing import CliRunner
 
 from benchmarks.commands.fleet import fleet
+from benchmarks.support.census import Sample, summarise
+from benchmarks.workloads.inputs import Inputs
+from benchmarks.workloads.long_records import LONG_RECORDS
 from tidegraph import LocalCluster
 
 
@@ -41,3 +46,22 @@ def test_a_death_among_enough_slots_for_the_scheduler_to_gather_reports(tmp_path
         death.join()
     assert row["correct"]
     assert row["counters"]["received Copied"]
+
+
+def test_a_machine_is_not_live_while_it_is_silent_and_its_runs_still_count() -> None:
+    steady = [Sample(second, 10 * second, 1, second, 1) for second in range(101)]
+    cut_off = [sample for sample in steady if not 20 < sample.time < 60]
+    destroyed = steady[:31]
+    row = summarise({"a:1": steady, "b:1": cut_off, "c:1": destroyed}, 0, 100)
+    assert row["silences"] == {"b": [[20, 60]], "c": [[30, 100]]}
+    assert row["live_machines"] == pytest.approx(1.9, abs=0.02)
+    assert (row["runs"], row["sent_bytes"]) == (230, 2300)
+
+
+@pytest.mark.parametrize("name", LONG_RECORDS)
+def test_numpy_agrees_with_a_serial_run_and_not_with_other_data(name: str) -> None:
+    analysis, expected, tolerance = LONG_RECORDS[name]
+    inputs = Inputs(rows=6, steps=400, chunk_steps=10)
+    answer = np.asarray(analysis(inputs).compute(scheduler="sync"))
+    assert np.allclose(answer, expected(inputs), rtol=tolerance, atol=0)
+    assert not np.allclose(answer, expected(replace(inputs, steps=390)), rtol=tolerance, atol=0)

@@ -30,9 +30,11 @@ from chaos.history import (
     Exited,
     Fault,
     Finished,
+    Misbehaved,
     Raised,
     Sample,
     Submitted,
+    UsedGpu,
     Wrote,
     only,
 )
@@ -178,6 +180,32 @@ def a_deterministic_task_called_unstable(case: Case) -> None:
     case.end_with("after the kill", TASK_ERROR, "('draw', 0)", "gave a different value")
 
 
+@breaks(Promise.NO_BLAME)
+def a_small_future_called_unstable(case: Case) -> None:
+    job = case.of(Submitted, "after the kill")
+    job.draws, job.stable = 1, True
+    case.end_with("after the kill", TASK_ERROR, "('draw', 0)", "gave a different value")
+
+
+@breaks(Promise.SURVIVAL)
+def a_waiting_call_refused(case: Case) -> None:
+    case.add_outage()
+    case.add_job(195, 204, ["SchedulerUnavailable", "ClusterError"])
+    case.of(Submitted, "extra").whole = True
+    case.events.append(Accepted(case.calm + 196, "extra", "call"))
+
+
+@breaks(Promise.SURVIVAL)
+def a_graph_lost_long_after_the_state_was(case: Case) -> None:
+    case.events.append(Fault(case.calm + 200, case.calm + 203, "state_loss"))
+    case.add_job(220, 221, ["GraphLost", "ClusterError"])
+
+
+@breaks(Promise.EFFECTS)
+def a_gpu_shared(case: Case) -> None:
+    case.events.append(UsedGpu(case.calm, "sets", 1, present=True, free=False))
+
+
 def _reexamine(case: Case, index: int, doctor: Callable[[Any], bool]) -> None:
     """Change a log's stimuli until ``doctor`` is content, and keep what the core decided."""
     log, replay = case.logs[index], Replay(case.logs[index])
@@ -293,6 +321,12 @@ def a_graph_lost_by_a_living_scheduler(case: Case) -> None:
 
 
 @breaks(Promise.SURVIVAL)
+def a_graph_lost_in_a_restart(case: Case) -> None:
+    case.add_job(100, 102, ["GraphLost", "ClusterError"])
+    case.events.append(Fault(case.calm + 101, case.calm + 101.5, "scheduler_kill"))
+
+
+@breaks(Promise.SURVIVAL)
 def a_worker_given_up_over_a_short_freeze(case: Case) -> None:
     (fault,) = only(Fault, case.events)
     fault.kind, fault.fatal = "freeze_short", False
@@ -301,6 +335,16 @@ def a_worker_given_up_over_a_short_freeze(case: Case) -> None:
 @breaks(Promise.SURVIVAL)
 def a_process_that_crashed(case: Case) -> None:
     case.events.append(Exited(case.calm, "scheduler", "ended by itself"))
+
+
+@breaks(Promise.ISOLATION)
+def an_attack_that_succeeded(case: Case) -> None:
+    case.events.append(Misbehaved(case.calm, "hostile", "reading", ["read cluster.json"]))
+
+
+@breaks(Promise.ISOLATION)
+def a_hostile_analyst_who_never_ran(case: Case) -> None:
+    only(Began, case.events)[0].neighbours.append("hostile")
 
 
 @breaks(Promise.NO_LEAKS)

@@ -1,5 +1,6 @@
 """Event logs that real processes wrote, some of them right up to a SIGKILL."""
 
+import contextlib
 import json
 import os
 import re
@@ -177,3 +178,20 @@ def test_a_full_log_disk_is_reported_and_stops_no_graph(shell):
         eventually(lambda: not log_error() and shell.messages().count(" again") == 2)
     shell.close()
     assert "All 2 logs" in shell.succeed("replay", shell.log_dir)
+
+
+def list_logs(folder):
+    return list(folder.rglob("*.events"))
+
+
+def test_a_worker_that_cannot_see_the_schedulers_logs_keeps_its_own(shell, tmp_path_factory):
+    far = Shell(tmp_path_factory.mktemp("far"))
+    shell.start("scheduler", "--log-dir", "/proc/self/cwd/logs")  # as if on another machine
+    with contextlib.closing(far), Client(shell.cluster_file) as client:
+        far.start("worker", "--cluster-file", shell.cluster_file, "--slots", 2, "--spill-dir", "a")
+        shell.await_workers(1)
+        assert client.get({"seen": (list_logs, far.folder)}, "seen") == [] != list_logs(far.folder)
+        compute_a_sum(client, 200)
+    alone = shell.succeed("timeline", "logs")
+    assert "Wrote 221 runs" in alone and "1 workers have no log here" in alone
+    assert shell.succeed("timeline", "logs", far.folder).startswith("Wrote 221 runs")

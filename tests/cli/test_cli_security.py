@@ -10,11 +10,11 @@ from operator import add
 import psutil
 import pytest
 
+from tests.support import blocking
 from tests.support.waiting import eventually
 from tidegraph import Client
-from tidegraph.net import blocking
-from tidegraph.net.clusterfile import ClusterFile
-from tidegraph.net.credentials import http_token
+from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.net.auth.credentials import http_token
 from tidegraph.net.failures import Rejected
 from tidegraph.net.sockets import raise_file_limit, split_address
 
@@ -105,5 +105,5 @@ def test_no_secret_reaches_a_message_a_log_or_a_process_list(shell):
     for certificate in (files[0].tls.scheduler, files[0].tls.workers):
         secrets.append(certificate.private_key.splitlines()[2].encode())
     assert [secret for secret in secrets if secret in everything] == []
-    private = ["cluster.json", "cluster.json.https", "ada.json", "worker.json"]
+    private = ["cluster.json", "cluster.json.private/https", "ada.json", "worker.json"]
     assert all((shell.folder / name).stat().st_mode & 0o077 == 0 for name in private)

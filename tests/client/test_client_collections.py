@@ -27,11 +27,11 @@ def weather():
 
 
 def test_the_client_is_dasks_scheduler_only_inside_its_block(cluster):
-    settings = ["scheduler", "dataframe.shuffle.method", "array.rechunk.method"]
+    settings = ["scheduler", "array.rechunk.method", "dataframe.shuffle.method"]
     before = [dask.config.get(name, None) for name in settings]
     first, second = Client(cluster, default=True), Client(cluster, default=True)
     first.close()  # not in the order of their opening
-    assert [dask.config.get(name) for name in settings] == [second.get, "tasks", "tasks"]
+    assert [dask.config.get(name, None) for name in settings] == [second.get, "tasks", before[2]]
     second.close()
     assert [dask.config.get(name, None) for name in settings] == before
 
@@ -92,16 +92,29 @@ def test_an_xarray_anomaly_from_zarr_to_zarr(client, tmp_path):
     xr.testing.assert_allclose(written, anomaly(weather()))
 
 
-def test_a_disk_shuffle_is_refused(client):
-    with pytest.raises(GraphError, match="shuffle"):
-        dd.from_pandas(table(), npartitions=3).shuffle("k", shuffle_method="disk").compute()
-    with pytest.raises(GraphError, match="shuffle"):
-        db.range(9, npartitions=3).groupby(bool, shuffle="disk").compute()
+@pytest.mark.parametrize("method", ["disk", "p2p"])
+def test_any_method_of_shuffling_works(client, method):
+    shuffled = dd.from_pandas(table(), npartitions=3).shuffle("k", shuffle_method=method)
+    pd.testing.assert_frame_equal(shuffled.compute().sort_index(), table())
+    assert len(db.range(9, npartitions=3).groupby(bool, shuffle="disk").compute()) == 2
 
 
-def test_a_store_into_memory_is_refused(client):
-    with pytest.raises(GraphError, match="memory"):
-        da.store(da.ones(10, chunks=5), np.zeros(10), lock=False)
+def test_a_rechunk_in_which_every_output_needs_every_input(client):
+    array = da.arange(9_000_000, chunks=300_000).reshape(300, 150, 200)
+    series = array.rechunk((-1, 7, 13))
+    assert series.chunksize == (300, 7, 13)
+    assert np.array_equal(series.compute(), np.arange(9_000_000).reshape(array.shape))
+
+
+def test_a_disk_shuffle_that_was_built_with_no_client_is_refused(cluster):
+    groups = db.range(9, npartitions=3).groupby(bool, shuffle="disk")
+    with Client(cluster), pytest.raises(GraphError, match="shuffle"):
+        groups.compute()
+
+
+def test_a_store_into_memory_fills_the_callers_array(client):
+    da.store(da.ones(10, chunks=5), target := np.zeros(10), lock=False)
+    assert target.tolist() == [1] * 10
 
 
 def test_persisted_chunks_are_computed_once_and_freed_with_their_handles(client, tmp_path):

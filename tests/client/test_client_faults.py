@@ -11,6 +11,7 @@ import pytest
 from tests.support.tasks import Gate, tree_sum
 from tests.support.waiting import eventually, holds_nothing
 from tidegraph import Client, GraphLost, LocalCluster, SchedulerUnavailable
+from tidegraph.protocol.jobs import Outputs
 
 TINY = {"x": (abs, -1)}
 
@@ -85,3 +86,16 @@ def test_persisted_chunks_are_recomputed_after_every_worker_dies(cluster, client
         os.kill(victim, signal.SIGKILL)
     cluster.add_workers(1)
     assert kept.sum().compute() == sum(range(100_001))
+
+
+def test_an_announcement_that_crosses_a_request_for_another_is_not_used(client, tmp_path):
+    """The request lets the scheduler remake outputs, and so repeat the writes that they fit."""
+    gate = Gate(tmp_path)
+    job = client.submit({"x": (gate, "later")}, "x")
+    gate.executor()
+    remote = job._remote
+    crossing = Outputs(remote.graph, 0, 1, bytes(8), bytes(4), bytes(8), [])  # of a None
+    job._connection.post(remote._locate)
+    job._connection.post(remote.received, crossing)
+    gate.open()
+    assert job.result(60) == "later"

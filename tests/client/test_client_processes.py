@@ -162,7 +162,15 @@ def test_folders_are_searched_in_the_clients_order(tmp_path, monkeypatch):
             assert client.get(graph, "who") == who
 
 
-def test_a_detached_job_outlives_its_process(cluster, client, tmp_path):
+@pytest.fixture
+def own():
+    """Once a cluster has had a second user, it keeps a slot from writers. Other tests need both."""
+    with LocalCluster(2) as cluster, Client(cluster) as client:
+        yield cluster, client
+
+
+def test_a_detached_job_outlives_its_process(own, tmp_path):
+    cluster, client = own
     source = """
         import os, pathlib, sys, time
         import dask, dask.array as da

@@ -14,7 +14,7 @@ from tidegraph import (
     SchedulerUnavailable,
     VersionMismatchWarning,
 )
-from tidegraph.net.clusterfile import ClusterFile
+from tidegraph.net.auth.clusterfile import ClusterFile
 
 
 @pytest.fixture

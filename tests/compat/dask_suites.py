@@ -1,4 +1,4 @@
-"""Run Dask's own array and bag tests on its local schedulers and on Tidegraph, and compare.
+"""Run Dask's own tests of collections on its local schedulers and on Tidegraph, and compare.
 
     python -m tests.compat.dask_suites [--quick] [--jobs N]
 
@@ -21,7 +21,8 @@ import dask
 from tests.compat import known_failures
 from tests.compat.last_words import CRASHED
 
-WHOLE = ["dask.array.tests", "dask.bag.tests"]
+_FRAMES = ("shuffle", "multi", "groupby", "rolling")  # the modules that move rows about
+WHOLE = ["dask.array.tests", "dask.bag.tests", *(f"dask.dataframe.tests.test_{n}" for n in _FRAMES)]
 QUICK = [
     *(f"dask.array.tests.test_{name}" for name in ("array_core", "map_blocks", "ufunc", "xarray")),
     "dask.bag.tests",
@@ -88,8 +89,7 @@ def compare(local: dict[str, Outcome], ours: dict[str, Outcome]) -> list[str]:
     print(f"{passed:6} pass on Tidegraph")
     for entries, words in [
         (known_failures.IMPOSSIBLE, "cannot pass in other processes"),
-        (known_failures.ONLY_IF_WRONG, "could pass only by dropping a write"),
-        (known_failures.ONLY_ON_ONE_MACHINE, "could pass only on one machine"),
+        (known_failures.DELIBERATE, "differ on purpose"),
     ]:
         print(f"{sum(explained[entry.test] for entry in entries):6} {words}")
     return problems

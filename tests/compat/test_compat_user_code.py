@@ -15,7 +15,7 @@ import pandas as pd
 import pytest
 from dask.array.utils import assert_eq
 
-from tests.support.tasks import count_run, runs
+from tests.support.tasks import count_run, fail_once, runs
 from tidegraph import Client, LocalCluster, TaskError, at_most_once, current_task
 
 tools = types.ModuleType("tools_of_the_analyst")
@@ -23,13 +23,6 @@ tools = types.ModuleType("tools_of_the_analyst")
 
 def table():
     return dd.from_pandas(pd.DataFrame({"a": range(8)}), npartitions=4)
-
-
-def fail_once(tally, value=None):
-    count_run(tally)
-    if runs(tally) == 1:
-        raise OSError("flaky")
-    return value
 
 
 def test_a_mark_is_found_behind_a_module(client, tmp_path, monkeypatch):

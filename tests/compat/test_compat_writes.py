@@ -1,6 +1,9 @@
-"""Stores from many processes either equal a serial store or are refused."""
+"""Stores from many processes equal a serial store."""
 
 import random
+import threading
+import time
+from pathlib import Path
 
 import dask
 import dask.array as da
@@ -11,8 +14,7 @@ import zarr
 from dask._task_spec import Task
 from dask.array.core import load_store_chunk
 
-from tidegraph import GraphError
-from tidegraph.graph.compiler import compile_graph
+from tidegraph.graph.compile.compiler import compile_graph
 
 
 def numbers(*shape):
@@ -30,6 +32,25 @@ def test_an_aligned_store_needs_no_lock_and_no_more_tasks(client, tmp_path):
     assert client.submit(stored).progress().total <= 12  # a load and a store for each chunk
     client.compute(stored)
     np.testing.assert_array_equal(target[:], numbers(20, 9))
+
+
+def test_tidying_up_spares_a_cell_that_another_graph_is_still_writing(client, tmp_path):
+    target = zarr.zeros(4, chunks=4, store=tmp_path)
+    (tmp_path / "c").mkdir()
+    live, done = tmp_path / "c" / f"0.{'0' * 32}.partial", threading.Event()
+
+    def keep_writing(file):
+        while not done.wait(0.01):
+            file.write(b"more")
+
+    with live.open("wb", buffering=0) as file:
+        (writer := threading.Thread(target=keep_writing, args=[file])).start()
+        try:
+            client.compute(da.store(da.ones(4), target, compute=False))
+        finally:
+            done.set()
+            writer.join()
+    assert live.exists()
 
 
 def test_to_zarr_can_overwrite(client, tmp_path):
@@ -77,6 +98,93 @@ def test_two_stores_may_meet_inside_a_zarr_chunk(client, tmp_path):
     assert first[:].tolist() == [1] * 10 + [2] * 10
 
 
+@pytest.mark.parametrize("lock", [True, False])
+@pytest.mark.parametrize("seed", range(8))
+def test_strided_stores_interleave(client, tmp_path, seed, lock):
+    rng = random.Random(seed)
+    step, cells = rng.randint(2, 5), (rng.randint(1, 40), rng.randint(1, 9))
+    layout = {"chunks": (1, 1), "shards": cells} if seed % 3 == 0 else {"chunks": cells}
+    expected = -numbers(41, 9)
+    target = zarr.create_array(tmp_path, data=expected, **layout)
+    regions = [(slice(at, None, step), slice(at, None, 1 + seed % 2)) for at in range(2)]
+    sources = []
+    for region in regions:
+        values = expected[region] = -expected[region]
+        sources.append(da.from_array(values, [uneven(rng, size) for size in values.shape]))
+    stored = da.store(sources, [target] * 2, lock, regions, compute=False)
+    assert not compile_graph(
+        dict(stored[0].dask) | dict(stored[1].dask), [part.__dask_keys__() for part in stored]
+    ).at_most_once
+    dask.compute(stored)
+    np.testing.assert_array_equal(target[:], expected)
+
+
+class SlowStore(zarr.storage.LocalStore):
+    """Two writers of one chunk both read it before either writes."""
+
+    async def set(self, key, value):
+        time.sleep(0.05)
+        await super().set(key, value)
+
+
+class Disguise(zarr.storage.WrapperStore):
+    pass
+
+
+class Holder:
+    def __init__(self, array):
+        self.array = array
+
+    def __setitem__(self, index, values):
+        self.array[index] = values
+
+
+def reopened(folder, **options):
+    return zarr.open_array(SlowStore(folder), mode="r+", **options)
+
+
+OTHER_WAYS = {
+    "relative": lambda: reopened("group/a"),
+    "link": lambda: reopened(Path("link").absolute()),
+    "group": lambda: reopened(Path("group").absolute(), path="a"),
+    "url": lambda: zarr.open_array(f"file://{Path('group/a').absolute()}", mode="r+"),
+    "wrapper": lambda: zarr.open_array(Disguise(SlowStore(Path("link").absolute())), mode="r+"),
+    "holder": lambda: Holder(reopened("group/a")),
+    "task": lambda: dask.delayed(reopened)(Path("link").absolute()),
+}
+
+
+@pytest.mark.parametrize("way", OTHER_WAYS)
+def test_one_array_may_be_reached_in_two_ways(client, tmp_path, monkeypatch, way):
+    monkeypatch.chdir(tmp_path)  # where the workers are not
+    zarr.create_array(tmp_path / "group", name="a", shape=(6, 2), chunks=(1, 2), dtype=float)
+    Path("link").symlink_to("group/a")
+    source = da.from_array(numbers(6, 2), 1)
+    targets = [reopened(tmp_path / "group/a"), OTHER_WAYS[way]()]
+    regions = [(slice(None), slice(at, at + 1)) for at in range(2)]
+    da.store([source[:, :1], source[:, 1:]], targets, lock=False, regions=regions)
+    np.testing.assert_array_equal(targets[0][:], numbers(6, 2))
+
+
+def test_a_store_may_read_back_another_that_shares_its_chunks(client, tmp_path):
+    zarr.zeros((8,), chunks=(8,), store=tmp_path)
+    target, halves = reopened(tmp_path), [(slice(0, 4),), (slice(4, 8),)]
+    first = da.store(
+        da.ones(4, chunks=2), target, regions=halves[0], compute=False, return_stored=True
+    )
+    da.store(first + 1, target, regions=halves[1])
+    assert target[:].tolist() == [1] * 4 + [2] * 4
+
+
+def test_two_lazy_appends_may_be_computed_together(client, tmp_path):
+    data = xr.Dataset({"t": ("time", numbers(30))})
+    options = {"store": tmp_path, "consolidated": False, "safe_chunks": False}
+    data.isel(time=slice(10)).chunk(8).to_zarr(**options)
+    parts = [data.isel(time=slice(at, at + 10)).chunk(3) for at in (10, 20)]
+    dask.compute([part.to_zarr(**options, append_dim="time", compute=False) for part in parts])
+    np.testing.assert_array_equal(zarr.open_array(tmp_path / "t")[:], numbers(30))
+
+
 def test_xarray_appends_and_writes_regions(client, tmp_path):
     data = xr.Dataset({"t": ("time", numbers(30))})
     options = {"store": tmp_path, "consolidated": False}
@@ -87,32 +195,25 @@ def test_xarray_appends_and_writes_regions(client, tmp_path):
     xr.testing.assert_identical(xr.open_zarr(**options).compute(), data)
 
 
-def test_netcdf_is_refused_and_the_advice_works(client, tmp_path):
-    data = xr.Dataset({"t": ("time", numbers(30))}).chunk(4) + 1
-    for engine in ("h5netcdf", "scipy"):
-        with pytest.raises(GraphError, match=r"call compute\(\) first"):
-            data.to_netcdf(tmp_path / f"refused-{engine}", engine=engine)
-    data.compute().to_netcdf(tmp_path / "a.nc")
-    xr.testing.assert_identical(xr.load_dataset(tmp_path / "a.nc"), data.compute())
+def test_a_zarr_store_in_memory_is_filled(client):
+    for store in (zarr.storage.MemoryStore(), "memory://filled"):
+        da.from_array(numbers(9), 4).to_zarr(store)
+        np.testing.assert_array_equal(zarr.open(store)[:], numbers(9))
 
 
-def test_a_locked_store_to_an_unknown_target_is_refused(client):
-    class Target:
-        def __setitem__(self, index, values):
-            pass
-
-    with pytest.raises(GraphError, match="lock=False"):
-        da.store(da.ones(4, chunks=2), Target())
-    da.store(da.ones(4, chunks=2), Target(), lock=False)
+def test_a_computed_target_under_a_lock_is_made_once(client):
+    target = dask.delayed(np.zeros)(9)
+    stored = da.store(da.from_array(numbers(9), 4), target, compute=False)
+    np.testing.assert_array_equal(dask.compute(target, stored)[0], numbers(9))
 
 
 @pytest.mark.parametrize("odd", range(3))
 @pytest.mark.parametrize("form", ["flat", "nested", "fused"])
-def test_one_trap_among_tasks_that_look_alike_is_found(tmp_path, form, odd):
+def test_one_unsupported_shuffle_among_tasks_that_look_alike_is_found(client, tmp_path, form, odd):
     graph = {"good": zarr.zeros((3,), chunks=(1,), store=tmp_path), "bad": np.zeros(3)}
     for index in range(3):
         key, target = ("write", index), "bad" if index == odd else "good"
-        call = (load_store_chunk, 1, target, index, None, False, False, False)
+        call = (load_store_chunk, np.array(1), target, index, None, False, False, False)
         inner = Task("inner", *call[:2], graph[target], *call[3:])
         if index != odd:
             inner = Task("inner", abs, 1)
@@ -121,9 +222,8 @@ def test_one_trap_among_tasks_that_look_alike_is_found(tmp_path, form, odd):
             "nested": Task(key, str, inner),
             "fused": Task.fuse(Task(key, str, inner.ref()), inner),
         }[form]
-    with pytest.raises(GraphError, match="its own copy") as caught:
-        compile_graph(graph, [("write", index) for index in range(3)])
-    assert caught.value.key == ("write", odd)
+    client.get(graph, [("write", index) for index in range(3)])
+    assert graph["bad"].tolist() == [index == odd for index in range(3)]
 
 
 def test_a_rewritten_store_keeps_its_annotations(tmp_path):

@@ -13,7 +13,7 @@ from tests.dashboard.chromium import chromium
 from tests.dashboard.watched import HOSTILE
 from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
-from tidegraph.net.users import revoke_user
+from tidegraph.net.auth.users import revoke_user
 
 pytestmark = pytest.mark.skipif(not shutil.which("chromedriver"), reason="needs Chromium")
 
@@ -25,7 +25,10 @@ def browser():
 
 
 def shows(browser, panel, pattern):
-    return eventually(lambda: re.search(pattern, browser.find_element("id", panel).text))
+    try:
+        return eventually(lambda: re.search(pattern, browser.find_element("id", panel).text))
+    except AssertionError:
+        pytest.fail(f"{pattern!r} is not in:\n{browser.find_element('id', panel).text}")
 
 
 def test_it_answers_the_four_questions(browser, fresh):
@@ -37,8 +40,8 @@ def test_it_answers_the_four_questions(browser, fresh):
         job = ada.submit(graph, "total")
         moving = eve.submit(chain, ("nap", 4999))
         browser.get(f"{fresh.url}#token={fresh.token()}")
-        shows(browser, "graphs", rf"{job.id}\nada.*\n33%\n1 of 3 tasks")
-        shows(browser, "graphs", rf"{moving.id}\neve.*\n\d+%\n.* tasks\nin \d+ (min|s)")
+        shows(browser, "graphs", rf"{job.id} ada.*\n\d\d?%\n1 of 3 tasks")
+        shows(browser, "graphs", rf"{moving.id} eve.*\n\d+%\n.* tasks\nin \d+ (min|s)")
         shows(browser, "users", r"eve\n1 graph\n(9\d|100)%")
         assert "token" not in browser.current_url
         moving.cancel()
@@ -93,3 +96,49 @@ def test_a_link_signs_in_until_it_is_revoked(browser, watched):
     revoke_user(watched.cluster_file, "eve")
     shows(browser, "signed-out", "revoked")
     assert not browser.find_element("tag name", "main").is_displayed()
+
+
+def test_a_jobs_page_and_its_report_show_where_the_time_goes(browser, fresh):
+    def smooth_slowly(number):
+        if not number:
+            print(HOSTILE, "</script>")
+            os.write(2, b"from a C library\n")
+        time.sleep(0.2)
+
+    browser.get("about:blank")
+    browser.get_log("browser")  # of earlier tests' pages
+    fresh.open()
+    graph = {("load", i): (abs, i) for i in range(2000)}
+    graph |= {("smooth", i): (smooth_slowly, ("load", i)) for i in range(2000)}
+    with fresh.client("ada") as ada:
+        job = ada.submit(graph, [("smooth", i) for i in range(2000)], name=HOSTILE)
+        browser.get(f"{fresh.url}#token={fresh.token('ada')}")
+        shows(browser, "jobs", rf"{job.id} ada\s.* running")
+        browser.find_element("css selector", "#graphs a").click()
+        shows(browser, "job", r"of its work\nends in about 1 min")
+        shows(browser, "job", r"Limited by compute .* went to 'smooth' \(2,000 tasks of 2\d\d ms\)")
+        shows(browser, "operations", r"smooth\n\d+ / 2,000(?s:.*)\nload\n")
+        shows(browser, "longest", r"\('smooth', \d+\)")
+        shows(browser, "stream", "worker 1\nworker 2")
+        shows(browser, "memory", "worker 2\nmedian")
+        shows(browser, "log", r"\('smooth', 0\) stdout <img src=x")
+        shows(browser, "log", "from a C library")
+        browser.find_element("id", "profile").click()
+        shows(browser, "flames", r"smooth_slowly \(.*:\d+\) \d\d+%")
+        assert browser.get_log("browser") == []
+
+        browser.get(f"{fresh.url}#token={fresh.token('eve')}&job={job.id}")
+        shows(browser, "job", "^there is no record of job .*, or it is not yours$")
+        assert "smooth" not in browser.find_element("tag name", "body").text
+        browser.get("about:blank")
+        browser.get_log("browser")
+        job.cancel()
+        report = job.report(fresh.folder / "report.html")
+
+    browser.get(report.path.as_uri())
+    shows(browser, "summary", "cancelled(?s:.*)" + re.escape(report.verdict))
+    shows(browser, "flames", "smooth_slowly")
+    shows(browser, "log", "</script>")
+    assert browser.find_elements("css selector", "img, button") == []
+    assert browser.execute_script("return performance.getEntriesByType('resource')") == []
+    assert browser.get_log("browser") == []

@@ -16,10 +16,10 @@ from prometheus_client.parser import text_string_to_metric_families
 from tests.dashboard.watched import HOSTILE, fetch
 from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
-from tidegraph.dashboard import ration
+from tidegraph.dashboard import rate_limit
+from tidegraph.net.auth.tls import Certificate
+from tidegraph.net.auth.users import revoke_user
 from tidegraph.net.sockets import raise_file_limit
-from tidegraph.net.tls import Certificate
-from tidegraph.net.users import revoke_user
 
 PRIVATE = ["/api/overview", "/api/task?key=x", "/metrics"]
 
@@ -177,9 +177,9 @@ def test_idle_strangers_and_nonsense_shut_nobody_out(fresh):
 
 def test_once_its_savings_are_spent_watching_waits_for_its_share():
     async def spend():
-        shared = ration.Ration()
+        shared = rate_limit.RateLimit()
         began = time.monotonic()
-        shared.charge(ration.BURST_SECONDS + 0.2 * ration.SHARE)
+        shared.charge(rate_limit.BURST_SECONDS + 0.2 * rate_limit.SHARE)
         async with shared.turn():
             return time.monotonic() - began
 

@@ -10,9 +10,9 @@ from urllib.parse import urlencode, urlsplit
 from tests.support.shell import Shell
 from tests.support.waiting import eventually
 from tidegraph import Client
-from tidegraph.net.clusterfile import ClusterFile
-from tidegraph.net.credentials import http_token
-from tidegraph.net.users import add_user
+from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.net.auth.credentials import http_token
+from tidegraph.net.auth.users import add_user
 
 HOSTILE = "<img src=x onerror=\"document.title='owned'\">\\\n"
 

@@ -3,6 +3,7 @@
 import contextlib
 import logging
 import os
+import pickle
 import resource
 import shutil
 import time
@@ -10,15 +11,16 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
+from xxhash import xxh3_64
 
 from tidegraph.core.worker import WorkerCore, running
-from tidegraph.eventlog import LoggedCore, LogSettings, segments
+from tidegraph.eventlog import LoggedCore, LogSettings, huge_pages
 from tidegraph.eventlog.frames import FrameReader, LogError
 from tidegraph.eventlog.keys import KeyNames, saved_names
 from tidegraph.eventlog.reader import Log, find_logs
 from tidegraph.eventlog.replay import Diverged, Replay, check
-from tidegraph.eventlog.retention import size_of
-from tidegraph.graph.blobs import NAMES_PER_BLOCK, encode_names, names_blob_id
+from tidegraph.eventlog.retention import size_of, sweep
+from tidegraph.graph.recipes.blobs import NAMES_PER_BLOCK, encode_names, names_blob_id
 from tidegraph.protocol.control import Assign, Peer, Peers, PeersGone, Ping, Release
 from tidegraph.protocol.worker_io import Executed, FromScheduler, WorkerSettings
 
@@ -175,7 +177,7 @@ def test_a_log_stays_within_its_limit_and_replays_from_any_snapshot(tmp_path):
 
 
 def test_a_heavy_core_has_a_snapshot_only_once_its_steps_outweigh_it(tmp_path, monkeypatch):
-    monkeypatch.setattr(segments, "_HEAVY_BYTES", SMALL_LIMIT)
+    monkeypatch.setattr(huge_pages, "HEAVY_BYTES", SMALL_LIMIT)
     busy = Busy(LogSettings(tmp_path, SMALL_LIMIT))
     busy.weight = SMALL_LIMIT
     busy.reach_segment(1)
@@ -322,6 +324,22 @@ def test_names_last_for_as_long_as_their_graph_has_steps_in_the_log(tmp_path):
     assert names[1].key(0) == "lasting"
 
 
+@pytest.mark.parametrize("share", [0.9, 0.6, 0.3, 0.0])
+def test_an_ended_log_that_is_cut_down_by_a_sweep_still_explains_its_steps(tmp_path, share):
+    """Its writer knew which names were still needed. Whoever sweeps it later does not."""
+    busy = Busy(LogSettings(tmp_path, SMALL_LIMIT))
+    for graph in range(1, 6):
+        busy.logged.save_names(graph, names_blob_id(0), encode_names([f"key of {graph}"]))
+        busy.reach_segment(graph)
+    busy.logged.close()
+    size = size_of(busy.path)
+    sweep(tmp_path, "worker", int(share * size))
+    assert size_of(busy.path) < size
+    assert_replays(only_log(tmp_path), busy)
+    keys = {graph: names.key(0) for graph, names in saved_names(only_log(tmp_path)).items()}
+    assert keys == {graph: f"key of {graph}" for graph in range(1, 6)}
+
+
 def test_keys_are_found_as_python_writes_them():
     names = KeyNames()
     blob = encode_names(["plain", ("chunk", 0, 1), "(not a tuple", 5])
@@ -364,3 +382,43 @@ def test_shipping_recovers_when_its_folder_is_lost(tmp_path):
     busy.work_until(lambda: not busy.logged.problem)
     busy.logged.close()
     assert_replays(only_log(shipped), busy)
+
+
+class Call:
+    def __init__(self, function, *arguments) -> None:
+        self.__reduce__ = lambda: (function, arguments)
+
+    def __reduce_ex__(self, protocol):
+        return self.__reduce__()
+
+
+def by_name(module: str, name: str, argument: str) -> bytes:
+    """A pickle that calls whatever is found under this name."""
+    return b"\x80\x04" + f"c{module}\n{name}\n(V{argument}\ntR.".encode()
+
+
+@pytest.mark.parametrize(
+    "forge",
+    [
+        lambda mark: pickle.dumps(Call(os.mkdir, mark)),
+        lambda mark: pickle.dumps(Call(exec, f"open({mark!r}, 'w')")),
+        lambda mark: by_name("tidegraph.eventlog.snapshots", "os.mkdir", mark),
+        lambda mark: by_name("tidegraph.core.scheduler.policy.cuts", "np.ctypeslib.os.mkdir", mark),
+        lambda mark: by_name("tidegraph.core.worker.state", "Lane.__init__.__globals__.get", mark),
+        lambda mark: by_name("io", "FileIO", mark),
+    ],
+)
+def test_a_forged_snapshot_runs_nothing(three_segments, tmp_path, forge):
+    forged = forge(str(tmp_path / "mark")) + pickle.dumps([])
+    for path in three_segments.path.glob("*.snapshot"):
+        path.write_bytes(forged + b"snapshot" + xxh3_64(forged).digest())
+    error = check(only_log(three_segments.path), from_snapshots=True).error
+    assert not (tmp_path / "mark").exists()
+    assert "no part of a core" in error
+
+
+@pytest.mark.parametrize("block", [b"\x91" * 100_000, pickle.dumps([1])])
+def test_forged_names_are_shown_as_numbers(block):
+    names = KeyNames()
+    names.add(names_blob_id(0), block)
+    assert names.key(0) == "#0"

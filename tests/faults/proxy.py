@@ -2,27 +2,17 @@
 
 import asyncio
 import contextlib
-import math
 import threading
-import time
-from collections.abc import Callable
-from dataclasses import dataclass
 
+from chaos.links import Way, carry
 from tidegraph.net.sockets import listen, split_address
-
-
-@dataclass
-class Direction:
-    delay: float = 0.0
-    allowance: float = math.inf  # bytes that may yet pass; the rest wait, as in a partition
-    tamper: Callable[[bytes], bytes | None] = bytes  # None cuts the connection
 
 
 class Proxy:
     """``up`` is from whoever dials to ``target``, and ``down`` is the way back."""
 
     def __init__(self, target: str, address: str = "127.0.0.1:0") -> None:
-        self.up, self.down = Direction(), Direction()
+        self.up, self.down = Way(), Way()
         self.resetting = False  # new connections are accepted and closed at once
         self._target = split_address(target)
         host, port = split_address(address)
@@ -44,8 +34,8 @@ class Proxy:
 
     def heal(self) -> None:
         self.resetting = False
-        for direction in (self.up, self.down):
-            vars(direction).update(vars(Direction()))
+        self.up.heal()
+        self.down.heal()
 
     def close(self) -> None:
         self.cut()
@@ -72,32 +62,13 @@ class Proxy:
             self._writers |= ends
             if not self.resetting:
                 async with asyncio.TaskGroup() as pumps:
-                    for reader, writer, way in (
-                        (near_reader, far, self.up),
-                        (far_reader, near, self.down),
-                    ):
-                        in_transit = asyncio.Queue()
-                        pumps.create_task(_take(reader, in_transit))
-                        pumps.create_task(_deliver(in_transit, writer, way))
+                    pumps.create_task(_pump(near_reader, far, self.up))
+                    pumps.create_task(_pump(far_reader, near, self.down))
         self._writers -= ends
         for writer in ends:
             writer.close()
 
 
-async def _take(reader, in_transit) -> None:
-    with contextlib.suppress(OSError):
-        while data := await reader.read(1 << 16):
-            in_transit.put_nowait((time.monotonic(), data))
-    in_transit.put_nowait((time.monotonic(), b""))
-
-
-async def _deliver(in_transit, writer, way: Direction) -> None:
-    while True:
-        sent, data = await in_transit.get()
-        while way.allowance <= 0 or time.monotonic() < sent + way.delay:
-            await asyncio.sleep(0.01)
-        if not data or (passed := way.tamper(data)) is None:
-            raise ConnectionResetError
-        way.allowance -= len(data)
-        writer.write(passed)
-        await writer.drain()
+async def _pump(reader, writer, way: Way) -> None:
+    await carry(reader, writer, way, chunk=1 << 16, window=0)
+    raise ConnectionResetError  # which ends the other way too

@@ -11,14 +11,15 @@ from typing import Any
 
 import msgspec
 import psutil
+import pytest
 
 from tests.faults.proxy import Proxy
 from tests.faults.tasks import Diary, blend, cell
 from tests.support.waiting import eventually, holds_nothing
-from tidegraph import Client
+from tidegraph import Client, at_most_once
 from tidegraph.eventlog.reader import find_logs
 from tidegraph.eventlog.replay import Replay, check
-from tidegraph.net.clusterfile import ClusterFile
+from tidegraph.net.auth.clusterfile import ClusterFile
 
 ROOT = Path(__file__).parents[2]
 PATIENCE = 90.0
@@ -31,6 +32,9 @@ AMPLE = 15.0
 
 NO_SPARES = "--checkpoint-seconds=0"
 """For tests that stage a loss, which a checkpoint would spoil."""
+
+NO_STATE = "--no-state"
+"""For tests of a scheduler that forgets everything, and so is not waited for."""
 
 
 @dataclass
@@ -83,20 +87,28 @@ class Rig(contextlib.ExitStack):
         self.client = self.connect()
         self.add_workers(workers)
 
-    def start_scheduler(self) -> None:
+    def start_scheduler(self, *options: object) -> None:
         def written() -> bytes:
             return self.cluster_file.read_bytes() if self.cluster_file.exists() else b""
 
         before = written()
-        self.scheduler = self._spawn(*self._scheduler_command, self.cluster_file)
+        self.scheduler = self.launch_scheduler(*options)
         eventually(lambda: written() != before)
 
-    def connect(self, cluster_file: Path | None = None) -> Client:
-        client = Client(cluster_file or self.cluster_file, progress=False)
+    def launch_scheduler(self, *options: object) -> Node:
+        arguments, within = self._scheduler_command
+        return self._spawn([*arguments, *options], within, self.cluster_file)
+
+    def restart(self, *options: object) -> None:
+        self.scheduler.kill()
+        self.start_scheduler(*options)
+
+    def connect(self, cluster_file: Path | None = None, **options) -> Client:
+        client = Client(cluster_file or self.cluster_file, progress=False, **options)
         self.callback(client.close)
         return client
 
-    def detour(self) -> tuple[Proxy, Path]:
+    def proxied_file(self) -> tuple[Proxy, Path]:
         """A proxy for the scheduler, and a cluster file that leads through it."""
         cluster = ClusterFile.read(self.cluster_file)
         proxy = self._proxy(cluster.address)
@@ -105,7 +117,7 @@ class Rig(contextlib.ExitStack):
         return proxy, path
 
     def launch_worker(self, *options: object, link: bool = False, within=()) -> Node:
-        proxy, path = self.detour() if link else (None, self.cluster_file)
+        proxy, path = self.proxied_file() if link else (None, self.cluster_file)
         own = ["--no-share-memory", "--memory-limit=1GB", f"--machine=m{len(self.workers)}"]
         worker = self._spawn(["worker", *own, *options], within, path)
         worker.link = proxy
@@ -160,7 +172,7 @@ class Rig(contextlib.ExitStack):
 
         def replayed():
             logs = find_logs(self.folder)
-            own = [log for log in logs if (log.epoch, log.worker) == (logs[-1].epoch, incarnation)]
+            own = [log for log in logs if (log.epoch, log.worker) == (logs[-1].origin, incarnation)]
             if not own:
                 return None  # it has only just joined
             replay = Replay(own[0])
@@ -218,7 +230,9 @@ class Stencil:
     So a fault always finds it unfinished, however fast or slow the machine is.
     """
 
-    def __init__(self, rig: Rig, width=12, depth=12, size=80_000, client=None, salt="") -> None:
+    def __init__(
+        self, rig: Rig, width=12, depth=12, size=80_000, client=None, salt="", **options
+    ) -> None:
         self._rig, self._depth = rig, depth
         graph, values = {}, {}
         for layer in range(depth):
@@ -229,7 +243,10 @@ class Stencil:
                 values[key] = blend(label, size, *map(values.get, reads))
         outputs = list(graph)[-width:]
         self.expected = [values[key] for key in outputs]
-        self.job = (client or rig.client).submit(graph, outputs)
+        self._submit(client or rig.client, graph, outputs, **options)
+
+    def _submit(self, client: Client, graph: dict, outputs: list, **options) -> None:
+        self.job = client.submit(graph, outputs, **options)
 
     def allow(self, layer: int) -> None:
         """Let every layer before this one finish."""
@@ -243,3 +260,44 @@ class Stencil:
         self.allow(self._depth)
         right = list(self.job.result(PATIENCE)) == self.expected
         assert right, "the answer differs from a serial run's"
+
+
+each_form = pytest.mark.parametrize(
+    "form",
+    ["no speculation"]
+    + [pytest.param(x, marks=pytest.mark.slow) for x in ("default", "writing", "at most once")],
+)
+
+
+class Outlasting(Stencil):
+    """A stencil that must outlast a fault which is shorter than the lease.
+
+    Without speculation nothing may be repeated. By default a harmless task may, but not the writes
+    that one form adds to every task, nor the tasks that another marks in every second column.
+    """
+
+    def __init__(self, rig: Rig, form: str, **options) -> None:
+        self._form = form
+        if form == "no speculation":
+            options["speculate"] = False
+        super().__init__(rig, **options)
+
+    def _submit(self, client: Client, graph: dict, outputs: list, **options) -> None:
+        cells = list(graph)
+        self._harmless = set() if self._form == "no speculation" else set(cells)
+        if self._form == "at most once":
+            graph |= {key: (at_most_once(cell), *graph[key][1:]) for key in cells[::2]}
+            self._harmless -= set(cells[::2])
+        elif self._form == "writing":
+            writes = {("write", *key): (self._rig.diary.note, None, key) for key in cells}
+            graph, outputs = graph | writes, [*outputs, *writes]
+            self.expected += [None] * len(writes)
+        super()._submit(client, graph, outputs, **options)
+
+    def finish(self) -> None:
+        super().finish()
+        rig, repeats = self._rig, self._rig.diary.repeats()
+        assert not rig.deaths()
+        assert set(repeats) <= self._harmless
+        causes = "runs superseded", "silent values written off", "stragglers restarted"
+        assert not repeats or any(map(rig.count, causes)), "repeated, and not by speculation"

@@ -5,17 +5,18 @@ import time
 
 import pytest
 
-from tests.faults.rig import AMPLE, BRIEF, Stencil
+from tests.faults.rig import AMPLE, BRIEF, Outlasting, Stencil, each_form
 from tests.support.waiting import eventually
 
 slow = pytest.mark.slow
 
 
 @pytest.mark.parametrize("fault", ["cut", pytest.param("hold", marks=slow)])
-def test_a_link_that_drops_for_less_than_the_lease_repeats_nothing(rig, fault):
+@each_form
+def test_a_link_that_drops_for_less_than_the_lease_repeats_nothing(rig, form, fault):
     rig.start(1)
     worker = rig.add_worker(link=True)
-    work = Stencil(rig)
+    work = Outlasting(rig, form)
     for layer in (3, 7):
         work.reach(layer)
         work.allow(layer + 2)
@@ -24,28 +25,27 @@ def test_a_link_that_drops_for_less_than_the_lease_repeats_nothing(rig, fault):
         worker.link.heal()
         rig.await_state(worker, "active")
     work.finish()
-    assert not rig.diary.repeats() and not rig.deaths()
 
 
 @slow
-def test_a_dropped_link_is_no_death_for_a_worker_whose_port_is_closed_to_the_scheduler(rig):
+@each_form
+def test_a_dropped_link_is_no_death_for_a_worker_whose_port_is_closed_to_the_scheduler(rig, form):
     rig.start(1)
     worker = rig.add_worker("--listen=127.0.0.1:0", "--advertise=127.0.0.2", link=True)
-    work = Stencil(rig)
+    work = Outlasting(rig, form)
     work.reach(4)
     worker.link.cut()
     rig.await_state(worker, "silent", "gone")
     time.sleep(AMPLE / 10)
     worker.link.heal()
     work.finish()
-    assert not rig.deaths() and not rig.diary.repeats()
 
 
 @slow
 @pytest.mark.parametrize("fault", ["cut", "hold"])
 def test_a_clients_link_drops_for_less_than_the_lease(rig, fault):
     rig.start(2)
-    link, cluster_file = rig.detour()
+    link, cluster_file = rig.proxied_file()
     work = Stencil(rig, client=rig.connect(cluster_file))
     work.reach(4)
     getattr(link, fault)()
@@ -177,13 +177,32 @@ def test_damaged_transfers_are_fetched_again(rig, kind):
 
 @slow
 @pytest.mark.parametrize("kind", ["flipped", "shortened", "cut"])
-def test_damaged_control_streams_lose_nothing(rig, kind):
+@each_form
+def test_damaged_control_streams_lose_nothing(rig, form, kind):
     rig.start()
-    link, cluster_file = rig.detour()
-    work = Stencil(rig, client=rig.connect(cluster_file))
+    link, cluster_file = rig.proxied_file()
+    work = Outlasting(rig, form, client=rig.connect(cluster_file))
     damage = Damage(kind, odds=25)
     for each in [link, *(worker.link for worker in rig.add_workers(2, link=True))]:
         each.up.tamper = each.down.tamper = damage
     work.finish()
     assert damage.done
-    assert not rig.diary.repeats() and not rig.deaths()
+
+
+@slow
+def test_a_worker_that_no_peer_can_reach_is_done_without_until_they_can(rig):
+    rig.start(0, BRIEF)
+    for number in range(4):
+        rig.add_worker(f"--machine=sound-{number}", "--no-share-memory")
+    walled = rig.add_worker("--machine=walled", "--no-share-memory", port=True)
+    work = Stencil(rig, size=100_000)
+    work.reach(3)
+    walled.port.hold()
+    work.allow(6)
+    rig.await_state(walled, "isolated")
+    work.finish()
+    Stencil(rig, salt="without", size=100_000).finish()
+    assert rig.view(walled).state == "isolated"
+    walled.port.heal()
+    rig.await_state(walled, "active")
+    assert not rig.deaths()

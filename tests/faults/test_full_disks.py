@@ -1,14 +1,17 @@
 """Disks that fill under a running cluster, and later have room again."""
 
 import contextlib
+import os
 import resource
 
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster
 from tidegraph.eventlog.reader import find_logs
 from tidegraph.eventlog.replay import check
+from tidegraph.runtime.executor.journal import MAPPED
 
-ROOM = 100_000
+ROOM = MAPPED + 100_000
+"""Unlike a full disk, the limit applies to shared memory too, so it must let a journal be made."""
 
 
 @contextlib.contextmanager
@@ -35,16 +38,19 @@ def test_a_spell_of_full_disks_fails_no_graph_and_leaves_no_gap_in_any_log(tmp_p
         return min(sizes) if len(sizes) == 3 else 0
 
     def work_fills_every_log():
-        """One graph may not, since a worker that is slow to start gets little of it."""
+        """It takes several graphs."""
         assert client.get(lengths(20_000), "total") == 500 * 20_000
-        assert client.status().driver.log_error
         return shortest_log() == ROOM
 
     with LocalCluster(workers=2, log_dir=tmp_path) as cluster, Client(cluster) as client:
-        # Unlike a full disk, the limit would refuse a starting worker its shared memory.
         eventually(shortest_log)
-        with full_disks([cluster.scheduler_pid, *cluster.worker_pids]):
+        workers = cluster.worker_pids
+        with full_disks([cluster.scheduler_pid, *workers]):
             eventually(work_fills_every_log)
+            assert work_fills_every_log()
+            assert client.status().driver.log_error
+            with Client(cluster) as newcomer:  # who needs an executor of its own
+                assert newcomer.submit({"pid": (os.getppid,)}, "pid").result(60) in workers
         eventually(lambda: not client.status().driver.log_error)
         assert client.get(lengths(100), "total") == 500 * 100
         eventually(lambda: shortest_log() > ROOM)

@@ -13,15 +13,16 @@ import uvloop
 
 from tests.faults.nonsense import Inventor
 from tests.faults.rig import AMPLE, Stencil
+from tests.support import blocking
 from tests.support.dialing import Recorder
 from tests.support.loops import until
 from tests.support.shell import reserved_address
-from tidegraph.net import blocking, transfer_frames
-from tidegraph.net.clusterfile import ClusterFile
-from tidegraph.net.dialer import client_dialer, worker_dialer
-from tidegraph.net.frames import frame_header
+from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.net.auth.users import add_user
 from tidegraph.net.sockets import listen, split_address
-from tidegraph.net.users import add_user
+from tidegraph.net.stream.dialer import client_dialer, worker_dialer
+from tidegraph.net.stream.frames import frame_header
+from tidegraph.net.transfer import frames as transfer_frames
 from tidegraph.protocol import wire
 from tidegraph.protocol.control import Assign
 from tidegraph.protocol.jobs import Close, Structure, Submit
@@ -136,7 +137,7 @@ def test_nonsense_from_a_worker(rig, rounds):
                 graph = {("x", i): (time.sleep, 0.1) for i in range(50)}
                 decoy = decoys.submit(graph | {"all": (len, list(graph))}, "all")
             await until(lambda: dialer.welcome)
-            number = decoy._flight.graph
+            number = decoy._remote.graph
             known = inventor.known = {"graph": [number], "holder": [1, 2], "peers": [1, 2]}
             for assign in heard.messages[-20:]:
                 if isinstance(assign, Assign) and assign.graph == number:

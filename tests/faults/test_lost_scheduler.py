@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.faults.rig import AMPLE, PATIENCE, Stencil
+from tests.faults.rig import AMPLE, NO_STATE, PATIENCE, Stencil
 from tests.support.waiting import eventually
 from tidegraph import GraphLost, SchedulerUnavailable
 
@@ -32,7 +32,7 @@ def test_a_scheduler_frozen_for_a_minute_costs_no_worker_and_no_value(rig, diary
 
 def test_after_a_restart_nothing_from_the_old_epoch_counts(rig, diary):
     """The new graph takes the old one's very numbers, while a worker still lives in the past."""
-    rig.start(2)
+    rig.start(2, AMPLE, NO_STATE)
     behind = rig.add_worker(link=True)
     old = Stencil(rig, salt="old")
     old.reach(4)
@@ -94,3 +94,6 @@ def test_clocks_that_jump_change_nothing(rig, diary, rerun, tmp_path):
         client.get({"later": (diary.note,)}, "later")
         *earlier, last = diary.runs()
         assert last.token > max(run.token for run in earlier)
+    survivor = rig.client.job(kept.id)
+    assert survivor.result(PATIENCE) == 7
+    survivor.cancel()  # or it would be kept for its day

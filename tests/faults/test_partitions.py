@@ -6,7 +6,7 @@ import time
 import pytest
 
 from tests.faults.network import ISOLATED, Network, require_namespaces
-from tests.faults.rig import AMPLE, PATIENCE, Stencil
+from tests.faults.rig import AMPLE, NO_STATE, PATIENCE, Outlasting, Stencil, each_form
 from tests.support.waiting import eventually, holds_nothing
 from tidegraph import GraphLost, SchedulerUnavailable
 
@@ -20,12 +20,12 @@ def start(rig, rerun):
     """Gives the network, with the client's machine first, then the scheduler's, then workers'."""
     require_namespaces()
 
-    def in_namespaces(lease):
+    def in_namespaces(lease, *options):
         if rerun(*ISOLATED):
             return None
         network = Network(rig)
         head = network.add_machine()
-        rig.start(0, lease, f"--listen={head.address}:0", within=head.within)
+        rig.start(0, lease, f"--listen={head.address}:0", *options, within=head.within)
         for _ in range(3):
             rig.add_worker(within=network.add_machine().within)
         return network
@@ -55,33 +55,33 @@ def test_a_worker_is_partitioned_past_its_lease(rig, start, cut):
     Stencil(rig, salt="again").finish()
 
 
-def test_a_partition_shorter_than_the_lease_repeats_nothing(rig, start):
+@each_form
+def test_a_partition_shorter_than_the_lease_repeats_nothing(rig, form, start):
     if not (network := start(AMPLE)):
         return
     client, head, victim, *peers = network.machines
-    work = Stencil(rig)
+    work = Outlasting(rig, form)
     work.reach(4)
     victim.separate_from(client, head, *peers)
     work.allow(8)
     rig.await_state(rig.workers[0], "silent")
     network.heal()
     work.finish()
-    assert not rig.diary.repeats() and not rig.deaths()
 
 
-def test_a_firewall_that_starts_rejecting_is_no_death(rig, start):
+@each_form
+def test_a_firewall_that_starts_rejecting_is_no_death(rig, form, start):
     """Declared dead while its lease still ran, the worker would go on starting tasks."""
     if not (network := start(AMPLE)):
         return
     _, head, victim, *_ = network.machines
-    work = Stencil(rig)
+    work = Outlasting(rig, form)
     work.reach(4)
     victim.reject(head)
     rig.await_state(rig.workers[0], "silent", "gone")
     time.sleep(AMPLE / 10)
     network.heal()
     work.finish()
-    assert not rig.deaths() and not rig.diary.repeats()
 
 
 @pytest.mark.parametrize("cut", ["one holder", "one way", "everyone"])
@@ -127,7 +127,7 @@ def test_the_scheduler_loses_every_worker_and_they_come_back(rig, start):
 
 
 def test_a_client_that_cannot_reach_the_scheduler_is_told_so(rig, start):
-    if not (network := start(LEASE)):
+    if not (network := start(LEASE, NO_STATE)):
         return
     work = Stencil(rig)
     work.reach(4)
@@ -137,6 +137,22 @@ def test_a_client_that_cannot_reach_the_scheduler_is_told_so(rig, start):
     with pytest.raises(GraphLost):
         work.job.result(PATIENCE)
     network.heal()
+    work.allow(12)
+    Stencil(rig, salt="again").finish()
+
+
+def test_a_client_that_waits_for_a_restart_learns_that_it_was_the_one_cut_off(rig, start):
+    if not (network := start(LEASE)):
+        return
+    work = Stencil(rig)
+    work.reach(4)
+    network.here.separate_from(network.machines[1])
+    with pytest.raises(SchedulerUnavailable):
+        rig.client.get({"x": (abs, -1)}, "x")
+    eventually(lambda: "did not come back in time" in rig.messages(), PATIENCE)
+    network.heal()
+    with pytest.raises(GraphLost):
+        work.job.result(PATIENCE)
     work.allow(12)
     Stencil(rig, salt="again").finish()
 

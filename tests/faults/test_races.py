@@ -13,7 +13,7 @@ import pytest
 
 from tests.faults.rig import AMPLE, BRIEF, NO_SPARES, PATIENCE
 from tests.support.waiting import eventually
-from tidegraph import TaskError
+from tidegraph import TaskError, wait
 
 slow = pytest.mark.slow
 
@@ -176,7 +176,7 @@ def test_a_copy_whose_report_crosses_its_release_does_not_leak(rig, diary):
 
 @slow
 @pytest.mark.parametrize("seen", [True, False])
-def test_a_persisted_random_value_that_was_seen_cannot_change(rig, diary, seen):
+def test_a_persisted_random_value_cannot_change(rig, diary, seen):
     rig.start(1, AMPLE, NO_SPARES)
     kept = rig.client.persist(dask.delayed(diary.draw)(dask_key_name="random"))
     reader = dask.delayed(bytes.hex)
@@ -184,11 +184,24 @@ def test_a_persisted_random_value_that_was_seen_cannot_change(rig, diary, seen):
         rig.client.compute(reader(kept))
     rig.workers[0].kill()
     rig.add_worker()
-    if seen:
-        with pytest.raises(TaskError, match=r"random.*different value"):
-            rig.client.compute(reader(kept))
-    else:
-        assert rig.client.compute(reader(kept)) == rig.client.compute(reader(kept))
+    with pytest.raises(TaskError, match=r"random.*different value"):
+        rig.client.compute(reader(kept))
+
+
+@slow
+def test_a_random_value_may_be_drawn_again_until_its_persisted_graph_is_done(rig, diary):
+    rig.start(1, AMPLE, NO_SPARES)
+    drawn = dask.delayed(diary.draw)(dask_key_name="random")
+    held = dask.delayed(diary.wait)("go", None, drawn, dask_key_name="held")
+    kept, rest = rig.client.persist(drawn, held, wait=False)
+    rig.started("held")
+    rig.workers[0].kill()
+    diary.open("go")
+    rig.add_worker()
+    wait(rest, PATIENCE)
+    reader = dask.delayed(bytes.hex)
+    assert rig.client.compute(reader(kept)) == rig.client.compute(reader(kept))
+    assert len(diary.runs("random")) == 2
 
 
 @slow
@@ -256,7 +269,7 @@ def test_a_value_waits_for_readers_whose_recipes_have_not_arrived(rig, diary, lo
         return value
 
     rig.start(1, AMPLE, NO_SPARES)
-    link, cluster_file = rig.detour()
+    link, cluster_file = rig.proxied_file()
     client = rig.connect(cluster_file)
     client.status()
     readers = [("reader", i) for i in range(20_000)]

@@ -4,8 +4,8 @@ from array import array
 
 import numpy as np
 
-from tidegraph.graph.compiler import compile_graph
-from tidegraph.graph.cookbook import Cookbook
+from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.graph.recipes.interpreter import Interpreter
 from tidegraph.protocol.names import CHUNK_ITEMS, OUTPUT
 from tidegraph.values import decode, encode
 
@@ -54,7 +54,7 @@ class Run:
             assert chunk.first == len(self.values)
             assert (chunk.preamble is not None) == (chunk.first == 0)
             if chunk.preamble is not None:
-                self.cookbook = Cookbook(chunk.preamble, self.pull, lambda: len(self.values))
+                self.interpreter = Interpreter(chunk.preamble, self.pull, lambda: len(self.values))
             assert self.blobs.keys().isdisjoint(dict(chunk.blobs))
             self.blobs.update(chunk.blobs)
             start = 0
@@ -66,7 +66,7 @@ class Run:
                 if task in imported:
                     assert not blobs
                     blobs = [imported[task]]
-                result = self.cookbook.run(self.recipes[-1], list(map(decode, blobs)))
+                result = self.interpreter.run(self.recipes[-1], list(map(decode, blobs)))
                 self.values.append(bytes(encode(result)))
         assert len(self.values) == compiled.tasks
         self.answer = compiled.answer.assemble([decode(self.values[t]) for t in compiled.outputs])

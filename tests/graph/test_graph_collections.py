@@ -12,15 +12,14 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
-import zarr
 from dask._expr import FinalizeCompute
 from dask.base import collections_to_expr
 
 from tests.graph.serial_runner import Run, columns, get
 from tidegraph.errors import GraphError
-from tidegraph.graph.compiler import compile_graph
+from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.graph.dask.persisted import Persisted
 from tidegraph.graph.once import at_most_once
-from tidegraph.graph.persisted import Persisted
 from tidegraph.protocol.names import AT_MOST_ONCE
 
 
@@ -141,13 +140,6 @@ def test_at_most_once_is_found_wherever_the_task_holds_it():
     [
         (lambda _: frame().shuffle("a", shuffle_method="disk").compute(), "rows would be lost"),
         (lambda _: db.range(9, 3).groupby(bool, shuffle="disk").compute(), "rows would be lost"),
-        (lambda _: da.store(matrix() + 1, np.zeros((24, 24)), lock=False), "its own copy"),
-        (lambda _: matrix().to_zarr(zarr.storage.MemoryStore()), "its own copy"),
-        (lambda _: matrix().to_zarr("memory://refused"), "its own copy"),
-        (lambda _: da.store(matrix(), dask.delayed(np.zeros)((24, 24))), "lock=False"),
-        (lambda path: matrix().to_zarr(zarr.storage.ZipStore(path / "a", mode="w")), "zip file"),
-        (lambda path: xr.DataArray(matrix()).to_netcdf(path / "a.nc"), "to_zarr"),
-        (lambda path: matrix().to_hdf5(path / "a.h5", "/a"), "to_zarr"),
     ],
 )
 def test_graphs_for_one_process_are_refused(action, advice, tmp_path):

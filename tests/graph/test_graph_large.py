@@ -1,5 +1,6 @@
 """Large graphs take shortcuts, which must give what the loops for small ones give."""
 
+import functools
 import operator
 import random
 
@@ -7,13 +8,15 @@ import numpy as np
 import pytest
 from dask._task_spec import Alias, DataNode, List, Task, TaskRef
 from dask.bag.core import collect
+from dask.utils import apply
 
 from tidegraph import GraphError
-from tidegraph.graph import order, scan, streaming, unfolding
-from tidegraph.graph.compiler import compile_graph
+from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.graph.dask import calls, scan
+from tidegraph.graph.dask.key_table import KeyTable, objects
+from tidegraph.graph.dask.persisted import Persisted
 from tidegraph.graph.edges import Edges
-from tidegraph.graph.key_table import KeyTable, objects
-from tidegraph.graph.persisted import Persisted
+from tidegraph.graph.order import numbering, streaming, unfolding
 
 LITERALS = [1, 2.5, None, True, b"x", "word", "", (), (1, ("a", 2)), []]
 RARITIES = [[1, 2], {"a": 1}, (abs, -1), ([],), np.int64(3), slice(2), ("n", [0])]
@@ -68,6 +71,34 @@ def test_reading_by_blocks_changes_nothing(monkeypatch, singly):
             assert everything_sent(graph, keys) == expected
 
 
+def hiding_places(key, function):
+    """Each way in which a task can call ``function``."""
+    inner = Task("inner", function, 1)
+    return [
+        (function, 1),
+        (str, (function, 1)),
+        Task(key, function, 1),
+        Task(key, str, inner),
+        Task(key, str, object=inner),
+        Task(key, str, List(inner)),
+        (apply, function, [1]),
+        Task(key, apply, function, [1]),
+        Task(key, functools.partial(function, 1)),
+        Task.fuse(Task(key, str, inner.ref()), inner),
+    ]
+
+
+@pytest.mark.parametrize("form", range(len(hiding_places("key", abs))))
+@pytest.mark.parametrize("block", [1, 3, 4, 12, 13])
+def test_one_wanted_call_is_found_in_a_block_of_tasks_that_look_alike(monkeypatch, form, block):
+    monkeypatch.setattr(calls, "_BLOCK", block)
+    keys = [("t", i) for i in range(12)]
+    for odd in keys:
+        graph = {key: hiding_places(key, hex if key == odd else abs)[form] for key in keys}
+        found = calls.find_calls(scan.Scan(graph), np.arange(12), calls.name_of(hex).__eq__)
+        assert [call.key for call in found] == [odd]
+
+
 def test_the_table_matches_keys_as_a_dict_does():
     keys = [("x", i) for i in range(-1, 3000)] + ["a", (), ("x", float("nan"))]
     sought = [*keys, ("x", -2), ("x", 7.0), ("x", np.int64(8)), ("x", True), "b", ("x", np.nan)]
@@ -91,7 +122,7 @@ def test_unfolding_gives_the_order_of_a_search(seed):
     scanned = scan.Scan(dict(draw.sample(list(graph.items()), len(graph))))
     roots = scanned.find(draw.choices(list(graph), k=10 ** (1 + seed % 4)))
     unfolded = unfolding.post_order(scanned.edges, roots)
-    assert unfolded.tolist() == order._search(scanned, roots).tolist()
+    assert unfolded.tolist() == numbering._search(scanned, roots).tolist()
 
 
 @pytest.mark.parametrize("depth", [30, 38, 39, 45])
@@ -104,7 +135,7 @@ def test_unfolding_declines_rather_than_overflow(depth, width=400):
     roots = scanned.find([("s", depth - 1, 0), ("s", depth - 1, 200)])
     unfolded = unfolding.post_order(scanned.edges, roots)
     assert (unfolded is None) == (depth > 39)
-    assert unfolded is None or unfolded.tolist() == order._search(scanned, roots).tolist()
+    assert unfolded is None or unfolded.tolist() == numbering._search(scanned, roots).tolist()
 
 
 @pytest.mark.parametrize(

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from tests.graph.serial_runner import columns
-from tidegraph.graph.compiler import compile_graph
+from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.graph.edges import Edges
-from tidegraph.graph.streaming import peak_held
+from tidegraph.graph.order.streaming import peak_held
 
 
 def held(*arrays):

@@ -8,9 +8,9 @@ import pytest
 from dask._task_spec import Task
 
 from tests.graph.serial_runner import Run
-from tidegraph.graph import blobs
-from tidegraph.graph.compiler import compile_graph
-from tidegraph.graph.cookbook import Cookbook, RecipeError
+from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.graph.recipes import blobs
+from tidegraph.graph.recipes.interpreter import Interpreter, RecipeError
 
 
 def run(graph):
@@ -48,7 +48,7 @@ def test_a_tiny_graph_pulls_nothing():
 def test_a_mutated_literal_is_seen_by_no_other_task_or_rerun(literal, task):
     result = run({f"t{i}": task(literal) for i in range(4)})
     assert result.answer == (1, 1, 1, 1)
-    assert [result.cookbook.run(recipe, []) for recipe in result.recipes] == [1] * 4
+    assert [result.interpreter.run(recipe, []) for recipe in result.recipes] == [1] * 4
 
 
 def test_a_bound_method_gets_a_fresh_object():
@@ -99,7 +99,7 @@ def test_names_are_readable_without_unpickling():
         for name in blobs.decode_names(result.blobs[blobs.names_blob_id(first)])
     ]
     assert names == [*keys[:-1], str(2**70)]
-    assert result.cookbook.key(2499) == compiled.key(2499)
+    assert result.interpreter.key(2499) == compiled.key(2499)
 
 
 def test_an_undecodable_literal_is_told_apart_from_a_failed_pull():
@@ -112,4 +112,4 @@ def test_an_undecodable_literal_is_told_apart_from_a_failed_pull():
     graph = {"a": (functools.partial(len, np.zeros(9000)),)}
     (chunk,) = compile_graph(graph, "a").recipes()
     with pytest.raises(ConnectionError):
-        Cookbook(chunk.preamble, refuse, lambda: 0).run(chunk.data, [])
+        Interpreter(chunk.preamble, refuse, lambda: 0).run(chunk.data, [])

@@ -15,7 +15,7 @@ from dask._task_spec import Alias, DataNode, Dict, GraphNode, List, Set, Task, T
 
 from tests.graph.serial_runner import Run, columns, get
 from tidegraph.errors import GraphError
-from tidegraph.graph.compiler import compile_graph
+from tidegraph.graph.compile.compiler import compile_graph
 
 Point = collections.namedtuple("Point", "x y")
 
@@ -163,9 +163,9 @@ def test_groups_follow_names_and_functions():
 def test_plain_graphs_import_no_dask_and_executors_no_numpy():
     script = """
 import sys
-import tidegraph.graph.cookbook, tidegraph.values
+import tidegraph.graph.recipes.interpreter, tidegraph.values
 assert not {"numpy", "dask"} & set(sys.modules)
-from tidegraph.graph.compiler import compile_graph
+from tidegraph.graph.compile.compiler import compile_graph
 list(compile_graph({"a": 1, "b": (sum, ["a", "a"], 3)}, "b").recipes())
 assert "dask" not in sys.modules
 """

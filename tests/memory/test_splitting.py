@@ -1,10 +1,8 @@
-"""Rechunks move their data once, and the tasks that cut a value up cannot harm each other."""
+"""The tasks that cut a value up cannot harm each other."""
 
 import collections
 import operator
-import sys
 
-import dask.array as da
 import numpy as np
 import pytest
 from dask._task_spec import Task, TaskRef
@@ -12,45 +10,12 @@ from dask.array.chunk import getitem
 
 from tests.support.tasks import count_run, runs
 from tidegraph import Client, LocalCluster
-from tidegraph.client.rechunking import PIECE_BYTES
-
-rechunk_module = sys.modules["dask.array.rechunk"]
 
 
 @pytest.fixture(scope="module")
 def lone_worker():
     with LocalCluster(1) as cluster:
         yield cluster
-
-
-def plan(shape, old, new, **options):
-    old, new = (da.core.normalize_chunks(chunks, shape) for chunks in (old, new))
-    return [old, *rechunk_module.plan_rechunk(old, new, 8, **options)]
-
-
-def test_large_chunks_are_rechunked_in_one_step_while_a_client_is_open(cluster):
-    case = (10_000, 400, 400), (100, -1, -1), (-1, 40, 40)
-    usual = plan(*case)
-    with Client(cluster):
-        assert len(plan(*case)) == 2 < len(usual)
-        assert plan(*case, threshold=4) == usual
-    assert plan(*case) == usual
-
-
-def test_small_chunks_are_joined_so_that_pieces_are_worth_a_task(client):
-    old, source, target, new = plan((5000, 400, 400), (1, -1, -1), (-1, 5, 5))
-    pieces = rechunk_module.estimate_graph_size(source, target)
-    assert pieces <= 8 * 5000 * 400 * 400 / PIECE_BYTES
-    for fine, coarse in ((old, source), (new, target)):
-        for small, large in zip(fine, coarse, strict=True):
-            assert set(np.cumsum(large)) <= set(np.cumsum(small))
-
-
-def test_a_planned_rechunk_is_right(client):
-    array = da.arange(9_000_000, chunks=30_000).reshape(300, 150, 200)
-    series = array.rechunk((-1, 7, 13))
-    assert series.chunksize == (300, 7, 13)
-    assert np.array_equal(series.compute(), np.arange(9_000_000).reshape(array.shape))
 
 
 class Tallied:

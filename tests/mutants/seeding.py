@@ -25,12 +25,15 @@ class Bug:
     name: str
     story: str
     edits: tuple[Edit, ...]
+    tests: str = ""  # outside the cores: the file or folder of tests that must catch it
+    seeds: str = ""  # these two are explained in ``bugs.toml``
+    model: str = ""
 
     def sources(self, package: Path) -> dict[str, str]:
-        """The files of the core that this bug changes, with the bug in them."""
+        """The files that this bug changes, with the bug in them."""
         changed: dict[str, str] = {}
         for edit in self.edits:
-            text = changed.get(edit.file) or (package / "core" / edit.file).read_text()
+            text = changed.get(edit.file) or (package / edit.file).read_text()
             if (count := text.count(edit.old)) != 1:
                 raise StalePatchError(f"{self.name}: {edit.file} has {count} of {edit.old!r}")
             changed[edit.file] = text.replace(edit.old, edit.new)
@@ -41,7 +44,7 @@ class Bug:
         """Make ``folder`` a place to import a faulty ``tidegraph`` from."""
         copy = copy_package(package, folder)
         for file, text in self.sources(package).items():
-            (copy / "core" / file).write_text(text)
+            (copy / file).write_text(text)
 
 
 def copy_package(package: Path, folder: Path) -> Path:
@@ -50,9 +53,20 @@ def copy_package(package: Path, folder: Path) -> Path:
 
 
 def catalogue() -> list[Bug]:
-    entries = tomllib.loads(Path(__file__).with_name("bugs.toml").read_text())
+    """The bugs in the cores, which are the simulator's to catch."""
+    return _read("bugs.toml", "core/")
+
+
+def driver_catalogue() -> list[Bug]:
+    return _read("driver_bugs.toml", "")
+
+
+def _read(file: str, root: str) -> list[Bug]:
+    entries = tomllib.loads(Path(__file__).with_name(file).read_text())
     bugs = []
     for name, entry in entries.items():
         story, also = entry.pop("story"), entry.pop("also", None)
-        bugs.append(Bug(name, story, tuple(Edit(**edit) for edit in (entry, also) if edit)))
+        catchers = [entry.pop(key, "") for key in ("tests", "seeds", "model")]
+        edits = [Edit(root + e["file"], e["old"], e["new"]) for e in (entry, also) if e]
+        bugs.append(Bug(name, story, tuple(edits), *catchers))
     return bugs

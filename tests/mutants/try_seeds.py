@@ -1,6 +1,6 @@
 """Run seeds against one copy of the package, and print the first that fails, as JSON.
 
-Usage: try_seeds.py FOLDER FIRST STOP [--no-audits]
+Usage: try_seeds.py FOLDER FIRST STOP [--no-audits] [--negative]
 """
 
 import json
@@ -17,7 +17,8 @@ def give_up(*_: object) -> None:
 
 def main(folder: str, first: str, stop: str, *options: str) -> None:
     sys.path.insert(0, folder)
-    from tidegraph.sim import run, scheduler, worker
+    from tidegraph.sim import run
+    from tidegraph.sim.cluster import scheduler, worker
 
     assert run.__file__.startswith(folder), "the installed package was imported instead"
     if "--no-audits" in options:
@@ -25,7 +26,7 @@ def main(folder: str, first: str, stop: str, *options: str) -> None:
     signal.signal(signal.SIGVTALRM, give_up)
     for seed in range(int(first), int(stop)):
         signal.setitimer(signal.ITIMER_VIRTUAL, CPU_SECONDS_PER_SEED)
-        for failure in run.run_seed(seed).failures:
+        for failure in run.run_seed(-seed if "--negative" in options else seed).failures:
             print(json.dumps([seed, failure.complaint]))
             return
 

@@ -5,11 +5,11 @@ import stat
 import pytest
 
 from tests.support.dialing import new_cluster
-from tidegraph.net.clusterfile import ClusterFile
-from tidegraph.net.credentials import WORKER
+from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.net.auth.credentials import WORKER
+from tidegraph.net.auth.handshake import Identity
+from tidegraph.net.auth.users import add_user, list_users, revoke_user
 from tidegraph.net.failures import ClusterFileError
-from tidegraph.net.handshake import Identity
-from tidegraph.net.users import add_user, list_users, revoke_user
 
 
 @pytest.fixture

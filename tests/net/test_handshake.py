@@ -10,14 +10,15 @@ import socket
 import psutil
 import pytest
 
+from tests.support import blocking
 from tests.support.dialing import new_cluster
 from tests.support.loops import on_loop, until
 from tests.support.proxy import Proxy
-from tidegraph.net import blocking, handshake
+from tidegraph.net.auth import handshake
+from tidegraph.net.auth.credentials import WORKER, Principal, Role
+from tidegraph.net.auth.handshake import Identity
 from tidegraph.net.connections import Listener, dial
-from tidegraph.net.credentials import WORKER, Principal, Role
 from tidegraph.net.failures import HandshakeTimeout, Rejected
-from tidegraph.net.handshake import Identity
 from tidegraph.net.sockets import listen, raise_file_limit, split_address
 from tidegraph.protocol.names import PROTOCOL_VERSION
 

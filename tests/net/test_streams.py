@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import random
 import struct
 
@@ -11,14 +12,15 @@ import pytest
 from tests.support.dialing import Recorder, new_cluster
 from tests.support.loops import on_loop, until
 from tests.support.proxy import Proxy
+from tidegraph.net.auth.credentials import ADMIN, WORKER, Principal, Role
+from tidegraph.net.auth.handshake import Door, Identity
+from tidegraph.net.auth.tls import listening_context
 from tidegraph.net.connections import Listener, dial
-from tidegraph.net.dialer import WINDOW, client_dialer, worker_dialer
-from tidegraph.net.frames import MAX_FRAME, Link, frame_header
-from tidegraph.net.handshake import Door, Identity
-from tidegraph.net.sessions import Session, Sessions
 from tidegraph.net.sockets import listen
-from tidegraph.net.stream import Open, decode, send_signal
-from tidegraph.net.tls import listening_context
+from tidegraph.net.stream.dialer import WINDOW, client_dialer, worker_dialer
+from tidegraph.net.stream.frames import MAX_FRAME, Link, frame_header
+from tidegraph.net.stream.reliable import End, Open, decode, decode_signal, send_signal
+from tidegraph.net.stream.sessions import Session, Sessions
 from tidegraph.protocol.wire import BlobPiece, ClientHello, Welcome
 
 PIECES = msgspec.msgpack.Decoder(list[BlobPiece])
@@ -55,7 +57,7 @@ class EchoServer:
         self._welcome = lambda: Welcome(epoch, len(self.all) + 1, lease, "")
         self.sessions = Sessions(epoch, self._begin)
         tls = listening_context(cluster.tls.scheduler) if cluster.tls else None
-        door = Door(lambda _: cluster.credential.key, lambda: Identity(epoch), tls)
+        door = Door(lambda who: cluster.credential.issue(who).key, lambda: Identity(epoch), tls)
         self.listener = Listener(sock, door, self.sessions.greet)
 
     def _begin(self, principal, hello):
@@ -321,3 +323,38 @@ async def test_damage_costs_a_link_and_nonsense_a_session_and_neither_anything_e
         rig.dialer.send([piece(1)])
         assert await until(lambda: rig.heard.messages) == [piece(1)]
         assert not rig.heard.links
+
+
+PRINCIPALS = {
+    "admin": ADMIN,
+    "worker": WORKER,
+    "ada": Principal(Role.ANALYST, "ada", 1),
+    "ada reissued": Principal(Role.ANALYST, "ada", 2),
+    "bo": Principal(Role.ANALYST, "bo", 1),
+}
+
+
+@pytest.mark.parametrize("epoch", [0, 1], ids=["as new", "as welcomed"])
+@on_loop
+async def test_a_session_is_resumed_only_with_the_credential_that_began_it(tmp_path, epoch):
+    async def open_as(principal, token, epoch):
+        """The scheduler's first signal, and the link."""
+        credential, heard = rig.cluster.credential.issue(principal), []
+        ticket = msgspec.structs.replace(rig.cluster, credential=credential).scheduler_ticket()
+        link = await dial(rig.address, ticket, lambda _: Link(lambda *f: heard.extend(f[2]), id))
+        send_signal(link, Open(token, epoch, ClientHello("ada")))
+        return decode_signal((await until(lambda: heard))[0]), link
+
+    async with connected(tmp_path) as rig:
+        for number, (owner, caller) in enumerate(itertools.product(PRINCIPALS, repeat=2)):
+            token = number.to_bytes(16)
+            welcome, first = await open_as(PRINCIPALS[owner], token, 0)
+            answer, second = await open_as(PRINCIPALS[caller], token, epoch)
+            session = rig.server.all[-1]
+            assert session.welcome == welcome and not session.over
+            if caller == owner:
+                assert answer == welcome
+            else:
+                assert isinstance(answer, End) and not session.links, (owner, caller)
+            first.close()
+            second.close()

@@ -4,8 +4,8 @@ from pathlib import Path
 
 import pytest
 
-from tidegraph.sim.scenario import difference, play
-from tidegraph.sim.timeline import Violation
+from tidegraph.sim.model.timeline import Violation
+from tidegraph.sim.scenario.script import difference, play
 
 FILES = sorted((Path(__file__).parents[2] / "scenarios").glob("*.txt"))
 OPENING = "start w1\nsubmit\n  x = load()\n\n"

@@ -11,11 +11,11 @@ from array import array
 from tests.support.dialing import Recorder
 from tests.support.loops import until
 from tidegraph.eventlog import LogSettings
-from tidegraph.net.clusterfile import ClusterFile
+from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.net.auth.handshake import Identity
 from tidegraph.net.connections import Listener
-from tidegraph.net.dialer import client_dialer, worker_dialer
-from tidegraph.net.handshake import Identity
 from tidegraph.net.sockets import listen
+from tidegraph.net.stream.dialer import client_dialer, worker_dialer
 from tidegraph.protocol.control import Assign, Cancel, Finished, Ping, Pong, Stopped
 from tidegraph.protocol.jobs import Admitted, Outputs, Structure, Submit
 from tidegraph.protocol.names import INLINE, OUTPUT, SMALL_GRAPH, graph_id

@@ -2,7 +2,7 @@
 
 from benchmarks.parts.scheduler_core import answers
 from tidegraph.core.scheduler import SchedulerCore
-from tidegraph.graph.compiler import compile_graph
+from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.protocol import control
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.names import graph_id
@@ -15,8 +15,8 @@ def joined(worker):
 class Stepper:
     """``stimuli`` are what the next step will be given."""
 
-    def __init__(self, workers, *before):
-        self.core = SchedulerCore(io.SchedulerSettings())
+    def __init__(self, workers, *before, **settings):
+        self.core = SchedulerCore(io.SchedulerSettings(**settings))
         self.core.step(0, [*map(joined, range(1, workers + 1)), *before])
         self.stimuli = []
 

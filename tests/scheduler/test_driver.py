@@ -10,10 +10,10 @@ import pytest
 from tests.scheduler.scripted import running
 from tests.support.loops import on_loop, until
 from tests.support.proxy import Proxy
-from tidegraph.net.credentials import WORKER
+from tidegraph.net.auth.credentials import WORKER
+from tidegraph.net.auth.handshake import Identity
+from tidegraph.net.auth.users import add_user, revoke_user
 from tidegraph.net.failures import Rejected
-from tidegraph.net.handshake import Identity
-from tidegraph.net.users import add_user, revoke_user
 from tidegraph.protocol.control import Assign, Drain, Failed, Failure
 from tidegraph.protocol.jobs import Attach, Close, Ending, GraphFailed, Outputs, Structure, Submit
 from tidegraph.protocol.names import graph_id
@@ -38,7 +38,7 @@ from tidegraph.protocol.wire import (
     Uploaded,
     WorkerVersions,
 )
-from tidegraph.runtime.scheduler.outbox import WINDOW
+from tidegraph.runtime.scheduler.sessions.outbox import WINDOW
 
 
 def recipes(count, size=10):

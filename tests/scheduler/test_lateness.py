@@ -1,8 +1,9 @@
 """When late workers are used, in the simulator. The ``late_worker`` scenarios have the rest."""
 
-from tidegraph.sim.plans import Plan
-from tidegraph.sim.worker import Machine
-from tidegraph.sim.world import Conditions, World
+from tidegraph.sim.cluster.world import World
+from tidegraph.sim.model.environment import Conditions
+from tidegraph.sim.model.nodes import Machine
+from tidegraph.sim.model.plans import Plan
 
 
 def test_a_backlog_is_priced_by_the_tasks_that_wait_and_not_by_those_that_finished_last():

@@ -5,9 +5,9 @@ import contextlib
 
 from tests.support.dialing import new_cluster
 from tests.support.loops import on_loop
-from tidegraph.net.handshake import Identity
+from tidegraph.net.auth.handshake import Identity
 from tidegraph.net.sockets import listen
-from tidegraph.runtime.scheduler.probe import Pace, Probe
+from tidegraph.runtime.scheduler.sessions.probe import Pace, Probe
 
 
 @contextlib.contextmanager

@@ -11,16 +11,17 @@ import pytest
 
 from tests.scheduler.scripted import Crowd, running
 from tests.support.loops import on_loop, until
-from tidegraph.net.clusterfile import ClusterFile
+from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.net.auth.users import add_user
 from tidegraph.net.failures import ClusterFileError
-from tidegraph.net.users import add_user
 from tidegraph.protocol.wire import AskStatus
 
 MAIN = """
 import sys
 from pathlib import Path
 from tidegraph.protocol.scheduler_io import SchedulerSettings
-from tidegraph.runtime.scheduler import SchedulerConfig, run_scheduler
+from tidegraph.runtime.scheduler import SchedulerConfig
+from tidegraph.runtime.scheduler import run_scheduler
 
 settings = SchedulerSettings(lease=float(sys.argv[2]))
 run_scheduler(SchedulerConfig(Path(sys.argv[1]), settings=settings))

@@ -13,8 +13,8 @@ from tests.eventlog.test_log_files import files_limited_to
 from tests.support.loops import on_loop, until
 from tidegraph.net.failures import ProtocolError
 from tidegraph.protocol.wire import MISSING, PIECE_BYTES, BlobPiece, PullBlob, RecipeChunk, Uploaded
-from tidegraph.runtime.scheduler.disk import MEMORY_BYTES, Disk, Spool
-from tidegraph.runtime.scheduler.spools import BlobSpool, RecipeSpool, UploadSpool
+from tidegraph.runtime.scheduler.storage.disk import MEMORY_BYTES, Disk, Spool
+from tidegraph.runtime.scheduler.storage.spools import BlobSpool, RecipeSpool, UploadSpool
 
 
 @pytest.fixture

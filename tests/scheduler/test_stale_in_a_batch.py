@@ -3,7 +3,7 @@
 import pytest
 
 from tidegraph.core.scheduler import SchedulerCore
-from tidegraph.graph.compiler import compile_graph
+from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.protocol import control
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.names import graph_id
@@ -16,6 +16,7 @@ STALE = [
     control.Dropped(FIRST, [0], [0]),
     control.Unreachable([2], [control.Returned(FIRST, [0], [0])]),
     control.Stopped(FIRST, 1),
+    control.Saved(FIRST, 1, True),
     control.Finished(FIRST, [0], [0], [9], [1], [1]),
     control.Finished(SECOND, [0], [0], [9], [1], [1]),
 ]
@@ -44,7 +45,7 @@ def busy_core() -> tuple[SchedulerCore, list[io.FromWorker]]:
 
 
 def outcome(core: SchedulerCore, stimuli: list[io.FromWorker]) -> tuple:
-    return core.step(0.01, stimuli), [list(g.estimates) for g in core.graphs.values()]
+    return core.step(0.01, stimuli), [list(g.profile.estimates) for g in core.graphs.values()]
 
 
 @pytest.mark.parametrize("sender", [1, 99], ids=["living", "dismissed"])

@@ -5,15 +5,18 @@ from contextlib import nullcontext
 
 import pytest
 
-from tidegraph.core.scheduler.graph import ABSENT, Graph
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.tasks import ABSENT
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.names import NONE_SIZE
 from tidegraph.protocol.scheduler_io import CancelRequested
-from tidegraph.sim.liveness import settle
-from tidegraph.sim.plans import Datum, Job, Plan
-from tidegraph.sim.timeline import NEVER, Violation
-from tidegraph.sim.worker import Machine
-from tidegraph.sim.world import Conditions, World
+from tidegraph.sim.checks.failures import check_failure
+from tidegraph.sim.cluster.liveness import settle
+from tidegraph.sim.cluster.world import World
+from tidegraph.sim.model.environment import Conditions
+from tidegraph.sim.model.nodes import Machine
+from tidegraph.sim.model.plans import Datum, Job, Plan
+from tidegraph.sim.model.timeline import NEVER, Violation
 
 
 def diamond_under_way() -> tuple[World, Job]:
@@ -83,7 +86,7 @@ def hang_the_executor(world: World, job: Job) -> None:
 
 def hide_a_ready_task_from_an_idle_worker(world: World, job: Job) -> None:
     job.plan.seconds[2:] = [100.0, 1.0]
-    world.scheduler.core.workers[1].retract_after = 1e9
+    world.scheduler.core.workers[1].retracted_at = 1e9
     world.workers["w1"].executors[0].kill(crash=True)
     job.plan.seconds[1] = 100.0
     world.run_for(1.0)
@@ -117,6 +120,8 @@ def test_a_doctored_run_is_rejected(doctor: Callable[[World, Job], None], compla
     ("story", "excused"),
     [
         ("make lend lose make", True),
+        ("alone: make lose make", True),  # its client had been told that it was done
+        ("alone: lose make lose", False),
         ("make lend", False),
         ("make lend lose", False),  # it has started again, but nothing has changed yet
         ("lose make lend", False),  # it has started twice, but made only one value
@@ -130,9 +135,11 @@ def test_a_value_may_be_called_unstable_only_if_it_changed_beyond_mending(story,
     world = World(Conditions())
     worker = world.add_worker(Machine("w0", "host"))
     client = world.add_client()
-    source = Plan("source", [[]], [NEVER], [9000], [0], random={0}, persist=True)
+    tasks = 1 if story.startswith("alone") else 2  # the second keeps the graph from being done
+    columns = [[], [0]][:tasks], [NEVER] * tasks, [9000] * tasks, [0] * tasks
+    source = Plan("source", *columns, {0}, random={0}, persist=True)
     job = client.submit(source)
-    for number, event in enumerate(story.split(), 1):
+    for number, event in enumerate(story.removeprefix("alone:").split(), 1):
         world.run_for(1.0)
         if event == "make":
             world.workers[worker.name].executors[0].finish()
@@ -143,7 +150,7 @@ def test_a_value_may_be_called_unstable_only_if_it_changed_beyond_mending(story,
             worker = world.add_worker(Machine(f"w{number}", "host"))
     world.run_for(1.0)
     with nullcontext() if excused else pytest.raises(Violation, match="unjustified"):
-        world.oracle.check_failure(job, GraphFailed(job.graph, Ending.UNSTABLE, 0))
+        check_failure(world.scheduler, job, GraphFailed(job.graph, Ending.UNSTABLE, 0))
 
 
 def test_a_lent_value_that_is_remade_the_same_is_not_unstable() -> None:
@@ -162,4 +169,4 @@ def test_a_lent_value_that_is_remade_the_same_is_not_unstable() -> None:
     world.run_for(2.0)
     assert job.lent and job.starts == [1, 2]
     with pytest.raises(Violation, match="unjustified"):
-        world.oracle.check_failure(job, GraphFailed(job.graph, Ending.UNSTABLE, 1))
+        check_failure(world.scheduler, job, GraphFailed(job.graph, Ending.UNSTABLE, 1))

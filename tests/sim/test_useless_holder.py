@@ -1,4 +1,4 @@
-from tidegraph.sim.scenario_stage import Stage
+from tidegraph.sim.scenario.stage import Stage
 
 
 def test_occasional_stalls_do_not_excuse_a_holder_that_never_answers_a_fetch():

@@ -1,8 +1,8 @@
 """What a test needs to open connections by hand: credentials, and a handler for a dialer."""
 
-from tidegraph.net.clusterfile import Certificates, ClusterFile
-from tidegraph.net.credentials import Credential
-from tidegraph.net.tls import generate_certificate
+from tidegraph.net.auth.clusterfile import Certificates, ClusterFile
+from tidegraph.net.auth.credentials import Credential
+from tidegraph.net.auth.tls import generate_certificate
 from tidegraph.protocol.wire import ClientHello
 
 

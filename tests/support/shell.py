@@ -14,7 +14,7 @@ from typing import Any
 
 from tests.support.waiting import eventually
 
-_COMMAND = [sys.executable, "-m", "tidegraph"]
+_COMMAND = [sys.executable, "-P", "-m", "tidegraph"]  # like the command, imports nothing from "."
 
 
 class Shell:

@@ -55,6 +55,13 @@ def runs(tally: Path) -> int:
     return tally.stat().st_size if tally.exists() else 0
 
 
+def fail_once(tally: Path, value: Any = None) -> Any:
+    count_run(tally)
+    if runs(tally) == 1:
+        raise OSError("flaky")
+    return value
+
+
 def tree_sum(leaves: int) -> tuple[dict[Any, Any], Any, int]:
     """A graph, its last key, and that key's value."""
     layer = [("leaf", i) for i in range(leaves)]

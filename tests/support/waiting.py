@@ -25,4 +25,5 @@ def is_running(pid: int) -> bool:
 
 
 def holds_nothing(client: Client) -> bool:
-    return not client.status().cluster.graphs
+    cluster = client.status().cluster
+    return not (cluster.graphs or cluster.dormant_graphs)

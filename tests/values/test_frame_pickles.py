@@ -79,3 +79,45 @@ def test_changing_one_copy_leaves_the_next_alone():
     changed.columns._data[1] = "other"
     changed["new"] = 1
     pd.testing.assert_frame_equal(decode(blob), mixed())
+
+
+@pytest.mark.parametrize("name", mixed().columns)
+@pytest.mark.parametrize("make", [mixed, with_attrs, lambda: Subclass(mixed())])
+def test_what_pandas_had_yet_to_copy_comes_back_independent(make, name):
+    frame = make()
+    frame["twin"] = frame[name]
+    value = (
+        frame,
+        frame.copy(deep=False),
+        frame[name],
+        frame[name],
+        frame.set_index(name, drop=False),
+    )
+    frame, shallow, series, other, indexed = decode(bytes(encode(value)))
+    first, second = series.iloc[:2]
+    frame.loc[2, "twin"] = second
+    series.iloc[0] = second
+    indexed.iloc[0, indexed.columns.get_loc(name)] = second
+    for untouched in frame[name], shallow[name], shallow["twin"], other:
+        pd.testing.assert_series_equal(untouched, mixed()[name], check_names=False)
+    assert indexed.index[0] is first or indexed.index[0] == first
+
+
+@pytest.mark.parametrize(
+    "dtype", ["Int64", "Float32", "boolean", "category", "string", "int64[pyarrow]", "Sparse[int]"]
+)
+@pytest.mark.parametrize("wrap", [pd.DataFrame, pd.Series, pd.Index, lambda array: array])
+def test_the_fingerprint_leaves_out_what_a_dtype_remembers(dtype, wrap):
+    value = wrap(pd.array([1, 0, 1], dtype))
+    kind = value.dtypes[0] if wrap is pd.DataFrame else value.dtype
+    vars(kind).pop("_cache", None)
+    before = fingerprint(value, encode(value))
+    for name in dir(kind):
+        getattr(kind, name, None)
+    assert fingerprint(value, encode(value)) == before
+
+
+def test_arrow_columns_keep_their_chunks():
+    numbers = np.random.default_rng(1).normal(size=(20, 101))
+    joined = pd.concat([pd.Series(row, dtype="float64[pyarrow]") for row in numbers])
+    assert decode(bytes(encode(joined))).sum() == joined.sum()

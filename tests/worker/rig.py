@@ -8,17 +8,21 @@ from array import array
 
 from tests.support.dialing import new_cluster
 from tests.support.loops import until
-from tidegraph.graph.compiler import compile_graph
-from tidegraph.graph.environment import MODULES_BLOB, Environment, pack_preamble
+from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.graph.recipes.environment import MODULES_BLOB, Environment, pack_preamble
+from tidegraph.net.auth.handshake import Identity
 from tidegraph.net.connections import Listener
-from tidegraph.net.handshake import Identity
 from tidegraph.net.sockets import listen
-from tidegraph.net.transfer import Fetcher
-from tidegraph.net.transfer_server import TransferServer
+from tidegraph.net.transfer.fetcher import Fetcher
+from tidegraph.net.transfer.server import TransferServer
 from tidegraph.protocol.control import Peer
+from tidegraph.protocol.names import graph_id
 from tidegraph.protocol.wire import MISSING, PIECE_BYTES, BlobPiece
 from tidegraph.protocol.worker_io import Execute, Executed, ExecutorDied
+from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.journal import clock
+from tidegraph.runtime.worker.child import adopt_orphans
+from tidegraph.runtime.worker.executors import ExecutorPool
 from tidegraph.runtime.worker.graphs import Blobs
 from tidegraph.runtime.worker.slot import Slot
 from tidegraph.runtime.worker.store import Store
@@ -77,21 +81,27 @@ class Bench:
     async def __aenter__(self):
         self.news, self.printed, self.pulls, self._graphs = [], [], [], {}
         self._arrived = asyncio.Event()
-        self.store = Store(EPOCH, MEMORY, None, self._post)
-        self._blobs = Blobs(self._pull, self.store.pool, MEMORY // 16)
-        self.slot = Slot(0, self.store, self._blobs, self._post, self.printed.append)
+        self.store = Store(EPOCH, MEMORY, None, self._post, lambda _: 1)
+        self._blobs = Blobs(self._pull, self.store.pool, MEMORY)
+        adopt_orphans()
+        self.executors = ExecutorPool(
+            self.store.pool, self._blobs, self.printed.append, MEMORY, Policy()
+        )
+        self.slot = Slot(0, self.store, self.executors, self._post)
         self.slot.extend_lease(clock() + 3600)
         return self
 
     async def __aexit__(self, *_):
-        self.slot.close()
+        ended = self.executors.close()
         self.store.close()
-        await self.slot.ended
+        await ended
+        adopt_orphans(False)
 
-    def load(self, dsk, environment=None, archive=b""):
+    def load(self, dsk, environment=None, archive=b"", client=1):
         number = len(self._graphs) + 1
-        graph = Loaded(number, number << 24, dsk, environment or Environment(), archive)
-        self._graphs[number] = graph
+        name = graph_id(client, number)
+        graph = Loaded(name, number << 24, dsk, environment or Environment(), archive)
+        self._graphs[name] = graph
         return graph
 
     def start(self, graph, keys):
@@ -160,7 +170,7 @@ class Holder:
     def __init__(self, spill_dir=None, tls=False, cluster=None):
         self.epoch, self.worker, self.machine, self.bytes_sent = EPOCH, 1, machine_id(), 0
         self.holdings, self.news, self.connections = self, [], 0
-        self.store = Store(EPOCH, MEMORY, spill_dir, self.news.append)
+        self.store = Store(EPOCH, MEMORY, spill_dir, self.news.append, lambda _: 1)
         self.memory, self.read = self.store.memory, self.store.read
         self.cluster = cluster or new_cluster("127.0.0.1:1", tls)
         sock = listen("127.0.0.1")

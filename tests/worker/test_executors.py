@@ -19,7 +19,7 @@ from tests.support.loops import on_loop, until
 from tests.support.waiting import is_running
 from tests.worker.rig import EPOCH, Bench
 from tidegraph.errors import TaskError
-from tidegraph.graph.environment import Environment
+from tidegraph.graph.recipes.environment import Environment
 from tidegraph.protocol.names import NONE_SIZE, fencing_token
 from tidegraph.runtime.executor.current import current_task
 from tidegraph.runtime.executor.journal import clock

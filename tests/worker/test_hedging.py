@@ -8,10 +8,10 @@ import pytest
 from tests.support.loops import on_loop, until
 from tests.support.proxy import Proxy
 from tests.worker.rig import EPOCH, Holder, put
-from tidegraph.net.transfer import PrivateMemory
-from tidegraph.net.transfer_frames import TransferError
-from tidegraph.net.transfer_hedge import HedgedFetcher
-from tidegraph.net.transfer_relay import RelayFetcher
+from tidegraph.net.transfer.fetcher import PrivateMemory
+from tidegraph.net.transfer.frames import TransferError
+from tidegraph.net.transfer.hedge import HedgedFetcher
+from tidegraph.net.transfer.relay import RelayFetcher
 from tidegraph.protocol.control import Peer
 from tidegraph.protocol.wire import RelayPiece, RelayRefused
 

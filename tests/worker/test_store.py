@@ -53,15 +53,19 @@ async def test_damaged_values_are_lost_and_their_neighbours_are_not(truncate, tm
         assert content(holder.memory[1]) == VALUES[1]
 
 
+@pytest.mark.parametrize("huge", [False, True])
 @pytest.mark.parametrize("room", [MEMORY, 0])
 @on_loop
-async def test_a_freed_segment_is_kept_for_reuse_only_if_there_is_room(room, tmp_path):
+async def test_a_freed_segment_is_kept_for_reuse_only_if_there_is_room(
+    room, huge, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("tidegraph.values.segments._has_huge_pages", lambda: huge)
     with Holder(tmp_path) as holder:
         store, size = holder.store, holder.store.pool.idle_limit // 2
         store.add({1: store.pool.allocate(1, size)[0]})
-        store.ration_spares(room)
+        store.limit_spares(room)
         store.delete([1])
-        assert store.pool.idle_bytes == (size if room else 0)
+        assert store.pool.idle_bytes == (size if room and not huge else 0)
 
 
 @on_loop

@@ -12,9 +12,9 @@ from tests.support.loops import on_loop, until
 from tests.support.proxy import Proxy
 from tests.worker.rig import EPOCH, MEMORY, Holder, content, open_files_under, put
 from tidegraph.net.connections import dial
-from tidegraph.net.transfer import Fetcher, PrivateMemory
-from tidegraph.net.transfer_frames import Kind, TransferError, frame, header
-from tidegraph.net.transfer_relay import RelayFetcher
+from tidegraph.net.transfer.fetcher import Fetcher, PrivateMemory
+from tidegraph.net.transfer.frames import Kind, TransferError, frame, header
+from tidegraph.net.transfer.relay import RelayFetcher
 from tidegraph.protocol.control import Peer
 from tidegraph.protocol.wire import PIECE_BYTES, RelayPiece, RelayRefused
 from tidegraph.protocol.worker_io import SpillDamaged
@@ -50,7 +50,7 @@ async def test_values_of_every_size_arrive(tls, share, spilled, monkeypatch):
         values = fill(holder)
         if spilled:
             await holder.spill(list(values)[::2])
-        store = Store(EPOCH, MEMORY, None, print)
+        store = Store(EPOCH, MEMORY, None, print, lambda _: 1)
         for landing in (PRIVATE, store.pool):
             fetcher = holder.fetcher(landing, share_memory=share)
             for _ in range(2):
@@ -75,7 +75,7 @@ async def test_a_shared_value_outlives_its_first_holders_copy(monkeypatch):
     monkeypatch.delenv("TIDEGRAPH_SHARE_MEMORY", raising=False)
     with Holder() as holder:
         values = fill(holder, [PIECE_BYTES])
-        store = Store(EPOCH, MEMORY, None, print)
+        store = Store(EPOCH, MEMORY, None, print, lambda _: 1)
         fetched = await holder.fetcher(store.pool).fetch(holder.peer, [1], 30)
         holder.store.delete([1])
         put(holder.store, 2, bytes(PIECE_BYTES))
@@ -87,7 +87,7 @@ async def test_a_shared_value_outlives_its_first_holders_copy(monkeypatch):
 async def test_what_cannot_be_shared_is_sent():
     with Holder() as holder:
         values = fill(holder)
-        store = Store(EPOCH, MEMORY, None, print)
+        store = Store(EPOCH, MEMORY, None, print, lambda _: 1)
         store.pool._budget = 1
         assert (
             contents(await holder.fetcher(store.pool).fetch(holder.peer, [*values], 30)) == values
@@ -187,6 +187,19 @@ async def test_the_pool_is_bounded_and_survives_cancellation():
         for fetch in fetches[:-1]:
             fetch.cancel()
         assert contents(await fetches[-1]) == values
+
+
+@on_loop
+async def test_a_cancelled_fetch_gives_its_connection_up_although_its_holder_is_stuck():
+    with Holder() as stuck, Holder(cluster=stuck.cluster) as other:
+        values = fill(stuck, [LARGE]) | fill(other, [LARGE])
+        stuck.read = lambda *_: asyncio.Event().wait()
+        fetcher = stuck.fetcher(PRIVATE, share_memory=False, connections=1)
+        fetching = fetcher.fetch(stuck.peer, [1], 3600)
+        await until(lambda: stuck.connections)
+        fetching.cancel()
+        await until((following := fetcher.fetch(other.peer, [1], 30)).done)
+        assert contents(following.result()) == values
 
 
 @on_loop

@@ -16,10 +16,11 @@ from tests.support.loops import PATIENCE, on_loop
 from tests.support.waiting import is_running
 from tests.worker.rig import open_files_under
 from tidegraph import Client, LocalCluster, TaskError
-from tidegraph.net.clusterfile import ClusterFile
-from tidegraph.net.transfer import Fetcher, PrivateMemory
-from tidegraph.net.users import add_user
-from tidegraph.protocol.control import Peer
+from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.net.auth.users import add_user
+from tidegraph.net.transfer.fetcher import Fetcher, PrivateMemory
+from tidegraph.protocol.control import Peer, Slice
+from tidegraph.protocol.names import FIRST_BUNDLE
 
 CHUNK = 500_000  # elements: 4 MB
 
@@ -174,7 +175,7 @@ def test_workers_wait_for_a_scheduler_and_die_with_their_launcher(tmp_path):
         with LocalCluster(0) as cluster, Client(cluster) as client:
             (tmp_path / "cluster.json").symlink_to(cluster.cluster_file)
             wait_for(lambda: len(joined(client)) == 3)
-            wait_for(lambda: len(family.children(recursive=True)) == 6)
+            wait_for(lambda: len(family.children(recursive=True)) == 9)  # with fork servers
             descendants = [child.pid for child in family.children(recursive=True)]
             for pid in joined(client):
                 assert not any("numpy" in m.path for m in psutil.Process(pid).memory_maps())
@@ -210,6 +211,9 @@ async def test_an_analyst_can_fetch_only_their_own_values(tmp_path):
                 fetcher = Fetcher(ticket, epoch, PrivateMemory(epoch))
                 peer = Peer(worker.worker, worker.address, worker.host)
                 assert len(await fetcher.fetch(peer, range(1, 10), PATIENCE)) == visible
+                for split in range(1, 10):
+                    bundle = Slice(split.to_bytes(8, "little"), bytes(4), 0, 1, 1000)
+                    assert not await fetcher.fetch(peer, [FIRST_BUNDLE], PATIENCE, bundle)
                 fetcher.close()
             job.cancel()
 

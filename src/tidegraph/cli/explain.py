@@ -1,6 +1,5 @@
 """``tidegraph why``: find the task, on a cluster or in logs, and print its story."""
 
-import os
 from collections.abc import Sequence
 from datetime import datetime
 from pathlib import Path
@@ -10,11 +9,12 @@ import click
 
 from tidegraph.cli.remote import Conversation, Refused, converse
 from tidegraph.cli.settings import Job
-from tidegraph.eventlog.frames import LogError
 from tidegraph.eventlog.keys import KeyNames
-from tidegraph.eventlog.reader import Log, find_logs
-from tidegraph.eventlog.story import Story, Subject, find_subjects, tell
+from tidegraph.eventlog.reader import find_logs
+from tidegraph.eventlog.story import latest_story, title
 from tidegraph.protocol import wire
+from tidegraph.protocol.job_ids import format_job_id
+from tidegraph.protocol.reports import Explanation
 from tidegraph.protocol.views import TaskView
 
 
@@ -24,39 +24,31 @@ class _Live(NamedTuple):
 
 
 def from_logs(folders: Sequence[Path], key: str, job: Job | None) -> None:
-    epoch, graph = job or (None, None)
-    logs = [log for log in find_logs(*folders) if epoch in (None, log.epoch)]
-    subject, story = _latest_story(logs, key, graph)
-    _print_story(subject, story)
+    logs, graphs = find_logs(*folders), None
+    if job is not None:
+        graphs = {(log.origin, job.graph) for log in logs if job.origin in (None, log.origin)}
+    story = latest_story(logs, key, graphs)
+    _print_story(story.explanation)
     if story.state is not None:
-        _print_state("Where the log ends", story.state, subject.names)
+        _print_state("Where the log ends", story.state, story.subject.names)
 
 
 def from_cluster(cluster_file: Path, key: str, job: Job | None, brief: bool) -> None:
-    graph = job.graph if job else None
-    driver, live = converse(cluster_file, lambda scheduler: _ask(scheduler, key, graph))
-    if job:
-        job.require_epoch(driver.epoch)
-    logs = []
-    if not brief and driver.log_dir and os.access(driver.log_dir, os.R_OK | os.X_OK):
-        logs = [log for log in _logs_if_any(Path(driver.log_dir)) if log.epoch == driver.epoch]
-    if logs and not logs[0].worker:
-        if live is None:  # its graph has ended, if it ever existed
-            _print_story(*_latest_story(logs, key, graph))
+    async def talk(scheduler: Conversation) -> None:
+        live = None
+        if job is None or job.origin in (None, scheduler.origin):
+            live = await _find_live(scheduler, key, job.graph if job else None)
+        if live is not None:
+            await _tell_live(scheduler, live, brief)
+        elif brief:
+            raise click.ClickException(f"no graph now on the cluster has the key {key}")
         else:
-            subject = Subject(logs[0], live.view.graph, live.view.task, live.names)
-            _print_story(subject, tell(logs, subject))
-    elif live is None:
-        raise click.ClickException(f"no graph now on the cluster has the key {key}")
-    else:
-        _print_title(live.view.graph, live.view.task, live.names)
-    if live is not None:
-        _print_state("Now", live.view, live.names)
+            _print_story(await scheduler.ask(wire.AskStory, key, str(job or "")))
+
+    converse(cluster_file, talk)
 
 
-async def _ask(
-    scheduler: Conversation, key: str, wanted: int | None
-) -> tuple[wire.DriverView, _Live | None]:
+async def _find_live(scheduler: Conversation, key: str, wanted: int | None) -> _Live | None:
     report = await scheduler.status()
     for graph in sorted(report.cluster.graphs, key=lambda graph: graph.age):
         if wanted not in (None, graph.graph):
@@ -67,41 +59,27 @@ async def _ask(
             for blob in listing.blobs:
                 names.add(blob, await scheduler.blob(graph.graph, blob))
             if (task := names.find(key)) is not None:
-                view = await scheduler.ask(wire.AskWhy, graph.graph, task)
-                return report.driver, _Live(view, names)
-        except Refused:  # it is somebody else's, or has just ended
-            if wanted is not None:
-                raise
-    return report.driver, None
+                return _Live(await scheduler.ask(wire.AskWhy, graph.graph, task), names)
+        except Refused:  # it has just ended
+            continue
+    return None
 
 
-def _logs_if_any(folder: Path) -> list[Log]:
+async def _tell_live(scheduler: Conversation, live: _Live, brief: bool) -> None:
+    job, task = format_job_id(scheduler.origin, live.view.graph), live.view.task
+    story = Explanation("", [], [])
     try:
-        return find_logs(folder)
-    except LogError:
-        return []
+        story = story if brief else await scheduler.ask(wire.AskStory, f"#{task}", job)
+    except Refused as reason:
+        story.notes.append(str(reason))
+    story.title = title(job, task, live.names)
+    _print_story(story)
+    _print_state("Now", live.view, live.names)
 
 
-def _latest_story(logs: list[Log], key: str, graph: int | None) -> tuple[Subject, Story]:
-    subjects = find_subjects(logs, key, graph)
-    if not subjects:
-        which = "no graph in the scheduler's log has" if graph is None else f"graph {graph} lacks"
-        raise click.ClickException(f"{which} the key {key}")
-    *others, subject = subjects
-    story = tell(logs, subject)
-    if others and graph is None:
-        recent = ", ".join(str(other.graph) for other in others[-5:])
-        story.notes.append(f"{len(others)} earlier graphs have this key; try --job {recent}")
-    return subject, story
-
-
-def _print_title(graph: int, task: int, names: KeyNames) -> None:
-    click.secho(f"{names.key(task)!r} is task {task} of graph {graph}.", bold=True)
-
-
-def _print_story(subject: Subject, story: Story) -> None:
-    _print_title(subject.graph, subject.task, subject.names)
-    width = max((len(event.where) for event in story.events), default=0)
+def _print_story(story: Explanation) -> None:
+    click.secho(story.title, bold=True)
+    width = max((len(where) for _, where, _ in story.events), default=0)
     for wall, where, what in story.events:
         time = datetime.fromtimestamp(wall).isoformat(" ", "milliseconds")
         click.echo(f"  {time}  {where:{width}}  {what}")

@@ -15,8 +15,8 @@ _LOG_DIR = click.Path(exists=True, file_okay=False, path_type=Path)
 @click.argument("key")
 @click.argument("log_dirs", metavar="[LOG_DIR]...", nargs=-1, type=_LOG_DIR)
 @click.option("--log-dir", "more_dirs", multiple=True, type=_LOG_DIR, help="The same as LOG_DIR.")
-@click.option("--job", type=job, help="A job's id or graph number.  [default: the latest with KEY]")
-@click.option("--brief", is_flag=True, help="Only ask the scheduler, and read no logs.")
+@click.option("--job", type=job, help="A job's id.  [default: the latest with KEY]")
+@click.option("--brief", is_flag=True, help="Only say how things are now, and read no logs.")
 @cluster_file
 def why(
     key: str,
@@ -29,8 +29,8 @@ def why(
     """Tell where a task ran, what was lost, and what it waits for now.
 
     KEY is a string, a tuple as Python writes it, such as "('sum-1f3a', 0, 2)", or #N for the
-    graph's N-th task. With no LOG_DIR the running scheduler is asked, and its logs are read if
-    this machine can see them.
+    graph's N-th task. With no LOG_DIR the running scheduler is asked, and reads its logs for you,
+    also if the job has ended. An analyst is told only of their own jobs.
     """
     from tidegraph.cli import explain
 
@@ -54,7 +54,7 @@ def replay(log_dirs: tuple[Path, ...], from_snapshots: bool, jobs: int | None) -
 
     logs = find_logs(*log_dirs)
     steps = failed = 0
-    for verdict in check_afresh(logs, jobs or os.cpu_count() or 1, from_snapshots):
+    for verdict in check_afresh(logs, jobs or len(os.sched_getaffinity(0)), from_snapshots):
         steps += verdict.steps
         failed += bool(verdict.error)
         outcome = f", then FAILED: {verdict.error}" if verdict.error else ""
@@ -68,7 +68,7 @@ def replay(log_dirs: tuple[Path, ...], from_snapshots: bool, jobs: int | None) -
 
 @click.command(cls=Command)
 @click.argument("log_dirs", metavar="LOG_DIR...", nargs=-1, required=True, type=_LOG_DIR)
-@click.option("--job", type=job, help="A job's id or graph number.  [default: the latest]")
+@click.option("--job", type=job, help="A job's id.  [default: the latest]")
 @click.option(
     "--output", "-o", type=FILE, default="timeline.json", show_default=True, help="May end in .gz."
 )
@@ -80,11 +80,14 @@ def timeline(log_dirs: tuple[Path, ...], job: Job | None, output: Path) -> None:
     from tidegraph.eventlog.layout import SCHEDULER
     from tidegraph.eventlog.reader import find_logs
     from tidegraph.eventlog.timeline import Timeline
+    from tidegraph.protocol.job_ids import format_job_id
 
-    epoch, graph = job or (None, None)
-    logs = [log for log in find_logs(*log_dirs) if epoch in (None, log.epoch)]
+    origin, graph = job or (None, None)
+    logs = [log for log in find_logs(*log_dirs) if origin in (None, log.origin)]
     for log in reversed(logs):
-        if log.kind == SCHEDULER and (graphs := saved_names(log, graph)):
+        if log.kind == SCHEDULER and (
+            graphs := saved_names(log, None if job is None else {job.graph})
+        ):
             break
     else:
         wanted = "any graph" if graph is None else f"graph {graph}"
@@ -95,4 +98,6 @@ def timeline(log_dirs: tuple[Path, ...], job: Job | None, output: Path) -> None:
         drawing.write(cast(BinaryIO, file))
     for note in drawing.notes:
         click.echo(f"Note: {note}")
-    click.echo(f"Wrote {drawing.runs:,} runs of graph {graph} to {output}.")
+    click.echo(
+        f"Wrote {drawing.runs:,} runs of job {format_job_id(log.origin, graph)} to {output}."
+    )

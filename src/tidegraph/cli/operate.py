@@ -1,10 +1,10 @@
-"""Commands for a running cluster: ``status``, ``dashboard``, ``cancel`` and ``drain``."""
+"""Commands that ask a running cluster about itself and its jobs, or give it orders."""
 
 from pathlib import Path
 
 import click
 
-from tidegraph.cli.settings import Command, Job, cluster_file, job, seconds, setting
+from tidegraph.cli.settings import FILE, Command, Job, cluster_file, job, seconds, setting
 
 
 @click.command(cls=Command)
@@ -12,24 +12,78 @@ from tidegraph.cli.settings import Command, Job, cluster_file, job, seconds, set
 @click.option("--all", "everything", is_flag=True, help="Every row, however many there are.")
 @cluster_file
 def status(as_json: bool, everything: bool, cluster_file: Path) -> None:
-    """Show the graphs, users and workers. An analyst sees only their own graphs."""
+    """Show the graphs, running tasks, users and workers. An analyst sees only their own tasks."""
     import msgspec
 
     from tidegraph.cli.remote import Conversation, converse
-    from tidegraph.client.job_ids import format_job_id
+    from tidegraph.cli.tables import ROWS, TaskKeys, print_status
+    from tidegraph.protocol.job_ids import format_job_id
+    from tidegraph.protocol.wire import StatusReport
 
-    report = converse(cluster_file, Conversation.status)
+    async def talk(scheduler: Conversation) -> tuple[StatusReport, TaskKeys]:
+        report = await scheduler.status()
+        shown = report.cluster.running[: None if everything or as_json else ROWS]
+        return report, await scheduler.keys([(run.graph, run.task) for run in shown])
+
+    report, keys = converse(cluster_file, talk)
     if as_json:
         document = msgspec.to_builtins(report.cluster) | {
             "scheduler": msgspec.structs.asdict(report.driver)
         }
-        for graph in document["graphs"]:
-            graph["job"] = format_job_id(report.driver.epoch, graph["graph"])
-        click.echo(msgspec.json.format(msgspec.json.encode(document)))
+        for entry in document["graphs"] + document["running"]:
+            entry["job"] = format_job_id(report.driver.origin, entry["graph"])
+        for run in document["running"]:
+            run["key"] = keys.get((run["graph"], run["task"]))
+        _print_json(document)
     else:
-        from tidegraph.cli.tables import print_status
+        print_status(report, keys, everything)
 
-        print_status(report, everything)
+
+@click.command(cls=Command)
+@click.option("--last", type=click.IntRange(1, 1000), default=20, help="How many.  [default: 20]")
+@click.option("--json", "as_json", is_flag=True, help="For a program to read.")
+@cluster_file
+def jobs(last: int, as_json: bool, cluster_file: Path) -> None:
+    """List the latest jobs, running or ended, and what limited them. An analyst sees their own."""
+    from tidegraph.cli.remote import converse
+    from tidegraph.cli.tables import print_jobs
+    from tidegraph.protocol.wire import AskHistory
+
+    history = converse(cluster_file, lambda scheduler: scheduler.ask(AskHistory, last))
+    (_print_json if as_json else print_jobs)(history.jobs)
+
+
+@click.command(cls=Command)
+@click.argument("wanted", metavar="JOB", type=job)
+@click.option("--output", "-o", type=FILE, help="[default: report-JOB.html]")
+@cluster_file
+def report(wanted: Job, output: Path | None, cluster_file: Path) -> None:
+    """Say what limited a job, running or ended, and write its page as one HTML file."""
+    from tidegraph.cli.remote import converse
+    from tidegraph.client.report import write_report
+    from tidegraph.protocol.wire import AskReport
+
+    found = converse(cluster_file, lambda scheduler: scheduler.ask(AskReport, str(wanted)))
+    click.echo(write_report(found, output))
+
+
+@click.command(cls=Command)
+@click.option("--json", "as_json", is_flag=True, help="For a program to read.")
+@cluster_file
+def usage(as_json: bool, cluster_file: Path) -> None:
+    """Show jobs and slot time by day and user. An analyst sees only their own."""
+    from tidegraph.cli.remote import converse
+    from tidegraph.cli.tables import print_usage
+    from tidegraph.protocol.wire import AskHistory
+
+    history = converse(cluster_file, lambda scheduler: scheduler.ask(AskHistory, 0))
+    (_print_json if as_json else print_usage)(history.usage)
+
+
+def _print_json(document: object) -> None:
+    import msgspec
+
+    click.echo(msgspec.json.format(msgspec.json.encode(document)))
 
 
 @click.command(cls=Command)
@@ -42,9 +96,9 @@ def dashboard(part: str | None, cluster_file: Path) -> None:
     Whoever has the link can see what you can, but can run, cancel and change nothing.
     """
     from tidegraph.cli.remote import Conversation, converse
-    from tidegraph.net.clusterfile import ClusterFile
-    from tidegraph.net.credentials import http_token
-    from tidegraph.net.tls import Certificate
+    from tidegraph.net.auth.clusterfile import ClusterFile
+    from tidegraph.net.auth.credentials import http_token
+    from tidegraph.net.auth.tls import Certificate
 
     driver = converse(cluster_file, Conversation.status).driver
     if not driver.dashboard:
@@ -73,14 +127,14 @@ def dashboard(part: str | None, cluster_file: Path) -> None:
 def cancel(jobs: tuple[Job, ...], cluster_file: Path) -> None:
     """Cancel jobs, by the ids that status and Job.id give."""
     from tidegraph.cli.remote import Conversation, converse
-    from tidegraph.client.job_ids import format_job_id
+    from tidegraph.protocol.job_ids import format_job_id
     from tidegraph.protocol.wire import AskCancel
 
     async def talk(scheduler: Conversation) -> None:
         for doomed in jobs:
-            doomed.require_epoch(scheduler.epoch)
+            doomed.require_origin(scheduler.origin)
             await scheduler.ask(AskCancel, doomed.graph)
-            click.echo(f"Cancelled job {format_job_id(scheduler.epoch, doomed.graph)}.")
+            click.echo(f"Cancelled job {format_job_id(scheduler.origin, doomed.graph)}.")
 
     converse(cluster_file, talk)
 

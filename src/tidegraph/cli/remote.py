@@ -1,6 +1,7 @@
 """Put questions to a running scheduler, one at a time."""
 
 import asyncio
+import contextlib
 import getpass
 import itertools
 from collections.abc import Awaitable, Callable
@@ -8,7 +9,10 @@ from pathlib import Path
 from typing import Any, Final, TypeVar
 
 from tidegraph.errors import ClusterError, SchedulerUnavailable
-from tidegraph.net.dialer import client_dialer
+from tidegraph.eventlog.keys import KeyNames
+from tidegraph.graph.recipes.blobs import names_blob_id
+from tidegraph.net.failures import ClusterFileError
+from tidegraph.net.stream.dialer import client_dialer
 from tidegraph.protocol import wire
 from tidegraph.protocol.names import Record
 
@@ -25,7 +29,7 @@ class Conversation:
     """One client session. The first fault ends it, since a command can simply be run again."""
 
     def __init__(self, cluster_file: Path) -> None:
-        self.epoch = 0
+        self.origin = 0
         self._inbox: asyncio.Queue[Record | ClusterError] = asyncio.Queue()
         self._requests = itertools.count(1)
         self._dialer = client_dialer(cluster_file, self)
@@ -36,7 +40,7 @@ class Conversation:
 
     async def ask(self, query: Callable[..., wire.Query], *arguments: object) -> Any:
         self._dialer.send([query(next(self._requests), *arguments)])
-        answer = await self.receive(wire.Answer)
+        answer = await self.receive(wire.Answer, None if query is wire.AskStory else _PATIENCE)
         if answer.error:
             raise Refused(answer.error)
         return answer.result
@@ -52,10 +56,23 @@ class Conversation:
             if len(data) >= piece.size:
                 return data
 
-    async def receive(self, kind: type[_T]) -> _T:
+    async def keys(self, tasks: list[tuple[int, int]]) -> dict[tuple[int, int], str]:
+        """The keys of these (graph, task) pairs, as far as they can still be had."""
+        found = {}
+        names: dict[tuple[int, int], KeyNames] = {}
+        for graph, task in tasks:
+            blob = names_blob_id(task)
+            with contextlib.suppress(Refused):
+                if (graph, blob) not in names:
+                    names[graph, blob] = KeyNames()
+                    names[graph, blob].add(blob, await self.blob(graph, blob))
+                found[graph, task] = repr(names[graph, blob].key(task))
+        return found
+
+    async def receive(self, kind: type[_T], patience: float | None = _PATIENCE) -> _T:
         while True:
             try:
-                message = await asyncio.wait_for(self._inbox.get(), _PATIENCE)
+                message = await asyncio.wait_for(self._inbox.get(), patience)
             except TimeoutError:
                 raise SchedulerUnavailable(f"no answer within {_PATIENCE:g} s") from None
             if isinstance(message, ClusterError):
@@ -75,8 +92,11 @@ class Conversation:
             return wire.ClientHello("operator")
 
     def joined(self, welcome: wire.Welcome) -> None:
-        self.epoch = welcome.epoch
+        self.origin = welcome.origin
         self._inbox.put_nowait(welcome)
+
+    def rejoined(self, welcome: wire.Welcome) -> None:
+        self.ended("the scheduler has restarted")
 
     def received(self, messages: list[wire.SchedulerToClient]) -> None:
         for message in messages:
@@ -89,7 +109,8 @@ class Conversation:
         self._inbox.put_nowait(SchedulerUnavailable(reason))
 
     def dial_failed(self, error: OSError) -> None:
-        self._inbox.put_nowait(SchedulerUnavailable(f"cannot reach the scheduler: {error}"))
+        what = "" if isinstance(error, ClusterFileError) else "cannot reach the scheduler: "
+        self._inbox.put_nowait(SchedulerUnavailable(f"{what}{error}"))
 
 
 def converse(cluster_file: Path, talk: Callable[[Conversation], Awaitable[_T]]) -> _T:

@@ -13,6 +13,7 @@ from tidegraph.cli.settings import (
     cluster_file,
     host_and_ports,
     positive_seconds,
+    resources,
     seconds,
     setting,
     settings,
@@ -21,8 +22,14 @@ from tidegraph.cli.settings import (
 
 if TYPE_CHECKING:
     from tidegraph.eventlog import LogSettings
-    from tidegraph.runtime.scheduler import SchedulerConfig, Service
+    from tidegraph.runtime.scheduler import SchedulerConfig
+    from tidegraph.runtime.scheduler.driver import Service
     from tidegraph.runtime.worker.config import WorkerConfig
+
+
+def _paths(text: str) -> tuple[Path, ...]:
+    return tuple(Path(path).expanduser() for path in text.split(os.pathsep) if path)
+
 
 _advertise = setting(
     "--advertise", metavar="HOST", help="The host that others dial, if not the one listened on."
@@ -33,7 +40,7 @@ _event_log = settings(
         "--log-dir",
         type=FOLDER,
         help="Where event logs go. By default the scheduler's go beside the cluster file, and a "
-        "worker's join them if it can see that folder.",
+        "worker's join them if it can write there, and otherwise go under --spill-dir or /var/tmp.",
     ),
     setting(
         "--log-limit",
@@ -75,8 +82,20 @@ _scheduler = settings(
         "--checkpoint-seconds",
         type=seconds,
         default="0.5",
-        help="Copy a value to another machine once it would take about this long to remake (less, "
-        "for small values in a small cluster); 0 for never.",
+        help="The least time between a graph's checkpoints, which bound what a loss can undo. "
+        "They are further apart when they cost more; 0 for none.",
+    ),
+    setting(
+        "--checkpoint-dir",
+        type=FOLDER,
+        help="A folder that every worker sees at this path. Checkpoints go there, where they "
+        "outlive all workers, instead of into other workers' memory.",
+    ),
+    setting("--state/--no-state", default=True, help="Keep what a restart needs to resume graphs."),
+    setting(
+        "--state-dir",
+        type=FOLDER,
+        help="Where to keep it.  [default: state, in the private folder beside the cluster file]",
     ),
     setting(
         "--direct-connections",
@@ -100,6 +119,12 @@ _worker = settings(
         type=size,
         help="For each worker.  [default: an equal share of what the machine allows]",
     ),
+    setting(
+        "--resources",
+        type=resources,
+        metavar="NAME=N[,NAME=N...]",
+        help="What each worker has for the tasks that ask for it, such as GPU=1.",
+    ),
     setting("--spill-dir", type=FOLDER, help="Where values overflow to.  [default: $TMPDIR]"),
     setting(
         "--share-memory/--no-share-memory",
@@ -112,15 +137,33 @@ _worker = settings(
         default="30",
         help="From SIGTERM, how long a worker may take to hand over its data.",
     ),
+    setting(
+        "--confine/--no-confine",
+        default=True,
+        help="Keep tasks from the cluster's credentials and logs, and from other processes.",
+    ),
+    setting(
+        "--hide",
+        type=_paths,
+        metavar="PATH[:PATH...]",
+        help="More files and folders that confined tasks are not to see.",
+    ),
 )
 
 
 @click.command(cls=Command)
 @settings(cluster_file, _scheduler, _advertise, _event_log)
+@setting(
+    "--standby/--no-standby",
+    default=False,
+    help="If another scheduler has the state folder, wait, and take over when it ends or freezes.",
+)
 def scheduler(**options: Any) -> None:
     """Run a scheduler, and write the cluster file once it is ready."""
     from tidegraph.runtime.scheduler import run_scheduler
 
+    if options["standby"] and not options["state"]:
+        raise click.UsageError("--standby needs a state folder to take over")
     run_scheduler(_scheduler_config(options), _services(options))
 
 
@@ -154,13 +197,15 @@ def worker(count: int, listen: tuple[str, int, int] | None, **options: Any) -> i
 @settings(_worker, _scheduler, _advertise, _event_log)
 def up(workers: int | None, **options: Any) -> None:
     """Run a scheduler and workers on this machine, until interrupted."""
-    from tidegraph.cli.crew import crew
+    from tidegraph.cli.local_workers import local_workers
+    from tidegraph.net.auth.clusterfile import workers_file
     from tidegraph.net.sockets import split_address
     from tidegraph.runtime.scheduler import run_scheduler
 
     count = workers or max(1, len(os.sched_getaffinity(0)) // options["slots"])
     host, _ = split_address(options["listen"])
-    with crew(_worker_config(options, host, (0, 0)), count) as start_workers:
+    as_worker = options | {"cluster_file": workers_file(options["cluster_file"])}
+    with local_workers(_worker_config(as_worker, host, (0, 0)), count) as start_workers:
         run_scheduler(_scheduler_config(options), [*_services(options), start_workers])
 
 
@@ -171,10 +216,12 @@ def _log(options: dict[str, Any], folder: Path | None) -> "LogSettings":
 
 
 def _scheduler_config(options: dict[str, Any]) -> "SchedulerConfig":
+    from tidegraph.net.auth.clusterfile import private_folder
     from tidegraph.protocol.scheduler_io import SchedulerSettings
     from tidegraph.runtime.scheduler import SchedulerConfig
 
     path: Path = options["cluster_file"]
+    state_dir = options["state_dir"] or private_folder(path) / "state"
     return SchedulerConfig(
         cluster_file=path,
         listen=options["listen"],
@@ -188,6 +235,9 @@ def _scheduler_config(options: dict[str, Any]) -> "SchedulerConfig":
         log=_log(options, options["log_dir"] or path.with_name(f"{path.stem}-logs")),
         spool_dir=options["spool_dir"],
         spool_memory=options["spool_memory"],
+        checkpoint_dir=options["checkpoint_dir"],
+        state_dir=state_dir if options["state"] else None,
+        standby=options.get("standby", False),
         direct_connections=options["direct_connections"],
     )
 
@@ -203,6 +253,10 @@ def _services(options: dict[str, Any]) -> list["Service"]:
 def _worker_config(options: dict[str, Any], host: str, ports: tuple[int, int]) -> "WorkerConfig":
     from tidegraph.runtime.worker.config import WorkerConfig
 
+    spill_dir = options["spill_dir"]
+    if spill_dir and options["confine"]:
+        # A folder that can be hidden, since on NFS even a deleted file has a name.
+        spill_dir /= f"tidegraph-spill-{os.geteuid()}"
     return WorkerConfig(
         cluster_file=options["cluster_file"],
         slots=options["slots"],
@@ -212,8 +266,12 @@ def _worker_config(options: dict[str, Any], host: str, ports: tuple[int, int]) -
         advertise=options["advertise"] or "",
         machine=options.get("machine") or "",
         label=options.get("label") or "",
-        spill_dir=options["spill_dir"],
+        resources=options["resources"] or {},
+        spill_dir=spill_dir,
         share_memory=options["share_memory"],
         drain_grace=options["drain_grace"],
+        confine=options["confine"],
+        hide=options["hide"] or (),
+        settings_file=click.get_current_context().meta.get("config"),
         log=_log(options, options["log_dir"]),
     )

@@ -11,6 +11,9 @@ from typing import Any, Final, NamedTuple, TypeVar
 import click
 
 from tidegraph.cli import messages
+from tidegraph.net.sockets import split_address
+from tidegraph.protocol.job_ids import format_job_id, parse_job_id
+from tidegraph.protocol.names import split_graph_id
 
 _F = TypeVar("_F", bound=Callable[..., Any])
 
@@ -158,6 +161,13 @@ def positive_seconds(text: str) -> float:
     return value
 
 
+def resources(text: str) -> dict[str, float]:
+    """As for Dask's workers, spaces may stand for the commas."""
+    from tidegraph.protocol.resources import checked_resources
+
+    return checked_resources(dict(x.partition("=")[::2] for x in text.replace(",", " ").split()))
+
+
 def host_and_ports(text: str) -> tuple[str, int, int]:
     """The host, and the first and last port, of ``HOST:PORT`` or ``HOST:PORT-PORT``."""
     if match := _PORTS.fullmatch(text):
@@ -168,26 +178,27 @@ def host_and_ports(text: str) -> tuple[str, int, int]:
 
 
 def address(text: str) -> str:
-    match = _PORTS.fullmatch(text)
-    if not match or match[3] or int(match[2]) >= 1 << 16:
-        raise ValueError(f"{text!r} is not of the form HOST:PORT")
+    split_address(text)
     return text
 
 
 class Job(NamedTuple):
-    """A job's id, or just the graph's number, which means the running scheduler's."""
+    """A job's id. Without its origin, it means the running scheduler's."""
 
-    epoch: int | None
+    origin: int | None
     graph: int
 
-    def require_epoch(self, epoch: int) -> None:
-        if self.epoch not in (None, epoch):
-            raise click.ClickException(f"job {self.epoch}-{self.graph} is of another scheduler")
+    def __str__(self) -> str:
+        if self.origin is None:
+            return "{}.{}".format(*split_graph_id(self.graph))
+        return format_job_id(self.origin, self.graph)
+
+    def require_origin(self, origin: int) -> None:
+        if self.origin not in (None, origin):
+            raise click.ClickException(f"job {self} is of another scheduler")
 
 
 def job(text: str) -> Job:
-    from tidegraph.client.job_ids import parse_job_id
-
     return Job(*parse_job_id(text))
 
 

@@ -14,7 +14,12 @@ _PROGRESS_SECONDS: Final = 30.0
 
 
 @click.command(cls=Command)
-@setting("--seed", type=click.IntRange(0), default=0, help="The first run's; later ones count on.")
+@setting(
+    "--seed",
+    type=int,
+    default=0,
+    help="The first run's; later ones count on. With a negative one, the scheduler restarts.",
+)
 @setting(
     "--transitions",
     type=click.IntRange(0),

@@ -53,7 +53,8 @@ def _arguments(text: str) -> list[str]:
 def slurm(cluster_file: Path, print_script: bool, **options: Any) -> None:
     """Run workers as Slurm jobs, as many as the queue calls for.
 
-    The scheduler must be running, and the nodes must be able to read its cluster file.
+    The scheduler must be running, and the nodes must be able to read the worker's file that it
+    keeps in the folder CLUSTER_FILE.private.
     Interrupting this cancels the jobs.
     """
     from dataclasses import fields

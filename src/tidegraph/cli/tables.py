@@ -2,27 +2,30 @@
 
 import sys
 from collections import Counter
+from datetime import datetime
 from typing import Final
 
 from rich.console import Console
 from rich.filesize import decimal as amount
 from rich.table import Column, Table
 
-from tidegraph.client.job_ids import format_job_id
-from tidegraph.protocol.views import ClusterView, GraphView
+from tidegraph.protocol.job_ids import format_job_id
+from tidegraph.protocol.reports import JobSummary, Usage
+from tidegraph.protocol.resources import format_resources
+from tidegraph.protocol.views import ClusterView, GraphView, RunView
 from tidegraph.protocol.wire import StatusReport
 
-_ROWS: Final = 20
-_WORDS: Final = {"job", "user", "state", "host", "address", "reason"}  # other columns are numbers
+ROWS: Final = 20
+_WORDS: Final = {"job", "name", "user", "task", "state", "host", "address", "reason", "limited by"}
 
 _Row = dict[str, object]
+TaskKeys = dict[tuple[int, int], str]
+"""The names of tasks, by graph and number."""
 
 
-def print_status(report: StatusReport, everything: bool) -> None:
+def print_status(report: StatusReport, keys: TaskKeys, everything: bool) -> None:
     cluster, driver = report.cluster, report.driver
-    # Names come from users, so none is read as markup; and a pipe has no width to wrap at.
-    width = None if sys.stdout.isatty() else 1000
-    console = Console(markup=False, emoji=False, highlight=False, width=width)
+    console = _console()
     states = Counter(worker.state for worker in cluster.workers)
     workers = ", ".join(f"{count} {state}" for state, count in sorted(states.items()))
     graphs = sum(user.graphs for user in cluster.users)
@@ -34,21 +37,67 @@ def print_status(report: StatusReport, everything: bool) -> None:
     console.print(f"Workers: {workers or 'none'}. Slots: {slots}. Graphs: {graphs}.")
     if driver.log_error:
         console.print(f"Event log: {driver.log_error}", style="bold red")
+    if driver.state_error:
+        console.print(f"State folder: {driver.state_error}", style="bold red")
+    if driver.checkpoint_error:
+        console.print(f"Checkpoints on storage: {driver.checkpoint_error}", style="bold red")
     if driver.stranded:
         stranded = amount(driver.stranded)
         console.print(f"The spool disk is full or failing: {stranded} waits.", style="bold red")
+    for gap, exposed in driver.unconfined.items():
+        where = f"{len(exposed)} workers, such as" if exposed[1:] else "worker"
+        console.print(f"Not confined: on {where} {exposed[0]}, tasks can {gap}.", style="bold red")
     for title, rows in (
-        ("Graphs", [_graph(graph, driver.epoch) for graph in cluster.graphs]),
+        ("Graphs", [_graph(graph, driver.origin) for graph in cluster.graphs]),
+        ("Running", [_run(run, driver.origin, keys) for run in cluster.running]),
         ("Users", _users(cluster)),
         ("Workers", _workers(cluster)),
         ("Recently gone", _deaths(cluster)),
     ):
         if rows:
-            shown = rows if everything else rows[:_ROWS]
+            shown = rows if everything else rows[:ROWS]
             console.print(f"\n{title}", style="bold")
             console.print(_table(shown))
             if len(shown) < len(rows):
                 console.print(f"... and {len(rows) - len(shown)} more, which --all shows.")
+
+
+def print_jobs(jobs: list[JobSummary]) -> None:
+    rows: list[_Row] = [
+        {
+            "job": job.job,
+            "name": job.name,
+            "user": job.user,
+            "state": job.state,
+            "started": f"{datetime.fromtimestamp(job.started):%Y-%m-%d %H:%M}",
+            "took": _duration(job.seconds),
+            "tasks": f"{job.tasks:,}",
+            "slot time": _duration(job.slot_seconds),
+            "limited by": job.limit,
+        }
+        for job in jobs
+    ]
+    _console().print(_table(rows) if rows else "There have been no jobs.")
+
+
+def print_usage(usage: list[Usage]) -> None:
+    rows: list[_Row] = [
+        {
+            "day": each.day,
+            "user": each.user,
+            "jobs": f"{each.jobs:,}",
+            "tasks": f"{each.tasks:,}",
+            "slot time": _duration(each.slot_seconds),
+        }
+        for each in usage
+    ]
+    _console().print(_table(rows) if rows else "There has been no usage.")
+
+
+def _console() -> Console:
+    # Names come from users, so none is read as markup; and a pipe has no width to wrap at.
+    width = None if sys.stdout.isatty() else 1000
+    return Console(markup=False, emoji=False, highlight=False, width=width)
 
 
 def _table(rows: list[_Row]) -> Table:
@@ -62,16 +111,36 @@ def _table(rows: list[_Row]) -> Table:
     return table
 
 
-def _graph(graph: GraphView, epoch: int) -> _Row:
+def _graph(graph: GraphView, origin: int) -> _Row:
     return {
-        "job": format_job_id(epoch, graph.graph),
+        "job": format_job_id(origin, graph.graph),
+        "name": graph.name,
         "user": graph.user,
-        "state": graph.state,
+        "state": graph.state + "".join(f", lacks {format_resources(x)}" for x in graph.unmet_needs),
         "tasks": f"{graph.tasks:,}",
         "done": f"{100 * graph.done // max(graph.tasks, 1)}%",
         "redone": f"{graph.recomputed:,}",
         "held": amount(graph.held_bytes),
+        "slot time": _duration(graph.busy_seconds),
+        "at risk": _at_risk(graph),
         "age": _duration(graph.age),
+    }
+
+
+def _at_risk(graph: GraphView) -> str:
+    """The slot time since the last checkpoint, which is the most that a loss should undo."""
+    if graph.state == "done":
+        return ""
+    return _duration(graph.exposed_seconds) + " (too costly to copy)" * graph.cuts_too_costly
+
+
+def _run(run: RunView, origin: int, keys: TaskKeys) -> _Row:
+    return {
+        "job": format_job_id(origin, run.graph),
+        "user": run.user,
+        "task": keys.get((run.graph, run.task), f"number {run.task}"),
+        "worker": run.worker,
+        "age": _duration(run.seconds),
     }
 
 
@@ -81,10 +150,13 @@ def _users(cluster: ClusterView) -> list[_Row]:
             "user": user.user,
             "weight": f"{user.weight:g}",
             "graphs": user.graphs,
+            "running": f"{user.running} of {user.slot_cap}" if user.slot_cap else user.running,
+            "held": amount(user.held_bytes)
+            + f" of {amount(user.memory_cap)}" * bool(user.memory_cap),
             "slot time": _duration(user.busy_seconds),
         }
         for user in sorted(cluster.users, key=lambda user: -user.busy_seconds)
-        if user.graphs or user.busy_seconds
+        if user.graphs or user.busy_seconds or user.slot_cap or user.memory_cap
     ]
 
 

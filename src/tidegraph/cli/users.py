@@ -1,10 +1,13 @@
 """``tidegraph user`` and ``worker-file``: issue cluster files with fewer powers."""
 
+import time
 from pathlib import Path
 
 import click
 
-from tidegraph.cli.settings import FILE, Command, cluster_file
+from tidegraph.cli.settings import FILE, Command, cluster_file, size
+
+_START_SECONDS = 30.0
 
 
 @click.group()
@@ -24,11 +27,11 @@ def user() -> None:
 @cluster_file
 def add(name: str, weight: float, output: Path | None, cluster_file: Path) -> None:
     """Write a cluster file for an analyst, or change their weight."""
-    from tidegraph.net.users import add_user
+    from tidegraph.net.auth.users import add_user, write_issued
 
     output = _elsewhere(output or Path(f"{name}.json"), cluster_file)
     try:
-        add_user(cluster_file, name, weight).write(output)
+        write_issued(add_user(cluster_file, name, weight), output, cluster_file)
     except ValueError as error:
         raise click.UsageError(str(error)) from None
     click.echo(f"Wrote {output}. Give it to {name} alone: whoever holds it can run code.")
@@ -36,10 +39,36 @@ def add(name: str, weight: float, output: Path | None, cluster_file: Path) -> No
 
 @user.command(cls=Command)
 @click.argument("name")
+@click.option("--slots", type=click.IntRange(0), help="The most tasks that they may run at once.")
+@click.option(
+    "--memory",
+    type=size,
+    metavar="SIZE",
+    help="The most that their graphs may hold, spilled or not. Past it, their newest one fails.",
+)
+@cluster_file
+def cap(name: str, slots: int | None, memory: int | None, cluster_file: Path) -> None:
+    """Cap what an analyst may use, at once. 0 lifts a cap, and one that is not given stays."""
+    from tidegraph.net.auth.users import cap_user
+
+    _require_own(cluster_file)
+    try:
+        capped = cap_user(cluster_file, name, slots, memory)
+    except ValueError as error:
+        raise click.ClickException(str(error)) from None
+    click.echo(f"{name}: {', '.join(_caps(capped.slots, capped.memory)) or 'no caps'}.")
+
+
+def _caps(slots: int, memory: int) -> list[str]:
+    return [f"at most {n:,} {unit}" for n, unit in ((slots, "slots"), (memory, "bytes")) if n]
+
+
+@user.command(cls=Command)
+@click.argument("name")
 @cluster_file
 def revoke(name: str, cluster_file: Path) -> None:
     """End an analyst's graphs, and refuse their file from now on."""
-    from tidegraph.net.users import revoke_user
+    from tidegraph.net.auth.users import revoke_user
 
     _require_own(cluster_file)
     try:
@@ -52,12 +81,13 @@ def revoke(name: str, cluster_file: Path) -> None:
 @user.command("list", cls=Command)
 @cluster_file
 def list_(cluster_file: Path) -> None:
-    """List the analysts and their weights."""
-    from tidegraph.net.users import list_users
+    """List the analysts, their weights and their caps."""
+    from tidegraph.net.auth.users import list_users
 
     _require_own(cluster_file)
     for listed in list_users(cluster_file):
-        click.echo(f"{listed.name}\t{listed.weight:g}")
+        caps = _caps(listed.slots, listed.memory)
+        click.echo("\t".join([listed.name, f"{listed.weight:g}", *caps]))
 
 
 @click.command("worker-file", cls=Command)
@@ -68,20 +98,27 @@ def list_(cluster_file: Path) -> None:
 def worker_file(output: Path, cluster_file: Path) -> None:
     """Write a cluster file that can only run workers.
 
-    Tasks can read their worker's file. With this one they cannot issue credentials, cancel graphs
-    or drain workers, so long as the scheduler's own file is out of their reach.
+    Give workers this one. Whoever takes over a worker's machine then cannot issue credentials,
+    cancel graphs or drain workers. This waits up to 30 s for a scheduler that is just starting.
     """
-    from tidegraph.net.clusterfile import ClusterFile
-    from tidegraph.net.credentials import WORKER
+    from tidegraph.net.auth.clusterfile import ClusterFile
+    from tidegraph.net.auth.credentials import WORKER
+    from tidegraph.net.auth.users import write_issued
 
-    ClusterFile.read(cluster_file).issue(WORKER).write(_elsewhere(output, cluster_file))
+    if not cluster_file.exists():
+        click.echo(f"Waiting for a scheduler to write {cluster_file}.")
+        deadline = time.monotonic() + _START_SECONDS
+        while not cluster_file.exists() and time.monotonic() < deadline:
+            time.sleep(0.05)
+    issued = ClusterFile.read(cluster_file).issue(WORKER)
+    write_issued(issued, _elsewhere(output, cluster_file), cluster_file)
     click.echo(f"Wrote {output}. Start workers with: tidegraph worker --cluster-file {output}")
 
 
 def _require_own(cluster_file: Path) -> None:
     """Beside any other path, the list of users would look empty."""
-    from tidegraph.net.clusterfile import ClusterFile
-    from tidegraph.net.credentials import ADMIN
+    from tidegraph.net.auth.clusterfile import ClusterFile
+    from tidegraph.net.auth.credentials import ADMIN
 
     if ClusterFile.read(cluster_file).credential.principal != ADMIN:
         raise click.ClickException(f"{cluster_file} is not the scheduler's own cluster file")

@@ -4,10 +4,10 @@ The caller's thread compiles, pickles and unpickles. One background thread for e
 the sockets, and never runs user code.
 
 * ``client`` and ``job``: the public interface. ``local``: a cluster on this machine.
-* ``dask_collections`` and ``dask_defaults``: how Dask's collections and settings are handled.
-* ``rechunking``: the plans that replace Dask's while a client is open.
+* ``dask_defaults``: Dask's settings while a client is open.
+* ``exchanges``: has Dask build rechunks and shuffles as exchanges while a client is open.
 * ``connection``: the background thread, and the session with the scheduler.
-* ``flight``: one graph in a session. ``upload`` sends it, and ``gather`` fetches its outputs.
+* ``remote_graph``: one graph in a session. ``upload`` sends it, and ``gather`` fetches its outputs.
 * ``endings``, ``notices`` and ``progress``: what the user is told.
 * ``environment``: how the analyst's own modules reach the tasks.
 """

@@ -1,23 +1,44 @@
 """The client: Dask's scheduler contract, and more, on a Tidegraph cluster."""
 
+import dataclasses
+import functools
 import os
+import sys
+import time
 import weakref
-from collections.abc import Callable, Iterable, Mapping
-from typing import Any, Final, Self
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from typing import TYPE_CHECKING, Any, Final, Self
 
-from tidegraph.client import dask_defaults, submission
-from tidegraph.client.connection import Connection, Patience
-from tidegraph.client.dask_collections import Arguments
+from dask.base import annotate, get_annotations
+from dask.utils import funcname
+
+from tidegraph import unsupported
+from tidegraph.client import calls, current, dask_defaults, notices, submission
+from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.environment import Module, archive_modules
-from tidegraph.client.flight import Flight
-from tidegraph.client.job import Job, Keeper, Plan
+from tidegraph.client.futures import waiting
+from tidegraph.client.futures.dispatcher import Dispatcher
+from tidegraph.client.futures.executor import ClientExecutor
+from tidegraph.client.futures.future import Deadline, Future, as_settled
+from tidegraph.client.job import Job, PersistedOutputs, Plan
 from tidegraph.client.local import LocalCluster
-from tidegraph.graph.answer import flatten_keys
-from tidegraph.graph.compiler import compile_graph
+from tidegraph.client.remote_graph import RemoteGraph
+from tidegraph.client.writing import WritingJob
+from tidegraph.errors import GraphError
+from tidegraph.graph.compile.compiler import CompiledGraph, Timeout, compile_graph, seconds_allowed
+from tidegraph.graph.dask.adapter import HONOURED
+from tidegraph.graph.dask.collections import Arguments
+from tidegraph.graph.dask.scan import Unfinished
+from tidegraph.graph.recipes import frozen
+from tidegraph.graph.writes.file_writes import FileWrites
+from tidegraph.net.stream.dialer import OUTAGE_TIMEOUT
 from tidegraph.protocol.names import SMALL_GRAPH
 from tidegraph.protocol.wire import AskProgress, StatusReport
+from tidegraph.values.computed import AMBIGUOUS, Computed
 
 _DAY: Final = 24 * 3600.0
+_STOPPING_SECONDS: Final = 1.0  # for a worker that has heard of a graph's end to kill its runs
+_NO_ADDRESSES: Final = "pass the path of the file that `tidegraph scheduler` wrote, as Client(path)"
 
 
 class Client:
@@ -27,40 +48,75 @@ class Client:
     by ``$TIDEGRAPH_CLUSTER``, or else a ``LocalCluster`` that lasts as long as the client. The
     client connects in the background, and reconnects if the scheduler is restarted.
 
-    Inside a ``with`` block, or from the start with ``default=True``, it is Dask's scheduler.
+    It is Dask's scheduler until it is closed or collected, or a newer client takes its place.
 
     Args:
         retries: how many times a task that raises is run again, unless its call says otherwise.
+        timeout: how long one task may run before it is stopped and counts as having raised,
+            in seconds or as text such as ``"10 minutes"``. By default there is no limit.
+        speculate: whether a task may be started again elsewhere while its worker is only silent,
+            or because it is far slower than its kind. Known writers, ``at_most_once`` tasks
+            and kinds of task that return ``None`` never are. A call may say otherwise.
         modules: modules or packages to ship with every graph, as objects, names or paths.
         progress: whether to show a bar; by default, on a terminal or in a notebook.
         user: whose share of the cluster to use. Only an administrator's cluster file may choose.
+        name: what its jobs are called, unless a call says otherwise; by default, as the script is.
+        default: False makes it Dask's scheduler only inside a ``with`` block. True keeps it open
+            even if nothing refers to it.
+        local: ``n_workers`` and other arguments for a ``LocalCluster`` of its own.
+        outage_timeout: for how many seconds graphs wait for a scheduler that is away, if it keeps
+            its state, before they fail with ``GraphLost``.
     """
+
+    asynchronous = False  # Dask asks, when it is given ``scheduler=client``
 
     def __init__(
         self,
         cluster: LocalCluster | str | os.PathLike[str] | None = None,
         *,
         retries: int = 0,
+        timeout: Timeout = None,
+        speculate: bool = True,
         modules: Iterable[Module] = (),
         progress: bool | None = None,
         user: str | None = None,
-        default: bool = False,
+        name: str | None = None,
+        default: bool | None = None,
+        outage_timeout: float = OUTAGE_TIMEOUT,
+        **local: Any,
     ) -> None:
+        self.name = name or _script_name()
         self.retries = retries
+        self.timeout = timeout
+        self.speculate = speculate
         self.progress = progress
         self._modules = list(modules)
         self._archive = archive_modules(self._modules)
+        if {"address", "scheduler_file"} & local.keys():
+            raise TypeError(_NO_ADDRESSES)
+        default = local.pop("set_as_default", None) if default is None else default
         own = None
         if cluster is None:
-            cluster = os.environ.get("TIDEGRAPH_CLUSTER") or (own := LocalCluster())
+            shared = None if local else os.environ.get("TIDEGRAPH_CLUSTER")
+            cluster = shared or (own := LocalCluster(**local))
+        elif local:
+            raise TypeError(f"a client of an existing cluster takes no {', '.join(local)}")
+        elif "://" in str(cluster):
+            raise ValueError(_NO_ADDRESSES)
         self.cluster = cluster if isinstance(cluster, LocalCluster) else None
         path = cluster.cluster_file if isinstance(cluster, LocalCluster) else cluster
-        self._connection = Connection(os.path.expanduser(path), user)
-        self._close = weakref.finalize(self, _close, self._connection, own)
+        self._connection = Connection(os.path.expanduser(path), user, float(outage_timeout))
+        self._writing: set[WritingJob] = set()
+        self._dispatcher = Dispatcher(self._connection)
+        parts = self._connection, own, self._writing, self._dispatcher
+        self._close = weakref.finalize(self, _close, *parts)
+        current.enter(self._connection, self)
         # Collections choose how to shuffle when they are built, which may be outside any block.
         dask_defaults.claim(self._connection, dask_defaults.TASK_BASED)
         if default:
             self.__enter__()
+        elif default is None:
+            dask_defaults.claim(self._connection, {"scheduler": current.WeakGet(self)})
 
     def __enter__(self) -> Self:
         dask_defaults.claim(self._connection, {"scheduler": self.get})
@@ -74,6 +130,11 @@ class Client:
             f"<Client of {self._connection.cluster_file}{'' if self._close.alive else ', closed'}>"
         )
 
+    if not TYPE_CHECKING:
+
+        def __getattr__(self, name: str) -> Any:
+            raise unsupported.missing(self, name)
+
     def close(self) -> None:
         """Cancel unfinished jobs, except detached ones, and free what was persisted."""
         self._close()
@@ -84,52 +145,189 @@ class Client:
         keys: Any,
         *,
         retries: int | None = None,
+        timeout: Timeout = None,
+        speculate: bool | None = None,
         priority: int = 0,
         modules: Iterable[Module] = (),
+        name: str | None = None,
         **ignored: Any,
     ) -> Any:
         """Compute ``keys`` of a mapping or a Dask expression, and return values shaped like them.
 
-        Among one user's graphs, a higher ``priority`` goes first. Keywords that are meant for
-        Dask's other schedulers are ignored.
+        Among one user's graphs, a higher ``priority`` goes first. Other keywords are ignored, with
+        a warning unless they only tune one of Dask's own schedulers.
         """
-        return self._start(dsk, keys, self._options(retries, priority, modules)).result()
+        notices.check_keywords(ignored)
+        options = self._options(retries, timeout, speculate, priority, modules, name)
+        return self._start(dsk, keys, options).result()
 
     def compute(
         self,
         *arguments: Any,
         retries: int | None = None,
+        timeout: Timeout = None,
+        speculate: bool | None = None,
         priority: int = 0,
         modules: Iterable[Module] = (),
+        name: str | None = None,
         optimize_graph: bool = True,
-    ) -> tuple[Any, ...]:
-        """Like ``dask.compute``: a tuple of the arguments, in order, with collections computed."""
-        found = Arguments(arguments, optimize_graph)
-        options = self._options(retries, priority, modules)
-        return found.restore(self._start(*found.graph(), options).result())
+        sync: bool = False,
+    ) -> Any:
+        """Like ``dask.compute``: a tuple of the arguments, in order, with collections computed.
+
+        It always waits. For one argument, Dask distributed's ways of getting the bare value work
+        too: ``sync=True``, ``gather(compute(x))`` and ``compute(x).result()``.
+        """
+        found = _collections_in(arguments, optimize_graph)
+        options = self._options(retries, timeout, speculate, priority, modules, name)
+        values = found.restore(self._start(*found.graph(), options).result())
+        if len(values) != 1:
+            return values
+        return values[0] if sync else Computed(values)
 
     def submit(
+        self, /, *arguments: Any, retries: int | None = None, priority: int = 0, **keywords: Any
+    ) -> Any:
+        """Start a function's call, collections, or a plain graph.
+
+        - ``submit(function, *args, **kwargs)`` returns a ``Future``. The arguments arrive as they
+          are now, except that futures among them give their values. A collection arrives lazy.
+          It takes Dask's ``key`` and ``resources``, and ``pure`` though every submission runs.
+          ``timeout`` is the function's, so limit the call with ``dask.annotate(timeout=...)``.
+        - ``submit(x)`` returns a ``Job`` for the collection's value, and ``submit(x, y)`` for a
+          tuple. These take ``timeout``, ``name`` and ``optimize_graph``.
+        - ``submit(dsk, keys)`` returns a ``Job`` for what ``get`` would give. It takes ``timeout``
+          and ``name``.
+
+        All take ``modules`` and ``speculate``. ``detach=True`` gives a ``Job`` that outlives this
+        process, and ``Client.job`` can collect it until ``keep`` seconds after it ends, or by
+        default a day. That time starts again whenever a client asks for the result.
+        """
+        if not calls.is_call(arguments, keywords):
+            return self._submit(arguments, retries, priority, **keywords)
+        request, row = calls.read_request(arguments[0], keywords), arguments[1:]
+        if not request.options.get("detach"):
+            names = None if request.key is None else [request.key]
+            return self._call(request, [row], names, retries, priority)[0]
+        if waiting.futures_in([row, request.keywords]):
+            raise GraphError("a detached call cannot read a future: pass its result()")
+        with annotate(**request.annotations):
+            return self._submit(request.as_graph(row), retries, priority, **request.options)
+
+    def map(
         self,
-        *arguments: Any,
+        function: Callable[..., Any],
+        /,
+        *iterables: Iterable[Any],
         retries: int | None = None,
         priority: int = 0,
+        batch_size: int | None = None,
+        **keywords: Any,
+    ) -> list[Future]:
+        """Like ``submit`` for each item, or each set of items, but as one submission.
+
+        ``key`` is a prefix, or has a key for each call. ``batch_size`` is not needed.
+        """
+        request = calls.read_request(function, keywords, many=True)
+        if any(isinstance(iterable, Computed) for iterable in iterables):
+            raise TypeError(AMBIGUOUS)
+        rows: Iterable[tuple[Any, ...]] = zip(*iterables, strict=False)
+        if all(type(iterable) in (list, tuple, range) for iterable in iterables):
+            rows = list(rows)  # any other may change an item to make the next
+        return self._call(request, rows, request.key, retries, priority)
+
+    def scatter(self, data: Any, broadcast: bool = False, **ignored: Any) -> Any:
+        """Send data once, and return a future for it, which no worker's death can lose.
+
+        A list, tuple, set or dictionary gives one of the same shape, with a future for each item.
+        Workers fetch a value when they need it, so ``broadcast`` makes no difference.
+        """
+        notices.check_keywords(dict.fromkeys(ignored.keys() - {"hash", "direct", "timeout"}))
+        names: Any = "data"
+        request = calls.Request(frozen.same, {}, None, {}, {})
+        if isinstance(data, range | Iterator):
+            return self._call(request, zip(data), names, None, 0)
+        if isinstance(data, dict):
+            items, names = list(data.values()), list(data)
+        else:
+            items = list(data) if type(data) in (list, tuple, set, frozenset) else [data]
+        futures = self._call(request, [(item,) for item in items], names, None, 0)
+        if isinstance(data, dict):
+            return dict(zip(data, futures, strict=True))
+        return type(data)(futures) if type(data) in (list, tuple, set, frozenset) else futures[0]
+
+    def gather(self, futures: Any, errors: str = "raise", direct: bool | None = None) -> Any:
+        """The values of futures, which may be nested in lists, tuples, sets and dictionaries.
+
+        The first error is raised, or with ``errors="skip"`` its future is left out.
+        """
+        return waiting.gather(futures, errors)
+
+    def cancel(self, futures: Any, force: bool = False) -> None:
+        """Cancel each of these futures and jobs. See ``Future.cancel``."""
+        for item in list(waiting.handles_in(futures)):
+            item.cancel()
+
+    def get_executor(self, **options: Any) -> ClientExecutor:
+        """A ``concurrent.futures.Executor``. ``options`` are those of ``submit``."""
+        retries, priority = options.pop("retries", None), options.pop("priority", 0)
+        template = calls.read_request(abs, options, many=True)
+        if template.keywords:
+            raise TypeError(f"an executor takes no {', '.join(template.keywords)}")
+
+        def start(function: Any, row: tuple[Any, ...], keywords: dict[str, Any]) -> Future:
+            annotations = get_annotations() | template.annotations
+            request = calls.Request(function, keywords, None, annotations, template.options)
+            return self._call(request, [row], None, retries, priority)[0]
+
+        return ClientExecutor(start)
+
+    def _call(
+        self,
+        request: calls.Request,
+        rows: Iterable[tuple[Any, ...]],
+        names: str | Sequence[Hashable] | None,
+        retries: int | None,
+        priority: int,
+    ) -> list[Future]:
+        function, keywords, _, annotations, given = request
+        if ignored := ", ".join(sorted(annotations.keys() - HONOURED)):
+            notices.warn_ignored(f"Tidegraph ignores these annotations: {ignored}")
+        speculate, modules = given.get("speculate"), given.get("modules", ())
+        options = self._options(
+            retries, None, speculate, priority, modules, None, persist=True, separate=True
+        )
+        names = funcname(function) if names is None else names
+        return self._dispatcher.start(self, function, rows, keywords, names, options, annotations)
+
+    def _submit(
+        self,
+        arguments: tuple[Any, ...],
+        retries: int | None,
+        priority: int,
+        *,
+        timeout: Timeout = None,
+        speculate: bool | None = None,
         modules: Iterable[Module] = (),
+        name: str | None = None,
         optimize_graph: bool = True,
         detach: bool = False,
         keep: float = _DAY,
     ) -> Job:
-        """Start computing collections, or a plain graph given as ``submit(dsk, keys)``.
-
-        The job's result is the value of the one argument, or a tuple if there are several.
-        With ``detach``, the job outlives this process, and ``Client.job`` can collect it until
-        ``keep`` seconds after it ends.
-        """
         if detach and not keep > 0:
             raise ValueError("a detached job must be kept for some time")
-        options = self._options(retries, priority, modules, keep_seconds=keep if detach else 0.0)
-        if _is_plain_graph(arguments):
+        options = self._options(
+            retries,
+            timeout,
+            speculate,
+            priority,
+            modules,
+            name,
+            keep_seconds=keep if detach else 0.0,
+        )
+        if calls.is_plain_graph(arguments):
             return self._start(arguments[0], arguments[1], options)._lighten()
-        found = Arguments(arguments, optimize_graph)
+        found = _collections_in(arguments, optimize_graph)
         restore = found.restore_one if len(arguments) == 1 else found.restore
         return self._start(*found.graph(), options, restore)._lighten()
 
@@ -137,8 +335,11 @@ class Client:
         self,
         *arguments: Any,
         retries: int | None = None,
+        timeout: Timeout = None,
+        speculate: bool | None = None,
         priority: int = 0,
         modules: Iterable[Module] = (),
+        name: str | None = None,
         optimize_graph: bool = True,
         wait: bool = True,
         **ignored: Any,
@@ -149,35 +350,77 @@ class Client:
         and all are freed once no collection refers to them. Without ``wait`` this returns while
         the graph is still running, and its errors are raised by whatever reads it.
         """
-        options = self._options(retries, priority, modules, persist=True)
+        notices.check_keywords(ignored)
+        options = self._options(retries, timeout, speculate, priority, modules, name, persist=True)
 
         def keep(dsk: Any, keys: Any) -> Any:
             job = self._start(dsk, keys, options)._lighten()
-            keeper = Keeper(job)
+            if job._plan.answer.client_tasks is not None:
+                return job.result()  # values that were made here stay here
+            outputs = PersistedOutputs(job)
             if wait:
                 job.wait()
-            return keeper.handles()
+            return outputs.handles()
 
-        persisted = Arguments(arguments, optimize_graph).persist(keep)
+        persisted = _collections_in(arguments, optimize_graph).persist(keep)
         return persisted[0] if len(arguments) == 1 else persisted
 
     def job(self, job_id: str | int) -> Job:
         """The detached job with this id, which the same user submitted from any process."""
-        flight, plan = submission.attach(self._connection, job_id)
-        return Job(self, self._connection, flight, plan, None)
+        remote, plan = submission.attach(self._connection, job_id)
+        if not plan.fences:
+            return Job(self, self._connection, remote, plan, None)
+        files = FileWrites()
+        files.folders += plan.fences
+        return WritingJob(files, self._writing, self, self._connection, remote, plan, None)
 
     def status(self) -> StatusReport:
         """The cluster's workers, graphs and users, and figures about its scheduler."""
         return self._connection.status()
 
+    @property
+    def dashboard_link(self) -> str:
+        """Whoever has this link can see what you can, but can change nothing."""
+        return self._connection.dashboard_link()
+
+    def nthreads(self) -> dict[str, int]:
+        """Each worker's slots, by its address."""
+        return {worker.address: worker.slots for worker in self.status().cluster.workers}
+
+    ncores = nthreads
+
+    def wait_for_workers(self, n_workers: int, timeout: float | str | None = None) -> None:
+        """Return once the cluster has so many workers, or raise ``TimeoutError``."""
+        deadline = Deadline(timeout)
+        while (count := len(self.status().cluster.workers)) < n_workers:
+            if not deadline.left:
+                raise TimeoutError(f"only {count} of {n_workers} workers have joined in time")
+            time.sleep(min(deadline.left, TICK + count / 1000))
+
+    def shutdown(self) -> None:
+        """Close the client, and its cluster if that is a ``LocalCluster``."""
+        self.close()
+        if self.cluster is not None:
+            self.cluster.close()
+
     def _options(
-        self, retries: int | None, priority: int, modules: Iterable[Module], **kind: Any
+        self,
+        retries: int | None,
+        timeout: Timeout,
+        speculate: bool | None,
+        priority: int,
+        modules: Iterable[Module],
+        name: str | None,
+        **kind: Any,
     ) -> submission.Options:
         retries = self.retries if retries is None else int(retries)
         if retries < 0:
             raise ValueError(f"retries cannot be {retries}")
         archive = archive_modules([*self._modules, *modules]) if modules else self._archive
-        return submission.Options(int(priority), retries, archive, **kind)
+        seconds = seconds_allowed(self.timeout if timeout is None else timeout)
+        speculate = bool(self.speculate if speculate is None else speculate)
+        kind["name"] = str(name or self.name)
+        return submission.Options(int(priority), retries, seconds, archive, speculate, **kind)
 
     def _start(
         self,
@@ -189,26 +432,70 @@ class Client:
         connection = self._connection
         if not isinstance(dsk, dict) or len(dsk) > SMALL_GRAPH:
             connection.ask(AskProgress, 0)  # refuse now, rather than after a long compile
-        compiled = compile_graph(dsk, keys, finalize_locally=not options.persist)
+        compiled = _compile(dsk, keys, options.persist)
+        if names := ", ".join(sorted(compiled.ignored_annotations)):
+            notices.warn_ignored(f"Tidegraph ignores these annotations: {names}")
         plan = Plan.of(compiled, restore)
+        if (files := compiled.files) is None:
+            return Job(self, connection, self._launch(compiled, plan, options), plan, compiled)
+        if files.client_tasks is not None:
+            options = dataclasses.replace(options, persist=False)
+        is_running = functools.partial(submission.is_running, connection)
+        with files.beginning(is_running, connection.session(Patience()).lease + _STOPPING_SECONDS):
+            remote = self._launch(compiled, plan, options)
+        if remote.detached:
+            files.detach(remote.id)
+        return WritingJob(files, self._writing, self, connection, remote, plan, compiled)
+
+    def _launch(
+        self, compiled: CompiledGraph, plan: Plan, options: submission.Options
+    ) -> RemoteGraph:
         if compiled.tasks:
-            flight = submission.launch(connection, compiled, plan, options)
-        else:
-            flight = Flight.empty(connection.session(Patience()))
-        return Job(self, connection, flight, plan, compiled)
+            return submission.launch(self._connection, compiled, plan, options)
+        return RemoteGraph.empty(self._connection.session(Patience()))
 
 
-def _is_plain_graph(arguments: tuple[Any, ...]) -> bool:
-    """Whether these are a mapping and keys. An xarray Dataset is a mapping too, but no graph."""
-    if len(arguments) != 2 or not isinstance(arguments[0], Mapping):
-        return False
-    graph, keys = arguments
-    are_keys = all(isinstance(key, str | bytes | int | float | tuple) for key in flatten_keys(keys))
-    return are_keys and not hasattr(graph, "__dask_graph__")
+def _compile(dsk: Any, keys: Any, persist: bool) -> CompiledGraph:
+    while True:
+        try:
+            return compile_graph(dsk, keys, finalize_locally=not persist)
+        except Unfinished as unfinished:
+            awaited = unfinished.args
+        for call in as_settled(awaited, Deadline(None)):
+            if (error := call.error()) is not None:
+                raise error
 
 
-def _close(connection: Connection, own: LocalCluster | None) -> None:
-    dask_defaults.withdraw(connection)
-    connection.close()
+def _script_name() -> str:
+    """Or the notebook's, which Jupyter gives to its kernels."""
+    path = getattr(sys.modules["__main__"], "__file__", None) or os.environ.get("JPY_SESSION_NAME")
+    folder, file = os.path.split(path or "python")
+    return os.path.basename(folder) if file == "__main__.py" else file
+
+
+def _collections_in(arguments: tuple[Any, ...], optimize: bool) -> Arguments:
+    """Anything else is returned as it is, which nobody who passes a job can have meant."""
+    for argument in arguments:
+        items = argument if type(argument) in (list, tuple) else [argument]
+        if any(isinstance(item, Job | Future) for item in items):
+            raise TypeError("a Job or a Future is under way already: call its result() instead")
+    return Arguments(arguments, optimize)
+
+
+def _close(
+    connection: Connection,
+    own: LocalCluster | None,
+    writing: set[WritingJob],
+    dispatcher: Dispatcher,
+) -> None:
+    try:
+        dispatcher.finish_awaited()
+    finally:
+        current.leave(connection)
+        dask_defaults.withdraw(connection)
+        connection.close()
+        dispatcher.close()
+    for job in list(writing):
+        job.join()
     if own is not None:
         own.close()

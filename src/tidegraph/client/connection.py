@@ -7,6 +7,7 @@ import asyncio
 import concurrent.futures
 import contextlib
 import getpass
+import logging
 import os
 import threading
 import time
@@ -17,10 +18,14 @@ import uvloop
 
 from tidegraph.client.session import Session
 from tidegraph.errors import ClusterError, SchedulerUnavailable
-from tidegraph.net.dialer import client_dialer
-from tidegraph.net.failures import Rejected
+from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.net.auth.credentials import http_token
+from tidegraph.net.failures import ClusterFileError, Rejected
+from tidegraph.net.stream.dialer import OUTAGE_TIMEOUT, client_dialer
+from tidegraph.protocol.reports import JobReport
 from tidegraph.protocol.wire import (
     Answer,
+    AskReport,
     AskStatus,
     ClientHello,
     Query,
@@ -29,11 +34,14 @@ from tidegraph.protocol.wire import (
     Welcome,
 )
 
+logger = logging.getLogger(__name__)
+
 PATIENCE: Final = 4.0
 """Seconds for which the scheduler may be silent before a submission or a query is refused."""
 
 TICK: Final = 0.1
 _PULL_PATIENCE: Final = 60.0
+_REPORT_PATIENCE: Final = 15.0
 
 _T = TypeVar("_T")
 
@@ -53,9 +61,17 @@ class Patience:
 
 
 class Connection:
-    def __init__(self, cluster_file: str | os.PathLike[str], user: str | None = None) -> None:
+    def __init__(
+        self,
+        cluster_file: str | os.PathLike[str],
+        user: str | None = None,
+        outage_timeout: float = OUTAGE_TIMEOUT,
+    ) -> None:
+        self.waiting = False  # for a scheduler to resume the session
+        self._outage_timeout = outage_timeout
         self.cluster_file = os.path.realpath(cluster_file)
         self.numbering = threading.Lock()  # graphs must be posted in the order of their numbers
+        self.last_job = ""  # the id of the latest
         self._user = user or _login_name()
         self._pid = os.getpid()
         self._session: Session | None = None
@@ -69,28 +85,38 @@ class Connection:
 
     # For other threads.
 
-    def session(self, patience: Patience) -> Session:
-        """The session, once its link is up. Raises ``SchedulerUnavailable``."""
+    def session(self, patience: Patience, linked: bool = True) -> Session:
+        """The session, and if ``linked`` once its link is up. Raises ``SchedulerUnavailable``."""
         if self._closed:
             raise ClusterError("the client is closed")
         self.refuse_forks()
-        while (session := self._session) is None or not self._linked.is_set():
+        while (session := self._session) is None or (linked and not self._linked.is_set()):
             if isinstance(self._trouble, Rejected) or not patience.wait(self._linked):
                 raise self.unavailable()
         return session
 
+    @property
+    def closed(self) -> bool:
+        return self._closed
+
+    @property
+    def is_forked(self) -> bool:
+        return os.getpid() != self._pid
+
     def refuse_forks(self) -> None:
         """A forked process has no background thread, so it would wait for ever."""
-        if os.getpid() != self._pid:
+        if self.is_forked:
             raise ClusterError("a client cannot be used in a forked process: make another there")
 
     def unavailable(self) -> SchedulerUnavailable:
+        if isinstance(self._trouble, ClusterFileError):
+            return SchedulerUnavailable(str(self._trouble))
         why = self._trouble or f"no answer within {PATIENCE:g} s"
         return SchedulerUnavailable(f"cannot reach the scheduler of {self.cluster_file}: {why}")
 
     def post(self, function: Callable[..., object], *arguments: Any) -> None:
         """Call a function on the loop. This takes no lock, so finalizers may use it."""
-        with contextlib.suppress(RuntimeError):  # closed, so every flight has been settled
+        with contextlib.suppress(RuntimeError):  # closed, so every remote has been settled
             self._loop.call_soon_threadsafe(function, *arguments)
 
     def call(self, work: Callable[[Session], Coroutine[Any, Any, _T]], patience: Patience) -> _T:
@@ -121,6 +147,18 @@ class Connection:
             raise ClusterError(answer.error)
         return answer.result
 
+    def report(self, job: str) -> JobReport:
+        answer = self.call(lambda session: session.ask(AskReport, job), Patience(_REPORT_PATIENCE))
+        if not isinstance(answer.result, JobReport):
+            raise ClusterError(answer.error)
+        return answer.result
+
+    def dashboard_link(self) -> str:
+        if not (address := self.status().driver.dashboard):
+            raise ClusterError("the scheduler has no dashboard: start it with --http HOST:PORT")
+        credential = ClusterFile.read(self.cluster_file).credential
+        return f"{address}#token={http_token(credential.principal, credential.key)}"
+
     def pull(self, session: Session, graph: int, blob: int) -> bytes | None:
         """One of a graph's blobs, or None if it or its session is gone."""
 
@@ -143,10 +181,10 @@ class Connection:
             runner.run(self._serve())
 
     async def _serve(self) -> None:
-        self._dialer = client_dialer(self.cluster_file, self)
+        self._dialer = client_dialer(self.cluster_file, self, self._outage_timeout)
         await self._stop.wait()
-        for flight in list(self._session.flights.values()) if self._session else []:
-            flight.abandon()
+        for remote in list(self._session.graphs.values()) if self._session else []:
+            remote.abandon()
         await self._dialer.close(timeout=1.0 if self._dialer.connected else 0.0)
         self.ended("the client was closed")
 
@@ -157,6 +195,11 @@ class Connection:
         self._session = Session(self._dialer, welcome)
         self.link_changed(True)
 
+    def rejoined(self, welcome: Welcome) -> None:
+        assert self._session is not None
+        self._session.rejoin(welcome)
+        self.link_changed(self._session is not None)
+
     def received(self, messages: list[SchedulerToClient]) -> None:
         assert self._session is not None
         for message in messages:
@@ -164,19 +207,29 @@ class Connection:
 
     def link_changed(self, up: bool) -> None:
         if up:
-            self._trouble = None
+            if self.waiting:
+                logger.warning("Tidegraph's scheduler is back, and work goes on.")
+            self._trouble, self.waiting = None, False
             self._linked.set()
         else:
             self._linked.clear()
 
     def ended(self, reason: str) -> None:
         self._linked.clear()
-        session, self._session = self._session, None
+        session, self._session, self.waiting = self._session, None, False
         if session is not None:
             session.end(reason)
 
     def dial_failed(self, error: OSError) -> None:
         self._trouble = error
+        session, welcome = self._session, self._dialer.welcome
+        if session and session.graphs and welcome and welcome.state_dir and not self.waiting:
+            self.waiting = True
+            logger.warning(
+                "Tidegraph's scheduler is away; waiting up to %g s for it to come back (%s).",
+                self._outage_timeout,
+                error,
+            )
 
 
 def _login_name() -> str:

@@ -9,11 +9,12 @@ from typing import Any, Final
 
 import dask.config
 
-from tidegraph.client.dask_collections import keep_argument_order
-from tidegraph.client.rechunking import plan_for_cheap_tasks
+from tidegraph.client.exchanges import use_exchanges
+from tidegraph.client.file_savers import protect_files
+from tidegraph.graph.dask.collections import keep_argument_order
 
-TASK_BASED: Final = {"dataframe.shuffle.method": "tasks", "array.rechunk.method": "tasks"}
-"""Dask's other methods pass data through local files or through its own cluster's plugins."""
+TASK_BASED: Final = {"array.rechunk.method": "tasks"}
+"""Dask's other method needs its own cluster's plugins. ``exchanges`` sees to shuffles."""
 
 _lock: Final = threading.RLock()  # re-entrant, because a finalizer may withdraw a claim
 _claims: Final[dict[str, dict[object, Any]]] = {}  # by setting, then by claimant, oldest first
@@ -26,7 +27,8 @@ def claim(claimant: object, settings: dict[str, Any]) -> None:
             _claims.setdefault(name, {})[claimant] = value
             _originals.setdefault(name, dask.config.set({name: value}))
         keep_argument_order(True)
-        plan_for_cheap_tasks(True)
+        use_exchanges(True)
+        protect_files(True)
 
 
 def withdraw(claimant: object) -> None:
@@ -39,4 +41,5 @@ def withdraw(claimant: object) -> None:
             else:
                 _originals.pop(name).__exit__(None, None, None)  # type: ignore[no-untyped-call]
         keep_argument_order(bool(_originals))
-        plan_for_cheap_tasks(bool(_originals))
+        use_exchanges(bool(_originals))
+        protect_files(bool(_originals))

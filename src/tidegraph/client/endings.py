@@ -5,10 +5,11 @@ from collections.abc import Hashable, Sequence
 
 from dask.utils import format_bytes
 
-from tidegraph.errors import ClusterError, GraphLost, JobCancelled, TaskError
-from tidegraph.graph.fusion import Fusion
+from tidegraph.errors import ClusterError, GraphLost, JobCancelled, PythonMismatch, TaskError
+from tidegraph.graph.dask.fusion import Fusion
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.values import decode_failure
+from tidegraph.version import PYTHON
 
 
 def explain(
@@ -34,19 +35,30 @@ def explain(
             return TaskError(key, f"crashed its process, which {_exit(failed.amount)}")
         case Ending.OUT_OF_MEMORY:
             return TaskError(key, f"ran out of memory: it was stopped while using {size}")
+        case Ending.TIMED_OUT:
+            return TaskError(key, f"timed out: it was stopped after {failed.amount / 1000:g} s")
         case Ending.TOO_BIG:
             return TaskError(key, f"does not fit in any worker's memory: its inputs take {size}")
         case Ending.NOT_REPEATABLE:
-            return TaskError(key, "is marked at_most_once, but a fault means it must run again")
+            reason = "is marked at_most_once, but a fault means it must run again"
+            return TaskError(key, f"{reason}; whatever it writes may be incomplete")
         case Ending.UNSTABLE:
-            reason = "gave a different value when recomputed, and its old value had been used"
-            advice = "make it and the tasks behind it deterministic, for example with a seed"
+            reason = "gave a different value when recomputed, too late to replace its old one"
+            advice = (
+                "make it and the tasks behind it deterministic, for example with a seed, "
+                "and do not change the files that they read"
+            )
             return TaskError(key, f"{reason}; {advice}")
         case Ending.NO_SPACE if failed.amount:
             limits = "the workers' memory and spill disks, or the scheduler's memory budget"
             return ClusterError(f"there is no room for the {size} of job {job} in {limits}")
         case Ending.NO_SPACE:
             return ClusterError(f"the scheduler could not write job {job} to its spool disk")
+        case Ending.OVER_CAP:
+            return ClusterError(f"job {job} was ended: its user may hold no more than {size}")
+        case Ending.WRONG_PYTHON:
+            theirs = f"Python {str(failed.amount)[:1]}.{str(failed.amount)[1:]}"
+            return PythonMismatch(f"job {job} needs {PYTHON}, and the workers run {theirs}")
         case Ending.CANCELLED:
             return JobCancelled(f"job {job} was cancelled from elsewhere")
         case Ending.SOURCE_LOST:

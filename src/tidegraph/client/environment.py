@@ -14,8 +14,10 @@ from types import ModuleType
 
 import xxhash
 
+from tidegraph.client import notices
 from tidegraph.errors import GraphError
-from tidegraph.graph.environment import Environment
+from tidegraph.graph.recipes import settings
+from tidegraph.graph.recipes.environment import Environment
 
 Module = ModuleType | str | os.PathLike[str]
 """A module or package, its name, or its path."""
@@ -24,14 +26,15 @@ Module = ModuleType | str | os.PathLike[str]
 def describe(address: str, archive: bytes) -> Environment:
     """The environment for a graph. A cluster on loopback can see this machine's folders."""
     digest = xxhash.xxh3_128_hexdigest(archive) if archive else ""
+    captured = settings.capture(notices.warn_ignored)
     if not address.startswith(("127.", "[::1]", "localhost:")):
-        return Environment(modules=digest)
+        return Environment(modules=digest, settings=captured)
     try:
         cwd = os.getcwd()
     except FileNotFoundError:
         cwd = ""
     own, order = _search_path(tuple(sys.path), cwd)
-    return Environment(own, cwd, digest, order if own else ())
+    return Environment(own, cwd, digest, order if own else (), captured)
 
 
 @functools.lru_cache(maxsize=1)

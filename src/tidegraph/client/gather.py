@@ -3,10 +3,10 @@
 from collections.abc import Callable, Iterator
 from typing import Final
 
-from tidegraph.net.clusterfile import ClusterFile
-from tidegraph.net.transfer import Fetcher, PrivateMemory
-from tidegraph.net.transfer_frames import TransferError
-from tidegraph.net.transfer_relay import RelayFetcher
+from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.net.transfer.fetcher import Fetcher, PrivateMemory
+from tidegraph.net.transfer.frames import TransferError
+from tidegraph.net.transfer.relay import RelayFetcher
 from tidegraph.protocol.control import Peer
 from tidegraph.protocol.jobs import Outputs
 from tidegraph.protocol.names import NO_WORKER, NONE_SIZE

@@ -1,29 +1,28 @@
 """A handle on a submitted graph."""
 
 import contextlib
+import os
 import threading
 import time
 import weakref
 from collections.abc import Callable, Hashable, Sequence
-from typing import TYPE_CHECKING, Any, Final, NamedTuple, Self
+from typing import Any, Final, NamedTuple, NoReturn, Protocol, Self
 
 from tidegraph.client import notices
 from tidegraph.client.connection import TICK, Connection
 from tidegraph.client.endings import explain
-from tidegraph.client.flight import Flight
 from tidegraph.client.progress import Bar, Progress, open_bar
-from tidegraph.errors import ClusterError, GraphLost, JobCancelled, task_error
-from tidegraph.graph import blobs
-from tidegraph.graph.compiler import Answer, CompiledGraph
-from tidegraph.graph.fusion import Fusion
-from tidegraph.graph.persisted import Persisted, PersistedKey
+from tidegraph.client.remote_graph import RemoteGraph
+from tidegraph.client.report import Report, write_report
+from tidegraph.errors import ClusterError, GraphLost, JobCancelled, SchedulerUnavailable, task_error
+from tidegraph.graph.compile.compiler import Answer, CompiledGraph
+from tidegraph.graph.dask.fusion import Fusion
+from tidegraph.graph.dask.persisted import Persisted, PersistedKey
+from tidegraph.graph.recipes import blobs
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.views import GraphView
-from tidegraph.protocol.wire import AskProgress
+from tidegraph.protocol.wire import AskProgress, AskSaved
 from tidegraph.values import decode
-
-if TYPE_CHECKING:
-    from tidegraph.client.client import Client
 
 _BAR_DELAY: Final = 0.5  # quicker graphs get no bar
 
@@ -37,16 +36,25 @@ class Plan(NamedTuple):
     at_most_once: frozenset[int]
     fusion: Fusion
     restore: Callable[[Any], Any] | None
+    fences: tuple[str, ...]  # for whoever sees it end to remove
 
     @classmethod
     def of(cls, graph: CompiledGraph, restore: Callable[[Any], Any] | None) -> "Plan":
-        return cls(
-            graph.tasks, graph.outputs, graph.answer, graph.at_most_once, graph.fusion, restore
-        )
+        fences = tuple(graph.files.claims.fences) if graph.files else ()
+        once, fusion = graph.at_most_once, graph.fusion
+        return cls(graph.tasks, graph.outputs, graph.answer, once, fusion, restore, fences)
 
     def result(self, values: Sequence[Any]) -> Any:
         shaped = self.answer.assemble(values)
         return shaped if self.restore is None else self.restore(shaped)
+
+
+class Submitter(Protocol):
+    """What a job needs of its ``Client``."""
+
+    progress: bool | None
+
+    def get(self, dsk: Any, keys: Any) -> Any: ...
 
 
 class Job:
@@ -57,17 +65,24 @@ class Job:
 
     def __init__(
         self,
-        client: "Client",
+        client: Submitter,
         connection: Connection,
-        flight: Flight,
+        remote: RemoteGraph,
         plan: Plan,
         compiled: CompiledGraph | None,
     ) -> None:
         self._client = client  # which would close if it were collected
         self._connection = connection
-        self._flight = flight
+        self._remote = remote
         self._plan = plan
         self._compiled = compiled  # None if another process submitted the graph
+        self._sources: list[
+            Job
+        ] = []  # the persisted graphs that it reads, whose errors are its own
+        if compiled is not None and compiled.owners:
+            self._sources = [x.job for x in compiled.owners if isinstance(x, PersistedOutputs)]
+            compiled.replace_handles(_without_value)
+        self._done = remote.settled
         self._lock = threading.Lock()
         self._result: tuple[Any] | None = None
         self._error: Exception | None = None
@@ -75,40 +90,58 @@ class Job:
     @property
     def id(self) -> str:
         """The name by which ``Client.job`` and the command line know it."""
-        return self._flight.id
+        return self._remote.id
 
     def __repr__(self) -> str:
         return f"<Job {self.id}: {self._latest()}>"
 
+    def __reduce__(self) -> NoReturn:
+        raise TypeError("a Job cannot be sent to a task: pass its result(), or use dask.delayed")
+
     def done(self) -> bool:
         """Whether ``result`` would return or raise without waiting."""
-        return self._flight.settled.is_set()
+        return self._done.is_set()
 
     def cancelled(self) -> bool:
-        failure = self._flight.failure
+        failure = self._remote.failure
         if isinstance(failure, GraphFailed):
             return failure.ending is Ending.CANCELLED
         return isinstance(failure, JobCancelled)
 
     def cancel(self) -> bool:
-        """Stop its tasks and free its values. Returns False if it had already ended."""
-        flight = self._flight
+        """Stop its tasks and free its values. Returns False if it had already ended.
+
+        For a detached job, raises ``SchedulerUnavailable`` unless the scheduler has taken note.
+        """
+        remote = self._remote
         self._connection.refuse_forks()
-        self._connection.post(flight.cancel)
-        flight.settled.wait()
-        if flight.detached:  # nothing else would end it if this process exited now
-            with contextlib.suppress(ClusterError):
-                self._connection.ask(AskProgress, flight.graph)
+        self._connection.post(remote.cancel)
+        remote.settled.wait()
+        if remote.detached:  # nothing else would end it if this process exited now
+            try:
+                self._connection.ask(AskSaved, remote.graph)
+            except ClusterError as error:
+                if isinstance(error, SchedulerUnavailable) and isinstance(
+                    remote.failure, JobCancelled
+                ):
+                    raise SchedulerUnavailable(f"job {self.id} may still run: {error}") from None
         return self.cancelled()
 
     def progress(self) -> Progress:
         """How far it has got, or had got when the scheduler last answered."""
-        if not self.done():
+        if not (self.done() or self._connection.waiting):
             with contextlib.suppress(ClusterError):
-                view = self._connection.ask(AskProgress, self._flight.graph).result
+                view = self._connection.ask(AskProgress, self._remote.graph).result
                 if isinstance(view, GraphView):
-                    self._flight.view = view
+                    self._remote.view = view
         return self._latest()
+
+    def report(self, path: str | os.PathLike[str] | None = None) -> Report:
+        """Write its page as one HTML file, by default ``report-ID.html``, and say what limited it.
+
+        It may be running or have ended. The file holds keys, and whatever its tasks printed.
+        """
+        return write_report(self._connection.report(self.id), path)
 
     def result(self, timeout: float | None = None) -> Any:
         """Wait for the answer, or raise the graph's error.
@@ -116,13 +149,7 @@ class Job:
         ``TimeoutError`` leaves the graph running. Ctrl-C cancels it, unless it is detached.
         """
         self.wait(timeout)
-        with self._lock:
-            if self._result is None and self._error is None:
-                try:
-                    self._result = (self._plan.result(self._values()),)
-                except Exception as error:
-                    self._error = error
-                self._flight.outputs, self._compiled = [], None
+        self._assemble()
         if self._error is not None:
             raise self._error
         assert self._result is not None
@@ -130,20 +157,29 @@ class Job:
 
     def wait(self, timeout: float | None = None) -> None:
         """Like ``result``, but without unpickling the answer."""
-        flight = self._flight
+        remote = self._remote
         if not self.done():
             self._connection.refuse_forks()
         try:
             ended = self._watch(timeout)
         except KeyboardInterrupt:
-            if not flight.detached:
-                self._connection.post(flight.cancel)
+            if not remote.detached:
+                self._connection.post(remote.cancel)
             raise
         if not ended:
-            seen = f"; when last asked, {self._latest()}" if flight.view else ""
+            seen = f"; when last asked, {self._latest()}" if remote.view else ""
             raise TimeoutError(f"job {self.id} is not done after {timeout} s{seen}")
         if (error := self._failure()) is not None:
             raise error
+
+    def _assemble(self) -> None:
+        with self._lock:
+            if self._result is None and self._error is None:
+                try:
+                    self._result = (self._plan.result(self._values()),)
+                except Exception as error:
+                    self._error = error
+                self._remote.outputs, self._compiled, self._sources = [], None, []
 
     def _lighten(self) -> Self:
         """For a job that may outlive its graph, which a caller of ``get`` holds anyway."""
@@ -152,15 +188,15 @@ class Job:
         return self
 
     def _watch(self, timeout: float | None) -> bool:
-        flight, began = self._flight, time.monotonic()
+        remote, began = self._remote, time.monotonic()
         left = float("inf") if timeout is None else timeout
         bar: Bar | None = None
         bar_due = True
         try:
             while True:
-                ended = flight.settled.wait(max(0.0, min(TICK, left)))
-                notices.check_versions(flight.session.worker_versions)
-                notices.show_printed(flight.notices)
+                ended = self._done.wait(max(0.0, min(TICK, left)))
+                notices.check_versions(remote.session.worker_versions)
+                notices.show_printed(remote.notices)
                 waited = time.monotonic() - began
                 if timeout is not None:
                     left = timeout - waited
@@ -169,7 +205,7 @@ class Job:
                 if bar_due and waited >= _BAR_DELAY:
                     bar, bar_due = open_bar(self._client.progress), False
                 if bar is not None:
-                    self._connection.post(flight.refresh)
+                    self._connection.post(remote.refresh)
                     bar.show(self._latest())
         finally:
             if bar is not None:
@@ -177,16 +213,18 @@ class Job:
 
     def _latest(self) -> Progress:
         total = self._plan.tasks
-        view = self._flight.view or GraphView(0, "", "arriving", total)
+        view = self._remote.view or GraphView(0, "", "arriving", total)
         if not self.done():
-            return Progress(view.done, total, view.state, view.assigned, view.recomputed)
-        if self._flight.failure is None:
+            outlook = view.fraction, view.seconds_left
+            state = "waiting for the scheduler" if self._connection.waiting else view.state
+            return Progress(view.done, total, state, view.assigned, view.recomputed, *outlook)
+        if self._remote.failure is None:
             return Progress(total, total, "done", 0, view.recomputed)
         state = "cancelled" if self.cancelled() else "failed"
         return Progress(view.done, total, state, 0, view.recomputed)
 
     def _failure(self) -> Exception | None:
-        failure = self._flight.failure
+        failure = self._remote.failure
         if not isinstance(failure, GraphFailed):
             return failure
         with self._lock:
@@ -199,21 +237,36 @@ class Job:
         input_keys: list[Hashable] = []
         if failed.task >= 0:
             key = self._key(failed.task)
-        if self._compiled is not None:
-            if failed.ending is Ending.SOURCE_LOST:
-                for source in self._compiled.owners:
-                    if isinstance(source, Keeper) and (error := source.failure()):
-                        return error
-            elif failed.task >= 0:
-                input_keys = list(map(_as_written, self._compiled.input_keys(failed.task)))
-        blob = self._flight.blobs.get(failed.assignment)
+        if failed.ending is Ending.SOURCE_LOST:
+            if (origin := self._first_to_fail()) is not self and (error := origin._loss()):
+                return error
+        elif self._compiled is not None and failed.task >= 0:
+            input_keys = list(map(_as_written, self._compiled.input_keys(failed.task)))
+        blob = self._remote.blobs.get(failed.assignment)
         exception = None if blob is None else bytes(blob)
         once = failed.task in self._plan.at_most_once
         return explain(failed, self.id, key, input_keys, exception, self._plan.fusion, once)
 
+    def _first_to_fail(self) -> "Job":
+        """Follow lost sources back, without recursion: a loop may have made thousands."""
+        job = self
+        while getattr(job._remote.failure, "ending", None) is Ending.SOURCE_LOST:
+            failed = [source for source in job._sources if source._remote.failure is not None]
+            if not failed:
+                break
+            job = failed[0]
+        return job
+
+    def _loss(self) -> Exception | None:
+        """Why this persisted graph can no longer be read, if it cannot."""
+        error = self._failure()
+        if isinstance(error, JobCancelled):
+            return GraphLost(f"the persisted data is gone: {error}")
+        return error
+
     def _values(self) -> list[Any]:
         values = []
-        for task, blob in zip(self._plan.outputs, self._flight.outputs, strict=True):
+        for task, blob in zip(self._plan.outputs, self._remote.outputs, strict=True):
             try:
                 values.append(None if blob is None else decode(blob))
             except Exception as error:
@@ -223,44 +276,59 @@ class Job:
 
     def _key(self, task: int) -> Hashable:
         if self._compiled is not None:
-            return self._compiled.key(task)
-        flight, blob = self._flight, blobs.names_blob_id(task)
+            return _as_written(self._compiled.key(task))
+        remote, blob = self._remote, blobs.names_blob_id(task)
         names = None
-        if flight.session.ended is None:
+        if remote.session.ended is None:
             with contextlib.suppress(ClusterError):
-                names = self._connection.pull(flight.session, flight.graph, blob)
+                names = self._connection.pull(remote.session, remote.graph, blob)
         if names is None:
             return f"#{task}"
         return blobs.decode_names(names)[task % blobs.NAMES_PER_BLOCK]
 
 
-class Keeper:
-    """Keeps a persisted graph on the cluster. Every handle on one of its outputs refers to this."""
+class PersistedOutputs:
+    """Keeps a persisted graph's outputs. Every handle on one of them refers to this.
+
+    Graphs that read the outputs refer only to the job. That keeps its recipes and its errors.
+    """
 
     def __init__(self, job: Job) -> None:
-        self.cluster = (job._flight.session.address, job._flight.session.epoch)
-        self._job = job
+        self.job = job
         # At exit the client closes, which frees everything at once.
-        weakref.finalize(self, job._connection.post, job._flight.cancel).atexit = False
+        weakref.finalize(self, job._connection.post, job._remote.retire).atexit = False
+        weakref.finalize(job, job._connection.post, job._remote.cancel).atexit = False
+
+    @property
+    def cluster(self) -> tuple[str, int]:
+        return self.job._remote.session.address, self.job._remote.session.origin
 
     def handles(self) -> Any:
         """What stands for the outputs in later graphs, shaped like the keys that were asked for."""
-        graph, plan = self._job._flight.graph, self._job._plan
+        graph, plan = self.job._remote.graph, self.job._plan
         return plan.answer.assemble([Persisted(graph, task, self) for task in plan.outputs])
 
     def fetch(self, handle: Persisted) -> Any:
-        return self._job._client.get({"fetch": handle}, "fetch")
+        return self.job._client.get({"fetch": handle}, "fetch")
 
     def failure(self) -> Exception | None:
         """Why the data can no longer be read, if it cannot."""
-        error = self._job._failure()
-        if isinstance(error, JobCancelled):
-            return GraphLost(f"the persisted data is gone: {error}")
-        return error
+        return self.job._loss()
+
+
+class _Imported(NamedTuple):
+    """Takes the place of a persisted value's key, without keeping the value."""
+
+    job: Job
+    task: int
+
+
+def _without_value(key: Any) -> Hashable:
+    if isinstance(key, PersistedKey) and isinstance(key.owner, PersistedOutputs):
+        return _Imported(key.owner.job, key.task)
+    return str.__str__(key)
 
 
 def _as_written(key: Hashable) -> Hashable:
     """For a persisted value, the key of the task that made it."""
-    if isinstance(key, PersistedKey) and isinstance(key.owner, Keeper):
-        return key.owner._job._key(key.task)
-    return key
+    return key.job._key(key.task) if isinstance(key, _Imported) else key

@@ -1,31 +1,32 @@
 """A cluster on this machine, for a script, a notebook or a test."""
 
+import contextlib
 import os
 import shutil
+import socket
 import subprocess
 import sys
 import threading
 import time
 import weakref
+from collections.abc import Mapping
 from multiprocessing.connection import Pipe
 from pathlib import Path
-from typing import Any, Final, Self
+from typing import TYPE_CHECKING, Any, Final, Self
 
 from dask.utils import parse_bytes
 
+from tidegraph import unsupported
+from tidegraph.client import notices
 from tidegraph.client.connection import Connection
 from tidegraph.errors import ClusterError, SchedulerUnavailable
+from tidegraph.net.sockets import join_address
+from tidegraph.net.spawn import python_command
+from tidegraph.protocol.resources import checked_resources
 
 _START_SECONDS: Final = 120.0
-
-# A fresh interpreter, so that neither the caller's threads nor its main module are inherited.
-_BOOT: Final = f"""
-import sys
-root = {str(Path(__file__).parents[2])!r}
-if root not in sys.path: sys.path.insert(0, root)
-from tidegraph.runtime.supervisor import main
-main()
-"""
+# Of Dask's ``LocalCluster``. Here they would change nothing that a script could rely on.
+_HARMLESS_KEYWORDS: Final = frozenset({"name", "processes", "scheduler_port", "silence_logs"})
 
 
 class LocalCluster:
@@ -41,32 +42,61 @@ class LocalCluster:
         lease: seconds for which a worker may be silent before it is given up.
         log_dir: a folder for the event logs, which then outlast the cluster.
         share_memory: False makes workers send values over their sockets, as between machines.
+        checkpoint_dir: a folder for checkpoints, which then survive the loss of every worker.
+        resources: what each worker has for the tasks that ask for it, such as ``{"GPU": 1}``.
+        dashboard_address: where to serve the dashboard, like ``":8787"``; None for nowhere.
+            By default, and if that port is taken, it is a free one on loopback.
+        n_workers: Dask's name for ``workers``.
+        threads_per_worker: Dask's name for ``slots``, although a slot is a process.
+        keep_state: whether graphs survive ``restart_scheduler``, as they do on a shared cluster.
+        share_libraries: import xarray and the like, if this process has, once for all the workers.
+            That saves each up to 0.1 GB, but the cluster takes a few seconds longer to start.
     """
 
     def __init__(
         self,
         workers: int | None = None,
         *,
-        slots: int = 1,
+        slots: int | None = None,
         memory_limit: int | float | str | None = None,
         lease: float = 15.0,
         log_dir: str | os.PathLike[str] | None = None,
         share_memory: bool = True,
+        checkpoint_dir: str | os.PathLike[str] | None = None,
+        resources: Mapping[str, float] | None = None,
+        dashboard_address: str | int | None = ":0",
+        n_workers: int | None = None,
+        threads_per_worker: int | None = None,
+        keep_state: bool = False,
+        share_libraries: bool = False,
+        **ignored: Any,
     ) -> None:
-        limit = parse_bytes(memory_limit or 0)
+        if ignored.pop("asynchronous", False):
+            raise TypeError("there is no asyncio cluster: use asyncio.to_thread")
+        if names := sorted(ignored.keys() - _HARMLESS_KEYWORDS):
+            notices.warn_ignored(f"LocalCluster ignores these keywords: {', '.join(names)}")
+        workers = _either(workers, n_workers, "workers and n_workers")
+        slots = _either(slots, threads_per_worker, "slots and threads_per_worker")
+        slots = 1 if slots is None else slots
+        limit = 0 if memory_limit == "auto" else parse_bytes(memory_limit or 0)
+        self._dashboard_address = dashboard_address
+        self._resources = checked_resources(resources or {})
         if slots < 1 or lease <= 0 or limit < 0 or (workers or 0) < 0:
             raise ValueError("workers, slots, memory_limit and lease must be positive")
         if workers is None:
             workers = max(1, len(os.sched_getaffinity(0)) // slots)
+        self._share_libraries = share_libraries
         self._supervisor = _Supervisor()
         self._close = weakref.finalize(self, self._supervisor.stop)
         try:
             logs = None if log_dir is None else Path(log_dir).absolute()
-            paths = self._supervisor.ask("set_up", workers, slots, limit, lease, logs, share_memory)
+            packs = None if checkpoint_dir is None else Path(checkpoint_dir).absolute()
+            settings = workers, slots, limit, lease, logs, share_memory, packs, keep_state
+            paths = self._supervisor.ask("set_up", *settings)
             self._supervisor.folder = paths[0].parent
             self.cluster_file: Path = paths[0]
             self.log_dir: Path = paths[1]
-            self.scheduler_pid: int = self._supervisor.ask("start_scheduler")
+            self.restart_scheduler()
             self.add_workers(workers)
         except BaseException:
             self.close()
@@ -86,19 +116,41 @@ class LocalCluster:
         """The worker processes that have not exited, oldest first."""
         return list(self._supervisor.ask("workers")) if self._close.alive else []
 
-    def add_workers(self, count: int = 1, *, wait: bool = True) -> list[int]:
-        """Start more workers and return their pids.
+    @property
+    def dashboard_link(self) -> str:
+        """See ``Client.dashboard_link``."""
+        with contextlib.closing(Connection(self.cluster_file)) as connection:
+            return connection.dashboard_link()
+
+    if not TYPE_CHECKING:
+
+        def __getattr__(self, name: str) -> Any:
+            raise unsupported.missing(self, name)
+
+    def scale(self, count: int) -> None:
+        """Add workers until there are this many."""
+        if (more := count - len(self.worker_pids)) < 0:
+            raise ValueError("scale only adds workers: `tidegraph drain` removes them")
+        self.add_workers(more)
+
+    def add_workers(
+        self, count: int = 1, *, wait: bool = True, resources: Mapping[str, float] | None = None
+    ) -> list[int]:
+        """Start more workers and return their pids. By default they have the others' resources.
 
         With ``wait``, return when they have joined, or when the scheduler turns out to be away.
         """
-        pids: list[int] = self._supervisor.ask("add_workers", count)
+        own = self._resources if resources is None else checked_resources(resources)
+        modules = set(sys.modules if self._share_libraries else ())
+        pids: list[int] = self._supervisor.ask("add_workers", count, own, modules)
         if wait:
             self._await_joining(pids)
         return pids
 
     def restart_scheduler(self) -> None:
         """Kill the scheduler if it is alive, and start another. Workers rejoin by themselves."""
-        self.scheduler_pid = self._supervisor.ask("start_scheduler")
+        http = _free_address(self._dashboard_address)
+        self.scheduler_pid: int = self._supervisor.ask("start_scheduler", http)
 
     def close(self) -> None:
         self._close()
@@ -121,6 +173,24 @@ class LocalCluster:
             connection.close()
 
 
+def _either(ours: int | None, dasks: int | None, names: str) -> int | None:
+    if None not in (ours, dasks):
+        raise TypeError(f"{names} mean the same, so give only one")
+    return dasks if ours is None else ours
+
+
+def _free_address(wanted: str | int | None) -> str | None:
+    if wanted is None:
+        return None
+    host, _, port = str(wanted).rpartition(":")
+    host = host.strip("[]") or "127.0.0.1"
+    try:
+        socket.create_server((host, int(port))).close()
+    except OSError:
+        port = "0"
+    return join_address(host, int(port))
+
+
 class _Supervisor:
     """The process that forks the others and cleans up after them; see ``runtime.supervisor``."""
 
@@ -132,7 +202,7 @@ class _Supervisor:
         self._pipe, theirs = Pipe()
         with theirs:
             self._process = subprocess.Popen(
-                [sys.executable, "-P", "-c", _BOOT, str(theirs.fileno()), str(self._pid)],
+                python_command("tidegraph.local_program", theirs.fileno(), self._pid),
                 pass_fds=[theirs.fileno()],
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.DEVNULL,

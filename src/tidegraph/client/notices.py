@@ -1,4 +1,4 @@
-"""Pass on what tasks print or warn, and say when workers run other versions than the client.
+"""Pass on what tasks print or warn, and warn of ignored options and of workers' other versions.
 
 This happens in the thread that waits for a graph, where the user's own filters and redirections
 apply, and where a blocked terminal holds up nobody else.
@@ -10,16 +10,52 @@ import platform
 import sys
 import warnings
 from collections import deque
-from collections.abc import Iterator
-from typing import TypeVar
+from collections.abc import Iterator, Mapping
+from typing import Any, Final, TypeVar
 
+from tidegraph.protocol.resources import format_resources
 from tidegraph.protocol.wire import Printed
 
 _T = TypeVar("_T")
 
+# These tune Dask's other schedulers, or ask for what happens anyway.
+_HARMLESS_KEYWORDS: Final = frozenset(
+    {"num_workers", "pool", "chunksize", "optimize_graph", "traverse", "sync", "asynchronous"}
+    | {"flush"}  # xarray passes this with every write
+)
+
 
 class VersionMismatchWarning(UserWarning):
     """Some worker runs another version of Python or of a library than the client does."""
+
+
+class IgnoredOptionWarning(UserWarning):
+    """An annotation, a keyword or a setting was given that will have no effect."""
+
+
+class UnmetResourcesWarning(UserWarning):
+    """Tasks need resources that no worker has. They wait for such a worker to join."""
+
+
+def unmet_need(graph: int, job: str, need: dict[str, float]) -> Printed:
+    amounts = format_resources(need)
+    text = (
+        f"tasks of job {job} need {amounts}, which no worker has. They will wait until one is "
+        f"started with --resources {amounts}, or by a LocalCluster with resources={need}"
+    )
+    return Printed(graph, -1, "warning", text, f"{__name__}.{UnmetResourcesWarning.__name__}")
+
+
+def warn_ignored(message: str) -> None:
+    warnings.warn(message, IgnoredOptionWarning, stacklevel=_user_level())
+
+
+def check_keywords(keywords: Mapping[str, Any]) -> None:
+    """Dask passes a scheduler any keyword that it does not know, so these cannot be errors."""
+    if not keywords.get("sync", True) or keywords.get("asynchronous"):
+        raise TypeError("this call waits for its result; Client.submit returns a Job at once")
+    if names := sorted(keywords.keys() - _HARMLESS_KEYWORDS):
+        warn_ignored(f"Tidegraph ignores these keywords: {', '.join(names)}")
 
 
 def show_printed(notices: deque[Printed]) -> None:

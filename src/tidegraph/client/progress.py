@@ -1,9 +1,11 @@
 """How far a graph has got, and a bar that shows it on a terminal or in a notebook."""
 
 import html
+import math
 import sys
 import threading
 from dataclasses import dataclass
+from datetime import timedelta
 from typing import Any, Protocol
 
 
@@ -14,15 +16,22 @@ class Progress:
     state: str  # queued, arriving, running, rolling back, done, failed or cancelled
     running: int = 0  # tasks that are on workers, started or not
     recomputed: int = 0
+    work_done: float | None = None  # the share of its slot time, once that can be estimated
+    seconds_left: float | None = None
 
     @property
     def fraction(self) -> float:
+        """By time if possible, since tasks can differ in length a thousandfold."""
+        if self.work_done is not None:
+            return self.work_done
         return self.done / self.total if self.total else 1.0
 
     def __str__(self) -> str:
         state = "" if self.state == "running" else f", {self.state}"
         again = f", {self.recomputed:,} recomputed" if self.recomputed else ""
-        return f"{self.done:,} of {self.total:,} tasks{again}{state}"
+        left = timedelta(seconds=math.ceil(min(self.seconds_left or 0, 1e9)))
+        ending = f", about {left} left" if left else ""
+        return f"{self.done:,} of {self.total:,} tasks{again}{state}{ending}"
 
     def _repr_html_(self) -> str:
         return f'<progress value="{self.fraction:.4f}"></progress> {html.escape(str(self))}'
@@ -55,7 +64,7 @@ class _TerminalBar:
             progress.BarColumn(),
             progress.TaskProgressColumn(),
             progress.TextColumn("{task.description}"),
-            progress.TimeRemainingColumn(elapsed_when_finished=True),
+            progress.TimeElapsedColumn(),
             console=console.Console(stderr=True),
             auto_refresh=False,
             redirect_stdout=sys.stdout is not None and sys.stdout.isatty(),
@@ -67,8 +76,8 @@ class _TerminalBar:
         self._display.update(
             self._task,
             description=str(progress),
-            completed=progress.done,
-            total=progress.total,
+            completed=progress.fraction,
+            total=1.0,
             refresh=True,
         )
 

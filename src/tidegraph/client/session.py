@@ -1,50 +1,86 @@
-"""One unbroken stream to one scheduler. Graphs live and die with it.
+"""One visit to a cluster. Graphs live and die with it.
+
+If the scheduler keeps its state, the session outlives it. So what is sent is kept until it is known
+to be durable, and the rest is sent again to the successor, along with every unanswered question.
 
 Everything here runs on the connection's event loop.
 """
-
-from __future__ import annotations
 
 import asyncio
 import itertools
 from collections import deque
 from collections.abc import Callable, Coroutine
-from typing import TYPE_CHECKING, Any
+from typing import Any, Protocol
 
 from tidegraph.client.gather import Gatherer
-from tidegraph.errors import ClusterError, GraphLost, SchedulerUnavailable
-from tidegraph.net.dialer import Dialer
+from tidegraph.errors import ClusterError, SchedulerUnavailable
+from tidegraph.net.stream.dialer import Dialer
 from tidegraph.protocol import wire
 from tidegraph.protocol.wire import Answer, BlobPiece, PullBlob, Query, SchedulerToClient
 
-if TYPE_CHECKING:
-    from tidegraph.client.flight import Flight
 
-_STILL_THERE = ". It is detached, so if only the link failed, Client.job can still collect it"
+class Listener(Protocol):
+    """What a session tells each of its graphs."""
+
+    def received(self, message: Any) -> None: ...
+    def rejoined(self) -> None: ...
+    def session_ended(self, reason: str) -> None: ...
+    def abandon(self) -> None: ...
 
 
 class Session:
     def __init__(self, dialer: Dialer[SchedulerToClient], welcome: wire.Welcome) -> None:
         assert dialer.cluster is not None
         self.dialer = dialer
-        self.epoch = welcome.epoch
+        self.origin = welcome.origin
         self.client = welcome.id
         self.user = welcome.user
+        self.lease = welcome.lease
         self.address = dialer.cluster.address
-        self.gatherer = Gatherer(dialer.cluster, welcome.epoch, self.send)
-        self.flights: dict[int, Flight] = {}
+        self.gatherer = Gatherer(dialer.cluster, welcome.origin, self.send)
+        self.graphs: dict[int, Listener] = {}
         self.jobs = itertools.count(1)
         self.worker_versions: deque[dict[str, str]] = deque()  # not yet compared with ours
         self.ended: ClusterError | None = None
         self._requests = itertools.count(1)
         self._asked: dict[int, Callable[[Answer], object]] = {}
-        self._pulls: deque[asyncio.Future[BlobPiece]] = deque()
+        self._pulls: deque[tuple[PullBlob, asyncio.Future[BlobPiece]]] = deque()
+        self._durable = bool(welcome.state_dir)
+        self._unanswered: dict[int, Query] = {}
+        self._unsynced: deque[wire.Replayed] = deque()
+        self._synced = 0  # how many came before those
         self._tasks: set[asyncio.Task[Any]] = set()
 
     def send(self, *messages: Any) -> None:
         # The dialer outlives this session, and its next one must hear nothing of these graphs.
         if self.ended is None:
             self.dialer.send(messages)
+            for message in messages if self._durable else ():
+                if isinstance(message, Query):
+                    self._unanswered[message.request] = message
+                elif isinstance(message, wire.Replayed):
+                    self._unsynced.append(message)
+
+    def rejoin(self, welcome: wire.Welcome) -> None:
+        assert self.dialer.cluster is not None
+        if not 0 <= welcome.heard - self._synced <= len(self._unsynced):
+            self.dialer.restart("the restarted scheduler has lost what it had saved")
+            return
+        self.address = self.dialer.cluster.address
+        self._forget_up_to(welcome.heard)
+        for replayed in self._unsynced:
+            self.dialer.send([replayed])
+        for remote in list(self.graphs.values()):
+            remote.rejoined()  # before the ``Rejoin``, which lets its tasks go on
+        rejoin = wire.Rejoin(list(self.graphs))
+        pulls = [pull for pull, _ in self._pulls]
+        for message in (rejoin, *self._unanswered.values(), *pulls):
+            self.dialer.send([message])
+
+    def _forget_up_to(self, count: int) -> None:
+        while self._synced < count:
+            self._unsynced.popleft()
+            self._synced += 1
 
     def spawn(self, work: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
         """Run something that is cancelled when the session ends."""
@@ -71,8 +107,9 @@ class Session:
         """One of a graph's blobs, or None if the scheduler does not have it."""
         data = bytearray()
         while True:
-            self._pulls.append(owed := asyncio.get_running_loop().create_future())
-            self.send(PullBlob(graph, blob, len(data)))
+            pull = PullBlob(graph, blob, len(data))
+            self._pulls.append((pull, owed := asyncio.get_running_loop().create_future()))
+            self.send(pull)
             piece = await owed
             if piece.size == wire.MISSING:
                 return None
@@ -82,25 +119,26 @@ class Session:
 
     def received(self, message: SchedulerToClient) -> None:
         if isinstance(message, Answer):
+            self._unanswered.pop(message.request, None)
             self._asked.pop(message.request)(message)
+        elif isinstance(message, wire.Synced):
+            self.dialer.mark = message.mark
+            self._forget_up_to(message.heard)
         elif isinstance(message, wire.RelayPiece | wire.RelayRefused):
             self.gatherer.relay.answered(message)
         elif isinstance(message, wire.WorkerVersions):
             self.worker_versions.append(message.versions)
         elif isinstance(message, BlobPiece):
-            if not (owed := self._pulls.popleft()).done():
+            if not (owed := self._pulls.popleft()[1]).done():
                 owed.set_result(message)
-        elif (flight := self.flights.get(message.graph)) is not None:
-            flight.received(message)
+        elif (remote := self.graphs.get(message.graph)) is not None:
+            remote.received(message)
 
     def end(self, reason: str) -> None:
         self.ended = SchedulerUnavailable(f"nothing was submitted: {reason}")
-        for flight in list(self.flights.values()):
-            if flight.accepted.is_set():
-                hope = _STILL_THERE if flight.detached else ""
-                flight.fail(GraphLost(f"job {flight.id} was lost: {reason}{hope}"))
-            else:
-                flight.fail(self.ended)
+        for remote in list(self.graphs.values()):
+            remote.session_ended(reason)
         for task in self._tasks:
             task.cancel()
+        self._unsynced.clear()
         self.gatherer.close()

@@ -1,27 +1,38 @@
 """Hand a compiled graph to the scheduler, or find a detached one. Runs in the caller's thread."""
 
 import itertools
+import os
 import pickle
 import threading
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+import time
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
 from typing import Final
 
 import cloudpickle
+from msgspec.structs import replace
 
 from tidegraph.client import environment, upload
+from tidegraph.client.call_state import Held
 from tidegraph.client.connection import TICK, Connection, Patience
-from tidegraph.client.flight import Flight
-from tidegraph.client.job import Keeper, Plan
-from tidegraph.client.job_ids import parse_job_id
+from tidegraph.client.job import PersistedOutputs, Plan
+from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.session import Session
-from tidegraph.errors import GraphError, GraphLost
-from tidegraph.graph.compiler import CompiledGraph
-from tidegraph.graph.environment import MODULES_BLOB
+from tidegraph.errors import ClusterError, GraphError, GraphLost
+from tidegraph.graph.compile.compiler import CompiledGraph
+from tidegraph.graph.recipes.environment import (
+    MODULES_BLOB,
+    Environment,
+    checked_for_this_python,
+    for_this_python,
+)
+from tidegraph.graph.recipes.fencing import Fences
+from tidegraph.protocol.job_ids import parse_job_id
 from tidegraph.protocol.jobs import Attach
 from tidegraph.protocol.names import SMALL_GRAPH, graph_id
 from tidegraph.protocol.views import GraphView
-from tidegraph.protocol.wire import AskProgress, RecipeChunk
+from tidegraph.protocol.wire import AskProgress, Description, RecipeChunk
+from tidegraph.version import environment_of, library_versions
 
 _PLAN_BLOB: Final = 2
 
@@ -30,15 +41,29 @@ _PLAN_BLOB: Final = 2
 class Options:
     priority: int
     retries: int
+    timeout: float
     archive: bytes  # of shipped modules
+    speculate: bool = True
     persist: bool = False
+    separate: bool = False  # a batch of futures' calls
     keep_seconds: float = 0.0  # set if it is detached
+    name: str = ""
+    began: float = field(default_factory=time.monotonic, compare=False)  # before compiling
 
 
-def launch(connection: Connection, compiled: CompiledGraph, plan: Plan, options: Options) -> Flight:
+def launch(
+    connection: Connection,
+    compiled: CompiledGraph,
+    plan: Plan,
+    options: Options,
+    kind: Callable[..., RemoteGraph] = RemoteGraph,
+    surroundings: Environment | None = None,
+    refusable: bool = True,
+) -> RemoteGraph:
     """Return once the scheduler has accepted the graph, and all of it has been pickled.
 
     The caller may then change its arguments freely. Tasks start running well before that.
+    A graph that is not ``refusable`` is left waiting for a silent scheduler, not yet accepted.
     """
     chunks = compiled.recipes()
     first = next(chunks)  # most graphs that cannot be pickled never reach the scheduler
@@ -46,83 +71,110 @@ def launch(connection: Connection, compiled: CompiledGraph, plan: Plan, options:
     if options.keep_seconds:
         blobs[_PLAN_BLOB] = _pickle_plan(plan)
     patience = Patience()
-    session = connection.session(patience)
+    session = connection.session(patience, linked=refusable)
     _check_sources(compiled, session)
-    surroundings = environment.describe(session.address, options.archive)
+    described = surroundings or environment.describe(session.address, options.archive)
+    if compiled.files is not None:
+        claims = compiled.files.claims
+        fences = {os.path.dirname(fence): fence for fence in claims.fences}
+        described = replace(described, fences=Fences(fences, claims.has_zarr))
 
     def parcels(graph: int) -> Iterator[upload.Parcel]:
-        yield upload.preamble_parcel(graph, surroundings, first)
+        yield upload.preamble_parcel(graph, described, first)
         yield from upload.structure_parcels(graph, compiled)
         for blob, data in blobs.items():
             yield from upload.blob_parcels(graph, blob, data)
         for chunk in itertools.chain([first], chunks):
             yield from upload.recipe_parcels(graph, chunk)
 
-    flight = None
+    remote = None
     try:
         with connection.numbering:
-            flight = Flight(
+            remote = kind(
                 session,
                 graph_id(session.client, next(session.jobs)),
                 admitted=compiled.tasks + compiled.edges <= SMALL_GRAPH,
                 persisted=options.persist,
                 detached=bool(options.keep_seconds),
             )
-            rest = parcels(flight.graph)
+            connection.last_job, rest = remote.id, parcels(remote.graph)
             # A graph of one chunk needs no more pickling, and usually fits in the first frame.
-            whole = first.tasks == compiled.tasks and not any(map(flight.upload.add, rest))
+            whole = first.tasks == compiled.tasks and not any(map(remote.upload.add, rest))
             submit = compiled.submit(
-                flight.graph,
-                priority=options.priority,
+                remote.graph,
+                priority=options.priority or compiled.priority,
                 retries=options.retries,
+                timeout=options.timeout,
                 persist=options.persist,
+                separate=options.separate,
                 keep_seconds=options.keep_seconds,
+                speculate=options.speculate,
+                environment=environment_of(library_versions()),
             )
-            connection.post(flight.open, submit)
-        while not flight.accepted.is_set():
-            if not patience.wait(flight.accepted):
-                raise connection.unavailable()
+            connection.post(remote.open, submit, _description(remote.graph, compiled, options))
+        while not remote.accepted.is_set() and patience.wait(remote.accepted):
+            pass
+        if refusable and not remote.accepted.is_set():
+            raise connection.unavailable()
         if not whole:
-            _stream(connection, flight, rest)
-        if flight.detached:
-            _await_delivery(connection, flight)
-    except BaseException:
-        if flight is not None:
-            connection.post(flight.cancel)
+            _stream(connection, remote, rest)
+        if remote.detached:
+            _await_delivery(connection, remote)
+    except BaseException as error:
+        if remote is not None:
+            connection.post(remote.cancel, error if isinstance(error, ClusterError) else None)
         raise
-    if flight.failure is not None and flight.failure is session.ended:
+    if remote.failure is not None and remote.failure is session.ended:
         raise connection.unavailable()
-    return flight
+    return remote
 
 
-def attach(connection: Connection, job: str | int) -> tuple[Flight, Plan]:
-    epoch, graph = parse_job_id(job)
+def attach(connection: Connection, job: str | int) -> tuple[RemoteGraph, Plan]:
+    origin, graph = parse_job_id(job)
 
     async def find(session: Session) -> tuple[Session, bool]:
         view = (await session.ask(AskProgress, graph)).result
         return session, isinstance(view, GraphView) and view.detached and view.user == session.user
 
     session, found = connection.call(find, Patience())
-    if epoch not in (None, session.epoch):
-        raise GraphLost(f"job {job} was lost: the scheduler that had it has been restarted")
+    if origin not in (None, session.origin):
+        raise GraphLost(f"job {job} was lost: the scheduler has been restarted without its state")
     pickled = connection.pull(session, graph, _PLAN_BLOB) if found else None
     if pickled is None:
         raise GraphLost(f"there is no detached job {job}: it has expired, or is not yours")
 
-    async def follow(_: Session) -> Flight:
-        if (flight := session.flights.get(graph)) is None:
-            flight = Flight(session, graph, detached=True)
-            flight.accepted.set()
-            flight.open(Attach(graph))
-        return flight
+    plan: Plan = pickle.loads(checked_for_this_python(bytes(pickled), f"job {job}", "this client"))
 
-    plan: Plan = pickle.loads(pickled)
+    async def follow(_: Session) -> RemoteGraph:
+        if not isinstance(remote := session.graphs.get(graph), RemoteGraph):
+            remote = RemoteGraph(session, graph, detached=True)
+            remote.accepted.set()
+            remote.open(Attach(graph))
+        return remote
+
     return connection.call(follow, Patience()), plan
+
+
+def is_running(connection: Connection, job: str) -> bool:
+    """False too for a job that this client may not see."""
+    origin, graph = parse_job_id(job)
+    if origin != connection.session(Patience()).origin:
+        return False
+    view = connection.ask(AskProgress, graph).result
+    return isinstance(view, GraphView) and not (view.announced or view.state in ("done", "failed"))
+
+
+def _description(graph: int, compiled: CompiledGraph, options: Options) -> Description:
+    name, *operations = [
+        text.encode(errors="replace").decode() for text in (options.name, *compiled.group_names)
+    ]
+    seconds = time.monotonic() - options.began
+    return Description(graph, name, operations, compiled.group_sizes(), seconds)
 
 
 def _pickle_plan(plan: Plan) -> bytes:
     try:
-        return bytes(cloudpickle.dumps(plan))
+        return for_this_python(cloudpickle.dumps(plan))
     except Exception as error:
         raise GraphError(f"a detached job's arguments cannot be pickled: {error}") from error
 
@@ -130,34 +182,36 @@ def _pickle_plan(plan: Plan) -> bytes:
 def _check_sources(compiled: CompiledGraph, session: Session) -> None:
     """A persisted graph's number means something else to every other scheduler."""
     for source in compiled.owners:
-        assert isinstance(source, Keeper)
+        assert isinstance(source, PersistedOutputs | Held)
         if (failure := source.failure()) is not None:
             raise failure
-        if source.cluster != (session.address, session.epoch):
+        if source.cluster != (session.address, session.origin):
             raise GraphError("the graph reads data that was persisted on another cluster")
 
 
-def _stream(connection: Connection, flight: Flight, parcels: Iterable[upload.Parcel]) -> None:
-    queue = flight.upload
+def _stream(connection: Connection, remote: RemoteGraph, parcels: Iterable[upload.Parcel]) -> None:
+    queue = remote.upload
     for parcel in parcels:
-        if flight.failure is not None:
+        if remote.failure is not None:
             return
         if queue.add(parcel) or isinstance(parcel.message, RecipeChunk):
             connection.post(queue.pump)
+        if isinstance(parcel.message, RecipeChunk):
+            queue.give_way()
         while queue.full:
             queue.moved.wait(TICK)
             queue.moved.clear()
     connection.post(queue.pump)
 
 
-def _await_delivery(connection: Connection, flight: Flight) -> None:
+def _await_delivery(connection: Connection, remote: RemoteGraph) -> None:
     """Wait until this process is free to exit, however long the graph must queue."""
-    while flight.upload.pending:
-        flight.upload.moved.wait(TICK)
-        flight.upload.moved.clear()
+    while remote.upload.pending:
+        remote.upload.moved.wait(TICK)
+        remote.upload.moved.clear()
     arrived = threading.Event()
-    connection.post(flight.confirm, arrived)
-    while not arrived.wait(TICK) and not flight.settled.is_set():
+    connection.post(remote.confirm, arrived)
+    while not arrived.wait(TICK) and not remote.settled.is_set():
         pass
-    if isinstance(flight.failure, Exception):
-        raise flight.failure
+    if isinstance(remote.failure, Exception):
+        raise remote.failure

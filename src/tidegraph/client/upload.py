@@ -7,19 +7,21 @@ one window of a large one, however much of that is still to come.
 
 import asyncio
 import threading
+import time
 from collections import deque
 from collections.abc import Iterator
 from typing import Final, NamedTuple
 
 from tidegraph.client.session import Session
-from tidegraph.graph import blobs
-from tidegraph.graph.compiler import CompiledGraph, RecipeChunk
-from tidegraph.graph.environment import Environment, pack_preamble
+from tidegraph.graph.compile.compiler import CompiledGraph, RecipeChunk
+from tidegraph.graph.recipes import blobs
+from tidegraph.graph.recipes.environment import Environment, pack_preamble
 from tidegraph.protocol import wire
 from tidegraph.protocol.names import Record
 
 _FRAME_BYTES: Final = 256 << 10
 _MOST_QUEUED: Final = 256 << 20  # past this, pickling waits for the network or for admission
+_GIVE_WAY_SECONDS: Final = 0.001  # a third of what a chunk of the simplest tasks takes to pickle
 
 
 class Parcel(NamedTuple):
@@ -72,6 +74,16 @@ class Upload:
         self._added += parcel.size
         self._queue.append(parcel)
         return before // _FRAME_BYTES != self._added // _FRAME_BYTES
+
+    def give_way(self) -> None:
+        """Leave the GIL to the loop until it has sent what is queued, but only for a moment.
+
+        Pickling drops the GIL often and retakes it at once. Each time, the loop's thread starts its
+        wait for a forced switch afresh, so it could send nothing until the last task was pickled.
+        """
+        deadline = time.monotonic() + _GIVE_WAY_SECONDS
+        while self.pending and self.moved.wait(deadline - time.monotonic()):
+            self.moved.clear()
 
     @property
     def full(self) -> bool:

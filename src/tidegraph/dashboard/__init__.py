@@ -1,9 +1,10 @@
 """The scheduler's HTTP port: the dashboard, ``/metrics`` and ``/healthz``. It can only look.
 
 * ``server`` speaks HTTP, and ``site`` says who may have which page.
-* ``overview`` is what the page polls for, with rates and estimates from ``history``.
+* ``overview`` is what the page polls for, with rates from ``history``. A job's page and the
+  list of past jobs come from the scheduler's ``jobs``.
 * ``lookup`` finds a task by its key, and ``metrics`` is for Prometheus.
-* ``ration`` bounds the share of the scheduler's event loop that all of these may take.
+* ``rate_limit`` bounds the share of the scheduler's event loop that all of these may take.
 * ``static/`` is the page, served as it is written.
 """
 
@@ -19,9 +20,9 @@ import msgspec
 from tidegraph.dashboard.history import History
 from tidegraph.dashboard.server import Server
 from tidegraph.dashboard.site import Site
-from tidegraph.net.clusterfile import write_private
+from tidegraph.net.auth.clusterfile import private_folder, write_private
+from tidegraph.net.auth.tls import Certificate, generate_certificate, listening_context
 from tidegraph.net.sockets import is_loopback, is_wildcard, join_address, listen, split_address
-from tidegraph.net.tls import Certificate, generate_certificate, listening_context
 from tidegraph.runtime.scheduler.driver import Driver
 
 logger = logging.getLogger(__name__)
@@ -54,7 +55,7 @@ async def serving(driver: Driver, address: str) -> AsyncIterator[None]:
 
 def _certificate(cluster_file: Path, host: str) -> Certificate:
     """The same one after a restart, so that browsers and Prometheus go on trusting it."""
-    path = cluster_file.with_name(cluster_file.name + ".https")
+    path = private_folder(cluster_file) / "https"
     by_host: dict[str, Certificate] = {}
     with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
         by_host = msgspec.json.decode(path.read_bytes(), type=dict[str, Certificate])

@@ -24,7 +24,6 @@ class _Totals(NamedTuple):
 
 class _Shares(NamedTuple):
     time: float
-    done: dict[int, int]  # by graph, from when it has started
     busy_micros: dict[str, int]  # by user
 
 
@@ -56,14 +55,6 @@ class History:
             for old, new in pairwise(self._totals)
         ]
 
-    def pace(self, graph: int) -> float | None:
-        """Its recent tasks a second, or None if it has not run for long enough to tell."""
-        new = self._shares[-1]
-        old = next((shares for shares in self._shares if graph in shares.done), new)
-        if old is new or graph not in new.done:
-            return None
-        return max(0.0, (new.done[graph] - old.done[graph]) / (new.time - old.time))
-
     def recent_seconds(self, user: str) -> float:
         """The slot time of the user's tasks that finished in the last ``RATE_SECONDS``."""
         old, new = self._shares[0], self._shares[-1]
@@ -73,6 +64,5 @@ class History:
         core, now = self._core, time.monotonic()
         recomputed, gone = core.counters["tasks recomputed"], core.counters["workers gone"]
         self._totals.append(_Totals(now, core.finished, recomputed, gone))
-        done = {graph.id: graph.done for graph in core.graphs.values() if graph.done}
         busy = {user.name: user.busy_micros for user in core.users.values()}
-        self._shares.append(_Shares(now, done, busy))
+        self._shares.append(_Shares(now, busy))

@@ -11,10 +11,10 @@ from typing import Any, Final
 
 import msgspec
 
-from tidegraph.client.job_ids import format_job_id
 from tidegraph.dashboard.history import CHART_SECONDS, RATE_SECONDS, History
-from tidegraph.net.credentials import Principal
-from tidegraph.protocol.views import ClusterView, GraphView, WorkerView
+from tidegraph.net.auth.credentials import Principal
+from tidegraph.protocol.job_ids import format_job_id
+from tidegraph.protocol.views import ClusterView, WorkerView
 from tidegraph.runtime.scheduler.driver import Driver
 
 _FRESH_SECONDS: Final = 1.0
@@ -39,7 +39,10 @@ class Overview:
     def _refresh(self) -> None:
         report = self._driver.status()
         cluster, process = report.cluster, report.driver
-        self._graphs = [self._graph(graph, process.epoch) for graph in cluster.graphs]
+        self._graphs = [
+            msgspec.structs.asdict(graph) | {"job": format_job_id(process.origin, graph.graph)}
+            for graph in cluster.graphs
+        ]
         shared = {
             "now": cluster.now,
             "address": process.address,
@@ -64,24 +67,10 @@ class Overview:
         }
         self._cluster, self._made_at = msgspec.Raw(_encode(shared)), time.monotonic()
 
-    def _graph(self, graph: GraphView, epoch: int) -> dict[str, Any]:
-        pace = self._history.pace(graph.graph)
-        return msgspec.structs.asdict(graph) | {
-            "job": format_job_id(epoch, graph.graph),
-            "pace": pace,
-            "seconds_left": (graph.tasks - graph.done) / pace if pace else None,
-        }
-
     def _users(self, cluster: ClusterView) -> list[dict[str, Any]]:
-        held: Counter[str] = Counter()
-        for graph in cluster.graphs:
-            held[graph.user] += graph.held_bytes
         return [
             msgspec.structs.asdict(user)
-            | {
-                "recent_seconds": self._history.recent_seconds(user.user),
-                "held_bytes": held[user.user],
-            }
+            | {"recent_seconds": self._history.recent_seconds(user.user)}
             for user in cluster.users
             if user.graphs or user.busy_seconds
         ]

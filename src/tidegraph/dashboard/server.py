@@ -1,7 +1,7 @@
 """HTTP/1.1 on the scheduler's event loop, for requests that have no body.
 
 A connection is a stranger until a request on it carries a good token. A stranger gets one small
-answer, and counts against the porch's limits of time and number until it has gone.
+answer, and counts against the acceptor's limits of time and number until it has gone.
 """
 
 import asyncio
@@ -15,8 +15,8 @@ from typing import Final
 import h11
 
 from tidegraph.dashboard.site import Reply, Site
-from tidegraph.net.credentials import Principal
-from tidegraph.net.porch import Porch
+from tidegraph.net.acceptor import Acceptor
+from tidegraph.net.auth.credentials import Principal
 
 logger = logging.getLogger(__name__)
 
@@ -39,10 +39,10 @@ class Server:
         self._tls = tls
         self._site = site
         self._visits: set[asyncio.Task[None]] = set()
-        self._porch = Porch(sock, self._admit)
+        self._acceptor = Acceptor(sock, self._admit)
 
     def close(self) -> None:
-        self._porch.close()
+        self._acceptor.close()
         for visit in self._visits:
             visit.cancel()
 
@@ -79,7 +79,7 @@ class Server:
                 reply = await self._site.private(request.target.decode(), principal)
                 began = time.thread_time()
                 connection.send(reply, keep_open=True)
-                self._site.ration.charge(time.thread_time() - began + _RECEIVING_SECONDS)
+                self._site.rate_limit.charge(time.thread_time() - began + _RECEIVING_SECONDS)
                 async with asyncio.timeout(_IDLE_SECONDS):
                     request = await connection.request()
             connection.send(self._site.public(request.target.decode()))

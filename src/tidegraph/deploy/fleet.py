@@ -20,7 +20,7 @@ from tidegraph.deploy import slurm
 from tidegraph.deploy.demand import Demand
 from tidegraph.deploy.slurm import Queued, SlurmError, SlurmJob
 from tidegraph.errors import ClusterError
-from tidegraph.net.clusterfile import ClusterFile
+from tidegraph.net.auth.clusterfile import ClusterFile
 from tidegraph.protocol.views import WorkerView
 from tidegraph.protocol.wire import StatusReport
 
@@ -40,7 +40,8 @@ class SlurmWorkers:
     on, and the next one with the same cluster file and partition takes them over.
 
     Args:
-        cluster_file: the scheduler's own file, in a folder that the nodes can read.
+        cluster_file: the scheduler's own file. Jobs use the worker's file that it keeps
+            beside that one, so the nodes must be able to read the folder.
         job: what each job asks for and runs.
         min_jobs: how many to keep even when there is nothing to do.
         max_jobs: the most to have waiting or running, not counting any that are on their way out.
@@ -89,7 +90,7 @@ class SlurmWorkers:
         Raises ``SlurmError`` if Slurm keeps refusing the jobs, or they keep failing to start.
         """
         began, fleet = time.monotonic(), self._fleet
-        while (joined := sum(map(len, fleet.crews().values()))) < workers:
+        while (joined := sum(map(len, fleet.workers_by_job().values()))) < workers:
             if fleet.failures >= _FAILURES_RAISED:
                 raise SlurmError(fleet.trouble)
             if timeout is not None and time.monotonic() - began > timeout:
@@ -137,13 +138,13 @@ class _Fleet:
         self._connection.close()
         slurm.cancel_all(self.name)
 
-    def crews(self, report: StatusReport | None = None) -> dict[str, list[WorkerView]]:
+    def workers_by_job(self, report: StatusReport | None = None) -> dict[str, list[WorkerView]]:
         """The workers of each job that has any."""
         report = report or self._connection.status()
         labelled = defaultdict(list)
         for worker in report.cluster.workers:
             labelled[report.driver.worker_labels.get(worker.worker)].append(worker)
-        return {q.id: crew for q in self._queue if (crew := labelled[slurm.label(q.id)])}
+        return {q.id: workers for q in self._queue if (workers := labelled[slurm.label(q.id)])}
 
     def _run(self) -> None:
         while not self._stop.is_set():
@@ -161,15 +162,15 @@ class _Fleet:
     def _adjust(self, now: float) -> None:
         self._queue = slurm.queued(self.name)
         report = self._connection.status()
-        crews = self.crews(report)
-        self._review_starts(now, crews)
+        workers_by_job = self.workers_by_job(report)
+        self._review_starts(now, workers_by_job)
         wanted = self._demand.jobs(now, report.cluster)
         wanted = max(self._sizes[0], min(self._sizes[-1], wanted))
-        staying = [q for q in self._queue if not self._is_leaving(q, crews.get(q.id, []))]
+        staying = [q for q in self._queue if not self._is_leaving(q, workers_by_job.get(q.id, []))]
         if len(staying) >= wanted and not self._unproven:
             self.failures = 0
         if len(staying) > wanted:
-            self._give_back(len(staying) - wanted, staying, crews)
+            self._give_back(len(staying) - wanted, staying, workers_by_job)
         elif now >= self._submit_after:
             for _ in range(wanted - len(staying)):
                 if self._stop.is_set():
@@ -180,40 +181,40 @@ class _Fleet:
                 self._unproven.add(job_id)
                 logger.info("Submitted job %s, to have %d", job_id, wanted)
 
-    def _is_leaving(self, job: Queued, crew: list[WorkerView]) -> bool:
+    def _is_leaving(self, job: Queued, workers: list[WorkerView]) -> bool:
         notice = self._job.drain_grace + slurm.EARLY_SIGNAL_SECONDS + _SUCCESSOR_SECONDS
         # Never in its first half, or each short job would need a successor as soon as it began.
         expiring = job.left < min(notice, job.elapsed)
-        draining = bool(crew) and all(worker.state == "draining" for worker in crew)
+        draining = bool(workers) and all(worker.state == "draining" for worker in workers)
         return expiring or draining or job.id in self._retired
 
     def _give_back(
-        self, surplus: int, staying: list[Queued], crews: dict[str, list[WorkerView]]
+        self, surplus: int, staying: list[Queued], workers_by_job: dict[str, list[WorkerView]]
     ) -> None:
         """End those that cost least to lose. One with tasks stays: they may outlast a drain."""
 
         def cost(job: Queued) -> tuple[bool, int]:
-            return job.running, sum(w.memory + w.spilled for w in crews.get(job.id, []))
+            return job.running, sum(w.memory + w.spilled for w in workers_by_job.get(job.id, []))
 
-        idle = [q for q in staying if not any(w.assigned for w in crews.get(q.id, []))]
+        idle = [q for q in staying if not any(w.assigned for w in workers_by_job.get(q.id, []))]
         for job in sorted(idle, key=cost)[:surplus]:
-            (slurm.drain if job.id in crews else slurm.cancel)(job.id)
+            (slurm.drain if job.id in workers_by_job else slurm.cancel)(job.id)
             self._retired.add(job.id)
             self._unproven.discard(job.id)
             logger.info("Gave back job %s", job.id)
 
-    def _review_starts(self, now: float, crews: dict[str, list[WorkerView]]) -> None:
+    def _review_starts(self, now: float, workers_by_job: dict[str, list[WorkerView]]) -> None:
         """Notice jobs that end, or hold a node, without giving us a worker."""
         present = {q.id for q in self._queue}
         self._retired &= present
-        if not self._unproven.isdisjoint(crews):
+        if not self._unproven.isdisjoint(workers_by_job):
             self.failures, self._submit_after = 0, 0.0
-        self._unproven -= crews.keys()
+        self._unproven -= workers_by_job.keys()
         if ended := self._unproven - present:
             self._unproven -= ended
             job_id = max(ended)
             self._failed(f"job {job_id} ended before it joined; see {self._folder}/{job_id}.out")
-        empty = [q.id for q in self._queue if q.running and q.id not in crews]
+        empty = [q.id for q in self._queue if q.running and q.id not in workers_by_job]
         self._empty_since = {job_id: self._empty_since.get(job_id, now) for job_id in empty}
         for job_id, since in self._empty_since.items():
             if now - since > _JOIN_SECONDS:

@@ -14,6 +14,7 @@ from typing import Final, NamedTuple
 from dask.utils import parse_bytes
 
 from tidegraph.errors import ClusterError
+from tidegraph.net.auth.clusterfile import workers_file
 
 EARLY_SIGNAL_SECONDS: Final = 60  # how much sooner than asked Slurm may give notice of the walltime
 _COMMAND_SECONDS: Final = 60.0
@@ -76,7 +77,7 @@ class SlurmJob:
         return self.count * parse_bytes(self.memory_limit)
 
     def script(self, cluster_file: Path) -> str:
-        """The text that is given to ``sbatch``."""
+        """The text that is given to ``sbatch``. The job is given only a worker's credentials."""
         cpus = f"--cpus-per-task={self.count * self.slots}"
         directives = [
             "--nodes=1",
@@ -90,8 +91,8 @@ class SlurmJob:
             *([f"--account={self.account}"] if self.account else []),
         ]
         worker = [
-            *(self.python, "-m", "tidegraph", "worker"),
-            f"--cluster-file={cluster_file.absolute()}",
+            *(self.python, "-P", "-m", "tidegraph", "worker"),
+            f"--cluster-file={workers_file(cluster_file).absolute()}",
             f"--count={self.count}",
             f"--slots={self.slots}",
             f"--memory-limit={self.memory // self.count}",

@@ -2,15 +2,23 @@
 
 Pickle recurses, and a worker's runs and values refer to each other in chains as long as its
 queue. So each plain object is first written as an empty shell, and filled in by a later round.
+
+Whoever can write to a log folder chooses what is unpickled, and an administrator is the one who
+reads it. So loading can make only containers and the cores' own classes, which do no I/O.
 """
 
 import array
 import functools
+import importlib
 import pickle
-from typing import TYPE_CHECKING, Any, BinaryIO
+import sys
+from collections import Counter, OrderedDict, defaultdict, deque
+from typing import TYPE_CHECKING, Any, BinaryIO, Final
 
 if TYPE_CHECKING:
     from _typeshed import SupportsWrite
+
+_PURE_PACKAGES: Final = ("tidegraph.core.", "tidegraph.protocol.")
 
 
 def dump(root: object, file: "SupportsWrite[bytes]") -> None:
@@ -24,7 +32,7 @@ def dump(root: object, file: "SupportsWrite[bytes]") -> None:
 
 
 def load(file: BinaryIO) -> Any:
-    unpickler = pickle.Unpickler(file)
+    unpickler = _Unpickler(file)
     root = unpickler.load()
     while unpickler.load():
         pass
@@ -55,6 +63,21 @@ class _Pickler(pickle.Pickler):
         return NotImplemented
 
 
+class _Unpickler(pickle.Unpickler):
+    def find_class(self, module: str, name: str) -> Any:
+        if (module, name) in _HARMLESS:
+            return _HARMLESS[module, name]
+        if module.startswith(_PURE_PACKAGES):
+            importlib.import_module(module)
+        # Not ``getattr``, and no dotted names: either would lead on to any object at all.
+        found = getattr(sys.modules.get(module), "__dict__", {}).get(name)
+        # The simulator's cores are made of subclasses.
+        bases = found.__mro__ if isinstance(found, type) else ()
+        if not any(base.__module__.startswith(_PURE_PACKAGES) for base in bases):
+            raise pickle.UnpicklingError(f"{module}.{name} is no part of a core")
+        return found
+
+
 @functools.cache
 def _is_plain(kind: type) -> bool:
     """Whether an instance can be made, and be a key, before it has its attributes."""
@@ -68,3 +91,9 @@ def _shell(kind: type) -> object:
 
 def _same(shell: object) -> object:
     return shell
+
+
+_CONTAINERS: Final = (list, dict, set, range, array.array, Counter, OrderedDict, defaultdict, deque)
+_HARMLESS: Final[dict[tuple[str, str], object]] = {
+    (maker.__module__, maker.__name__): maker for maker in (*_CONTAINERS, int, float, _shell, _same)
+}

@@ -29,6 +29,11 @@ class Frame(NamedTuple):
     mark: int  # a step's digest, or the graph that some names belong to
     payload: bytes
 
+    @property
+    def size(self) -> int:
+        """In its file."""
+        return _HEAD.size + len(self.payload) + _CHECKSUM_BYTES
+
 
 def create(path: Path) -> int:
     """Open a new file to append frames to."""

@@ -12,6 +12,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Final
 
+HEAVY_BYTES: Final = 1 << 30  # a core that takes about 25 ms to fork
+
 _COLLAPSE: Final = 25  # MADV_COLLAPSE
 _HUGE_PAGE: Final = 2 << 20
 _STRETCH: Final = 16 * _HUGE_PAGE  # each call has to win the GIL back afterwards

@@ -8,8 +8,11 @@ Any number of processes may share one log folder::
         000001.events
         000001.names        key names of the graphs that arrived during the segment
         lock                held for as long as the writer lives
-    worker-<epoch>-<incarnation>/
+    worker-<origin>-<incarnation>/
         ...
+
+A scheduler that has resumed an earlier one's state starts from a snapshot. Its workers' logs carry
+on, so they are named by the *origin*: the epoch in which that state began.
 
 ``.events`` and ``.names`` files are sequences of ``frames``. The first frame of a segment is its
 :class:`Header`, and each later one is a step: its time, its stimuli, and a digest of its
@@ -18,7 +21,7 @@ instructions. The instructions themselves are not kept, because replaying gives 
 
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Final
+from typing import Any, Final, NamedTuple
 
 import msgspec
 
@@ -59,6 +62,14 @@ class LogSettings:
     buffer: int = 0
 
 
+class Resumed(NamedTuple):
+    """A core that an earlier process began."""
+
+    core: Any
+    origin: int
+    steps: int
+
+
 class Header(msgspec.Struct):
     format: int
     protocol: int
@@ -70,6 +81,7 @@ class Header(msgspec.Struct):
     wall_offset: float  # add it to a step's time to get Unix time
     host: str
     pid: int
+    origin: int = 0  # if the core was resumed, the epoch in which it began
 
 
 def kind_of(settings: SchedulerSettings | WorkerSettings) -> str:

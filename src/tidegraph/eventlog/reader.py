@@ -1,5 +1,7 @@
 """Find the logs in a folder, and decode them. They may be read while they are being written."""
 
+import contextlib
+import functools
 import re
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -88,6 +90,15 @@ class Log:
     def kind(self) -> str:
         return WORKER if self.worker else SCHEDULER
 
+    @functools.cached_property
+    def origin(self) -> int:
+        """What its jobs' ids and its workers' logs are named by."""
+        segments = []
+        if not self.worker:
+            with contextlib.suppress(LogError):
+                segments = self.segments()
+        return (segments[0].header.origin if segments else 0) or self.epoch
+
     def segments(self) -> list[Segment]:
         """In order. One whose writer did not get as far as a whole header is left out."""
         found = []
@@ -107,13 +118,13 @@ class Log:
             for blob, graph, data in FrameReader(segment_file(self.path, number, NAMES)):
                 yield graph, int(blob), data
 
-    def first_names_segment(self, graph: int) -> int:
-        """The segment in which a graph's first names arrived, or 0 if none were kept."""
+    def first_names_segment(self, graph: int) -> int | None:
+        """The segment in which a graph's first names arrived, if any were kept."""
         for number in segment_numbers(self.path, NAMES):
             frames = FrameReader(segment_file(self.path, number, NAMES))
             if any(frame.mark == graph for frame in frames):
                 return number
-        return 0
+        return None
 
 
 def find_logs(*folders: Path) -> list[Log]:

@@ -54,17 +54,24 @@ class Replay:
 
     One core is carried through consecutive segments. With ``from_snapshots`` every segment that
     has a snapshot starts from it instead, which checks the snapshots too. Segments before
-    number ``since`` are skipped as far as the snapshots allow.
+    number ``since`` are skipped as far as the snapshots allow. A resumed scheduler's log may be
+    given the ``core`` that it inherited.
     """
 
-    def __init__(self, log: Log, *, from_snapshots: bool = False, since: int = 0) -> None:
+    def __init__(
+        self, log: Log, *, from_snapshots: bool = False, since: int = 0, core: Any = None
+    ) -> None:
         self.log = log
-        self.core: Any = None
+        self.core = core
         self.notes: list[str] = []
         segments = log.segments()
         starts = [s for s in segments if s.number <= since and s.stands_alone]
         self.segments = [s for s in segments if not starts or s.number >= starts[-1].number]
         self._first_step = starts[-1].header.first_step if starts else 0
+        if core is not None and segments:
+            self._first_step = segments[0].header.first_step
+        elif self.segments and self.segments[0].number == 1 and self.segments[0].header.origin:
+            self._first_step = self.segments[0].header.first_step  # the rest are a predecessor's
         self._from_snapshots = from_snapshots
 
     def __iter__(self) -> Iterator[Replayed]:
@@ -98,7 +105,8 @@ class Replay:
                     f"segment {segment.number} has a torn tail of {segment.frames.torn} bytes"
                 )
             previous = segment
-        if self.segments and self.core is None:
+        # One that was resumed has no first segment, and may be killed before its first snapshot.
+        if self.segments and self.core is None and not self.segments[0].header.origin:
             raise LogError(f"{self.log.path} has neither its first segment nor a snapshot")
 
     def _redo(self, segment: Segment, step: Step) -> list[Any]:
@@ -116,9 +124,15 @@ class Replay:
         return instructions
 
 
-def replay_graph(scheduler: Log, graph: int) -> Replay:
-    """Replay from shortly before a graph was submitted, which is just before its names came."""
-    return Replay(scheduler, since=max(scheduler.first_names_segment(graph) - 1, 0))
+def replay_graph(logs: list[Log], latest: Log, graph: int) -> list[Replay]:
+    """Replay from shortly before a graph was submitted, which is just before its names came.
+
+    There is one for each scheduler that had the graph, of which ``latest`` was the last.
+    """
+    earlier = [x for x in logs if not x.worker and x.origin == latest.origin and x < latest]
+    starts = {log: log.first_names_segment(graph) for log in earlier}
+    starts[latest] = latest.first_names_segment(graph) or 0
+    return [Replay(log, since=max(n - 1, 0)) for log, n in starts.items() if n is not None]
 
 
 @dataclass

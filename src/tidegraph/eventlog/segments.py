@@ -34,7 +34,6 @@ _SEGMENTS_PER_LIMIT: Final = 8
 _FIRST_RETRY_SECONDS: Final = 1.0
 _LAST_RETRY_SECONDS: Final = 60.0
 _CLOSE_SECONDS: Final = 2.0
-_HEAVY_BYTES: Final = 1 << 30  # a core that takes about 25 ms to fork
 
 
 class Segments:
@@ -51,6 +50,7 @@ class Segments:
         settings: LogSettings,
         epoch: int,
         core_settings: SchedulerSettings | WorkerSettings,
+        resumed: layout.Resumed | None = None,
     ) -> None:
         self.path = Path(folder).absolute() / layout.log_name(epoch, core_settings)
         self.written = 0
@@ -61,7 +61,8 @@ class Segments:
         self._limit = settings.limit or layout.DEFAULT_LIMITS[self._kind]
         self._buffer = settings.buffer or layout.DEFAULT_BUFFERS[self._kind]
         self._segment = 0
-        self._steps = 0
+        self._origin = resumed.origin if resumed else 0
+        self._steps = resumed.steps if resumed else 0
         self._unlogged = 0
         self._bridged = 0  # the steps that were unlogged when this segment began
         self._first_step = 0  # of this segment
@@ -162,7 +163,7 @@ class Segments:
         # A snapshot that is larger than the steps it lets go would save no room.
         if self._holding or (self._events is not None and self.written < weight):
             return False
-        if self._steps and weight >= _HEAVY_BYTES and not self._merged:
+        if self._events is not None and weight >= huge_pages.HEAVY_BYTES and not self._merged:
             self._merged = True
             self._run_chore(huge_pages.merge)
             return False
@@ -224,6 +225,7 @@ class Segments:
             wall_offset=time.time() - now,
             host=os.uname().nodename,
             pid=os.getpid(),
+            origin=self._origin,
         )
         number = self._segment + 1 if self._steps else 0
         events = self._appender(number, EVENTS)
@@ -273,7 +275,7 @@ class Segments:
             desperate = bridging and not healthy
             room = retention.size_of(self.path) - 1 if desperate else self._limit - 2 * length
             retention.prune(self.path, room, names_until)
-            if self._segment == 0 or desperate:
+            if self._segment == bool(self._origin) or desperate:
                 retention.sweep(self.path.parent, self._kind, self._limit)
         self.rotate_at = length if healthy else 0
         if healthy and self._events is not None:

@@ -9,6 +9,7 @@ import gc
 import os
 import signal
 import warnings
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, BinaryIO, Final, NoReturn
 
@@ -22,8 +23,11 @@ _TRAILER_BYTES: Final = len(_END) + 8
 _UNPICKLABLE: Final = 255  # the child's other exit statuses are error numbers
 
 
-def start(core: object, path: Path) -> int:
-    """Begin to write ``core`` as it is now. Gives the pid to pass to :func:`wait`."""
+def start(core: object, path: Path, chore: Callable[[], None] = lambda: None) -> int:
+    """Begin to write ``core`` as it is now. Gives the pid to pass to :func:`wait`.
+
+    The child does its ``chore`` first, with none of the parent's files open.
+    """
     fd = frames.create(path)
     try:
         with warnings.catch_warnings():
@@ -31,7 +35,7 @@ def start(core: object, path: Path) -> int:
             warnings.simplefilter("ignore", DeprecationWarning)
             pid = os.fork()
         if pid == 0:
-            _write_and_exit(core, fd)
+            _write_and_exit(core, fd, chore)
         return pid
     finally:
         os.close(fd)
@@ -57,7 +61,7 @@ def is_complete(path: Path) -> bool:
 
 
 def load(path: Path) -> Any:
-    """Unpickle a complete snapshot. As with any pickle, its author is trusted to run code."""
+    """Unpickle a complete snapshot. Its author can mislead, but cannot run code."""
     with path.open("rb") as file:
         checksum = xxh3_64()
         left = path.stat().st_size - _TRAILER_BYTES
@@ -83,7 +87,7 @@ class _Checksummed:
         self._file.write(data)
 
 
-def _write_and_exit(core: object, fd: int) -> NoReturn:
+def _write_and_exit(core: object, fd: int, chore: Callable[[], None]) -> NoReturn:
     status = _UNPICKLABLE
     try:
         gc.disable()  # a collection would copy every page that holds an object
@@ -92,6 +96,7 @@ def _write_and_exit(core: object, fd: int) -> NoReturn:
         # Otherwise a socket that the parent closes would stay open until we are done.
         os.closerange(0, fd)
         os.closerange(fd + 1, os.sysconf("SC_OPEN_MAX"))
+        chore()
         with open(fd, "wb") as file:
             out = _Checksummed(file)
             flat_pickle.dump(core, out)

@@ -4,7 +4,7 @@ Logs hold stimuli only, so both are replayed to get the decisions too. The story
 the protocol's messages alone; only its last line, the task's present state, asks the core.
 """
 
-from collections.abc import Hashable, Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -16,6 +16,8 @@ from tidegraph.eventlog.reader import Log
 from tidegraph.eventlog.replay import Replay, replay_graph
 from tidegraph.eventlog.story_of_scheduler import SchedulerStory
 from tidegraph.eventlog.story_of_worker import WorkerStory
+from tidegraph.protocol.job_ids import format_job_id
+from tidegraph.protocol.reports import Explanation
 from tidegraph.protocol.views import TaskView
 
 
@@ -24,6 +26,10 @@ class Subject(NamedTuple):
     graph: int
     task: int
     names: KeyNames
+
+    @property
+    def job(self) -> str:
+        return format_job_id(self.scheduler.origin, self.graph)
 
 
 class Event(NamedTuple):
@@ -34,37 +40,67 @@ class Event(NamedTuple):
 
 @dataclass
 class Story:
-    key: Hashable
+    subject: Subject
     events: list[Event] = field(default_factory=list)
     state: TaskView | None = None  # where the log ends, unless the graph had ended by then
     notes: list[str] = field(default_factory=list)
 
+    @property
+    def explanation(self) -> Explanation:
+        _, _, task, names = self.subject
+        return Explanation(title(self.subject.job, task, names), list(self.events), self.notes)
 
-def find_subjects(logs: list[Log], key: str, graph: int | None = None) -> list[Subject]:
-    """Every task in these logs that has this key, oldest graph first."""
-    subjects = []
+
+def title(job: str, task: int, names: KeyNames) -> str:
+    return f"{names.key(task)!r} is task {task} of job {job}."
+
+
+def latest_story(logs: list[Log], key: str, graphs: Collection[tuple[int, int]] | None) -> Story:
+    """Of the latest task with this key, among these origins and graphs or else among all."""
+    subjects = _find_subjects(logs, key, graphs)
+    if not subjects:
+        raise LogError(
+            f"no job that was searched has the key {key}, as far back as the log goes. "
+            "Give the whole key or, if Dask fused the task, the one in the note under its error"
+        )
+    *others, subject = subjects
+    story = _tell(logs, subject)
+    if others:
+        recent = ", ".join(other.job for other in others[-5:])
+        story.notes.append(f"{len(others)} earlier graphs have this key; try --job {recent}")
+    return story
+
+
+def _find_subjects(
+    logs: list[Log], key: str, graphs: Collection[tuple[int, int]] | None
+) -> list[Subject]:
+    """Oldest graph first, each with the last log that has it."""
+    subjects: dict[tuple[int, int], Subject] = {}
     for log in logs:
-        if log.kind == SCHEDULER:
-            graphs = saved_names(log, graph)
-            if graph is not None:
-                graphs.setdefault(graph, KeyNames())
-            for candidate, names in graphs.items():
+        wanted = None if graphs is None else {g for origin, g in graphs if origin == log.origin}
+        if log.kind == SCHEDULER and wanted != set():
+            found = saved_names(log, wanted)
+            if graphs is not None and len(graphs) == 1 and wanted:  # its tasks still have numbers
+                found.setdefault(min(wanted), KeyNames())
+            for graph, names in found.items():
                 if (task := names.find(key)) is not None:
-                    subjects.append(Subject(log, candidate, task, names))
-    return subjects
+                    subjects[log.origin, graph] = Subject(log, graph, task, names)
+    return list(subjects.values())
 
 
-def tell(logs: list[Log], subject: Subject) -> Story:
+def _tell(logs: list[Log], subject: Subject) -> Story:
     scheduler, graph, task, names = subject
-    story = Story(names.key(task))
+    story = Story(subject)
     teller = SchedulerStory(graph, task, names)
-    replay = replay_graph(scheduler, graph)
-    for wall, what in _narrate(replay, teller, story):
-        story.events.append(Event(wall, SCHEDULER, what))
+    for replay in replay_graph(logs, scheduler, graph):
+        for wall, what in _narrate(replay, teller, story):
+            story.events.append(Event(wall, SCHEDULER, what))
+        if teller.over:
+            break
     if not teller.over and replay.core is not None:
         story.state = views.explain(replay.core, graph, task)
 
-    workers = {log.worker: log for log in logs if log.epoch == scheduler.epoch}
+    workers = {log.worker: log for log in logs if log.epoch == scheduler.origin}
     for worker in sorted(teller.workers):
         if worker not in workers:
             story.notes.append(f"the log of worker {worker} is not here")

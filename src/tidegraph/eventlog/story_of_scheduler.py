@@ -43,6 +43,8 @@ class SchedulerStory:
                 yield f"the link to worker {worker} {'is back' if up else 'broke'}"
             case io.DrainOrdered(worker) if self._relies_on(worker):
                 yield f"worker {worker} is told to drain"
+            case io.Restarted():
+                yield "the scheduler has been restarted"
             case io.CancelRequested(self._graph):
                 yield "its graph is cancelled"
             case io.ForgetGraph(self._graph):
@@ -61,7 +63,7 @@ class SchedulerStory:
             case jobs.Outputs(offset=0):
                 yield f"its graph's outputs are announced{' again' if self._announced else ''}"
                 self._announced = True
-            case jobs.Locate():
+            case jobs.Locate() if self._announced:
                 yield "the client could not fetch an output, and asks where it is now"
             case jobs.GraphFailed(ending=ending, task=task):
                 culprit = "this task" if task == self._task else repr(self._names.key(task))
@@ -87,6 +89,11 @@ class SchedulerStory:
                 yield f"its value is released on worker {worker}"
 
     def _assigned(self, worker: int, order: control.Assign) -> Iterator[str]:
+        for directory in order.directories:
+            if directory.barrier == self._task and directory.assignment not in self.runs:
+                self.runs.add(directory.assignment)
+                holders = ", ".join(map(str, directory.holders))
+                yield f"it is a barrier: merges are sent for its splits to workers {holders}"
         if self._task not in order.tasks:
             return
         index = order.tasks.index(self._task)
@@ -103,7 +110,11 @@ class SchedulerStory:
         yield f"assigned{again} to worker {worker} as run {run}{fetching}"
 
     def _from_worker(self, worker: int, report: Record) -> Iterator[str]:
-        if isinstance(report, control.Unreachable):
+        if isinstance(report, control.Inventory):  # it repeats some that have been told already
+            for repeated in report.reports:
+                if not self._running.keys().isdisjoint(repeated.assignments):
+                    yield from self._from_worker(worker, repeated)
+        elif isinstance(report, control.Unreachable):
             peers = ", ".join(map(str, report.peers))
             for returned in report.returned:
                 for line in self._from_worker(worker, returned):
@@ -131,6 +142,8 @@ class SchedulerStory:
                 return f"worker {worker} holds a copy"
             case control.Dropped():
                 self._holders.discard(worker)
+                if report.passed_on:
+                    return f"worker {worker} gave its value straight to its only reader"
                 return f"worker {worker} does not have its value"
         self._running.pop(run, None)
         match report:
@@ -144,7 +157,10 @@ class SchedulerStory:
                     control.Failure.RAISED: "raised an exception",
                     control.Failure.CRASHED: f"crashed its executor with status {amount}",
                     control.Failure.OUT_OF_MEMORY: f"ran out of memory at {amount:,} bytes",
-                    control.Failure.TOO_BIG: f"cannot fit its {amount:,} bytes of inputs",
+                    control.Failure.TOO_BIG: f"cannot fit its {amount:,} bytes of inputs"
+                    if amount
+                    else "cannot fit the bundles that it shares with other merges",
+                    control.Failure.TIMED_OUT: f"timed out after {amount / 1000:g} s",
                 }
                 return f"run {run} {how[failure]} on worker {worker}"
         return f"worker {worker} hands run {run} back unstarted"

@@ -1,7 +1,8 @@
 """Draw a graph's run as a trace for Perfetto: a track for each slot, with fetches and deaths.
 
 An executor reports how long each run took, but not when it began. So the runs of one report
-are drawn end to end, finishing when the report reached the worker.
+are drawn end to end, finishing when the report reached the worker. If a worker's log is not at
+hand, its runs are drawn in the same way from the reports that reached the scheduler.
 """
 
 from collections.abc import Hashable, Iterator
@@ -24,12 +25,14 @@ class Timeline:
     def __init__(self, logs: list[Log], scheduler: Log, graph: int, names: KeyNames) -> None:
         self.runs = 0
         self.notes: list[str] = []
-        self._logs = {log.worker: log for log in logs if log.epoch == scheduler.epoch}
+        self._logs = {log.worker: log for log in logs if log.epoch == scheduler.origin}
         self._scheduler = scheduler
+        self._replays = replay_graph(logs, scheduler, graph)
         self._graph = graph
         self._names = names
         self._origin: float | None = None
         self._workers: set[int] = set()
+        self._busy_until: dict[int, list[int]] = {}  # each slot of the workers that have no log
 
     def write(self, file: BinaryIO) -> None:
         """In the Trace Event format, an event at a time, since there can be millions."""
@@ -40,11 +43,16 @@ class Timeline:
         file.write(b"\n]}\n")
 
     def _events(self) -> Iterator[_Event]:
-        yield from self._scheduler_events()
+        for replay in self._replays:
+            yield from self._scheduler_events(replay)
         if self._origin is None:
             raise LogError(f"{self._scheduler.path} has nothing about graph {self._graph}")
         if absent := sorted(self._workers - self._logs.keys()):
-            self.notes.append(f"{len(absent)} workers have no log here, such as {absent[0]}")
+            self.notes.append(
+                f"{len(absent)} workers have no log here, such as {absent[0]}. Their runs are "
+                "placed by when the scheduler heard of them, and their fetches are left out"
+            )
+        yield from (_process(worker, f"worker {worker}") for worker in absent)
         for worker in sorted(self._workers & self._logs.keys()):
             yield _process(worker, f"worker {worker}")
             try:
@@ -58,13 +66,34 @@ class Timeline:
             self._origin = wall
         return round((wall - self._origin) * 1e6)
 
-    def _scheduler_events(self) -> Iterator[_Event]:
-        for step, wall, instructions in replay_graph(self._scheduler, self._graph):
+    def _scheduler_events(self, replay: Replay) -> Iterator[_Event]:
+        for step, wall, instructions in replay:
             for record in (*step.stimuli, *instructions):
                 for name in self._milestones(record):
                     yield _instant(name, self._micros(wall)) | {"pid": _SCHEDULER_TRACK, "s": "g"}
-                if record == scheduler_io.ForgetGraph(self._graph):
+                if isinstance(record, scheduler_io.FromWorker) and record.worker not in self._logs:
+                    if (worker := replay.core.workers.get(record.worker)) is not None:
+                        yield from self._reported_runs(record, worker.slots, wall)
+                elif record == scheduler_io.ForgetGraph(self._graph):
                     return
+
+    def _reported_runs(
+        self, news: scheduler_io.FromWorker, slots: int, wall: float
+    ) -> Iterator[_Event]:
+        for report in news.messages:
+            if isinstance(report, control.Finished) and report.graph == self._graph:
+                busy_until = self._busy_until.setdefault(news.worker, [0] * slots)
+                now = self._micros(wall)
+                began = now - max(sum(report.micros) // slots, *report.micros)
+                runs = zip(report.tasks, report.assignments, report.micros, strict=True)
+                for task, run, micros in runs:
+                    slot = busy_until.index(min(busy_until))
+                    start = max(began, busy_until[slot])
+                    busy_until[slot] = start + micros
+                    yield self._run(task, run, start, micros) | {
+                        "pid": news.worker,
+                        "tid": slot + 1,
+                    }
 
     def _milestones(self, record: Record) -> Iterator[str]:
         match record:

@@ -7,7 +7,7 @@ from typing import Any, Final, Generic, Protocol, TypeVar
 import msgspec
 from xxhash import xxh3_64_intdigest
 
-from tidegraph.eventlog.layout import RAISED, LogSettings
+from tidegraph.eventlog.layout import RAISED, LogSettings, Resumed
 from tidegraph.eventlog.segments import Segments
 from tidegraph.protocol.scheduler_io import SchedulerSettings
 from tidegraph.protocol.worker_io import WorkerSettings
@@ -53,12 +53,16 @@ class LoggedCore(Generic[_Core]):
         epoch: int,
         log: LogSettings,
         weigh: Callable[[], int] = lambda: 0,
+        resumed: Resumed | None = None,
     ) -> None:
         # Give the core its settings exactly as a replay will read them.
         settings = msgspec.msgpack.decode(_encode(settings), type=type(settings))
-        self.core = make_core(settings)
+        self.core: _Core = resumed.core if resumed else make_core(settings)
+        self.also_to: Callable[[float, int, bytes], None] | None = None  # a second log
         self._weigh = weigh
-        self._log = None if log.folder is None else Segments(log.folder, log, epoch, settings)
+        self._log = None
+        if log.folder is not None:
+            self._log = Segments(log.folder, log, epoch, settings, resumed)
 
     @property
     def path(self) -> Path | None:
@@ -75,9 +79,9 @@ class LoggedCore(Generic[_Core]):
     ) -> _Instructions:
         """Step the core. If it raises, the stimuli that made it do so are logged first."""
         log = self._log
-        if log is None:
+        if log is None and self.also_to is None:
             return self.core.step(now, stimuli)
-        if log.written >= log.rotate_at:
+        if log is not None and log.written >= log.rotate_at:
             log.rotate(now, self.core, self._weigh())
         payload = _encode(stimuli)
         mark = RAISED
@@ -85,7 +89,10 @@ class LoggedCore(Generic[_Core]):
             instructions = self.core.step(now, stimuli)
             mark = digest(instructions)
         finally:
-            log.append_step(now, mark, payload)
+            if log is not None:
+                log.append_step(now, mark, payload)
+        if self.also_to is not None:
+            self.also_to(now, mark, payload)
         return instructions
 
     def rotate_if_due(self, now: float) -> bool:

@@ -1,6 +1,6 @@
 """From a graph's outputs back to what the caller asked for."""
 
-from collections.abc import Hashable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from typing import Any
 
 from tidegraph.errors import task_error
@@ -13,13 +13,18 @@ class Answer:
         self._keys = keys
         self._finalizers = finalizers  # by key: a Dask task, and the keys that it reads
         self.places: list[int] = []  # of each wanted key's value, among the outputs
+        # If the client must run the last tasks: from what they read to the wanted values.
+        self.client_tasks: Callable[[list[Any]], list[Any]] | None = None
 
     def assemble(self, values: Sequence[Any]) -> Any:
         """Given one value for each output, in task order, return them shaped like ``keys``.
 
         To persist, compile without finalizers and pass a handle for each output.
         """
-        return self._fill(self._keys, map(values.__getitem__, self.places))
+        wanted: Iterator[Any] = map(values.__getitem__, self.places)
+        if self.client_tasks is not None:
+            wanted = iter(self.client_tasks(list(wanted)))
+        return self._fill(self._keys, wanted)
 
     def _fill(self, keys: Any, values: Iterator[Any]) -> Any:
         if isinstance(keys, list):

@@ -44,6 +44,10 @@ class Edges:
             self._readers = np.arange(len(self)).repeat(self.counts)
         return self._readers
 
+    def forget_readers(self) -> None:
+        """Free the memory that ``readers`` keeps."""
+        self._readers = None
+
     def fan_out(self) -> Indexes:
         """How many readers each node has."""
         return np.bincount(self.inputs, minlength=len(self))

@@ -12,7 +12,7 @@ P = ParamSpec("P")
 R = TypeVar("R")
 
 _marked: Final["weakref.WeakSet[_AtMostOnce[..., Any]]"] = weakref.WeakSet()
-_OPAQUE: Final = (type, types.ModuleType, types.FrameType)
+_OPAQUE: Final = (type, types.ModuleType, types.FrameType, str)  # a key may lead to a client
 
 _forbidden = False  # for the whole process, since a task may call from threads of its own
 
@@ -110,7 +110,7 @@ def _parts(item: Any) -> Iterable[Any]:
                 members = map(vars(holder).get, names)
                 called += [member for member in members if type(member) is _AtMostOnce]
         return [item.__closure__, item.__defaults__, item.__kwdefaults__, *called]
-    if isinstance(item, _OPAQUE) or type(item).__name__ == "PersistedKey":
+    if isinstance(item, _OPAQUE):
         return ()
     return gc.get_referents(item)
 

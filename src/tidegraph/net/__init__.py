@@ -1,10 +1,8 @@
 """Connections between Tidegraph's processes: who may open one, and how messages cross it.
 
-* ``clusterfile``: the file that holds a cluster's address and one principal's credentials.
-* ``credentials``, ``tls`` and ``users``: keys, certificates, and issuing and revoking them.
-* ``handshake``: the exchange that opens every connection, on every port. It does no I/O.
-* ``connections``: listening and dialing with the handshake. ``blocking`` dials without a loop.
-* ``frames`` and ``stream``: checked frames, and a numbered stream that outlives its connection.
-* ``dialer`` and ``sessions``: the two ends of a stream to the scheduler.
-* ``switchboard``, ``trunk`` and ``extensions``: a second process for a large cluster's sockets.
+* ``auth``: credentials, certificates, the cluster file, and the handshake, which does no I/O.
+* ``acceptor`` and ``connections`` listen and dial with the handshake.
+* ``stream``: checked frames, and a numbered stream to the scheduler that outlives its connection.
+* ``transfer``: fetching values from the workers that hold them.
+* ``mux``: the multiplexer, a second process for a large cluster's sockets.
 """

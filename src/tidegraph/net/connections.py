@@ -6,11 +6,11 @@ import ssl
 from collections.abc import Awaitable, Callable
 from typing import TypeVar, cast
 
-from tidegraph.net import handshake
-from tidegraph.net.credentials import Principal
+from tidegraph.net.acceptor import MAX_STRANGERS, Acceptor
+from tidegraph.net.auth import handshake
+from tidegraph.net.auth.credentials import Principal
+from tidegraph.net.auth.handshake import Door, Exchange, Identity, Ticket
 from tidegraph.net.failures import HandshakeError, HandshakeTimeout, Rejected
-from tidegraph.net.handshake import Door, Exchange, Identity, Ticket
-from tidegraph.net.porch import MAX_STRANGERS, Porch
 from tidegraph.net.sockets import split_address, tune
 
 _MOST_UNREAD = 1024
@@ -52,7 +52,7 @@ async def dial(
                 secure = await loop.start_tls(plain, greeter, ticket.tls)
                 transport = cast(asyncio.Transport, secure)
             identity = await greeter.drive(transport, handshake.knock(ticket))
-        return greeter.hand_over(transport, protocol(identity))
+        return greeter.hand_over(transport, lambda: protocol(identity))
     except BaseException as error:
         plain.abort()
         if isinstance(error, TimeoutError):
@@ -62,7 +62,20 @@ async def dial(
         raise
 
 
-class Listener(Porch):
+async def identify(address: str, ticket: Ticket, timeout: float) -> Identity:
+    """Learn who answers, and hang up. It fails as ``dial`` does."""
+    return (await dial(address, ticket, _Caller, timeout=timeout)).identity
+
+
+class _Caller(asyncio.Protocol):
+    def __init__(self, identity: Identity) -> None:
+        self.identity = identity
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        transport.close()
+
+
+class Listener(Acceptor):
     """Gives each connection a protocol once it has passed the handshake."""
 
     def __init__(
@@ -88,7 +101,7 @@ class Listener(Porch):
             transport, _ = await connecting
         try:
             principal = await greeter.drive(transport, handshake.answer(door))
-            greeter.hand_over(transport, self._protocol(principal))
+            greeter.hand_over(transport, lambda: self._protocol(principal))
         except Rejected:
             # Let the reason leave: TLS may hold it until the end of this turn.
             self._loop.call_later(0.05, transport.abort)
@@ -127,10 +140,11 @@ class _Greeter(asyncio.Protocol):
             result: _T = done.value
             return result
 
-    def hand_over(self, transport: asyncio.Transport, protocol: _P) -> _P:
+    def hand_over(self, transport: asyncio.Transport, make: Callable[[], _P]) -> _P:
+        """A protocol is made only if it will be connected, since it may set timers at once."""
         if self._unread or self._broken or transport.is_closing():
             raise HandshakeError("the connection closed or spoke out of turn")
-        transport.set_protocol(protocol)
+        transport.set_protocol(protocol := make())
         protocol.connection_made(transport)
         return protocol
 

@@ -37,12 +37,49 @@ class PeersGone(Record):
     workers: list[int]
 
 
+class PeersSilent(Record):
+    """These have stopped answering. Wait no longer for them, though later hints may name them."""
+
+    workers: list[int]
+
+
+class TryLink(Record):
+    """See whether this peer can be reached directly, and say so in a later ``Pong``."""
+
+    peer: Peer
+
+
+class Directory(Record):
+    """Where a barrier's splits are. The last four columns have a row for each holder."""
+
+    barrier: int
+    assignment: int  # by which runs name it as an input
+    merges: int
+    holders: list[int]  # ``NO_WORKER`` for splits that are ``None``
+    sizes: list[int]
+    splits: list[bytes]  # assignments, int64
+    places: list[bytes]  # of those among the barrier's inputs, int32
+
+
+class Slice(Record):
+    """Asks a holder for a bundle: parts ``first`` to ``stop - 1`` of each of these splits."""
+
+    splits: bytes  # as in ``Directory``, or nothing if they are all ``None``
+    places: bytes
+    first: int
+    stop: int
+    most: int  # if the bundle has more bytes than this, only its size is wanted
+
+
 class Assign(Record):
     """Run ``tasks``; the i-th has assignment ``first + i``.
 
     Task i reads the next ``input_counts[i]`` entries of ``inputs``, which are assignments.
     ``holders`` and ``sizes`` run alongside ``inputs``. A holder of ``NO_WORKER`` means that the
     value is ``None``. If the holder is the recipient, it has the value or is about to make it.
+
+    An input may instead name a ``Directory``, which came with this message or an earlier one, and
+    lasts until another comes for its barrier. The run then reads the next of ``parts``.
     """
 
     graph: int
@@ -53,12 +90,19 @@ class Assign(Record):
     inputs: list[int]
     holders: list[int]
     sizes: list[int]
+    timeouts: list[float] = []  # seconds for each task, 0 for no limit; empty if none has one
+    hold: float = 0.0  # seconds for which results may go unreported while more work is queued
+    directories: list[Directory] = []
+    parts: list[int] = []
+    large: list[int] = []  # merges that have proved too big to be fetched with their neighbours
+    needy: bool = False  # some of the graph's tasks need resources
 
 
 class Replicate(Record):
     """Hold copies until they are released. Answer for each with ``Copied`` or ``Dropped``.
 
     A ``surplus`` copy only saves transfers, so the worker may drop it under memory pressure.
+    A negative holder is a pack on storage.
     """
 
     graph: int
@@ -67,6 +111,14 @@ class Replicate(Record):
     holders: list[int]
     sizes: list[int]
     surplus: bool
+
+
+class Save(Record):
+    """Write these values to shared storage, as one pack. Answer with ``Saved``."""
+
+    graph: int
+    pack: int
+    assignments: list[int]
 
 
 class Release(Record):
@@ -92,6 +144,13 @@ class Retract(Record):
     """Others are idle: give back about half of the queue, then answer with ``Retracted``."""
 
     ticket: int
+    whole: bool = False  # give back all of it
+
+
+class Preempt(Record):
+    """If this run is executing, kill it. Hand it back once it is dead, and the whole queue now."""
+
+    assignment: int
 
 
 class Grant(Record):
@@ -107,11 +166,24 @@ class Drain(Record):
 # Worker to scheduler.
 
 
+class Running(Record):
+    """The run that a slot has been busy with, and for how long."""
+
+    graph: int
+    task: int
+    assignment: int
+    seconds: float
+
+
 class Pong(Record):
     ping_sent: float
     sent: float
     memory: int  # bytes in use: stored values, executors and the worker itself
     spilled: int
+    running: list[Running] = []
+    links_tried: dict[int, bool] = {}  # by peer, since the last one: whether it was reached
+    unreached: list[int] = []  # peers for which it has turned to the relay since then
+    fetched: dict[int, tuple[int, int]] = {}  # by peer: bytes and microseconds of large fetches
 
 
 class TaskReport(Record):
@@ -132,7 +204,8 @@ class Failure(enum.IntEnum):
     RAISED = 1  # the exception was uploaded under the run's assignment
     CRASHED = 2  # ``amount`` is the executor's exit status, negative for a signal
     OUT_OF_MEMORY = 3  # ``amount`` is how many bytes it was using when it was stopped
-    TOO_BIG = 4  # it never started: ``amount`` is the bytes of its inputs
+    TOO_BIG = 4  # it never started: ``amount`` is the bytes of its inputs, or 0 if not known
+    TIMED_OUT = 5  # ``amount`` is its timeout, in milliseconds
 
 
 class Failed(TaskReport):
@@ -155,6 +228,8 @@ class Copied(TaskReport):
 class Dropped(TaskReport):
     """The worker does not have these values after all, and is not trying to get them."""
 
+    passed_on: bool = False  # they were inner values, which went straight to their readers
+
 
 class Unreachable(Record):
     """Inputs could not be had from these peers, so their readers are handed back.
@@ -165,6 +240,12 @@ class Unreachable(Record):
 
     peers: list[int]
     returned: list[Returned]
+
+
+class Saved(Record):
+    graph: int
+    pack: int
+    ok: bool  # every value is in the pack, which has been synced
 
 
 class Retracted(Record):
@@ -191,16 +272,44 @@ class Goodbye(Record):
     """The worker has stopped its executors and is exiting."""
 
 
+class Holdings(Record):
+    """What a worker has of one graph, by assignment."""
+
+    graph: int
+    runs: list[int]
+    here: list[int]  # values that it keeps for the scheduler
+    coming: list[int]  # replicas that it is still fetching
+    stopping: bool  # an executor still has a cancelled run
+
+
+class Inventory(Record):
+    """Introduces a worker to a restarted scheduler, which ignores it until then.
+
+    It voids every unanswered ticket and ``Save``.
+    """
+
+    sent: float
+    status: Status
+    peers: list[int]
+    since: float  # ``reports`` has every run that ended from this time on, by the worker's clock
+    reports: list[Finished | Failed | Returned]
+    holdings: list[Holdings]
+
+
 SchedulerMessage = (
     Ping
     | Peers
     | PeersGone
+    | PeersSilent
+    | TryLink
     | Assign
     | Replicate
+    | Save
     | Release
     | Cancel
     | DropGraph
     | Retract
+    | Preempt
     | Grant
     | Drain
 )
@@ -214,8 +323,10 @@ WorkerMessage = (
     | Copied
     | Dropped
     | Unreachable
+    | Saved
     | Retracted
     | Stopped
     | StatusChanged
     | Goodbye
+    | Inventory
 )

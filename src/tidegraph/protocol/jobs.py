@@ -8,6 +8,7 @@ Columns are little-endian arrays.
 """
 
 import enum
+from typing import Final
 
 from tidegraph.protocol.control import Peer
 from tidegraph.protocol.names import Record
@@ -21,6 +22,16 @@ class Imports(Record):
     source_tasks: list[int]
 
 
+class Exchange(Record):
+    """An all-to-all. The barrier's inputs are its *splits*, and its readers its *merges*.
+
+    A merge is given one part of every split. The barrier is no output, and reads no import.
+    """
+
+    barrier: int
+    parts: list[int]  # of each merge, in task order
+
+
 class Submit(Record):
     graph: int  # ``graph_id(client, job)``, with ``job`` growing
     tasks: int
@@ -32,26 +43,49 @@ class Submit(Record):
     imports: list[Imports] = []
     persist: bool = False  # outputs stay on workers, for later graphs to import
     keep_seconds: float = 0.0  # if set, it outlives its client, and its end by this long
+    timeout: float = 0.0  # seconds that a task may run for; 0 for no limit
+    task_timeouts: list[tuple[int, float]] = []  # (task, seconds), overriding ``timeout``
+    speculate: bool = True  # whether a task may be run again while its worker is only silent
+    environment: dict[str, str] = {}  # the client's versions of "python" and of libraries
+    width: int = 0  # tasks in a typical level of the plan; 0 if there is no plan
+    peak: int = 0  # the most values that a serial run in this order would hold
+    exchanges: list[Exchange] = []
+    separate: bool = False  # with ``persist``: its outputs are calls that end one by one
+    needs: list[dict[str, float]] = []  # the distinct sets of resources that tasks ask for
+    needy: bytes = b""  # int32 pairs: a task that is no import, and an index into ``needs``
+    in_order: bool = False  # its tasks' order shows priorities, so roots start lowest first
 
 
 class Structure(Record):
-    """The next part of each column. ``inputs`` advances independently of the other three."""
+    """The next part of each column. ``inputs`` advances independently of the others."""
 
     graph: int
     input_counts: bytes  # int32 a task
     groups: bytes  # uint16 a task
     flags: bytes  # uint8 a task, within ``CLIENT_FLAGS``
     inputs: bytes  # int32 an edge; every task is an output or has a reader
+    places: bytes = b""  # uint16 a task, if there is a plan: see ``graph.order.plan``
 
 
 class Locate(Record):
-    """A fetch failed: announce the outputs again, now or as soon as they all exist."""
+    """Announce the outputs again, now or as soon as they all exist.
+
+    That may repeat writes, so the client gives up every earlier announcement, even one that it has
+    yet to receive. It knows them by ``request``, which counts from its ``Submit`` or ``Attach``.
+    """
 
     graph: int
+    request: int = 0
 
 
 class Attach(Record):
     """Become the client that hears about a detached graph of the same user."""
+
+    graph: int
+
+
+class Retire(Record):
+    """No further graph will import from this persisted one. Its failure is still to be reported."""
 
     graph: int
 
@@ -82,6 +116,7 @@ class Outputs(Record):
     holders: bytes  # int32
     sizes: bytes  # int64
     peers: list[Peer]
+    request: int = 0  # of the latest ``Locate``
 
 
 class Ending(enum.IntEnum):
@@ -95,6 +130,9 @@ class Ending(enum.IntEnum):
     CANCELLED = 8  # by an operator, or by another client of the same user
     SOURCE_LOST = 9  # a persisted graph that ``task`` imports has failed or gone
     UNKNOWN = 10  # there is no such graph to attach to
+    TIMED_OUT = 11  # ``amount`` is its timeout, in milliseconds
+    WRONG_PYTHON = 12  # no worker has the client's; ``amount`` is one that a worker has, as 311
+    OVER_CAP = 13  # its user holds more memory than is allowed, which is ``amount`` bytes
 
 
 class GraphFailed(Record):
@@ -105,5 +143,62 @@ class GraphFailed(Record):
     amount: int = 0
 
 
-ClientMessage = Submit | Structure | Locate | Attach | Close
-JobMessage = Admitted | Outputs | GraphFailed
+# Only for a graph of separate calls, which is never sent ``Outputs``.
+
+
+KEPT: Final = -1
+
+
+class Made(Record):
+    """These calls have finished. A value has been uploaded, unless its size is one of these:
+
+    ``NONE_SIZE`` for a ``None``, and ``KEPT`` for one over ``INLINE_BYTES``, which a worker holds.
+    After a ``Locate``, this and ``CallFailed`` are sent again for every call that has ended.
+    """
+
+    graph: int
+    tasks: list[int]
+    assignments: list[int]
+    sizes: list[int]
+
+
+class CallFailed(Record):
+    """One call has failed, perhaps while it was being recomputed. The others go on."""
+
+    graph: int
+    failure: GraphFailed
+
+
+class Find(Record):
+    """Ask where larger values are, and say under which assignment each has been fetched, or 0.
+
+    If ``Found`` gives that same assignment, the client may use the value: from then on it is
+    recomputed exactly, or its call fails. Otherwise the client must fetch it again.
+    """
+
+    graph: int
+    request: int
+    tasks: list[int]
+    fetched: list[int]
+
+
+class Found(Record):
+    """Those of the values that now exist. The client asks again for the rest."""
+
+    graph: int
+    request: int
+    tasks: list[int]
+    assignments: list[int]
+    sizes: list[int]
+    holders: list[Peer | None]  # none for a ``None``, or while every holder is silent
+
+
+class Forget(Record):
+    """Cancel these calls, or release their values once no other graph is reading them."""
+
+    graph: int
+    tasks: list[int]
+
+
+ClientMessage = Submit | Structure | Locate | Attach | Retire | Close | Find | Forget
+JobMessage = Admitted | Outputs | GraphFailed | Made | CallFailed | Found

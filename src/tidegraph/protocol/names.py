@@ -1,5 +1,9 @@
-"""Names are integers, and within one scheduler epoch none is ever reused.
+"""Names are integers, and under one origin none is ever reused.
 
+epoch
+    One start of a scheduler. Later ones have higher numbers.
+origin
+    The epoch in which a scheduler's state began. It lasts across restarts that resume the state.
 worker
     An incarnation: one join of one worker process. Counted from 1.
 client
@@ -12,13 +16,18 @@ task
 assignment
     One decision to run a task, from a single counter that starts at 1. It is also the whole
     name of the value which that run produces, so workers key everything by it.
+pack
+    One file of values on shared storage. Where a holder is named, a pack is by its negation.
+bundle
+    What one holder's splits have for some merges of an exchange. A worker names those that it
+    fetches from ``FIRST_BUNDLE`` up, and keeps them like values. The scheduler never hears of them.
 """
 
 from typing import Final
 
 import msgspec
 
-PROTOCOL_VERSION: Final = 1
+PROTOCOL_VERSION: Final = 2
 
 NO_WORKER: Final = 0
 """The holder of a value that no worker need hold: a ``None``, or an output already uploaded."""
@@ -35,13 +44,33 @@ SMALL_GRAPH: Final = 10_000
 CHUNK_ITEMS: Final = 1 << 17
 """The most items in any one column of a ``Structure`` or ``Outputs`` message."""
 
+MOST_CALLS: Final = 2048
+"""The most tasks in one ``Find`` or ``Forget``."""
+
+LONGEST_TIMEOUT: Final = 1e9
+"""Seconds. A longer timeout is no limit at all, and need not be sent."""
+
+PLACES: Final = 1 << 16
+"""The size of the space in which a plan lays tasks out."""
+
+FIRST_BUNDLE: Final = 1 << 62
+"""Above every assignment."""
+
+MOST_PARTS: Final = 1 << 31
+"""An exchange's parts are numbered below this."""
+
 # Task flags that a client sets.
 OUTPUT: Final = 1
 AT_MOST_ONCE: Final = 2
-CLIENT_FLAGS: Final = OUTPUT | AT_MOST_ONCE
+WRITES: Final = 4  # known to write outside the cluster
+CLIENT_FLAGS: Final = OUTPUT | AT_MOST_ONCE | WRITES
+SIDE_EFFECTS: Final = AT_MOST_ONCE | WRITES  # such a task is never interrupted or duplicated
 # Task flags that the scheduler adds.
-INLINE: Final = 4  # an output to upload if it turns out tiny
-ALONE: Final = 8  # suspected of crashing its executor, so it gets a batch of its own
+INLINE: Final = 8  # an output to upload if it turns out tiny
+ALONE: Final = 16  # suspected of crashing its executor, so it gets a batch of its own
+BARRIER: Final = 32  # of an exchange; it is never assigned
+SPLIT: Final = 64  # an input of a barrier
+INNER: Final = 128  # only in an ``Assign``: its value has one reader, and is not an output
 
 _JOB_BITS: Final = 32
 
@@ -56,9 +85,17 @@ def split_graph_id(graph: int) -> tuple[int, int]:
     return graph >> _JOB_BITS, graph & ((1 << _JOB_BITS) - 1)
 
 
-def fencing_token(epoch: int, assignment: int) -> int:
+def client_of(graph: int) -> int:
+    """The session that a graph belongs to for good, even if it is detached and another attaches.
+
+    The scheduler refuses a graph whose id names another client, so a worker can rely on this.
+    """
+    return graph >> _JOB_BITS
+
+
+def fencing_token(origin: int, assignment: int) -> int:
     """A number that is larger for every later run, across scheduler restarts too."""
-    return epoch << 48 | assignment
+    return origin << 48 | assignment
 
 
 class Record(msgspec.Struct, array_like=True, tag=True, gc=False):

@@ -15,8 +15,11 @@ class SchedulerSettings(Record):
     slice_size: int = 3000  # about how many tasks one step may repair, and how many assign
     wide: int = 512  # from this many edges, one task's edges are handled by numpy
     bulk: int = 64  # and so is a batch of this many tasks
-    checkpoint_seconds: float = 0.5  # lineage worth a copy on another machine; 0 for never
-    crowd: int = 6  # with this many graphs of quick tasks, each is kept on few workers
+    checkpoint_seconds: float = 0.5  # the least time between a graph's cuts; 0 for none
+    storage: bool = False  # whether cuts can go to shared storage
+    durable: bool = False  # whether the driver keeps this core's state for a restart
+    large_frontier: int = 30_000  # values; graphs that hold so many may have to take turns
+    relay_rate: float = 100.0  # bytes a microsecond that the driver can pass between workers
 
 
 # Stimuli.
@@ -27,6 +30,8 @@ class WorkerJoined(Record):
     slots: int
     memory_limit: int
     sent: float  # the worker's clock when it asked to join
+    environment: dict[str, str] = {}  # its versions of "python" and of libraries
+    resources: dict[str, float] = {}
 
 
 class FromWorker(Record):
@@ -51,6 +56,18 @@ class ClientJoined(Record):
     client: int
     user: str
     weight: float = 1.0
+    slots: int = 0  # the most that this user may fill, or 0 for no cap
+    memory: int = 0  # likewise, the most bytes that their graphs may hold
+    analyst: bool = False  # as opposed to an administrator
+
+
+class UserChanged(Record):
+    """An administrator has set these anew. See ``ClientJoined``."""
+
+    user: str
+    weight: float
+    slots: int
+    memory: int
 
 
 class FromClient(Record):
@@ -84,6 +101,26 @@ class DrainOrdered(Record):
     grace: float
 
 
+class Restarted(Record):
+    """The first stimulus of a new process, which has replayed the log. The lease cannot change.
+
+    Every worker is to send an ``Inventory``, and every client to rejoin or leave.
+    """
+
+    settings: SchedulerSettings
+
+
+class ClientRejoined(Record):
+    """After a restart, and after all its messages that the log had lost have been given again.
+
+    Before this, it sends ``Locate`` for each graph that it waits for, and ``Forget`` for the calls
+    that it has seen end.
+    """
+
+    client: int
+    graphs: list[int]  # those that it still wants to hear about
+
+
 SchedulerStimulus = (
     WorkerJoined
     | FromWorker
@@ -96,6 +133,9 @@ SchedulerStimulus = (
     | SpoolFailed
     | CancelRequested
     | DrainOrdered
+    | UserChanged
+    | Restarted
+    | ClientRejoined
 )
 
 
@@ -140,10 +180,23 @@ class ForgetGraph(Record):
     graph: int
 
 
+class DeletePacks(Record):
+    """Nothing will read these packs again. The rest go with ``ForgetGraph``."""
+
+    graph: int
+    packs: list[int]
+
+
+class Sync(Record):
+    """This step cannot be undone. Carry out nothing more until it is durable. It comes first."""
+
+
 class WakeAt(Record):
     """Step again at this time at the latest. Replaces the previous timer."""
 
     time: float
 
 
-SchedulerInstruction = ToWorker | ToClient | Probe | Dismiss | Expel | ForgetGraph | WakeAt
+SchedulerInstruction = (
+    ToWorker | ToClient | Probe | Dismiss | Expel | ForgetGraph | DeletePacks | Sync | WakeAt
+)

@@ -13,19 +13,27 @@ class GraphView(msgspec.Struct, tag=True):
     ready: int = 0
     recomputed: int = 0
     held_bytes: int = 0
-    busy_seconds: float = 0.0
+    busy_seconds: float = 0.0  # slot time so far, with that of the tasks now running
     recomputed_seconds: float = 0.0
     age: float = 0.0
     priority: int = 0
     persisted: bool = False
     detached: bool = False
+    exposed_seconds: float = 0.0  # slot time since its last safe cut, which a loss could undo
+    cuts_too_costly: bool = False  # so that time will keep growing
+    announced: bool = False  # an output lost since then is made again only when a client asks
+    unmet_needs: list[dict[str, float]] = []  # resources that ready tasks wait for, and nobody has
+    # The scheduler's driver fills these in.
+    name: str = ""
+    fraction: float | None = None  # of its slot time, once that can be estimated
+    seconds_left: float | None = None
 
 
 class WorkerView(msgspec.Struct):
     worker: int
     address: str
     host: str
-    state: str  # active, late, paused, full, draining or silent
+    state: str  # active, late, isolated, paused, full, draining or silent
     slots: int
     assigned: int
     finished: int
@@ -39,6 +47,7 @@ class DeathView(msgspec.Struct):
     address: str
     reason: str
     time: float  # on the scheduler's clock, like ``ClusterView.now``
+    drained: bool = False
     lost_values: int = 0
     lost_runs: int = 0
 
@@ -48,6 +57,20 @@ class UserView(msgspec.Struct):
     weight: float
     graphs: int
     busy_seconds: float
+    running: int = 0  # slots
+    held_bytes: int = 0
+    slot_cap: int = 0  # 0 for none
+    memory_cap: int = 0
+
+
+class RunView(msgspec.Struct):
+    """A task that a worker was executing when it last answered a ping."""
+
+    graph: int
+    task: int
+    user: str
+    worker: int
+    seconds: float
 
 
 class ClusterView(msgspec.Struct):
@@ -57,6 +80,8 @@ class ClusterView(msgspec.Struct):
     users: list[UserView]
     deaths: list[DeathView]  # the most recent
     counters: dict[str, int]
+    dormant_graphs: int = 0  # not among ``graphs``: only their recipes are kept, for later ones
+    running: list[RunView] = []  # the oldest first
 
 
 class TaskView(msgspec.Struct, tag=True):

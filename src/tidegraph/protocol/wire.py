@@ -3,17 +3,18 @@
 They share each stream with the cores' messages, in order, and carry everything that is user
 data. Whatever can be large travels in pieces, so that nothing waits long behind it.
 
-A client submits a graph as ``Submit``, ``Preamble``, ``Structure`` chunks and ``RecipeChunk``s.
-It sends every piece of a blob before the first recipe that needs the blob.
+A client submits a graph as ``Submit``, ``Description``, ``Preamble``, ``Structure`` chunks and
+``RecipeChunk``s. It sends every piece of a blob before the first recipe that needs the blob.
 """
 
-from typing import Final
+from typing import Final, NamedTuple
 
 import msgspec
 
-from tidegraph.protocol.control import SchedulerMessage, WorkerMessage
+from tidegraph.protocol.control import SchedulerMessage, Slice, WorkerMessage
 from tidegraph.protocol.jobs import ClientMessage, JobMessage
 from tidegraph.protocol.names import Record
+from tidegraph.protocol.reports import Explanation, History, JobReport
 from tidegraph.protocol.views import ClusterView, GraphView, TaskView
 
 PIECE_BYTES: Final = 1 << 20
@@ -38,6 +39,7 @@ class WorkerHello(Record):
     pid: int
     versions: dict[str, str]  # of "python" and of libraries, by name
     label: str = ""  # by which whatever started it can tell it in a status report
+    resources: dict[str, float] = {}
 
 
 class ClientHello(Record):
@@ -47,12 +49,53 @@ class ClientHello(Record):
 Hello = WorkerHello | ClientHello
 
 
+class Mark(Record):
+    """A scheduler's word that so many of its steps are durable. Show it to the next one."""
+
+    epoch: int
+    steps: int
+    proof: bytes
+
+
 class Welcome(Record):
     epoch: int
     id: int  # the worker's incarnation, or the client's number
     lease: float
     log_dir: str  # on the scheduler's machine; empty if there is no event log
     user: str = ""
+    # A worker hides these from its tasks, in case it shares the scheduler's files.
+    cluster_file: str = ""
+    log_ship_dir: str = ""
+    checkpoint_dir: str = ""  # where its packs go; the path has no links in it
+    libraries: list[str] = []  # for a worker: what the others have ``Preloaded``
+    origin: int = 0
+    state_dir: str = ""  # if there is one, the session may outlive this scheduler
+    heard: int = 0  # for a client whose session has done so: as in ``Synced``
+
+
+class Synced(Record):
+    """A client need never repeat its first ``heard`` messages, counting only ``Replayed`` ones."""
+
+    mark: Mark | None
+    heard: int = 0
+
+
+class Rejoin(Record):
+    """After a restart, a client has repeated all that was lost. It still has these graphs."""
+
+    graphs: list[int]
+
+
+class Preloaded(Record):
+    """Several clients' tasks import these, so a worker's executors now start with them."""
+
+    libraries: list[str]
+
+
+class Unconfined(Record):
+    """What a worker's tasks can do that confinement should prevent. Each follows "tasks can"."""
+
+    gaps: list[str]
 
 
 class WorkerVersions(Record):
@@ -65,6 +108,12 @@ class Roster(Record):
     """Every analyst whom a worker may let in at its port, by ``Principal.id``. At first, none."""
 
     analysts: list[str]
+
+
+class ClientEnded(Record):
+    """Tells the workers that served a client that it has left, and that its graphs have ended."""
+
+    client: int
 
 
 class WorkerCounters(Record):
@@ -146,9 +195,58 @@ class Printed(Record):
 
     graph: int
     task: int
-    stream: str  # "stdout", "stderr" or "warning"
+    stream: str  # "stdout", "stderr" or "warning"; or "worker" for news that is only for its page
     text: str
     category: str = ""  # a warning's class
+
+
+# Watching a job.
+
+
+class Description(Record):
+    """What to call a graph and its parts."""
+
+    graph: int
+    name: str
+    operations: list[str]  # by group
+    counts: list[int]  # of their tasks
+    compile_seconds: float
+
+
+class SampledRun(NamedTuple):
+    task: int
+    age: float  # seconds from its start until the message was sent
+    seconds: float
+    weight: float  # the seconds of all the runs that it stands for
+
+
+class Activity(Record):
+    """A sample of what a worker has done for a graph since it last said. Amounts are by task."""
+
+    graph: int
+    runs: list[SampledRun]
+    moved: dict[int, float]  # bytes
+    spilled: dict[int, float]
+    fetch_waits: dict[int, float]  # seconds for which a slot idled
+    disk_waits: dict[int, float]
+
+
+class ActivityWanted(Record):
+    """The graph is complete, though it stays. Send what is left of its ``Activity``."""
+
+    graph: int
+
+
+class ProfileWanted(Record):
+    """Answer with ``Profiled``, after a few seconds."""
+
+    graph: int
+
+
+class Profiled(Record):
+    graph: int
+    stacks: dict[str, int]  # as in ``Profile``
+    error: str
 
 
 # Relaying values for a worker or client that cannot reach their holder.
@@ -168,6 +266,7 @@ class RelayPull(Record):
     offset: int = 0
     reader: str = ""
     hedge: bool = False  # the requester is also trying directly, so this can be made to wait
+    slice: Slice | None = None  # then the one value is this bundle, which no analyst may have
 
 
 class RelayPiece(Record):
@@ -200,6 +299,12 @@ class AskProgress(Query):
     graph: int
 
 
+class AskSaved(Query):
+    """Answered once all that came before is durable, or refused if this graph cannot be."""
+
+    graph: int
+
+
 class AskStatus(Query):
     """Answered with a ``StatusReport``, which lists only their own graphs to an analyst."""
 
@@ -215,6 +320,25 @@ class AskKeyBlobs(Query):
     """Answered with ``KeyBlobs``."""
 
     graph: int
+
+
+class AskReport(Query):
+    """Answered with a ``JobReport``, also once the job has ended."""
+
+    job: str
+
+
+class AskHistory(Query):
+    """Answered with a ``History``: an analyst's own, or everyone's."""
+
+    most_jobs: int
+
+
+class AskStory(Query):
+    """Answered with an ``Explanation``, however long it takes to replay the logs."""
+
+    key: str
+    job: str  # or nothing, for the asker's latest that has the key
 
 
 class AskCancel(Query):
@@ -253,10 +377,15 @@ class DriverView(msgspec.Struct):
     worker_pids: dict[int, int]
     worker_counters: dict[str, int] = {}  # summed over workers; bytes include those that have gone
     dashboard: str = ""  # its URL, if there is one
+    checkpoint_error: str = ""  # why shared storage cannot take checkpoints
     dashboard_certificate: str = ""  # as PEM, if it is encrypted
     worker_labels: dict[int, str] = {}
     stranded: int = 0  # spooled bytes that are in memory because the disk would not take them
-    switchboard_pid: int = 0  # if one is running
+    multiplexer_pid: int = 0  # if one is running
+    unconfined: dict[str, list[int]] = {}  # workers, by what their tasks can do: see ``Unconfined``
+    origin: int = 0  # the epoch in which its state began
+    state_dir: str = ""
+    state_error: str = ""  # why the state is not being kept as it should be
 
 
 class StatusReport(msgspec.Struct, tag=True):
@@ -266,7 +395,9 @@ class StatusReport(msgspec.Struct, tag=True):
 
 class Answer(Record):
     request: int
-    result: StatusReport | GraphView | TaskView | KeyBlobs | None = None
+    result: (
+        StatusReport | GraphView | TaskView | KeyBlobs | JobReport | History | Explanation | None
+    ) = None
     error: str = ""  # one line, if the query was refused
 
 
@@ -275,8 +406,12 @@ class Answer(Record):
 WorkerToScheduler = (
     WorkerMessage
     | WorkerCounters
+    | Unconfined
+    | Preloaded
     | Uploaded
     | Printed
+    | Activity
+    | Profiled
     | PullBlob
     | RelayPull
     | RelayPiece
@@ -285,7 +420,11 @@ WorkerToScheduler = (
 
 SchedulerToWorker = (
     SchedulerMessage
+    | Synced
     | Roster
+    | ClientEnded
+    | ActivityWanted
+    | ProfileWanted
     | Preamble
     | Recipes
     | BlobPiece
@@ -294,23 +433,29 @@ SchedulerToWorker = (
     | RelayRefused
 )
 
+Replayed = ClientMessage | Description | Preamble | RecipeChunk | BlobPiece
+"""What a client sends that takes effect exactly once, even across a restart."""
+
 ClientToScheduler = (
-    ClientMessage
-    | Preamble
-    | RecipeChunk
-    | BlobPiece
+    Replayed
+    | Rejoin
     | PullBlob
     | RelayPull
     | AskProgress
+    | AskSaved
     | AskStatus
     | AskWhy
     | AskKeyBlobs
+    | AskReport
+    | AskHistory
+    | AskStory
     | AskCancel
     | AskDrain
 )
 
 SchedulerToClient = (
     JobMessage
+    | Synced
     | WorkerVersions
     | Uploaded
     | Printed

@@ -4,7 +4,7 @@ A core lasts for one incarnation. The driver calls ``WorkerCore(settings).step(n
 and carries out the instructions in order. Values are named by their assignments.
 """
 
-from tidegraph.protocol.control import Peer, SchedulerMessage, WorkerMessage
+from tidegraph.protocol.control import Peer, SchedulerMessage, Slice, WorkerMessage
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.scheduler_io import WakeAt
 
@@ -14,6 +14,7 @@ class WorkerSettings(Record):
     slots: int
     memory_limit: int
     lease: float = 15.0
+    durable: bool = False  # whether it may have to rejoin a restarted scheduler
 
 
 # Stimuli.
@@ -40,6 +41,7 @@ class Executed(Record):
     micros: list[int]
     skipped: list[int]
     raised: int = 0
+    passed_on: list[int] = []  # done, but given straight to their readers and so not in the store
 
 
 class ExecutorDied(Record):
@@ -55,11 +57,27 @@ class ExecutorDied(Record):
     status: int
 
 
+class Overran(Record):
+    """The run in progress has used up its timeout.
+
+    Only the driver can tell, because time does not count while the executor is starting, is
+    waiting for the scheduler, or is frozen with its machine.
+    """
+
+    slot: int
+    generation: int
+    assignment: int
+
+
 class Fetched(Record):
-    """These values arrived intact and await ``Keep``. The peer does not have the others."""
+    """These values arrived intact and await ``Keep``. The peer does not have the others.
+
+    A bundle's ``size`` is given even if it was too large to be sent.
+    """
 
     fetch: int
     values: list[int]
+    size: int = 0
 
 
 class FetchFailed(Record):
@@ -67,8 +85,19 @@ class FetchFailed(Record):
     timed_out: bool
 
 
+class Knocked(Record):
+    peer: int
+    answered: bool
+
+
 class Spilled(Record):
     spill: int
+    ok: bool
+
+
+class Stored(Record):
+    graph: int
+    pack: int
     ok: bool
 
 
@@ -97,17 +126,25 @@ class DrainRequested(Record):
     grace: float
 
 
+class Rejoined(Record):
+    """The stream is a new one, to a restarted scheduler. The old one's messages are gone."""
+
+
 WorkerStimulus = (
     FromScheduler
     | Executed
     | ExecutorDied
+    | Overran
     | Fetched
     | FetchFailed
+    | Knocked
     | Spilled
+    | Stored
     | Loaded
     | SpillDamaged
     | MemorySampled
     | DrainRequested
+    | Rejoined
 )
 
 
@@ -117,7 +154,8 @@ WorkerStimulus = (
 class Execute(Record):
     """Run these in order. Each input is in memory, is made earlier in the batch, or is 0.
 
-    An input of 0 stands for ``None``.
+    An input of 0 stands for ``None``. One that is in ``gathers`` stands for a barrier, and lists
+    the bundles that hold the run's part.
     """
 
     slot: int
@@ -126,6 +164,10 @@ class Execute(Record):
     tasks: list[int]
     assignments: list[int]
     inputs: list[list[int]]
+    timeouts: list[float] = []  # as in ``Assign``
+    gathers: dict[int, list[int]] = {}
+    inner: dict[int, int] = {}  # values that need not be stored, with their readers' positions
+    bulky: bool = False  # its graph has large values, so it may go on for longer
 
 
 class KillExecutor(Record):
@@ -137,10 +179,14 @@ class ExtendLease(Record):
     """Executors may start tasks until this time."""
 
     until: float
+    settled: float = 0.0  # uploads from before this time need not be sent again after a restart
 
 
 class Fetch(Record):
-    """Ends in ``Fetched`` or ``FetchFailed``; it fails after ``patience`` s without progress."""
+    """Ends in ``Fetched`` or ``FetchFailed``; it fails after ``patience`` s without progress.
+
+    A peer with a negative number is a pack on shared storage, and its address is its graph's id.
+    """
 
     fetch: int
     peer: Peer
@@ -148,6 +194,14 @@ class Fetch(Record):
     relay: bool  # through the scheduler, because the peer cannot be reached directly
     patience: float
     size: int  # of the values together
+    slice: Slice | None = None  # then the one value is this bundle, and the peer may be ourselves
+
+
+class Knock(Record):
+    """Ask a peer directly for nothing. Ends in ``Knocked``, within about ``patience`` seconds."""
+
+    peer: Peer
+    patience: float
 
 
 class Keep(Record):
@@ -170,6 +224,17 @@ class Spill(Record):
     values: list[int]
 
 
+class Store(Record):
+    """Write these values, from memory or disk, to a pack on shared storage. Ends in ``Stored``.
+
+    That is not ``ok`` if one of them has gone, or if storage fails or takes too long.
+    """
+
+    graph: int
+    pack: int
+    values: list[int]
+
+
 class Evict(Record):
     """Free the memory of these values, which are on disk. Peers can still fetch them."""
 
@@ -189,7 +254,10 @@ class Upload(Record):
 
 
 class Report(Record):
+    """Add these to the stream. If they are ``held``, they go with the next that are not."""
+
     messages: list[WorkerMessage]
+    held: bool = False
 
 
 class Exit(Record):
@@ -201,9 +269,11 @@ WorkerInstruction = (
     | KillExecutor
     | ExtendLease
     | Fetch
+    | Knock
     | Keep
     | Delete
     | Spill
+    | Store
     | Evict
     | Load
     | Upload

@@ -6,7 +6,7 @@ descendant is killed, which works on a frozen one too, and the cluster's folder 
 """
 
 import contextlib
-import ctypes
+import dataclasses
 import logging
 import os
 import shutil
@@ -14,26 +14,35 @@ import signal
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from multiprocessing.connection import Connection
 from pathlib import Path
-from typing import Final
+from typing import Any, Final
 
 import psutil
 
 from tidegraph.eventlog import LogSettings
 from tidegraph.protocol.scheduler_io import SchedulerSettings
+from tidegraph.runtime.executor import libraries
 from tidegraph.runtime.scheduler import SchedulerConfig, run_scheduler
 from tidegraph.runtime.worker import launcher
+from tidegraph.runtime.worker.child import adopt_orphans
 from tidegraph.runtime.worker.config import WorkerConfig
+from tidegraph.runtime.worker.executors import PRELOAD_FROM
 
 _STOP_SIGNALS: Final = {signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
-_SET_CHILD_SUBREAPER: Final = 36
 _POLL_SECONDS: Final = 0.03
 _KILL_SECONDS: Final = 30.0
 
 
+Dashboard = Callable[[Any, str], Any]
+"""Given a scheduler's driver and an address, a context in which its pages are served there."""
+
+
 class Supervisor:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, dashboard: Dashboard) -> None:
+        self._dashboard = dashboard
+        self.own_folders = [folder]  # to be removed at the end
         self._folder = folder
         self._cluster_file = folder / "cluster.json"
         self._scheduler = 0
@@ -48,15 +57,23 @@ class Supervisor:
         lease: float,
         log_dir: Path | None,
         share_memory: bool,
+        checkpoint_dir: Path | None,
+        keep_state: bool,
     ) -> tuple[Path, Path]:
         """Returns the cluster file and the log folder."""
         log = LogSettings(log_dir or self._folder / "logs")
         assert log.folder is not None
+        if checkpoint_dir is not None:  # the scheduler will be killed, and cannot clean up
+            checkpoint_dir.mkdir(parents=True, exist_ok=True)
+            checkpoint_dir = Path(tempfile.mkdtemp(prefix="local-", dir=checkpoint_dir))
+            self.own_folders.append(checkpoint_dir)
         self._scheduler_config = SchedulerConfig(
             self._cluster_file,
             settings=SchedulerSettings(lease=lease),
             log=log,
             spool_dir=self._folder,
+            checkpoint_dir=checkpoint_dir,
+            state_dir=self._folder / "state" if keep_state else None,
         )
         config = WorkerConfig(
             self._cluster_file,
@@ -69,14 +86,16 @@ class Supervisor:
         self._worker_config = launcher.share_of_machine(config, workers)
         return self._cluster_file, log.folder
 
-    def start_scheduler(self) -> int:
-        """Returns its pid once it has written the cluster file."""
+    def start_scheduler(self, http: str | None) -> int:
+        """Returns its pid once it has written the cluster file. ``http`` is for its dashboard."""
         if self._scheduler:
             os.kill(self._scheduler, signal.SIGKILL)
             os.waitpid(self._scheduler, 0)
         before = self._file_content()
         config = self._scheduler_config
-        pid = self._scheduler = launcher.fork_child("scheduler", lambda: _be_scheduler(config))
+        services = [lambda driver: self._dashboard(driver, http)] if http else []
+        pid = launcher.fork_child("scheduler", lambda: _be_scheduler(config, services))
+        self._scheduler = pid
         while self._file_content() == before and not _told_to_stop():
             time.sleep(0.002)
             self.reap()
@@ -84,8 +103,14 @@ class Supervisor:
                 raise OSError("its scheduler could not start, and says why on standard error")
         return pid
 
-    def add_workers(self, count: int) -> list[int]:
-        pids = launcher.fork_workers(self._worker_config, count)
+    def add_workers(self, count: int, resources: dict[str, float], modules: set[str]) -> list[int]:
+        """The libraries among ``modules`` are imported once for all of them."""
+        config = dataclasses.replace(self._worker_config, resources=resources)
+        shared = libraries.expected(modules)
+        if shared and count > 1 and config.memory_limit >= PRELOAD_FROM:
+            pids = launcher.start_sharing(config, count, shared)
+        else:
+            pids = launcher.fork_workers(config, count)
         self._workers.update(dict.fromkeys(pids))
         return pids
 
@@ -109,21 +134,22 @@ class Supervisor:
         return self._cluster_file.read_bytes() if self._cluster_file.exists() else b""
 
 
-def main() -> None:
+def main(dashboard: Dashboard) -> None:
     pipe, owner = Connection(int(sys.argv[1])), int(sys.argv[2])
     signal.pthread_sigmask(signal.SIG_BLOCK, _STOP_SIGNALS)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     # Orphans become ours: the executors of a killed worker, and whatever their tasks started.
-    ctypes.CDLL(None).prctl(_SET_CHILD_SUBREAPER, 1)
+    adopt_orphans()
     os.register_at_fork(after_in_child=pipe.close)
     logging.basicConfig(level=logging.ERROR, format="tidegraph[%(process)d]: %(message)s")
-    folder = Path(tempfile.mkdtemp(prefix="tidegraph-"))
+    supervisor = Supervisor(Path(tempfile.mkdtemp(prefix="tidegraph-")), dashboard)
     try:
         with contextlib.suppress(EOFError, ConnectionError):
-            _serve(Supervisor(folder), pipe, owner)
+            _serve(supervisor, pipe, owner)
     finally:
         _kill_descendants()
-        shutil.rmtree(folder, ignore_errors=True)
+        for folder in supervisor.own_folders:
+            shutil.rmtree(folder, ignore_errors=True)
 
 
 def _serve(supervisor: Supervisor, pipe: Connection, owner: int) -> None:
@@ -144,13 +170,13 @@ def _told_to_stop() -> bool:
     return not _STOP_SIGNALS.isdisjoint(signal.sigpending())
 
 
-def _be_scheduler(config: SchedulerConfig) -> int:
+def _be_scheduler(config: SchedulerConfig, services: list[Any]) -> int:
     # Linux shares processors among sessions first. In its workers' session, the scheduler
     # would be one of hundreds, and lose its processor to each that it wrote to.
     os.setsid()
     signal.pthread_sigmask(signal.SIG_UNBLOCK, _STOP_SIGNALS)
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # it imports numpy, but multiplies no matrices
-    run_scheduler(config)
+    run_scheduler(config, services)
     return 0
 
 

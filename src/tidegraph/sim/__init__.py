@@ -2,14 +2,15 @@
 
 ``simulate`` runs seeds and ``describe`` reports on them. Underneath:
 
-* ``world`` holds a cluster that a script or a seed can drive, on a ``timeline``.
-* ``scheduler``, ``worker`` (with ``executor`` and ``store``), ``client`` and ``network`` model
-  what surrounds the cores, and object to any instruction that breaks its contract.
-* ``workload``, ``shapes`` and ``faults`` make up a ``run`` from a seed; ``plans`` are its graphs.
-* ``oracle`` checks promises 1 and 2; ``driver``, ``ledger`` and ``forgery`` promise 3; and
-  ``liveness`` promise 4. ``moves`` and the two audits check the cores from the inside.
+* ``model`` has the parts: virtual time, graphs, disks, the network, and each process's state.
+* ``checks`` judges the cores: answers (``oracle``), errors (``failures``), instructions
+  (``witness``, ``conduct``), what is left undone (``deadlines``) and internal state (the audits).
+* ``cluster`` joins the two into a ``World`` that a script or a seed can drive.
+* ``generate`` draws workloads and faults for a ``run``; ``scenario`` plays scripted races.
 * ``soak`` runs many seeds; ``report`` says what they reached, and ``trace`` how one failed.
-* ``scenario`` plays the scripted races in the repository's ``scenarios/`` folder.
+* ``explore`` is a model checker, which tries every order of events in a tiny cluster.
+
+Each of these imports only from those above it in the list.
 """
 
 from tidegraph.sim.report import describe

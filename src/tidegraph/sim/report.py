@@ -7,9 +7,9 @@ from pathlib import Path
 from typing import Final
 
 from tidegraph import core
-from tidegraph.sim import moves
-from tidegraph.sim.forgery import STALE_TYPES
-from tidegraph.sim.run import Failure, Results, run_seed
+from tidegraph.sim.cluster.forgery import STALE_TYPES
+from tidegraph.sim.model import moves
+from tidegraph.sim.run import IDLE_SLOT_RUNS, Failure, Results, run_seed
 from tidegraph.sim.trace import Trace
 
 TRACE_LINES: Final = 80
@@ -28,7 +28,7 @@ def all_paths() -> list[str]:
     """
     paths: set[str] = set()
     for kind in ("scheduler", "worker"):
-        for module in (Path(core.__file__).parent / kind).glob("*.py"):
+        for module in (Path(core.__file__).parent / kind).rglob("*.py"):
             for index in _COUNTER.findall(module.read_text()):
                 paths.update(f"{kind}: {name}" for name in re.findall(r'(?<!f)"(\w[^"]*)"', index))
     return sorted(paths)
@@ -60,6 +60,8 @@ def describe(results: Results, trace_lines: int | None = TRACE_LINES) -> str:
         f"Every transition was checked against its table. {tally['runs audited at every step']:,} "
         "runs were audited after every step, and the larger ones on a stride: "
         f"{tally['audits']:,} audits in {tally['steps']:,} steps.",
+        f"In {tally[IDLE_SLOT_RUNS]:,} runs ({tally[IDLE_SLOT_RUNS] / tally['runs']:.0%}), a slot "
+        "idled beside an unfinished graph for so long that a waiting task would have failed it.",
     ]
     return "\n".join(lines)
 

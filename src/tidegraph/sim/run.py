@@ -4,13 +4,17 @@ import traceback
 from collections import Counter
 from dataclasses import dataclass, field, fields
 from random import Random
+from typing import Final
 
-from tidegraph.sim import moves
-from tidegraph.sim.faults import Nemesis
-from tidegraph.sim.liveness import settle
-from tidegraph.sim.timeline import Violation
-from tidegraph.sim.workload import Workload
-from tidegraph.sim.world import Observer, World
+from tidegraph.sim.cluster.liveness import await_calm, await_jobs, settle
+from tidegraph.sim.cluster.world import World
+from tidegraph.sim.generate.faults import Nemesis
+from tidegraph.sim.generate.workload import Workload
+from tidegraph.sim.model import moves
+from tidegraph.sim.model.environment import Observer
+from tidegraph.sim.model.timeline import Violation
+
+IDLE_SLOT_RUNS: Final = "runs that judged an idle slot"
 
 
 @dataclass
@@ -42,10 +46,13 @@ class Results:
 
 
 def run_seed(seed: int, observer: Observer | None = None) -> Results:
-    """The same seed always gives the same run, whether or not it is observed."""
+    """The same seed always gives the same run, whether or not it is observed.
+
+    A negative seed has the workload of its opposite, and a scheduler that crashes and resumes.
+    """
     moves.take_counts()
     rng = Random(seed)
-    workload = Workload(rng)
+    workload = Workload(rng, durable=seed < 0)
     world = World(workload.conditions, rng.getrandbits(64), observer)
     world.narrate(f"{workload.conditions}; {workload.plans}; with {workload.features}")
     failures = []
@@ -53,6 +60,10 @@ def run_seed(seed: int, observer: Observer | None = None) -> Results:
         nemesis = Nemesis(world, workload, rng)
         nemesis.run(workload.start(world))
         world.narrate("the quiet phase begins")
+        await_jobs(world, nemesis.last_fault)
+        await_calm(world, nemesis.last_fault)
+        world.narrate("a slow graph tries what the faults have left")
+        workload.submit_slow_graph(world)
         settle(world, nemesis.last_fault)
     except Violation as violation:
         failures.append(Failure(seed, world.now, str(violation), ""))
@@ -71,6 +82,8 @@ def _results(world: World, failures: list[Failure]) -> Results:
     tally.update(f"graph {job.outcome}" for job in world.jobs.values() if job.outcome)
     tally.update(runs=1, steps=world.steps, audits=world.audits)
     tally["runs audited at every step"] += world.conditions.audit_stride == 1
+    tally[IDLE_SLOT_RUNS] += world.idle_slot_judged
+    tally["runs that judged fair shares"] += bool((s := world.scheduler.shares) and s.judged)
     tally["tasks started"] += world.starts
     tally["virtual seconds"] += int(world.now)
     return Results(moves.take_counts(), paths, world.natural, world.injected, tally, failures)

@@ -10,6 +10,7 @@ from typing import Final
 
 from tidegraph.sim.run import Results, run_seed
 
+_SEEDS_PER_RESTART: Final = 4  # one in so many is run again with a scheduler that crashes
 _SEEDS_PER_BATCH: Final = 8
 _BATCHES_PER_JOB: Final = 8  # in flight, so that one large run does not leave the others idle
 
@@ -35,13 +36,20 @@ def simulate(
     return total
 
 
+def _run(seed: int) -> Results:
+    results = run_seed(seed)
+    if seed > 0 and not seed % _SEEDS_PER_RESTART:
+        results.add(run_seed(-seed))
+    return results
+
+
 def _run_batch(first: int) -> list[Results]:
-    return [run_seed(seed) for seed in range(first, first + _SEEDS_PER_BATCH)]
+    return [_run(seed) for seed in range(first, first + _SEEDS_PER_BATCH)]
 
 
 def _runs(seed: int, jobs: int) -> Generator[Results, None, None]:
     if jobs == 1:
-        yield from map(run_seed, count(seed))
+        yield from map(_run, count(seed))
     pool = ProcessPoolExecutor(jobs, multiprocessing.get_context("spawn"))
     pending: deque[Future[list[Results]]] = deque()
     try:

@@ -8,9 +8,9 @@ import msgspec
 from tidegraph.protocol import control, worker_io
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.names import split_graph_id
-from tidegraph.sim.driver import Driver
-from tidegraph.sim.scheduler import Scheduler
-from tidegraph.sim.worker import Worker
+from tidegraph.sim.cluster.scheduler import Scheduler
+from tidegraph.sim.cluster.worker import Worker
+from tidegraph.sim.model.driver import Driver
 
 _ROUTINE = (control.Ping, control.Pong, io.WakeAt, worker_io.ExtendLease)
 _LONGEST_LIST = 24

@@ -30,6 +30,7 @@ def guard(kind: type, reduced: tuple[Any, ...], *, redefine: bool) -> tuple[Any,
         return reduced
     _defined.add(kind)
     make, arguments, state, _, _, set_state = reduced
+    state[0].pop("__slotnames__", None)  # a cache, there once an instance has been pickled
     return make, arguments, (set_state, state, redefine), None, None, _define
 
 

@@ -7,29 +7,38 @@ The first byte tells the layout:
 ``B``
     A large ``bytes`` object, which follows.
 ``A``
-    A numpy array: a header's length (uint32), the header, then the aligned elements.
+    A numpy array: a header's length (uint32), the header and origin, then the aligned elements.
 ``N``
     A numpy number: its type's character code, then its bytes.
 ``P``
     A pickle with out-of-band buffers: how many sections there are (uint32) and their lengths
     (uint64), the pickle, then each aligned buffer.
+``S``
+    The same, but the pickle's persistent ids are the objects that they stand for: see ``sets``.
+``X``
+    The value of an exchange's split: see ``pieces``.
 """
 
+import functools
 import io
 import marshal
 import pickle
 import struct
+import sys
+import types
 from collections.abc import Callable
 from typing import Any, Final
 
 import cloudpickle
 
-from tidegraph.values import arrays, classes, frames
+from tidegraph.values import arrays, classes, frames, origins, sentinels, sets, sharing
+from tidegraph.values.computed import AMBIGUOUS, Computed
 from tidegraph.values.foreign import reduce_foreign
+from tidegraph.values.headers import PIECES
 from tidegraph.values.segments import LARGE
 
 ALIGNMENT: Final = 64
-PICKLE, BYTES, ARRAY, NUMBER, BUFFERED = b"\x80BANP"
+PICKLE, BYTES, ARRAY, NUMBER, BUFFERED, WITH_SETS = b"\x80BANPS"
 SCALARS: Final = frozenset({int, float, bool, complex, type(None)})
 ATOMS: Final = SCALARS | {str, bytes}
 
@@ -59,27 +68,102 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Sends every array of plain elements out of band, whatever its strides or type."""
 
     redefines_classes = False  # a recipe's copy of a class is current; a value's may be old
+    names_sentinels = False  # a new name in a value would differ each time that it is made
+
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self.arrays: list[Any] = []  # those that it has met
+        self.from_pandas: list[Any] = []
+        self.from_arrow: list[Any] = []  # buffers
+        self.origin_of: origins.OriginOf | None = None
+        self._traced = 0
+        self._cells: dict[int, tuple[Any, Any]] = {}  # by id, each with its stand-in
+        self._pandas_owners: dict[int, Any] = {}  # by id
+        self._pandas_searched = 0
+        self.shared: sharing.Shared = {}  # as an earlier pass found
+        self.skips_pandas = False  # in a pass that only looks for other arrays
 
     def reducer_override(self, obj: Any) -> Any:
-        if arrays.is_plain(obj):
-            header, elements = arrays.flatten(obj)
-            return arrays.rebuild, (header, pickle.PickleBuffer(elements))
-        if (reduced := frames.reduce_frame(obj)) is not NotImplemented:
-            return reduced
-        if arrays.is_read_only(obj):
-            return obj.copy().__reduce_ex__(5)
+        numpy = sys.modules.get("numpy")
+        if numpy is not None and isinstance(obj, numpy.ndarray):
+            return (
+                self._reduce_array(obj) if type(obj) is numpy.ndarray else arrays.reduce_array(obj)
+            )
+        if "pyarrow" in sys.modules and sharing.is_arrow_buffer(obj):
+            if self.shared and sharing.identity(view := sharing.bytes_of(obj)) in self.shared:
+                return sys.modules["pyarrow"].py_buffer, (view,)
+            self.from_arrow.append(obj)
+            return NotImplemented
+        if type(obj) is object:
+            return sentinels.reduce_sentinel(obj, invent=self.names_sentinels)
+        if type(obj) is Computed:
+            raise TypeError(AMBIGUOUS)
+        if isinstance(obj, set | frozenset):
+            return sets.reduce_subclass(obj)
+        if "pandas" in sys.modules and sharing.is_pandas(obj):
+            if self.skips_pandas:
+                return tuple, ()
+            if self.shared and type(obj) is sys.modules["pandas"].DataFrame:
+                return NotImplemented  # the short cut would hide its arrays from us
+            self.from_pandas.append(obj)
+            return frames.reduce_pandas(obj)
         if (reduced := reduce_foreign(obj)) is not NotImplemented:
             return reduced
         reduced = super().reducer_override(obj)
         if isinstance(obj, type) and reduced is not NotImplemented:
             return classes.guard(obj, reduced, redefine=self.redefines_classes)
+        if reduced is not NotImplemented and type(obj) is types.FunctionType and obj.__closure__:
+            return self._sharing_cells(obj, *reduced)
         return reduced
 
+    def _sharing_cells(self, function: Any, make: Any, arguments: Any, *rest: Any) -> Any:
+        """Cloudpickle gives each function new cells, which would part a ``nonlocal`` variable."""
+        pairs = zip(function.__closure__, arguments[-1], strict=True)
+        cells = tuple(self._cells.setdefault(id(old), (old, new))[1] for old, new in pairs)
+        return make, (*arguments[:-1], cells), *rest
 
-def encode(value: object, pickler: Callable[..., Any] = ValuePickler) -> bytes | Parts:
+    def _reduce_array(self, array: Any) -> Any:
+        if self.shared and (memory := self.shared.get(sharing.identity(array))):
+            reduced = memory.reduce_view(array)
+        else:
+            self.arrays.append(array)
+            reduced = arrays.reduce_array(array)
+        if self.origin_of and origins.is_traced(array) and not self._is_pandas_own(array):
+            self._traced += 1
+            if (origin := self.origin_of(array, self._traced)) is not None:
+                return origins.admit, (origin, reduced[0], *reduced[1])
+        return reduced
+
+    def _is_pandas_own(self, array: Any) -> bool:
+        """Pandas shares memory only until a write, so its arrays must never be joined."""
+        for theirs in sharing.arrays_in(self.from_pandas[self._pandas_searched :]):
+            owner = sharing.owner(theirs)
+            self._pandas_owners[id(owner)] = owner
+        self._pandas_searched = len(self.from_pandas)
+        return id(sharing.owner(array)) in self._pandas_owners
+
+
+@functools.cache
+def _with_stand_ins(pickler: Any) -> Any:
+    """A slower kind of this pickler, which is asked about every object."""
+    return type(pickler.__name__, (sets.StandingIn, pickler), {})
+
+
+class _Unpickler(pickle.Unpickler):
+    def persistent_load(self, pid: Any) -> Any:
+        return pid
+
+
+def encode(
+    value: object,
+    origin_of: origins.OriginOf | None = None,
+    pickler: Callable[..., Any] = ValuePickler,
+    extra: tuple[Any, ...] = (),
+) -> bytes | Parts:
     """Serialise a value, never to an empty blob. Raises whatever pickling it raises.
 
     From ``LARGE`` bytes it gives ``Parts``, which can be written straight into a segment.
+    ``extra`` arguments go to the pickler, ahead of its usual ones.
     """
     kind = type(value)
     if kind in SCALARS:
@@ -94,19 +178,42 @@ def encode(value: object, pickler: Callable[..., Any] = ValuePickler) -> bytes |
         return b"N" + number
     if arrays.is_plain(value):
         header, elements = arrays.flatten(value)
-        described = marshal.dumps(header, 2)
+        origin = origin_of(value, 0) if origin_of and origins.is_traced(value) else None
+        described = marshal.dumps((header, origin), 2)
         return _join([_PREFIX.pack(ARRAY, len(described)) + described], [elements])
+    if kind.__module__ == "tidegraph.values.pieces" and kind.__name__ == "Pieces":
+        return _join(sys.modules[kind.__module__].flatten(value), [])
 
     file = io.BytesIO()
     found: list[pickle.PickleBuffer] = []
-    pickler(file, 5, found.append).dump(value)
-    pickled = file.getvalue()
-    if not found:
+    first = pickler(*extra, file, 5, found.append)
+    first.origin_of = None if sharing.is_pandas(value) else origin_of
+    first.dump(value)
+    pickled, layout = file.getvalue(), BUFFERED
+    shared = sharing.find_shared(first, functools.partial(_outside_pandas, value, pickler, extra))
+    if sets.were_met(first, pickled):
+        pickler, layout = _with_stand_ins(pickler), WITH_SETS
+    if shared or layout == WITH_SETS:
+        file, found = io.BytesIO(), []
+        second = pickler(*extra, file, 5, found.append)
+        second.shared, second.origin_of = shared, first.origin_of
+        second.dump(value)
+        pickled = file.getvalue()
+    elif not found:
         return _join([pickled], [])
     buffers = [buffer.raw() for buffer in found]
     count = len(buffers) + 1
-    table = struct.pack(f"<BI{count}Q", BUFFERED, count, len(pickled), *map(len, buffers))
+    table = struct.pack(f"<BI{count}Q", layout, count, len(pickled), *map(len, buffers))
     return _join([table, pickled], buffers)
+
+
+def _outside_pandas(value: object, pickler: Callable[..., Any], extra: Any) -> list[Any]:
+    if sharing.is_pandas(value):
+        return []
+    scout = pickler(*extra, io.BytesIO(), 5, [].append)
+    scout.skips_pandas = True
+    scout.dump(value)
+    return sharing.with_arrow(scout)
 
 
 def is_short_and_flat(value: Any) -> bool:
@@ -131,14 +238,6 @@ def _join(parts: list[Piece], buffers: list[memoryview]) -> bytes | Parts:
     return b"".join(parts) if size < LARGE else Parts(parts, size)
 
 
-def pickle_within(blob: bytes) -> bytes:
-    """The pickle of a blob that has one, without any buffers that follow it."""
-    if blob[0] != BUFFERED:
-        return blob
-    start = _PREFIX.size + 8 * _PREFIX.unpack_from(blob)[1]
-    return blob[start : start + struct.unpack_from("<Q", blob, _PREFIX.size)[0]]
-
-
 def decode(blob: bytes | bytearray | memoryview) -> Any:
     """Rebuild a value, which the caller may mutate. ``blob`` must be exactly the encoded bytes.
 
@@ -153,12 +252,20 @@ def decode(blob: bytes | bytearray | memoryview) -> Any:
     if layout == NUMBER:
         return arrays.rebuild_number(bytes(blob[1:]))
     view = memoryview(blob)
+    if layout == PIECES:
+        from tidegraph.values import pieces  # which imports numpy
+
+        return pieces.rebuild(view)
     _, count = _PREFIX.unpack_from(view)
     start = _PREFIX.size
     if layout == ARRAY:
         end = start + count
-        return arrays.rebuild(marshal.loads(view[start:end]), view[end + -end % ALIGNMENT :])
-    if layout != BUFFERED:
+        header, origin = marshal.loads(view[start:end])
+        elements = view[end + -end % ALIGNMENT :]
+        if origin is None:
+            return arrays.rebuild(header, elements)
+        return origins.admit(origin, arrays.rebuild, header, elements)
+    if layout not in (BUFFERED, WITH_SETS):
         raise ValueError(f"not an encoded value: it starts with byte {layout}")
 
     pickled_size, *sizes = struct.unpack_from(f"<{count}Q", view, start)
@@ -170,4 +277,12 @@ def decode(blob: bytes | bytearray | memoryview) -> Any:
         start = end + -end % ALIGNMENT
         end = start + size
         buffers.append(bytearray(view[start:end]) if view.readonly else view[start:end])
+    if layout == WITH_SETS:
+        return _Unpickler(io.BytesIO(pickled), buffers=buffers).load()
     return pickle.loads(pickled, buffers=buffers)
+
+
+def recode(value: object, origin_of: origins.OriginOf) -> Any:
+    """A copy, such as a reader would get."""
+    encoded = encode(value, origin_of)
+    return decode(bytearray().join(encoded.parts) if isinstance(encoded, Parts) else encoded)

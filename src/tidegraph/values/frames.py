@@ -1,8 +1,12 @@
-"""Pickle a pandas ``DataFrame`` as its blocks and axes.
+"""Pickle pandas' objects as independent copies, without their caches.
 
-Pandas' own pickle passes a dozen objects through their checking constructors, which costs more
-than copying a few hundred kilobytes, and a shuffle makes thousands of smaller frames than that.
-This relies on pandas' internals, so it is used only with the major version that it was tested on.
+Pandas lets columns share an array until one of them is written, and keeps track of that in a way
+that no pickle records. So each block is pickled as an array of its own.
+
+A plain ``DataFrame`` is pickled as its blocks and axes. Pandas' own pickle passes a dozen objects
+through their checking constructors, which costs more than copying a few hundred kilobytes, and a
+shuffle makes thousands of smaller frames than that. This relies on more of pandas' internals, so
+it is used only with the major version that it was tested on.
 """
 
 import functools
@@ -20,13 +24,52 @@ _FEW_LABELS: Final = 256
 _RANGE, _NUMBERS, _LABELS = range(3)
 
 
-def reduce_frame(frame: Any) -> Any:
-    """A reduction, or ``NotImplemented`` for a subclass or a frame with anything attached."""
-    pandas = sys.modules.get("pandas")
+def reduce_pandas(obj: Any) -> Any:
+    """A reduction, or ``NotImplemented`` if the object's own will do."""
+    pandas = sys.modules["pandas"]
+    kind = type(obj)
+    if kind is pandas.DataFrame:
+        return _reduce_frame(obj)
+    if kind.__name__ in ("BlockManager", "SingleBlockManager"):
+        twin = obj.copy(deep=False)
+        twin.axes = obj.axes
+        for block in twin.blocks:
+            block.values = _unshared(block.values)
+        return twin.__reduce_ex__(5)
+    if isinstance(obj, pandas.api.extensions.ExtensionDtype):
+        return _without_cache(obj.__reduce_ex__(5))
+    if kind is pandas.arrays.ArrowExtensionArray and obj._pa_array.num_chunks > 1:
+        # Pandas would join the chunks, but Arrow adds up each one separately.
+        pyarrow = sys.modules["pyarrow"]
+        chunks = [pyarrow.concat_arrays([chunk]) for chunk in obj._pa_array.chunks]
+        return kind, (pyarrow.chunked_array(chunks),)
+    return NotImplemented
+
+
+def _unshared(values: Any) -> Any:
+    """The same memory behind new objects, which a pickler cannot have met before."""
+    if hasattr(values, "_pa_array"):
+        return values.copy()  # only a new wrapper, and quicker than a slice
     if (
-        pandas is None
-        or type(frame) is not pandas.DataFrame
-        or not pandas.__version__.startswith(_TESTED_WITH)
+        type(values) is sys.modules["numpy"].ndarray
+        and 0 in values.strides
+        and not values.flags.forc
+    ):
+        return values.copy()  # a broadcast array, which pandas might have copied before a write
+    return values[:]
+
+
+def _without_cache(reduced: Any) -> Any:
+    """A dtype may be one object for the whole process, which remembers what it has been asked."""
+    state = reduced[2] if len(reduced) > 2 else None
+    if type(state) is dict:
+        state = {name: value for name, value in state.items() if name != "_cache"} or None
+    return *reduced[:2], state, *reduced[3:]
+
+
+def _reduce_frame(frame: Any) -> Any:
+    if (
+        not sys.modules["pandas"].__version__.startswith(_TESTED_WITH)
         or frame.__dict__.keys() != _USUAL_STATE
         or frame._attrs
         or not frame._flags.allows_duplicate_labels
@@ -39,7 +82,7 @@ def reduce_frame(frame: Any) -> Any:
         places, values = block.mgr_locs.indexer, block.values
         if type(places) is slice:
             places = places.start, places.stop, places.step
-        blocks.append((places, _flatten(values) if _is_numeric(values) else values))
+        blocks.append((places, _flatten(values) if _is_numeric(values) else _unshared(values)))
     return rebuild, (_flatten_labels(columns), _flatten_axis(index), blocks)
 
 
@@ -87,7 +130,9 @@ def _is_numeric(values: Any) -> bool:
 
 def _flatten(values: Any) -> tuple[arrays.Header, pickle.PickleBuffer | None]:
     if not values.size:
-        return (values.dtype.str, values.shape, None), None
+        return (values.dtype.str, values.shape, "C"), None
+    if 0 in values.strides:
+        values = _unshared(values)
     header, elements = arrays.flatten(values)
     return header, pickle.PickleBuffer(elements)
 

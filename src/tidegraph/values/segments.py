@@ -1,16 +1,23 @@
 """Large values live in anonymous shared memory, one *segment* (a memfd) each.
 
-A segment is written once and then only read. Another process of the same user opens it through
-``/proc/<pid>/fd``, so passing a value to an executor or to a worker on the same machine copies
+A segment is written once and then only read. An executor is sent a descriptor for it, and a worker
+or client on the same machine opens it through ``/proc/<pid>/fd``. So passing a value copies
 nothing, and the kernel frees it when the last user has gone, however they went.
 
 Writing to pages that a segment already has is several times faster than getting new ones, so
-released segments are used again. Two rules make that safe with readers in other processes:
+released segments are used again, unless they are large enough for huge pages, which are cheap.
+Two rules make that safe with readers in other processes:
 
 * Every opening holds a shared ``flock``, and a mapping keeps its opening alive. A segment is
   recycled only by a process that wins the exclusive lock, which proves that nothing maps it.
 * The first bytes are a stamp that names the value. Recycling erases it, and a reader checks it
   after taking its lock, so a late reader finds nothing instead of the wrong value.
+
+Executors are not trusted, and may keep a descriptor for ever. Two more rules limit what that does:
+
+* A segment is used again only for the client that it has been used for. So a task can read or
+  spoil no value but its own client's.
+* A segment is sealed against shrinking, which would kill a worker that has it mapped.
 """
 
 from __future__ import annotations
@@ -18,10 +25,12 @@ from __future__ import annotations
 import contextlib
 import ctypes
 import fcntl
+import functools
 import mmap
 import os
 import resource
 import struct
+import time
 from collections import deque
 from collections.abc import Callable, Iterable
 from typing import Final
@@ -36,12 +45,23 @@ _COPY_BELOW: Final = 256 << 10  # reading this little is cheaper than mapping it
 _MOST_SEGMENTS: Final = 50_000  # one task may map them all, and Linux allows 65,530 mappings
 _ALIKE: Final = 16 << 10  # sizes this close are equally good fits
 _POPULATE_WRITE: Final = 23  # MADV_POPULATE_WRITE, which older kernels refuse harmlessly
+_COLLAPSE: Final = 25  # MADV_COLLAPSE, likewise
+_MAP_FIXED: Final = 0x10
+_HUGE_PAGE: Final = 2 << 20
+_HUGE_STRIDE: Final = 16 << 20  # each request waits for every processor, so ask for several
+_HUGE_SLOW_SECONDS: Final = 0.05  # for a stride: more than twice what small pages take
+_HUGE_RETRY_SECONDS: Final = 5.0
+_PUNCH_HOLE: Final = 3  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
+
+UNKNOWN_CLIENT: Final = -1
+"""A segment that was used for an unknown client, or for several, is never used again."""
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.mmap.restype = ctypes.c_ssize_t
 _libc.mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_int64)
 _libc.munmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t)
 _libc.madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
+_libc.fallocate.argtypes = (ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64)
 
 
 class _Mapping(ctypes.Array[ctypes.c_ubyte]):
@@ -67,11 +87,95 @@ def _map(fd: int, size: int, flags: int, owner: object = None) -> memoryview:
     return memoryview(mapping).cast("B")[_HEADER:length]
 
 
+def is_private_mapping(thing: object) -> bool:
+    """Whether this is the memory behind a buffer that ``read_opened`` gave."""
+    return type(thing) is _Mapping and thing.owner is None
+
+
 def prefault(view: memoryview) -> None:
-    """Get the pages under a writable view in one call, instead of one fault each."""
+    """Get the pages under a view at once, instead of one fault each.
+
+    Neither it nor anything after it may have been written yet.
+    """
     address = ctypes.addressof(ctypes.c_ubyte.from_buffer(view))
+    if isinstance(mapping := view.obj, _Mapping) and isinstance(mapping.owner, Segment):
+        start, size = address - mapping.extent[0], mapping.extent[1]
+        _huge_pages.back(
+            mapping.owner.fd, 0 if start == _HEADER else start, start + len(view), size
+        )
     slack = address % mmap.PAGESIZE
     _libc.madvise(address - slack, len(view) + slack, _POPULATE_WRITE)
+
+
+class _HugePages:
+    """Asks for huge pages, which are about four times as quick to get, write, map and free.
+
+    Few machines give them to shared memory unasked, but Linux 6.1 and later do on request. That
+    fails where they are forbidden, and may be slow where they are scarce, so we then wait a while.
+    """
+
+    def __init__(self) -> None:
+        self._next_try = 0.0
+
+    def back(self, fd: int, start: int, end: int, size: int) -> bool:
+        """Get each stride that begins in this range, of a file that is unwritten from ``start``."""
+        start += -start % _HUGE_STRIDE
+        end = min(end + -end % _HUGE_STRIDE, size - size % _HUGE_PAGE)
+        if (length := end - start) <= 0 or (began := time.monotonic()) < self._next_try:
+            return False
+        for offset in range(start, end, _HUGE_PAGE):
+            os.pwrite(fd, b"\0", offset)  # a range with no page in it is refused
+        room = length + _HUGE_PAGE
+        base = _libc.mmap(None, room, 0, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1, 0)
+        if base == -1:
+            return False
+        aligned = base + -base % _HUGE_PAGE
+        _libc.mmap(aligned, length, mmap.PROT_READ, mmap.MAP_SHARED | _MAP_FIXED, fd, start)
+        granted = bool(_libc.madvise(aligned, length, _COLLAPSE) == 0)
+        _libc.munmap(base, room)
+        if not granted or time.monotonic() - began > _HUGE_SLOW_SECONDS * (
+            1 + length / _HUGE_STRIDE
+        ):
+            self._next_try = time.monotonic() + _HUGE_RETRY_SECONDS
+        return granted
+
+
+_huge_pages: Final = _HugePages()
+
+
+@functools.cache
+def _has_huge_pages() -> bool:
+    with contextlib.suppress(OSError), open(os.memfd_create("probe"), "wb") as probe:
+        probe.truncate(_HUGE_PAGE)
+        return _HugePages().back(probe.fileno(), 0, _HUGE_PAGE, _HUGE_PAGE)
+    return False
+
+
+def unshrinkable_memory(name: str) -> int:
+    """An empty memfd that nobody can shorten, or seal any further."""
+    fd = os.memfd_create(name, os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
+    fcntl.fcntl(fd, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_SEAL)
+    return fd
+
+
+def punch_hole(fd: int, start: int, length: int) -> None:
+    """Give back a part of a file's space, where the file system can."""
+    _libc.fallocate(fd, _PUNCH_HOLE, start, length)
+
+
+def is_backed(fd: int, start: int, end: int) -> bool:
+    """Whether a file is long enough, and has pages enough, for this range to have been written."""
+    status = os.fstat(fd)
+    return start < end <= status.st_size and end - start <= 512 * status.st_blocks
+
+
+def _make_room(fd: int, size: int) -> None:
+    """Make a segment long enough for a value, and free whatever lies beyond."""
+    end, length = _HEADER + size, os.fstat(fd).st_size
+    if end > length:
+        os.ftruncate(fd, end)
+    elif end < length:
+        punch_hole(fd, end, length - end + -length % mmap.PAGESIZE)
 
 
 def machine_id() -> str:
@@ -80,35 +184,41 @@ def machine_id() -> str:
         return f"{boot.read().strip()}/{os.stat('/proc/self/ns/pid').st_ino}/{os.geteuid()}"
 
 
-def open_segment(pid: int, fd: int, epoch: int, value: int, size: int) -> int | None:
-    """Open and lock another process's segment, if it still holds this value."""
+def _open(pid: int, fd: int, access: int) -> int | None:
     path = f"/proc/{pid}/fd/{fd}"
-    try:
-        if not os.readlink(path).startswith(f"/memfd:{_NAME}"):
-            return None
-        own = os.open(path, os.O_RDWR | os.O_NONBLOCK | os.O_NOCTTY)
-    except OSError:
-        return None
     with contextlib.suppress(OSError):
-        fcntl.flock(own, fcntl.LOCK_SH | fcntl.LOCK_NB)
-        if os.pread(own, _HEADER, 0) == _STAMP.pack(epoch, value, size):
-            return own
-    os.close(own)
+        if os.readlink(path).startswith(f"/memfd:{_NAME}"):
+            return os.open(path, access | os.O_NONBLOCK | os.O_NOCTTY)
     return None
+
+
+def _lock(own: int, epoch: int, value: int, size: int) -> bool:
+    """Keep the segment from being recycled, and say whether it still holds this value."""
+    try:
+        fcntl.flock(own, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        return os.pread(own, _HEADER, 0) == _STAMP.pack(epoch, value, size)
+    except OSError:
+        return False
+
+
+def read_opened(own: int, epoch: int, value: int, size: int) -> bytearray | memoryview | None:
+    """A writable buffer with the value in it, whose changes nobody else will see."""
+    if not _lock(own, epoch, value, size):
+        return None
+    if size >= _COPY_BELOW:
+        return _map(own, size, mmap.MAP_PRIVATE)
+    copy = bytearray(size)
+    return copy if os.preadv(own, [copy], _HEADER) == size else None
 
 
 def read_segment(
     pid: int, fd: int, epoch: int, value: int, size: int
 ) -> bytearray | memoryview | None:
-    """A writable buffer with the value in it, whose changes nobody else will see."""
-    own = open_segment(pid, fd, epoch, value, size)
-    if own is None:
+    """Like :func:`read_opened`, given some process's descriptor."""
+    if (own := _open(pid, fd, os.O_RDONLY)) is None:
         return None
     try:
-        if size >= _COPY_BELOW:
-            return _map(own, size, mmap.MAP_PRIVATE)
-        copy = bytearray(size)
-        return copy if os.preadv(own, [copy], _HEADER) == size else None
+        return read_opened(own, epoch, value, size)
     finally:
         os.close(own)
 
@@ -124,18 +234,21 @@ def write_at(fd: int, data: bytes | bytearray | memoryview, offset: int) -> int:
 
 
 def fill_segment(
-    pid: int, fd: int, epoch: int, value: int, size: int, parts: Iterable[bytes | memoryview]
+    fd: int, epoch: int, value: int, size: int, parts: Iterable[bytes | memoryview]
 ) -> None:
-    """Write a value into a spare segment that another process has lent."""
-    own = os.open(f"/proc/{pid}/fd/{fd}", os.O_RDWR)
-    try:
-        os.ftruncate(own, _HEADER + size)
-        offset = _HEADER
-        for part in parts:
-            offset = write_at(own, part, offset)
-        os.pwrite(own, _STAMP.pack(epoch, value, size), 0)
-    finally:
-        os.close(own)
+    """Write a value into a spare segment that a worker has lent."""
+    _make_room(fd, size)
+    if not is_backed(fd, 0, size - size % _HUGE_PAGE):  # a request is slow even if it gets nothing
+        _huge_pages.back(fd, 0, _HEADER + size, _HEADER + size)
+    offset = _HEADER
+    for part in parts:
+        offset = write_at(fd, part, offset)
+    os.pwrite(fd, _STAMP.pack(epoch, value, size), 0)
+
+
+def is_filled(fd: int, size: int) -> bool:
+    """Whether a spare can hold a value of the size that an executor claims."""
+    return size > 0 and is_backed(fd, 0, _HEADER + size)
 
 
 Spare = tuple[int, int]
@@ -150,7 +263,7 @@ def best_spare(spares: list[Spare], size: int) -> Spare:
 class Segment:
     """A held value. It goes back to its pool when the last reference to it is dropped."""
 
-    __slots__ = ("_pool", "fd", "size")
+    __slots__ = ("__weakref__", "_pool", "fd", "size")
 
     def __init__(self, fd: int, size: int, pool: SegmentPool) -> None:
         self.fd = fd
@@ -166,6 +279,10 @@ class Segment:
 
     def view(self) -> memoryview:
         return _map(self.fd, self.size, mmap.MAP_SHARED, owner=self)
+
+    def read_into(self, room: memoryview, offset: int) -> bool:
+        """For a small range this is far quicker than a mapping."""
+        return os.preadv(self.fd, [room], _HEADER + offset) == len(room)
 
 
 Stored = bytes | bytearray | Segment
@@ -188,10 +305,16 @@ class SegmentPool:
     slower, but there is no limit to how many a worker can hold.
 
     Freeing pages takes a while, so ``dispose`` is given descriptors to close elsewhere.
+    ``client_of`` says whose a value is, or gives ``UNKNOWN_CLIENT``.
     """
 
     def __init__(
-        self, epoch: int, idle_limit: int, budget: int, dispose: Callable[[list[int]], object]
+        self,
+        epoch: int,
+        idle_limit: int,
+        budget: int,
+        dispose: Callable[[list[int]], object],
+        client_of: Callable[[int], int],
     ) -> None:
         self.epoch = epoch
         self.idle_bytes = 0
@@ -199,6 +322,8 @@ class SegmentPool:
         self.idle_limit = idle_limit
         self._budget = budget
         self._dispose = dispose
+        self._client_of = client_of
+        self._used_for: dict[int, int] = {}  # the client, by descriptor; none for a new segment
         self._closed = False
         self._warm: list[Spare] = []  # oldest first
         self._blank: list[Spare] = []
@@ -211,12 +336,12 @@ class SegmentPool:
 
     def allocate(self, value: int, size: int) -> tuple[Stored, memoryview]:
         """Room for a value, and a view to write it through before anyone is told of it."""
-        fd = self._best_fit(size) if size >= LARGE else None
+        fd = self._best_fit(self._client_of(value), size) if size >= LARGE else None
         if fd is None:
             room = bytearray(size)
             return room, memoryview(room)
         segment = self.hold(fd, size)
-        os.ftruncate(fd, _HEADER + size)
+        _make_room(fd, size)
         return segment, segment.view()
 
     def seal(self, value: int, stored: Stored) -> None:
@@ -226,21 +351,32 @@ class SegmentPool:
 
     def adopt(self, pid: int, fd: int, value: int, size: int) -> Stored | None:
         """Hold another worker's segment too. It outlives that worker."""
-        own = open_segment(pid, fd, self.epoch, value, size) if self._budget > 0 else None
-        if own is None:
+        if self._budget <= 0 or (own := _open(pid, fd, os.O_RDWR)) is None:
+            return None
+        if not _lock(own, self.epoch, value, size):
+            os.close(own)
             return None
         self._budget -= 1
+        self._used_for[own] = self._client_of(value)
         return self.hold(own, size)
 
-    def lend(self, count: int) -> list[Spare]:
+    def open_for(self, client: int, fd: int, writable: bool) -> int:
+        """A new descriptor for one of this client's executors: of a lent spare, or of a value."""
+        if self._used_for.setdefault(fd, client) != client:
+            self._used_for[fd] = UNKNOWN_CLIENT
+        if writable:
+            return os.dup(fd)
+        return os.open(f"/proc/self/fd/{fd}", os.O_RDONLY | os.O_NONBLOCK)
+
+    def lend(self, client: int, count: int) -> list[Spare]:
         """Up to ``count`` spares for an executor. Each comes back by ``hold`` or ``take_back``."""
         if self.released:
             self.collect()
-        spares = self._warm[1 - count :]
+        spares = self._warm_for(client)[1 - count :] if self._warm else []
         if spares:
-            del self._warm[1 - count :]
+            self._warm = [spare for spare in self._warm if spare not in spares]
             self.idle_bytes -= sum(size for _, size in spares)
-        while len(spares) < count and (blank := self._take_blank()):
+        while len(spares) < count and (blank := self._take_blank(client)):
             spares.append(blank)
         return spares
 
@@ -258,6 +394,8 @@ class SegmentPool:
         fds = [fd for fd, _ in spares]
         if fds:
             self._budget += len(fds)
+            for fd in fds:
+                self._used_for.pop(fd, None)
             self._dispose(fds)
 
     def collect(self) -> None:
@@ -265,7 +403,9 @@ class SegmentPool:
         unwanted = []
         while self.released:
             spare = self.released.popleft()
-            if spare[1] <= self.idle_limit and self._recycle(spare[0]):
+            known = self._used_for[spare[0]] != UNKNOWN_CLIENT
+            is_cheap = spare[1] >= 2 * _HUGE_PAGE and _has_huge_pages()
+            if known and not is_cheap and spare[1] <= self.idle_limit and self._recycle(spare[0]):
                 self._released_in[spare[0]] = self._period
                 self.take_back([spare])
             else:
@@ -311,23 +451,30 @@ class SegmentPool:
             return False
         return True
 
-    def _best_fit(self, size: int) -> int | None:
+    def _warm_for(self, client: int) -> list[Spare]:
+        return [spare for spare in self._warm if self._used_for[spare[0]] == client]
+
+    def _best_fit(self, client: int, size: int) -> int | None:
         self.collect()
-        best = best_spare(self._warm, size) if self._warm else None
+        best = best_spare(warm, size) if (warm := self._warm_for(client)) else None
         if best is not None and best[1] < 2 * size:
             self._warm.remove(best)
             self.idle_bytes -= best[1]
-        else:
-            best = self._take_blank()
-        return None if best is None else best[0]
+        elif (best := self._take_blank(client)) is None:
+            return None
+        self._used_for[best[0]] = client
+        return best[0]
 
-    def _take_blank(self) -> Spare | None:
-        if self._blank:
-            return self._blank.pop()
+    def _take_blank(self, client: int) -> Spare | None:
+        while self._blank:
+            blank = self._blank.pop()
+            if self._used_for.get(blank[0], client) == client:
+                return blank
+            self.discard([blank])
         if self._budget <= 0:
             return None
         try:
-            fd = os.memfd_create(_NAME)
+            fd = unshrinkable_memory(_NAME)
         except OSError:
             return None
         fcntl.flock(fd, fcntl.LOCK_SH)

@@ -1,28 +1,34 @@
 """The way into the scheduler's core.
 
 A step has two halves. First each stimulus passes the gate and is recorded. Then, once for the
-whole batch, the scheduler acts: it repairs, settles and assigns, each up to a budget. If a budget
-runs out it asks to be stepped again at once, so no step takes long and messages get in between.
+whole batch, safety repairs and settles, and policy assigns, each up to a budget. If a budget runs
+out the core asks to be stepped again at once, so no step takes long and messages get in between.
 """
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from typing import Any, Final
 
-from tidegraph.core.scheduler import (
-    dispatch,
+from tidegraph.core.scheduler import policy
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import NEVER, Client, Worker
+from tidegraph.core.scheduler.model.results import Results
+from tidegraph.core.scheduler.safety import (
+    calls,
+    copies,
     finishing,
     gate,
     lifecycle,
     membership,
     orders,
     repair,
-    setbacks,
+    reports,
+    restart,
+    rollback,
+    storage,
 )
-from tidegraph.core.scheduler.graph import Graph
-from tidegraph.core.scheduler.ingest import MalformedError
-from tidegraph.core.scheduler.results import Results
-from tidegraph.core.scheduler.state import NEVER, Client, SchedulerState, Worker
+from tidegraph.core.scheduler.safety.ingest import MalformedError
 from tidegraph.protocol import control, jobs
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.scheduler_io import SchedulerInstruction, SchedulerStimulus
@@ -31,7 +37,7 @@ _Reports = list[tuple[Worker, control.Finished]]
 _Batches = dict[int, _Reports]  # by graph
 
 
-class SchedulerCore(SchedulerState):
+class SchedulerCore(Cluster):
     def step(self, now: float, stimuli: Iterable[SchedulerStimulus]) -> list[SchedulerInstruction]:
         """Apply what has happened, and return what to do about it."""
         self.now = now
@@ -56,6 +62,11 @@ class SchedulerCore(SchedulerState):
                 continue
             w = self.workers.get(stimulus.worker)
             for message in stimulus.messages:
+                if w is not None and w.id in self.returning:
+                    self._finish(batches)
+                    self._hear_returning(w, message)
+                    w = self.workers.get(stimulus.worker)
+                    continue
                 if type(message) is control.Finished and w is not None and gate.is_whole(message):
                     batches[message.graph].append((w, message))
                     continue
@@ -65,25 +76,34 @@ class SchedulerCore(SchedulerState):
                 w = self.workers.get(stimulus.worker)
         self._finish(batches)
 
+    def _hear_returning(self, w: Worker, message: control.WorkerMessage) -> None:
+        if type(message) is not control.Inventory:
+            self._ignore(message)
+            return
+        for report in () if restart.misses_reports(w, message) else message.reports:
+            self._hear_worker(w.id, report)
+        if w.id in self.workers:
+            restart.on_inventory(self, w, message)
+
     def _finish(self, batches: _Batches) -> None:
         for graph in sorted(batches):
-            reports = batches[graph]
-            if self._finish_together(graph, reports):
+            batch = batches[graph]
+            if self._finish_together(graph, batch):
                 continue
-            parts = [(w, self._pass_gate(w.id, report)) for w, report in reports]
-            reports = [(w, part) for w, part in parts if isinstance(part, control.Finished)]
-            if reports and not self._finish_together(graph, reports):
-                for w, report in reports:
+            parts = [(w, self._pass_gate(w.id, report)) for w, report in batch]
+            batch = [(w, part) for w, part in parts if isinstance(part, control.Finished)]
+            if batch and not self._finish_together(graph, batch):
+                for w, report in batch:
                     self._hear_worker(w.id, report)
         batches.clear()
 
-    def _finish_together(self, graph: int, reports: _Reports) -> bool:
-        results = Results(reports)
+    def _finish_together(self, graph: int, batch: _Reports) -> bool:
+        results = Results(batch)
         g = gate.live_graph(self, graph)
-        alive = not self.gone or all(w.id in self.workers for w, _ in reports)
+        alive = not self.gone or all(w.id in self.workers for w, _ in batch)
         if g is None or not alive or not gate.wholly_current(self, g, results):
             return False
-        finishing.on_finished(self, g, results)
+        _on_finished(self, g, results)
         return True
 
     def _notice(self, stimulus: SchedulerStimulus) -> None:
@@ -94,6 +114,10 @@ class SchedulerCore(SchedulerState):
             membership.on_joined(self, stimulus)
         elif isinstance(stimulus, io.ClientJoined):
             lifecycle.on_client_joined(self, stimulus)
+        elif isinstance(stimulus, io.UserChanged):
+            lifecycle.on_user_changed(self, stimulus)
+        elif isinstance(stimulus, io.Restarted):
+            restart.on_restarted(self, stimulus)
         elif (subject := self._subject(stimulus)) is None:
             self._ignore(stimulus)
         else:
@@ -102,7 +126,7 @@ class SchedulerCore(SchedulerState):
     def _subject(self, event: Any) -> Worker | Client | Graph | None:
         if isinstance(event, io.LinkChanged | io.WorkerExited | io.DrainOrdered):
             return self.workers.get(event.worker)
-        if isinstance(event, io.ClientLeft):
+        if isinstance(event, io.ClientLeft | io.ClientRejoined):
             return self.clients.get(event.client)
         return gate.live_graph(self, event.graph)
 
@@ -146,23 +170,30 @@ class SchedulerCore(SchedulerState):
                 lifecycle.on_attach(self, client, request)
             elif (g := gate.live_graph(self, request.graph)) and g.client == sender:
                 _REQUESTS[type(request)](self, g, request)
-            else:
+            elif type(request) is not jobs.Close or not lifecycle.on_close_of_failed(
+                self, client, request.graph
+            ):
                 self._ignore(request)
         except MalformedError as error:
             lifecycle.expel(self, client, str(error))
 
     def _act(self) -> None:
-        if self.now >= self.tick_at:
+        ticking = self.now >= self.tick_at
+        if ticking:
             self.tick_at = NEVER
             membership.tick(self)
-            lifecycle.expire_detached(self)
+            lifecycle.tend_detached(self)
         if self.tick_at == NEVER and (self.workers or self.detached or self.graphs):
             self.tick_at = self.now + self.tick_seconds
         if self.gone:
             membership.broadcast_deaths(self)
+        if self.returning:
+            lifecycle.settle(self)
+            return
         if self.reachability_changed:
             self.reachability_changed = False
-            repair.unpark_all(self)
+            for g in self.graphs.values():
+                repair.unpark(self, g)
         if self.changed:
             lifecycle.settle(self)
         if self.admission_due:
@@ -174,102 +205,132 @@ class SchedulerCore(SchedulerState):
             self._repair_some()
         if self.changed:
             lifecycle.settle(self)
-        self.held_back = False
-        dispatch.dispatch(self)
+        policy.choose(self, ticking)
         if self.blank_orders:
             orders.complete_all(self)
-        dispatch.balance(self)
-        if self.lapsing and self.idle and self.budget > 0:
-            repair.revive_lapsed(self)
 
     def _repair_some(self) -> None:
         budget = self.settings.slice_size
         while self.repairing and budget > 0:
             g = self.repairing.pop(next(iter(self.repairing)))
-            budget = repair.work_off(self, g, budget)
+            repairs = g.repairs
+            while budget > 0 and g.failure is None and repairs.pending:
+                if repairs.rollback:
+                    budget -= rollback.walk(self, g, budget)
+                elif repairs.copied_out:
+                    budget -= repair.hand_over(self, g)
+                elif repairs.sweep_cursor >= 0:
+                    budget -= repair.sweep(self, g)
+                else:
+                    task = repairs.reviews.pop()
+                    repair.review(self, g, task)
+                    budget -= 1 + (g.input_start[task + 1] - g.input_start[task]) // 16
             self.repairing.pop(g.id, None)
-            if g.failure is None and g.needs_repair:
+            if g.failure is None and repairs.pending:
                 self.repairing[g.id] = g  # behind the others
-            else:
-                self.changed[g.id] = g
+                continue
+            self.changed[g.id] = g
+            if repairs.unneeded:
+                copies.discard_unneeded(self, g, list(dict.fromkeys(repairs.unneeded)))
+                repairs.unneeded = []
 
     def _flush(self) -> list[SchedulerInstruction]:
         instructions = self.instructions
+        if self.must_sync and self.settings.durable:
+            instructions.insert(0, io.Sync())
+        self.must_sync = False
+        for worker in self.returning.keys() & self.to_workers if self.returning else ():
+            del self.to_workers[worker]
         instructions += map(io.ToWorker, self.to_workers, self.to_workers.values())
         if self.to_clients:
             instructions += map(io.ToClient, self.to_clients, self.to_clients.values())
             self.to_clients = {}
-        if self.forgotten:
-            instructions += self.forgotten
-            self.forgotten = []
+        if self.afterwards:
+            instructions += self.afterwards
+            self.afterwards = []
         self.instructions, self.to_workers = [], {}
 
-        if self.repairing or self.building or self.admission_due or self.budget <= 0:
+        unsettled = self.repairing or self.building or self.changed or self.admission_due
+        busy = unsettled or self.stirred or self.unblocked or self.cutting or self.budget <= 0
+        deadline = self.tick_at if self.returning else min(self.tick_at, self.pool.balance_at)
+        if busy and not self.returning:
             self.wake_at = self.now
             instructions.append(io.WakeAt(self.now))
-        elif (deadline := min(self.tick_at, self.balance_at)) != self.wake_at:
+        elif deadline != self.wake_at:
             self.wake_at = deadline
             if deadline != NEVER:
                 instructions.append(io.WakeAt(deadline))
         return instructions
 
 
-def _on_unreachable(s: SchedulerState, w: Worker, report: control.Unreachable) -> None:
-    for returned in report.returned:
-        g = s.graphs[returned.graph]
-        setbacks.on_returned(s, w, g, returned)
-        setbacks.on_bounced(s, g, returned, report.peers)
+def _on_finished(s: Cluster, g: Graph, results: Results) -> None:
+    finishing.on_finished(s, g, results)
+    policy.observe(s, g, results)
 
 
-def _on_retracted(s: SchedulerState, w: Worker, _: control.Retracted) -> None:
-    w.retraction = 0
-    # Backing off as the stall grows stops a task that nobody else wants from shuttling.
-    w.retract_after = s.now + min(1.0, (s.now - w.progress_at) / 4)
+def _on_pong(s: Cluster, w: Worker, pong: control.Pong) -> None:
+    membership.on_pong(s, w, pong)
+    policy.observe_worker(s, w, pong)
 
 
-def _on_stopped(s: SchedulerState, w: Worker, report: control.Stopped) -> None:
+def _on_locate(s: Cluster, g: Graph, locate: jobs.Locate) -> None:
+    lifecycle.on_locate(s, g, locate)
+    policy.remake_outputs(s, g)
+
+
+def _on_retracted(s: Cluster, w: Worker, _: control.Retracted) -> None:
+    w.retraction, w.retracted_at = 0, s.now
+
+
+def _on_stopped(s: Cluster, w: Worker, report: control.Stopped) -> None:
     g = s.graphs[report.graph]
-    del g.stopping[report.ticket]
-    repair.reconsider_fence(s, g)
+    del g.repairs.stopping[report.ticket]
+    rollback.reconsider_fence(s, g)
 
 
-def _on_drain_ordered(s: SchedulerState, w: Worker, order: io.DrainOrdered) -> None:
+def _on_drain_ordered(s: Cluster, w: Worker, order: io.DrainOrdered) -> None:
+    w.grace = order.grace
     s.outbox(w.id).append(control.Drain(order.grace))
     membership.on_status_changed(s, w, control.StatusChanged(control.Status.DRAINING))
 
 
-# These change nothing that a ``Finished`` reads, so they need not break up a batch.
-_OVERTAKING: Final = frozenset({control.Pong, control.Copied, control.Retracted})
+# These may be recorded before the ``Finished`` reports that they follow, and so break up no batch.
+_OVERTAKING: Final = frozenset({control.Pong, control.Copied, control.Retracted, control.Saved})
 
-_TASK_REPORTS: Final[dict[type, Callable[[SchedulerState, Worker, Graph, Any], None]]] = {
-    control.Finished: lambda s, w, g, report: finishing.on_finished(s, g, Results([(w, report)])),
-    control.Failed: setbacks.on_failed,
-    control.Returned: setbacks.on_returned,
-    control.MayStart: setbacks.on_may_start,
-    control.Copied: setbacks.on_copied,
-    control.Dropped: setbacks.on_dropped,
+_TASK_REPORTS: Final[dict[type, Callable[[Cluster, Worker, Graph, Any], None]]] = {
+    control.Finished: lambda s, w, g, report: _on_finished(s, g, Results([(w, report)])),
+    control.Failed: reports.on_failed,
+    control.Returned: reports.on_returned,
+    control.MayStart: reports.on_may_start,
+    control.Copied: reports.on_copied,
+    control.Dropped: reports.on_dropped,
 }
 
-_WORKER_REPORTS: Final[dict[type, Callable[[SchedulerState, Worker, Any], None]]] = {
-    control.Pong: membership.on_pong,
-    control.Unreachable: _on_unreachable,
+_WORKER_REPORTS: Final[dict[type, Callable[[Cluster, Worker, Any], None]]] = {
+    control.Pong: _on_pong,
+    control.Unreachable: reports.on_unreachable,
+    control.Saved: storage.on_saved,
     control.Retracted: _on_retracted,
     control.Stopped: _on_stopped,
     control.StatusChanged: membership.on_status_changed,
     control.Goodbye: lambda s, w, _: membership.dismiss(s, w, "it drained"),
 }
 
-_REQUESTS: Final[dict[type, Callable[[SchedulerState, Graph, Any], None]]] = {
+_REQUESTS: Final[dict[type, Callable[[Cluster, Graph, Any], None]]] = {
     jobs.Structure: lifecycle.on_structure,
-    jobs.Locate: lifecycle.on_locate,
-    jobs.Close: lifecycle.on_close,
+    jobs.Locate: _on_locate,
+    jobs.Find: calls.on_find,
+    jobs.Forget: calls.on_forget,
+    jobs.Retire: lifecycle.on_retire,
+    jobs.Close: lambda s, g, _: lifecycle.close(s, g),
 }
 
-_EVENTS: Final[dict[type, Callable[[SchedulerState, Any, Any], None]]] = {
+_EVENTS: Final[dict[type, Callable[[Cluster, Any, Any], None]]] = {
     io.LinkChanged: membership.on_link_changed,
     io.WorkerExited: lambda s, w, _: membership.dismiss(s, w, "its process is gone"),
     io.DrainOrdered: _on_drain_ordered,
     io.ClientLeft: lambda s, client, _: lifecycle.remove_client(s, client),
+    io.ClientRejoined: restart.on_client_rejoined,
     io.RecipesSpooled: lifecycle.on_recipes_spooled,
     io.SpoolFailed: lambda s, g, _: s.fail(g, jobs.Ending.NO_SPACE),
     io.CancelRequested: lambda s, g, _: s.fail(g, jobs.Ending.CANCELLED),

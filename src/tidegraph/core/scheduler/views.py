@@ -1,12 +1,23 @@
-"""Read-only answers about the scheduler's state, for people. None of them scans a graph."""
+"""Read-only answers about the scheduler's state, for people.
+
+None of them scans a graph, except ``GraphWatch.count``.
+"""
 
 from typing import Final
 
-from tidegraph.core.scheduler import graph as tasks
-from tidegraph.core.scheduler.graph import DONE, TASK_TABLE, Graph
-from tidegraph.core.scheduler.state import SchedulerState, Worker
-from tidegraph.protocol.control import Release, Replicate, SchedulerMessage
-from tidegraph.protocol.views import ClusterView, GraphView, TaskView, UserView, WorkerView
+import numpy as np
+
+from tidegraph.core.scheduler.model import tasks
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.columns import Mask, view
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import User, Worker
+from tidegraph.core.scheduler.model.tasks import DONE, TASK_TABLE
+from tidegraph.core.scheduler.policy import cuts, resources, stretches
+from tidegraph.protocol.control import Release, Replicate, Running, SchedulerMessage, Status
+from tidegraph.protocol.jobs import Ending
+from tidegraph.protocol.names import client_of
+from tidegraph.protocol.views import ClusterView, GraphView, RunView, TaskView, UserView, WorkerView
 
 _INPUTS_EXAMINED: Final = 10_000
 _INPUTS_SHOWN: Final = 5
@@ -24,21 +35,44 @@ _REASONS: Final = {
     tasks.ASSIGNED: "it is running or queued on a worker",
     tasks.DONE: "it has finished",
     tasks.ABSENT: "it has run, and its value was released or lost",
+    tasks.RESTORING: "its value was lost, and is being read back from shared storage",
 }
 
 
-def status(s: SchedulerState) -> ClusterView:
-    graphs = [_graph_view(s, g) for g in s.graphs.values()]
-    users = [
-        UserView(u.name, u.weight, sum(g.user == u.name for g in graphs), u.busy_micros / 1e6)
-        for u in s.users.values()
+def status(s: Cluster) -> ClusterView:
+    # A long loop leaves a retired graph for each step, which only keeps recipes.
+    shown = [
+        g
+        for g in s.graphs.values()
+        if not g.lending.retired or g.tally.outputs_left or g.tally.held_bytes
     ]
+    graphs = {g.id: _graph_view(s, g) for g in shown}
+    users = {user.name: _user_view(user) for user in s.users.values()}
+    for graph in graphs.values():
+        users[graph.user].graphs += 1
+        users[graph.user].held_bytes += graph.held_bytes
+    running = [RunView(g.id, x.task, g.user.name, w.id, x.seconds) for w, g, x in s.running()]
+    running.sort(key=lambda run: -run.seconds)
+    for run in running:
+        users[run.user].running += 1
+        users[run.user].busy_seconds += run.seconds
+        if run.graph in graphs:
+            graphs[run.graph].busy_seconds += run.seconds
     workers = [_worker_view(s, w) for w in s.workers.values()]
     counters = {**s.counters, "tasks finished": s.finished}
-    return ClusterView(s.now, workers, graphs, users, list(s.deaths.values()), counters)
+    return ClusterView(
+        s.now,
+        workers,
+        list(graphs.values()),
+        list(users.values()),
+        list(s.deaths.values()),
+        counters,
+        len(s.graphs) - len(shown),
+        running,
+    )
 
 
-def progress(s: SchedulerState, graph: int) -> GraphView | None:
+def progress(s: Cluster, graph: int) -> GraphView | None:
     if (g := s.graphs.get(graph)) is not None:
         return _graph_view(s, g)
     if (record := s.detached.get(graph)) is not None:
@@ -46,40 +80,42 @@ def progress(s: SchedulerState, graph: int) -> GraphView | None:
     return None
 
 
-def owner(s: SchedulerState, graph: int) -> str | None:
+def owner(s: Cluster, graph: int) -> str | None:
     known = s.graphs.get(graph) or s.detached.get(graph)
+    if (client := s.clients.get(client_of(graph))) and graph in client.failures:
+        return client.user.name
     return known.user.name if known else None
 
 
-def is_responsive(s: SchedulerState, worker: int) -> bool:
+def is_responsive(s: Cluster, worker: int) -> bool:
     return worker in s.workers and bool(s.responsive[worker])
 
 
-def leisure(s: SchedulerState) -> float:
+def leisure(s: Cluster) -> float:
     """Seconds for which reports can gather before a step, at little risk of a slot running dry."""
-    if _FEW_IDLE * len(s.idle) >= len(s.accepting):
+    if _FEW_IDLE * len(s.pool.idle) >= len(s.accepting):
         return 0.0
-    return min(s.window_micros / _GATHERINGS_PER_WINDOW / 1e6, _LONGEST_GATHERING)
+    return min(s.pool.window_micros / _GATHERINGS_PER_WINDOW / 1e6, _LONGEST_GATHERING)
 
 
-def can_wait(s: SchedulerState, worker: int, messages: list[SchedulerMessage]) -> bool:
+def can_wait(s: Cluster, worker: int, messages: list[SchedulerMessage]) -> bool:
     """Whether these only free or copy small values, and can go with the next assignment or ping."""
     for message in messages:
         if type(message) is not Release and type(message) is not Replicate:
             return False
-        if (g := s.graphs.get(message.graph)) is None or g.bulky:
+        if (g := s.graphs.get(message.graph)) is None or g.profile.bulky:
             return False
     return worker in s.accepting
 
 
-def explain(s: SchedulerState, graph: int, task: int) -> TaskView | None:
+def explain(s: Cluster, graph: int, task: int) -> TaskView | None:
     g = s.graphs.get(graph)
     if g is None or not g.running or not 0 <= task < len(g.state):
         return None
     state = g.state[task]
     reason = _REASONS[state]
     if state < tasks.AHEAD:
-        if g.fenced:
+        if g.repairs.fenced:
             reason = "its graph is rolling back a value that changed when it was recomputed"
         elif g.collecting:
             reason = "its graph's outputs were announced, and the client has not asked again"
@@ -90,8 +126,8 @@ def explain(s: SchedulerState, graph: int, task: int) -> TaskView | None:
     start = g.input_start[task]
     inputs = g.inputs[start : min(g.input_start[task + 1], start + _INPUTS_EXAMINED)]
     unmade = [x for x in inputs if g.state[x] != DONE] if state < DONE else []
-    workers = [g.holder[task]] if g.holder[task] else []
-    workers += [worker for worker, sure in g.copies.get(task, {}).items() if sure]
+    workers = [x for x in (g.holder[task], *(column[task] for column in g.copies.backups)) if x > 0]
+    workers += [worker for worker, sure in g.copies.caches.get(task, {}).items() if sure]
     return TaskView(
         graph,
         task,
@@ -99,38 +135,122 @@ def explain(s: SchedulerState, graph: int, task: int) -> TaskView | None:
         reason,
         g.assignment[task],
         workers,
-        g.size[task],
+        g.size[task] if state == DONE else 0,
         unmade[:_INPUTS_SHOWN],
     )
 
 
-def _graph_view(s: SchedulerState, g: Graph) -> GraphView:
+class GraphWatch:
+    """Follows one graph for its job's page. It can still be read once the graph is removed."""
+
+    def __init__(self, s: Cluster, g: Graph) -> None:
+        self._s = s
+        self._g = g
+        self.group = g.group  # of each task, as they arrive
+        self._had_run: Mask | None = None  # by task, when they were last counted
+        self._done = np.zeros(g.submit.groups, np.int64)
+
+    def view(self) -> GraphView:
+        return _graph_view(self._s, self._g)
+
+    def ending(self) -> str:
+        """How it has ended, or nothing while it has work to do or outputs to be collected."""
+        g = self._g
+        if g.failure is not None:
+            return "cancelled" if g.failure.ending is Ending.CANCELLED else "failed"
+        present = self._s.graphs.get(g.id) is g
+        if g.running and not g.tally.outputs_left:
+            return "" if present and g.collecting else "done"
+        return "" if present else "cancelled"
+
+    def runnable(self, ready: int) -> int:
+        """How many tasks could be running, if there were slots and the inputs were at hand."""
+        return ready + sum([load.runs - load.ahead for load in self._g.loads.values()])
+
+    def is_running(self, run: Running) -> bool:
+        """Whether what a worker last said is still so."""
+        g, task = self._g, run.task
+        known = g.running and 0 <= task < len(g.state) and g.assignment[task] == run.assignment
+        return known and tasks.AHEAD <= g.state[task] <= tasks.ASSIGNED
+
+    def is_uploading(self) -> bool:
+        return self._g.spooled < self._g.submit.tasks
+
+    def slot_cap(self) -> int:
+        """Its user's cap, if they have reached it, and otherwise 0."""
+        user = self._g.user
+        return user.slot_cap if user.slots >= user.slot_cap else 0
+
+    def needs_resources(self) -> bool:
+        """Whether it has tasks ready that only some workers may run."""
+        return any(self._g.queues.needy.values())
+
+    def losses(self) -> int:
+        return self._g.tally.losses
+
+    def estimates(self) -> list[float]:
+        """Seconds for a recent task of each group, or 0 if none has been measured."""
+        return [micros / 1e6 for micros in self._g.profile.estimates]
+
+    def count(self) -> tuple[list[int], list[int]]:
+        """For each group, the tasks that have run and the bytes that they hold.
+
+        Two passes over a column of bytes find the few tasks that need a closer look.
+        """
+        g, groups = self._g, len(self._done)
+        if not g.running:
+            return [0] * groups, [0] * groups
+        state, group = view(g.state), view(g.group)
+        has_run = state >= DONE
+        changed = np.flatnonzero(has_run if self._had_run is None else has_run != self._had_run)
+        self._had_run = has_run
+        steps = np.where(has_run[changed], 1.0, -1.0)
+        self._done += np.bincount(group[changed], steps, groups).astype(np.int64)
+        kept = np.flatnonzero(state == DONE)
+        sizes = view(g.size)[kept] * (view(g.holder)[kept] != 0)
+        held = np.bincount(group[kept], sizes, groups).astype(np.int64)
+        return self._done.tolist(), held.tolist()
+
+
+def _graph_view(s: Cluster, g: Graph) -> GraphView:
     if not g.running:
         state = "arriving" if g.admitted else "queued"
-    elif g.fenced:
+    elif g.repairs.fenced:
         state = "rolling back"
     else:
-        state = "running" if g.outputs_left else "done"
+        state = "running" if g.tally.outputs_left else "done"
+    assigned = sum([load.runs for load in g.loads.values()])
+    queued = g.queues.count + len(g.fresh) + stretches.roots_left(g)
     return GraphView(
         g.id,
         g.user.name,
         state,
         g.submit.tasks,
-        g.done,
-        sum([load.runs for load in g.loads.values()]),
-        g.unassigned(),
-        g.recomputed,
-        g.held_bytes,
-        g.busy_micros / 1e6,
-        g.recomputed_micros / 1e6,
+        g.tally.done,
+        assigned,
+        min(queued, g.submit.tasks - g.tally.done - assigned),  # queues can have stale entries
+        g.tally.recomputed,
+        g.tally.held_bytes,
+        g.tally.busy_micros / 1e6,
+        g.tally.recomputed_micros / 1e6,
         s.now - g.submitted_at,
         g.submit.priority,
         g.submit.persist,
         bool(g.submit.keep_seconds),
+        cuts.exposed_seconds(g),
+        g.cuts.too_costly,
+        g.collecting,
+        unmet_needs=resources.unmet(s, g) if g.queues.needy else [],
     )
 
 
-def _worker_view(s: SchedulerState, w: Worker) -> WorkerView:
+def _user_view(user: User) -> UserView:
+    view = UserView(user.name, user.weight, 0, user.busy_micros / 1e6)
+    view.slot_cap, view.memory_cap = user.slot_cap, user.memory_cap
+    return view
+
+
+def _worker_view(s: Cluster, w: Worker) -> WorkerView:
     return WorkerView(
         w.id,
         w.peer.address,
@@ -145,7 +265,9 @@ def _worker_view(s: SchedulerState, w: Worker) -> WorkerView:
     )
 
 
-def _condition(s: SchedulerState, w: Worker) -> str:
+def _condition(s: Cluster, w: Worker) -> str:
     if not s.responsive[w.id]:
         return "silent"
+    if w.isolated and w.status == Status.ACTIVE:
+        return "isolated"
     return "late" if w.lag and w.id in s.accepting else w.status.name.lower()

@@ -15,6 +15,7 @@ from tidegraph.core.worker.state import (
     NEVER,
     READY,
     RUNNING,
+    TO_ENDED,
     UNMADE,
     Run,
     Value,
@@ -23,6 +24,8 @@ from tidegraph.core.worker.state import (
 from tidegraph.protocol.control import (
     Cancel,
     Dropped,
+    Failed,
+    Failure,
     Retract,
     Retracted,
     Returned,
@@ -43,7 +46,7 @@ def abandon(w: WorkerState, runs: Iterable[Run]) -> list[Run]:
         state = run.state
         if state == ENDED:
             continue
-        run.state = ENDED
+        run.state = TO_ENDED[run.state]
         del w.runs[run.name]
         ended.append(run)
         result = w.values.get(run.name)
@@ -87,6 +90,11 @@ def hand_back(w: WorkerState, runs: Iterable[Run]) -> None:
     w.reports.extend(as_returned(abandon(w, runs)))
 
 
+def fail(w: WorkerState, run: Run, failure: Failure, amount: int) -> None:
+    w.reports.append(Failed(run.lane.graph, [run.task], [run.name], failure, amount))
+    w.reports.extend(as_returned(other for other in abandon(w, [run]) if other is not run))
+
+
 def hand_back_queue(w: WorkerState) -> None:
     hand_back(w, [run for run in w.runs.values() if run.state != RUNNING])
 
@@ -125,7 +133,9 @@ def on_retract(w: WorkerState, retract: Retract) -> None:
         if run.state <= READY and not any(value.state == UNMADE for value in run.inputs)
     ]
     spare = len(movable) - sum(slot.free for slot in w.slots)
-    if spare > 0:
+    if retract.whole:
+        hand_back_queue(w)
+    elif spare > 0:
         hand_back(w, movable[-((spare + 1) // 2) :])
     w.reports.append(Retracted(retract.ticket))
 

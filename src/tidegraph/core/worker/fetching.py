@@ -10,6 +10,7 @@ scheduler already decides afresh for every task that comes back.
 
 from typing import Final
 
+from tidegraph.core.worker import bundles
 from tidegraph.core.worker.abandoning import lose
 from tidegraph.core.worker.holdings import PATIENCE, arrive, want
 from tidegraph.core.worker.state import (
@@ -18,18 +19,30 @@ from tidegraph.core.worker.state import (
     MEMORY,
     NEVER,
     REMOTE,
+    TO_FETCHING,
+    TO_WANTED,
     WANTED,
     Link,
     Transfer,
     Value,
     WorkerState,
 )
-from tidegraph.protocol.control import Copied, Dropped, PeersGone, Replicate, Status
-from tidegraph.protocol.worker_io import Fetch, Fetched, FetchFailed, Keep
+from tidegraph.protocol.control import (
+    Copied,
+    Dropped,
+    Peer,
+    PeersGone,
+    PeersSilent,
+    Replicate,
+    Status,
+    TryLink,
+)
+from tidegraph.protocol.worker_io import Fetch, Fetched, FetchFailed, Keep, Knock, Knocked
 
 MAX_TRANSFERS: Final = 64
 FETCH_BYTES: Final = 32 << 20
 FETCH_VALUES: Final = 4096
+TIMED_BYTES: Final = 1 << 20  # the time of a smaller fetch is mostly latency
 # Long enough that news of a killed peer normally arrives before the second attempt.
 RETRY_DELAY: Final = 0.25
 # The direct path gets another chance after a spell of relaying, which doubles each time.
@@ -46,13 +59,15 @@ def start_fetches(w: WorkerState) -> None:
         del w.backlogged[link.peer.worker]
         values = _take_wanted(link)
         if not values:
+            _close_if_pack(w, link)
             continue
         relay = w.now < link.relay_until
         transfer = Transfer(w.next_operation(), link, values, relay, w.now)
         link.transfer = w.transfers[transfer.name] = transfer
         names = [value.name for value in values]
         size = sum([value.size for value in values])
-        w.instructions.append(Fetch(transfer.name, link.peer, names, relay, link.patience, size))
+        fetch = Fetch(transfer.name, link.peer, names, relay, link.patience, size, values[0].slice)
+        w.instructions.append(fetch)
 
 
 def _take_wanted(link: Link) -> list[Value]:
@@ -61,9 +76,10 @@ def _take_wanted(link: Link) -> list[Value]:
     for value in link.queue:
         if value.state == WANTED:
             size += value.size
-            if values and (size > FETCH_BYTES or len(values) >= FETCH_VALUES):
+            full = size > FETCH_BYTES or len(values) >= FETCH_VALUES
+            if values and (full or value.slice or values[0].slice):  # a bundle goes alone
                 break
-            value.state = FETCHING
+            value.state = TO_FETCHING[value.state]
             values.append(value)
         taken += 1
     del link.queue[:taken]
@@ -76,7 +92,14 @@ def _end(w: WorkerState, transfer: Transfer, keep: list[int]) -> None:
     link.transfer = None
     if link.queue:
         w.backlogged[link.peer.worker] = link
+    else:
+        _close_if_pack(w, link)
     w.instructions.append(Keep(transfer.name, keep))
+
+
+def _close_if_pack(w: WorkerState, link: Link) -> None:
+    if link.peer.worker < 0:
+        del w.links[link.peer.worker]
 
 
 def on_fetched(w: WorkerState, fetched: Fetched) -> None:
@@ -90,15 +113,21 @@ def on_fetched(w: WorkerState, fetched: Fetched) -> None:
     link.patience = max(PATIENCE * w.settings.lease, needed)
 
     delivered = set(fetched.values)
-    kept, absent = [], []
+    kept, absent, size = [], [], 0
     copies: dict[int, Copied] = {}
     for value in transfer.values:
         if value.state == GONE:
             continue
+        if fetched.size:
+            bundles.resize(w, value, fetched.size)
+            if not delivered:
+                bundles.on_oversized(w, value)
+                continue
         if value.name not in delivered:
             absent.append(value)
             continue
         kept.append(value.name)
+        size += value.size
         w.incoming -= value.size
         arrive(w, value)
         if value.lane is not None:
@@ -107,11 +136,21 @@ def on_fetched(w: WorkerState, fetched: Fetched) -> None:
                 copies[graph] = Copied(graph, [], [])
             copies[graph].tasks.append(value.task)
             copies[graph].assignments.append(value.name)
+    _time(w, transfer, size)
     _end(w, transfer, kept)
     w.reports.extend(copies.values())
     if absent:
         w.counters["wrong hints"] += len(absent)
         lose(w, absent, [link.peer.worker])
+
+
+def _time(w: WorkerState, transfer: Transfer, size: int) -> None:
+    """Fetches that overlap share our link, so each is charged only since the last one ended."""
+    micros = int(1e6 * (w.now - max(transfer.started, w.fetched_at)))
+    w.fetched_at, peer = w.now, transfer.link.peer.worker
+    if size >= TIMED_BYTES and not transfer.relay:
+        before = w.fetched.get(peer, (0, 0))
+        w.fetched[peer] = before[0] + size, before[1] + micros
 
 
 def on_fetch_failed(w: WorkerState, failed: FetchFailed) -> None:
@@ -120,7 +159,7 @@ def on_fetch_failed(w: WorkerState, failed: FetchFailed) -> None:
     w.counters["fetch failures"] += 1
     again = [value for value in transfer.values if value.state == FETCHING]
     for value in again:
-        value.state = WANTED
+        value.state = TO_WANTED[value.state]
     link.queue[:0] = again
     _end(w, transfer, [])
 
@@ -129,21 +168,34 @@ def on_fetch_failed(w: WorkerState, failed: FetchFailed) -> None:
         link.patience = min(2 * link.patience, 4 * w.settings.lease)
     else:
         link.retry_at = w.now + RETRY_DELAY
-    if transfer.relay:
+    if transfer.relay or link.peer.worker < 0:
         link.failures = 0
         link.relay_until, link.relay_spell = -NEVER, 0.0
         _give_up_on(w, [link.peer.worker])
     elif failed.timed_out or link.failures > 1:
         w.counters["turns to the relay"] += 1
+        w.unreached[link.peer.worker] = None
         link.relay_spell = min(max(2 * link.relay_spell, FIRST_RELAY_SPELL), LONGEST_RELAY_SPELL)
         link.relay_until = w.now + link.relay_spell
+
+
+def on_try_link(w: WorkerState, order: TryLink) -> None:
+    w.instructions.append(Knock(order.peer, PATIENCE * w.settings.lease))
+
+
+def on_knocked(w: WorkerState, knocked: Knocked) -> None:
+    w.links_tried[knocked.peer] = knocked.answered
 
 
 def on_peers_gone(w: WorkerState, gone: PeersGone) -> None:
     for worker in gone.workers:
         w.peers.pop(worker, None)
-    _give_up_on(w, gone.workers)
-    for worker in gone.workers:
+    on_peers_silent(w, PeersSilent(gone.workers))
+
+
+def on_peers_silent(w: WorkerState, silent: PeersSilent) -> None:
+    _give_up_on(w, silent.workers)
+    for worker in silent.workers:
         link = w.links.pop(worker, None)
         if link is not None and link.transfer is not None:
             w.counters["fetches cut short by a death"] += 1
@@ -154,7 +206,7 @@ def on_peers_gone(w: WorkerState, gone: PeersGone) -> None:
 def _give_up_on(w: WorkerState, peers: list[int]) -> None:
     """Lose everything expected from these peers, without looking at what is held here."""
     failed = set(peers)
-    expected = [value for run in w.deferred.values() for value in run.inputs]
+    expected = [value for run in w.deferred.values() for value in run.inputs] + w.oversized
     for peer in peers:
         link = w.links.get(peer)
         if link is not None:
@@ -177,7 +229,8 @@ def on_replicate(w: WorkerState, order: Replicate) -> None:
     ):
         value = w.values.get(name)
         here = value is not None and value.state >= MEMORY
-        if not here and (w.status != Status.ACTIVE or (value is None and holder not in w.peers)):
+        known = value is not None or holder in w.peers or holder < 0
+        if not here and (w.status != Status.ACTIVE or not known):
             dropped.tasks.append(task)
             dropped.assignments.append(name)
             continue
@@ -193,5 +246,9 @@ def on_replicate(w: WorkerState, order: Replicate) -> None:
             copied.tasks.append(task)
             copied.assignments.append(name)
         elif value.state == REMOTE:
+            if holder < 0:
+                value.holder = holder
+                if holder not in w.links:
+                    w.links[holder] = Link(Peer(holder, str(order.graph), ""), w.settings.lease)
             want(w, value)
     w.reports.extend(report for report in (copied, dropped) if report.tasks)

@@ -14,8 +14,13 @@ from tidegraph.core.worker.state import (
     GONE,
     LOADING,
     MEMORY,
-    READY,
     REMOTE,
+    TO_GATHERING,
+    TO_GONE,
+    TO_LOADING,
+    TO_MEMORY,
+    TO_READY,
+    TO_WANTED,
     WANTED,
     Link,
     Run,
@@ -23,6 +28,7 @@ from tidegraph.core.worker.state import (
     WorkerState,
 )
 
+STAGING_SHARE: Final = 0.4  # of the memory limit, for the inputs of staged runs
 SPILLABLE_BYTES: Final = 256  # below this, a value's bookkeeping outweighs it
 PATIENCE: Final = 0.2  # the share of the lease that a first fetch may go without progress
 
@@ -41,18 +47,18 @@ def stage(w: WorkerState, run: Run) -> None:
             if state == REMOTE:
                 want(w, value)
             elif state == DISK:
-                value.state = LOADING
+                value.state = TO_LOADING[value.state]
                 w.incoming += value.size
                 w.to_load.append(value)
     run.missing = missing
     if missing:
-        run.state = GATHERING
+        run.state = TO_GATHERING[run.state]
     else:
         make_ready(w, run)
 
 
 def make_ready(w: WorkerState, run: Run) -> None:
-    run.state = READY
+    run.state = TO_READY[run.state]
     lane = run.lane
     heappush(lane.ready, (run.task, run.name))
     w.turns[lane.graph] = lane
@@ -76,8 +82,12 @@ def let_go(w: WorkerState, run: Run, staged: bool) -> None:
 
 
 def want(w: WorkerState, value: Value) -> None:
-    value.state = WANTED
+    value.state = TO_WANTED[value.state]
     w.incoming += value.size
+    queue_fetch(w, value)
+
+
+def queue_fetch(w: WorkerState, value: Value) -> None:
     holder = value.holder
     link = w.links.get(holder)
     if link is None:
@@ -89,7 +99,7 @@ def want(w: WorkerState, value: Value) -> None:
 
 def arrive(w: WorkerState, value: Value) -> None:
     """The value is in memory now: made, fetched or loaded."""
-    value.state = MEMORY
+    value.state = TO_MEMORY[value.state]
     w.stored += value.size
     if value.size >= SPILLABLE_BYTES and not value.pins:
         w.spillable[value.name] = value
@@ -126,5 +136,5 @@ def discard(w: WorkerState, value: Value) -> None:
         w.pinned -= size
     if state >= MEMORY:
         w.deleted.append(value.name)
-    value.state = GONE
+    value.state = TO_GONE[value.state]
     del w.values[value.name]

@@ -7,7 +7,7 @@ once, at the end of every step, from the state alone, so no handler can forget a
 from collections.abc import Callable, Iterable
 from typing import Any, Final
 
-from tidegraph.core.worker import abandoning, fetching, memory, running
+from tidegraph.core.worker import abandoning, bundles, fetching, memory, rejoining, running
 from tidegraph.core.worker.holdings import disown
 from tidegraph.core.worker.state import ASKING, NEVER, WorkerState
 from tidegraph.protocol import control, worker_io
@@ -16,6 +16,8 @@ from tidegraph.protocol.scheduler_io import WakeAt
 from tidegraph.protocol.worker_io import WorkerInstruction, WorkerStimulus
 
 Event = WorkerStimulus | SchedulerMessage
+
+_UNHURRIED: Final = (control.Finished, control.Copied)
 
 
 class WorkerCore(WorkerState):
@@ -31,6 +33,7 @@ class WorkerCore(WorkerState):
             else:
                 self.apply(stimulus)
         self._act()
+        assert min(self.stored, self.incoming, self.pinned, self.spilled) >= 0
         return self._flush()
 
     def apply(self, event: Event) -> None:
@@ -41,7 +44,7 @@ class WorkerCore(WorkerState):
 
     def is_stale(self, event: Event) -> bool:
         """The gate: is this about a run, value or operation that has been superseded?"""
-        if isinstance(event, worker_io.Executed | worker_io.ExecutorDied):
+        if isinstance(event, worker_io.Executed | worker_io.ExecutorDied | worker_io.Overran):
             return event.generation != self.slots[event.slot].generation
         if isinstance(event, control.Assign):
             return event.first <= self.last_assignment
@@ -53,6 +56,8 @@ class WorkerCore(WorkerState):
         if isinstance(event, control.Grant):
             run = self.runs.get(event.assignment)
             return run is None or run.state != ASKING
+        if isinstance(event, control.Preempt):
+            return event.assignment not in self.runs
         if isinstance(event, control.DropGraph):
             return event.graph not in self.lanes
         if isinstance(event, worker_io.Spilled):
@@ -73,6 +78,8 @@ class WorkerCore(WorkerState):
             abandoning.confirm_stops(self)
         if self.deferred:
             running.stage_deferred(self)
+        if self.oversized:
+            bundles.admit_oversized(self)
         if memory.regulate(self):
             if self.to_load:
                 memory.start_loads(self)
@@ -80,7 +87,7 @@ class WorkerCore(WorkerState):
                 fetching.start_fetches(self)
             if self.turns and now < self.lease_until:
                 running.start_runs(self)
-        if self.deferred or self.starved_at != NEVER:
+        if self.deferred or self.oversized or self.starved_at != NEVER:
             running.watch_starvation(self)
         if self.status == Status.DRAINING:
             self._exit_if_drained()
@@ -98,9 +105,14 @@ class WorkerCore(WorkerState):
 
     def _flush(self) -> list[WorkerInstruction]:
         instructions, self.instructions = self.instructions, []
-        if self.reports:
-            instructions.append(worker_io.Report(self.reports))
-            self.reports = []
+        if self.reports or self.report_by != NEVER:
+            if self.settings.durable:
+                rejoining.remember(self)
+            if not (held := self._may_hold_reports()):
+                self.report_by, self.low_water = NEVER, len(self.runs) // 2
+            if self.reports or not held:
+                instructions.append(worker_io.Report(self.reports, held))
+                self.reports = []
         if self.deleted:
             instructions.append(worker_io.Delete(self.deleted))
             self.deleted = []
@@ -112,9 +124,21 @@ class WorkerCore(WorkerState):
                 instructions.append(WakeAt(deadline))
         return instructions
 
+    def _may_hold_reports(self) -> bool:
+        """Results wait for company while every slot is busy, and much of the queue is left.
+
+        A message costs the scheduler as much as a dozen tasks do.
+        """
+        return (
+            self.now < self.report_by < NEVER
+            and len(self.runs) > max(self.low_water, len(self.slots))
+            and all(type(report) in _UNHURRIED for report in self.reports)
+            and not any(slot.free for slot in self.slots)
+        )
+
     def _next_deadline(self) -> float:
-        deadlines = [self.exit_at, self.spill_retry_at, self.crowded_since + memory.PAUSE_AFTER]
-        deadlines.append(self.starved_at)
+        deadlines = [self.exit_at, self.spill_retry_at, self.throttled_since + memory.PAUSE_AFTER]
+        deadlines += (self.starved_at, self.report_by)
         for slot in self.slots:
             deadlines += (slot.kill_at, slot.inspect_at)
         for link in self.backlogged.values():
@@ -123,11 +147,17 @@ class WorkerCore(WorkerState):
 
 
 def _on_ping(w: WorkerState, ping: control.Ping) -> None:
+    runs = running.in_progress(w)
+    pong = control.Pong(ping.sent, w.now, w.memory_in_use(), w.spilled, runs)
+    w.reports.append(pong)
     until = ping.heard + w.settings.lease
     if until > w.lease_until:
         w.lease_until = until
-        w.instructions.append(worker_io.ExtendLease(until))
-    w.reports.append(control.Pong(ping.sent, w.now, w.memory_in_use(), w.spilled))
+        if w.settings.durable:
+            rejoining.settle(w, ping)
+        w.instructions.append(worker_io.ExtendLease(until, w.settled))
+        pong.links_tried, pong.unreached, pong.fetched = w.links_tried, [*w.unreached], w.fetched
+        w.links_tried, w.unreached, w.fetched = {}, {}, {}
 
 
 def _on_peers(w: WorkerState, news: control.Peers) -> None:
@@ -146,6 +176,14 @@ def _on_drop_graph(w: WorkerState, drop: control.DropGraph) -> None:
     abandoning.drop_graph(w, drop.graph)
 
 
+def _on_save(w: WorkerState, save: control.Save) -> None:
+    w.instructions.append(worker_io.Store(save.graph, save.pack, save.assignments))
+
+
+def _on_stored(w: WorkerState, stored: worker_io.Stored) -> None:
+    w.reports.append(control.Saved(stored.graph, stored.pack, stored.ok))
+
+
 def _on_executed(w: WorkerState, news: worker_io.Executed) -> None:
     running.on_executed(w, news)
     memory.inspect_if_swollen(w, w.slots[news.slot])
@@ -161,21 +199,29 @@ _HANDLERS: Final[dict[type, Callable[[WorkerState, Any], None]]] = {
     control.Ping: _on_ping,
     control.Peers: _on_peers,
     control.PeersGone: fetching.on_peers_gone,
+    control.PeersSilent: fetching.on_peers_silent,
+    control.TryLink: fetching.on_try_link,
     control.Assign: running.on_assign,
     control.Replicate: fetching.on_replicate,
+    control.Save: _on_save,
     control.Release: _on_release,
     control.Cancel: abandoning.on_cancel,
     control.DropGraph: _on_drop_graph,
     control.Retract: abandoning.on_retract,
+    control.Preempt: running.on_preempt,
     control.Grant: running.on_grant,
     control.Drain: _on_drain,
     worker_io.Executed: _on_executed,
     worker_io.ExecutorDied: running.on_executor_died,
+    worker_io.Overran: running.on_overran,
     worker_io.Fetched: fetching.on_fetched,
     worker_io.FetchFailed: fetching.on_fetch_failed,
+    worker_io.Knocked: fetching.on_knocked,
     worker_io.Spilled: memory.on_spilled,
+    worker_io.Stored: _on_stored,
     worker_io.Loaded: memory.on_loaded,
     worker_io.SpillDamaged: memory.on_spill_damaged,
     worker_io.MemorySampled: memory.on_memory_sampled,
     worker_io.DrainRequested: _on_drain,
+    worker_io.Rejoined: rejoining.on_rejoined,
 }

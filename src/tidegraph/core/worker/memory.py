@@ -1,13 +1,16 @@
 """Staying inside the memory limit: spilling, loading, pausing and recycling executors.
 
-As memory fills, the worker drops surplus replicas, then spills the least recently used values.
-If that is not fast enough it is *crowded*: it starts and fetches nothing until a spill ends.
-Crowded for a second, it pauses and hands back its queue. It serves its data throughout.
+As memory fills, the worker drops surplus replicas, then spills the least recently used values
+of the client that has most in memory, so that one client's data does not push out a smaller one's.
+If that is not fast enough it is *throttled*: it starts and fetches nothing until a spill ends.
+Throttled for a second, it pauses and hands back its queue. It serves its data throughout.
 
-Being crowded needs a spill in progress or a failing disk. When spilling has done all it can,
+Being throttled needs a spill in progress or a failing disk. When spilling has done all it can,
 waiting would free nothing, so work goes on and an executor that passes the limit is stopped.
 """
 
+from collections import Counter, defaultdict, deque
+from collections.abc import Iterator
 from typing import Final
 
 from tidegraph.core.worker.abandoning import hand_back_queue, lose, stop_keeping
@@ -18,11 +21,14 @@ from tidegraph.core.worker.state import (
     LOADING,
     MEMORY,
     NEVER,
+    TO_DISK,
+    Lane,
     Slot,
     Value,
     WorkerState,
 )
 from tidegraph.protocol.control import Status, StatusChanged
+from tidegraph.protocol.names import client_of
 from tidegraph.protocol.worker_io import (
     Evict,
     KillExecutor,
@@ -36,9 +42,10 @@ from tidegraph.protocol.worker_io import (
 
 # Shares of the memory limit.
 SPILL_ABOVE: Final = 0.6
-CROWDED_ABOVE: Final = 0.8
+THROTTLED_ABOVE: Final = 0.8
 SWOLLEN_ABOVE: Final = 0.5  # all executors together
 SPILL_BATCH: Final = 1 / 16
+UNWRITTEN_SPLITS: Final = 1 / 32  # of one graph
 
 MAX_SPILLS: Final = 2
 PAUSE_AFTER: Final = 1.0
@@ -49,19 +56,21 @@ INSPECTION: Final = 0.75  # long enough for the driver to take another sample
 def regulate(w: WorkerState) -> bool:
     """Act on the memory in use. Returns whether new work may start."""
     limit = w.settings.memory_limit
-    if w.memory_in_use() + w.incoming <= SWOLLEN_ABOVE * limit and w.crowded_since == NEVER:
+    if w.memory_in_use() + w.incoming <= SWOLLEN_ABOVE * limit and w.throttled_since == NEVER:
         w.spill_retry_at = NEVER
         return True
     _make_room(w)
     _police_executors(w)
     stuck = w.spill_retry_at != NEVER
-    crowded = (bool(w.spills) or stuck) and w.memory_in_use() + w.incoming > CROWDED_ABOVE * limit
-    if not crowded:
-        w.crowded_since = NEVER
+    throttled = (
+        bool(w.spills) or stuck
+    ) and w.memory_in_use() + w.incoming > THROTTLED_ABOVE * limit
+    if not throttled:
+        w.throttled_since = NEVER
         _set_status(w, Status.ACTIVE)
         return True
-    w.crowded_since = min(w.crowded_since, w.now)
-    if w.now >= w.crowded_since + PAUSE_AFTER:
+    w.throttled_since = min(w.throttled_since, w.now)
+    if w.now >= w.throttled_since + PAUSE_AFTER:
         _set_status(w, Status.FULL if stuck else Status.PAUSED)
     return False
 
@@ -81,6 +90,14 @@ def stand_down(w: WorkerState, status: Status) -> None:
         hand_back_queue(w)
         expected = [value for link in w.links.values() for value in link.queue]
         stop_keeping(w, expected)
+
+
+def graph_of(w: WorkerState, name: int) -> int | None:
+    """A graph for whose sake a value is here or on its way, if there still is one."""
+    if (value := w.values.get(name)) is None:
+        return None
+    lane = value.lane or next((run.lane for run in value.readers.values()), None)
+    return lane.graph if lane else None
 
 
 def room_before_spilling(w: WorkerState) -> int:
@@ -115,13 +132,50 @@ def _make_room(w: WorkerState) -> None:
         excess -= _spill_some(w, SPILL_BATCH * limit)
 
 
+def _spill_order(w: WorkerState) -> Iterator[Value]:
+    if len(set(map(client_of, w.lanes))) < 2:
+        yield from w.spillable.values()
+        return
+    # This looks at every value, but only once for each batch, which is a good part of them.
+    owners = {name: client_of(graph_of(w, name) or 0) for name in w.values}
+    held: Counter[int] = Counter()
+    for name, value in w.values.items():
+        if value.state == MEMORY and not value.spilling:
+            held[owners[name]] += value.size
+    queues: defaultdict[int, deque[Value]] = defaultdict(deque)
+    for name, value in w.spillable.items():
+        queues[owners[name]].append(value)
+    while queues:
+        client = max(queues, key=held.__getitem__)
+        value = queues[client].popleft()
+        held[client] -= value.size
+        if not queues[client]:
+            del queues[client]
+        yield value
+
+
 def _spill_some(w: WorkerState, goal: float) -> int:
     chosen, size = [], 0
-    for value in w.spillable.values():
+    for value in _spill_order(w):
         chosen.append(value)
         size += value.size
         if size >= goal:
             break
+    _spill(w, chosen)
+    return size
+
+
+def write_splits(w: WorkerState, lane: Lane, newest: Value) -> None:
+    """Splits are served as well from a file, so they go there early, and the kernel caches them."""
+    lane.unwritten.append(newest)
+    lane.unwritten_bytes += newest.size
+    if lane.unwritten_bytes > UNWRITTEN_SPLITS * w.settings.memory_limit:
+        if w.spill_retry_at == NEVER:
+            _spill(w, [v for v in lane.unwritten if w.spillable.get(v.name) is v])
+        lane.unwritten, lane.unwritten_bytes = [], 0
+
+
+def _spill(w: WorkerState, chosen: list[Value]) -> None:
     for value in chosen:
         del w.spillable[value.name]
     _evict(w, [value for value in chosen if value.on_disk])
@@ -132,12 +186,11 @@ def _spill_some(w: WorkerState, goal: float) -> int:
         spill = w.next_operation()
         w.spills[spill] = unwritten
         w.instructions.append(Spill(spill, [value.name for value in unwritten]))
-    return size
 
 
 def _evict(w: WorkerState, values: list[Value]) -> None:
     for value in values:
-        value.state = DISK
+        value.state = TO_DISK[value.state]
         w.stored -= value.size
         w.spillable.pop(value.name, None)
     if values:
@@ -184,12 +237,17 @@ def on_loaded(w: WorkerState, loaded: Loaded) -> None:
 
 
 def on_spill_damaged(w: WorkerState, damage: SpillDamaged) -> None:
-    # A value that is being loaded is left for the load to judge.
+    # A load may have read its file before the damage, so it decides whether the value is lost.
     values = [w.values[name] for name in damage.values if name in w.values]
     for value in values:
-        if value.state == MEMORY and value.on_disk:
+        if value.state != DISK and value.on_disk:
             value.on_disk = False
             w.spilled -= value.size
+        elif value.spilling:  # the news may be of the very file that has yet to be reported
+            value.spilling = False
+            w.spills = {k: [v for v in listed if v is not value] for k, listed in w.spills.items()}
+            if not value.pins:
+                w.spillable[value.name] = value
     _lose_spilled(w, [value for value in values if value.state == DISK])
 
 
@@ -213,12 +271,14 @@ def _police_executors(w: WorkerState) -> None:
         return  # relief is on its way
     largest = max(w.slots, key=lambda slot: slot.memory)
     # Stopping a small executor would not help, and would blame its task for others' data.
-    if largest.batch and largest.memory > (1 - CROWDED_ABOVE) * w.settings.memory_limit / len(
+    if largest.batch and largest.memory > (1 - THROTTLED_ABOVE) * w.settings.memory_limit / len(
         w.slots
     ):
         w.counters["executors killed for memory"] += 1
         largest.killed_at_bytes = w.memory_in_use()
         kill(w, largest)
+    elif largest.free:  # it was measured only after its last batch, and may never get another
+        inspect_if_swollen(w, largest)
 
 
 def inspect_if_swollen(w: WorkerState, slot: Slot) -> None:

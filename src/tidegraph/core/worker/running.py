@@ -1,12 +1,14 @@
 """From an assignment to a result: accepting runs, batching them, and hearing how they went."""
 
 from heapq import heappop
+from itertools import islice
 from typing import Final
 
-from tidegraph.core.worker.abandoning import abandon, as_returned, hand_back
-from tidegraph.core.worker.holdings import arrive, let_go, make_ready, stage
+from tidegraph.core.worker import bundles, grouping, memory
+from tidegraph.core.worker.abandoning import abandon, fail, hand_back, hand_back_queue
+from tidegraph.core.worker.grouping import SOLITARY
+from tidegraph.core.worker.holdings import STAGING_SHARE, arrive, let_go, make_ready, stage
 from tidegraph.core.worker.state import (
-    ASKING,
     DEFERRED,
     ENDED,
     FETCHING,
@@ -14,8 +16,12 @@ from tidegraph.core.worker.state import (
     LOADING,
     MEMORY,
     NEVER,
+    READY,
     REMOTE,
-    RUNNING,
+    TO_ASKING,
+    TO_ENDED,
+    TO_GATHERING,
+    TO_RUNNING,
     UNMADE,
     WANTED,
     Lane,
@@ -26,43 +32,59 @@ from tidegraph.core.worker.state import (
 )
 from tidegraph.protocol.control import (
     Assign,
-    Failed,
+    Dropped,
     Failure,
     Finished,
     Grant,
     MayStart,
+    Preempt,
     Returned,
+    Running,
     Status,
 )
-from tidegraph.protocol.names import ALONE, AT_MOST_ONCE, INLINE, INLINE_BYTES, NO_WORKER
-from tidegraph.protocol.worker_io import Execute, Executed, ExecutorDied, Upload
+from tidegraph.protocol.names import (
+    AT_MOST_ONCE,
+    INLINE,
+    INLINE_BYTES,
+    INNER,
+    NO_WORKER,
+    SIDE_EFFECTS,
+    SPLIT,
+)
+from tidegraph.protocol.worker_io import Execute, Executed, ExecutorDied, Overran, Upload
 
-STAGING_SHARE: Final = 0.4  # of the memory limit, for the inputs of staged runs
 TRIVIAL_BYTES: Final = 4096  # a run that needs no more than this does not queue for memory
 STARVED_AFTER: Final = 0.5
 BATCH_MICROS: Final = 3000
+BULKY_BATCH_MICROS: Final = 15_000  # handing segments over makes each batch cost more
 BATCH_RUNS: Final = 256
-_SOLITARY: Final = ALONE | AT_MOST_ONCE
 
 
 def on_assign(w: WorkerState, assign: Assign) -> None:
     w.last_assignment = assign.first + len(assign.tasks) - 1
     lane = w.lane(assign.graph)
+    lane.needy = assign.needy
+    lane.bulky = lane.bulky or INNER in assign.flags
     refused = Returned(assign.graph, [], [])
     limit = w.settings.memory_limit
     active = w.status == Status.ACTIVE
     name, start = assign.first, 0
+    groups = bundles.plan(w, lane, assign) if assign.parts else None
     for task, flags, count in zip(assign.tasks, assign.flags, assign.input_counts, strict=True):
         end = start + count
         arguments = assign.inputs[start:end]
         run = w.run_type(name, lane, task, flags, arguments, [])
         w.runs[name] = run
-        if not active or (count and not _claim_inputs(w, run, assign, start)):
+        if assign.timeouts:
+            run.timeout, lane.timed = assign.timeouts[name - assign.first], True
+        if not active or (count and not _claim_inputs(w, run, assign, start, groups)):
             abandon(w, [run])
             refused.tasks.append(task)
             refused.assignments.append(name)
         elif (size := sum(assign.sizes[start:end])) > limit:
-            _fail(w, run, Failure.TOO_BIG, size)
+            fail(w, run, Failure.TOO_BIG, size)
+        elif run.gathers:
+            w.deferred[name] = run
         elif w.deferred:
             if size <= TRIVIAL_BYTES and not any(v.name in w.deferred for v in run.inputs):
                 stage(w, run)
@@ -77,15 +99,19 @@ def on_assign(w: WorkerState, assign: Assign) -> None:
     if refused.tasks:
         w.counters["assignments refused"] += len(refused.tasks)
         w.reports.append(refused)
+    lane.hold, w.low_water = assign.hold, len(w.runs) // 2
 
 
-def _claim_inputs(w: WorkerState, run: Run, assign: Assign, start: int) -> bool:
+def _claim_inputs(
+    w: WorkerState, run: Run, assign: Assign, start: int, groups: dict[int, bundles.Group] | None
+) -> bool:
     """Register a run with its inputs. False if one that should be here is not."""
     values, me = w.values, w.settings.worker
     for index, name in enumerate(run.arguments, start):
         holder = assign.holders[index]
         if holder == NO_WORKER:
-            run.arguments[index - start] = 0
+            group = groups.get(index) if groups else None
+            run.arguments[index - start] = bundles.claim(w, run, group) if group else 0
             continue
         value = values.get(name)
         if value is None:
@@ -125,22 +151,25 @@ def watch_starvation(w: WorkerState) -> None:
 
     No retraction would come for them: by its count of runs, the scheduler takes them to be running.
     """
-    if not w.deferred or not any(slot.free for slot in w.slots) or _inputs_are_coming(w):
+    waiting = w.deferred or w.oversized
+    if not waiting or not any(slot.free for slot in w.slots) or _inputs_are_coming(w):
         w.starved_at = NEVER
     elif w.now < w.starved_at:
         w.starved_at = min(w.starved_at, w.now + STARVED_AFTER)
     else:
-        w.counters["handed back for want of memory"] += len(w.deferred)
+        starved = w.deferred | {k: run for value in w.oversized for k, run in value.readers.items()}
+        w.counters["handed back for want of memory"] += len(starved)
         w.starved_at = NEVER
-        hand_back(w, list(w.deferred.values()))
+        hand_back(w, list(starved.values()))
 
 
 def _inputs_are_coming(w: WorkerState) -> bool:
     """Replicas are fetched too, but give an idle slot nothing to do."""
+    stuck = {name for value in w.oversized for name in value.readers}
     return bool(w.incoming) and any(
         value.state in (WANTED, FETCHING, LOADING)
         for run in w.runs.values()
-        if run.state == GATHERING
+        if run.state == GATHERING and run.name not in stuck
         for value in run.inputs
     )
 
@@ -148,9 +177,13 @@ def _inputs_are_coming(w: WorkerState) -> bool:
 def start_runs(w: WorkerState) -> None:
     """Give each free slot a batch from the lane whose turn it is."""
     free = [slot for slot in w.slots if slot.free]
+    waiting: dict[int, Lane] = {}
     while free and w.turns:
         lane = w.turns.pop(next(iter(w.turns)))
-        batch = _take_batch(w, lane, share=-(-len(lane.ready) // len(free)))
+        if lane.needy and _resources_are_being_freed(w):
+            waiting[lane.graph] = lane
+            continue
+        batch = _take_batch(w, lane, len(free))
         if lane.ready:
             w.turns[lane.graph] = lane
         if not batch:
@@ -160,30 +193,42 @@ def start_runs(w: WorkerState) -> None:
         if first.flags & AT_MOST_ONCE:
             # Asking only now, with a slot held, keeps short the time in which a death would
             # fail the graph over a task that never started.
-            first.state = ASKING
+            first.state = TO_ASKING[first.state]
             slot.reserved = first
             w.reports.append(MayStart(lane.graph, [first.task], [first.name]))
         else:
             _execute(w, slot, batch)
+    w.turns.update(waiting)
 
 
-def _take_batch(w: WorkerState, lane: Lane, share: int) -> dict[int, Run]:
-    """Take up to ``share`` ready runs, each followed by readers that the batch makes ready."""
+def _resources_are_being_freed(w: WorkerState) -> bool:
+    """The scheduler counts a cancelled run's resources as free, but it has yet to stop."""
+    doomed = [slot for slot in w.slots if slot.kill_at != NEVER or slot.dying]
+    return any(run.lane.needy for slot in doomed for run in slot.batch.values())
+
+
+def _take_batch(w: WorkerState, lane: Lane, free: int) -> dict[int, Run]:
+    """Take a slot's share of the ready runs, each followed by readers that it makes ready."""
     runs, values, ready, limit = w.runs, w.values, lane.ready, lane.batch_limit
+    share = -(-len(ready) // free)
     unmet: dict[int, int] = {}
     batch: dict[int, Run] = {}
     while ready and share and len(batch) < limit:
         run = runs.get(ready[0][1])
-        if run is not None and run.flags & _SOLITARY and batch:
+        if run is not None and (run.state != READY or run.name in batch):
+            run = None  # it joined a batch for its reader's sake
+        if run is not None and run.flags & SOLITARY and batch:
             break
         heappop(ready)
         if run is None:
             continue
         batch[run.name] = run
-        if run.flags & _SOLITARY:
+        if run.flags & SOLITARY:
             break
         share -= 1
-        if run.name in values:
+        if lane.bulky:
+            grouping.add_readers(w, run, batch, limit, alone=free == 1)
+        elif run.name in values:
             _add_readers(w, run, batch, unmet, limit)
     return batch
 
@@ -199,7 +244,7 @@ def _add_readers(
             continue
         for name, reader in result.readers.items():
             unmet[name] = left = unmet.get(name, reader.missing) - 1
-            if not left and reader.state == GATHERING and not reader.flags & _SOLITARY:
+            if not left and reader.state == GATHERING and not reader.flags & SOLITARY:
                 if len(batch) >= limit:
                     return
                 batch[name] = reader
@@ -207,18 +252,26 @@ def _add_readers(
 
 
 def _execute(w: WorkerState, slot: Slot, batch: dict[int, Run]) -> None:
-    slot.batch = batch
+    assert slot.free and w.now < w.lease_until
+    slot.batch, slot.since = batch, w.now
     runs = batch.values()
+    lane = next(iter(runs)).lane
     for run in runs:
-        run.state = RUNNING
+        run.state = TO_RUNNING[run.state]
     w.instructions.append(
         Execute(
             slot.index,
             slot.generation,
-            next(iter(runs)).lane.graph,
+            lane.graph,
             [run.task for run in runs],
             list(batch),
             [run.arguments for run in runs],
+            [run.timeout for run in runs] if lane.timed else [],
+            {k: v for run in runs if run.gathers for k, v in run.gathers.items()}
+            if lane.directories
+            else {},
+            grouping.inner_readers(w, batch) if lane.bulky else {},
+            lane.bulky,
         )
     )
 
@@ -236,6 +289,7 @@ def on_grant(w: WorkerState, grant: Grant) -> None:
 def on_executed(w: WorkerState, news: Executed) -> None:
     slot = w.slots[news.slot]
     if news.assignments:
+        slot.since = w.now
         _finish(w, slot, news)
     if news.skipped:
         _requeue(w, slot, news.skipped)
@@ -245,7 +299,7 @@ def on_executed(w: WorkerState, news: Executed) -> None:
             _bury(w, run)
         else:
             w.instructions.append(Upload(run.lane.graph, [run.name]))
-            _fail(w, run, Failure.RAISED, 0)
+            fail(w, run, Failure.RAISED, 0)
     if slot.kill_at != NEVER and all(run.state != ENDED for run in slot.batch.values()):
         slot.kill_at = NEVER
 
@@ -254,6 +308,7 @@ def _finish(w: WorkerState, slot: Slot, news: Executed) -> None:
     batch, values, me = slot.batch, w.values, w.settings.worker
     lane = batch[news.assignments[0]].lane
     finished = Finished(lane.graph, [], [], [], [], [])
+    passed, deprived = Dropped(lane.graph, [], [], passed_on=True), []
     uploads = []
     for name, size, fingerprint, micros in zip(
         news.assignments, news.sizes, news.fingerprints, news.micros, strict=True
@@ -262,32 +317,46 @@ def _finish(w: WorkerState, slot: Slot, news: Executed) -> None:
         if run.state == ENDED:
             _bury(w, run)
             continue
-        run.state = ENDED
+        run.state = TO_ENDED[run.state]
         del w.runs[name]
-        value: Value | None = values.get(name)
-        if value is None:
-            value = values[name] = w.value_type(name, UNMADE, size, me)
+        if name in news.passed_on:
+            deprived += grouping.passed_on(w, slot, run)
+            passed.tasks.append(run.task)
+            passed.assignments.append(name)
         else:
-            value.size = size
-            if value.pins:
-                w.pinned += size
-        value.lane, value.task = lane, run.task
-        lane.owned[name] = value
-        arrive(w, value)
+            value: Value | None = values.get(name)
+            if value is None:
+                value = values[name] = w.value_type(name, UNMADE, size, me)
+            else:
+                value.size = size
+                if value.pins:
+                    w.pinned += size
+            value.lane, value.task = lane, run.task
+            lane.owned[name] = value
+            arrive(w, value)
+            if run.flags & SPLIT:
+                memory.write_splits(w, lane, value)
         let_go(w, run, staged=True)
         if run.flags & INLINE and 0 < size <= INLINE_BYTES:
             uploads.append(name)
+        if run.flags & SIDE_EFFECTS or not size:
+            w.report_by = w.now  # were its report lost with us, a side effect would be repeated
         finished.tasks.append(run.task)
         finished.assignments.append(name)
         finished.sizes.append(size)
         finished.fingerprints.append(fingerprint)
         finished.micros.append(micros)
-    affordable = BATCH_MICROS * len(news.micros) // (sum(news.micros) + 1)
+    wanted = BULKY_BATCH_MICROS if lane.bulky else BATCH_MICROS
+    affordable = wanted * len(news.micros) // (sum(news.micros) + 1)
     lane.batch_limit = max(1, min(BATCH_RUNS, affordable))
     if uploads:
         w.instructions.append(Upload(lane.graph, uploads))
     if finished.tasks:
+        w.report_by = min(w.report_by, w.now + lane.hold)
         w.reports.append(finished)
+    if passed.tasks:
+        w.reports.append(passed)
+        hand_back(w, deprived)
 
 
 def _requeue(w: WorkerState, slot: Slot, names: list[int]) -> None:
@@ -299,11 +368,13 @@ def _requeue(w: WorkerState, slot: Slot, names: list[int]) -> None:
             continue
         run.missing = sum([value.state != MEMORY for value in run.inputs])
         if run.missing:
-            run.state = GATHERING
+            run.state = TO_GATHERING[run.state]
         else:
             make_ready(w, run)
     if w.status != Status.ACTIVE:
         hand_back(w, runs)
+    elif runs and runs[0].lane.bulky:
+        hand_back(w, filter(grouping.has_lost_an_input, runs))
 
 
 def _bury(w: WorkerState, run: Run) -> None:
@@ -313,9 +384,30 @@ def _bury(w: WorkerState, run: Run) -> None:
     w.deleted.append(run.name)
 
 
-def _fail(w: WorkerState, run: Run, failure: Failure, amount: int) -> None:
-    w.reports.append(Failed(run.lane.graph, [run.task], [run.name], failure, amount))
-    w.reports.extend(as_returned(other for other in abandon(w, [run]) if other is not run))
+def on_overran(w: WorkerState, overran: Overran) -> None:
+    slot = w.slots[overran.slot]
+    if overran.assignment in slot.batch and not slot.dying:
+        slot.overran = overran.assignment
+        memory.kill(w, slot)
+
+
+def on_preempt(w: WorkerState, preempt: Preempt) -> None:
+    for slot in w.slots:
+        # The executor may have gone on to a later run, which must not be a write.
+        harmless = not any(run.flags & SIDE_EFFECTS for run in slot.batch.values())
+        if harmless and preempt.assignment == next(iter(slot.batch), 0):
+            w.counters["runs preempted"] += 1
+            memory.kill(w, slot)
+            hand_back_queue(w)
+
+
+def in_progress(w: WorkerState) -> list[Running]:
+    """The first run of each batch. One that lasts is soon the only run of its batch."""
+    return [
+        Running(run.lane.graph, run.task, run.name, w.now - slot.since)
+        for slot in w.slots
+        for run in islice(slot.batch.values(), 1)
+    ]
 
 
 def on_executor_died(w: WorkerState, death: ExecutorDied) -> None:
@@ -327,17 +419,19 @@ def on_executor_died(w: WorkerState, death: ExecutorDied) -> None:
     elif culprit.state == ENDED:
         _bury(w, culprit)
     elif slot.killed_at_bytes:
-        _fail(w, culprit, Failure.OUT_OF_MEMORY, slot.killed_at_bytes)
+        fail(w, culprit, Failure.OUT_OF_MEMORY, slot.killed_at_bytes)
+    elif slot.overran == culprit.name:
+        fail(w, culprit, Failure.TIMED_OUT, round(1000 * culprit.timeout))
     elif slot.dying:
-        # We killed it over a cancelled neighbour, which is no fault of this run's.
+        # We killed it over a neighbour, or for its slot, which is no fault of this run's.
         hand_back(w, [culprit])
     elif w.status == Status.DRAINING and not culprit.flags & AT_MOST_ONCE:
         # A machine that is shutting down may kill its processes in any order.
         hand_back(w, [culprit])
     else:
-        _fail(w, culprit, Failure.CRASHED, death.status)
+        fail(w, culprit, Failure.CRASHED, death.status)
     w.counters["executor deaths"] += 1
     slot.generation += 1
     slot.dying = False
-    slot.memory = slot.killed_at_bytes = 0
+    slot.memory = slot.killed_at_bytes = slot.overran = 0
     slot.kill_at = slot.inspect_at = NEVER

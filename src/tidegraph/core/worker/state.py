@@ -15,11 +15,20 @@ Invariants, which the simulator audits:
 * A pinned value is never evicted, so a run's count of missing inputs only falls.
 """
 
-from collections import Counter
+from collections import Counter, deque
 from typing import Final
 
 from tidegraph.core.transitions import Table
-from tidegraph.protocol.control import Peer, Status, WorkerMessage
+from tidegraph.protocol.control import (
+    Directory,
+    Failed,
+    Finished,
+    Peer,
+    Returned,
+    Slice,
+    Status,
+    WorkerMessage,
+)
 from tidegraph.protocol.worker_io import WorkerInstruction, WorkerSettings
 
 NEVER: Final = float("inf")
@@ -99,6 +108,18 @@ VALUE_TABLE: Final = Table(
     },
 )
 
+TO_GATHERING: Final = RUN_TABLE.into(GATHERING)
+TO_READY: Final = RUN_TABLE.into(READY)
+TO_ASKING: Final = RUN_TABLE.into(ASKING)
+TO_RUNNING: Final = RUN_TABLE.into(RUNNING)
+TO_ENDED: Final = RUN_TABLE.into(ENDED)
+TO_WANTED: Final = VALUE_TABLE.into(WANTED)
+TO_FETCHING: Final = VALUE_TABLE.into(FETCHING)
+TO_MEMORY: Final = VALUE_TABLE.into(MEMORY)
+TO_DISK: Final = VALUE_TABLE.into(DISK)
+TO_LOADING: Final = VALUE_TABLE.into(LOADING)
+TO_GONE: Final = VALUE_TABLE.into(GONE)
+
 
 class Value:
     __slots__ = (
@@ -109,6 +130,7 @@ class Value:
         "pins",
         "readers",
         "size",
+        "slice",
         "spilling",
         "state",
         "task",
@@ -125,10 +147,22 @@ class Value:
         self.task = -1
         self.on_disk = False
         self.spilling = False
+        self.slice: Slice | None = None  # of a bundle, whose size is a guess until its holder says
 
 
 class Run:
-    __slots__ = ("arguments", "flags", "inputs", "lane", "missing", "name", "state", "task")
+    __slots__ = (
+        "arguments",
+        "flags",
+        "gathers",
+        "inputs",
+        "lane",
+        "missing",
+        "name",
+        "state",
+        "task",
+        "timeout",
+    )
 
     def __init__(
         self,
@@ -147,6 +181,8 @@ class Run:
         self.inputs = inputs
         self.state = DEFERRED
         self.missing = 0
+        self.timeout = 0.0
+        self.gathers: dict[int, list[int]] | None = None  # of a merge, as in ``Execute``
 
 
 class Lane:
@@ -157,6 +193,13 @@ class Lane:
         self.ready: list[tuple[int, int]] = []  # a heap of (task, run); ended runs linger
         self.owned: dict[int, Value] = {}
         self.batch_limit = 16
+        self.hold = 0.0  # for how long its results may go unreported
+        self.needy = False  # some of its tasks need resources
+        self.timed = False  # some run has had a timeout
+        self.directories: dict[int, Directory] = {}  # by assignment
+        self.unwritten: list[Value] = []  # its newest splits: see ``memory.write_splits``
+        self.unwritten_bytes = 0
+        self.bulky = False  # some run has had an inner value: see ``grouping``
 
 
 class Slot:
@@ -164,10 +207,12 @@ class Slot:
         self.index = index
         self.generation = 0
         self.batch: dict[int, Run] = {}  # sent to the executor and not yet reported
+        self.since = 0.0  # when the first of them had its turn
         self.reserved: Run | None = None  # held for a run that awaits its grant
         self.memory = 0
         self.dying = False  # killed, and its end not yet reported
         self.killed_at_bytes = 0  # if it was killed for its size
+        self.overran = 0  # the run that it was killed for taking too long over
         self.kill_at = NEVER  # when a cancelled run has had long enough to end by itself
         self.inspect_at = NEVER  # a swollen executor rests until then, to show if it leaked
 
@@ -223,13 +268,20 @@ class WorkerState:
         self.lanes: dict[int, Lane] = {}
         self.turns: dict[int, Lane] = {}  # lanes that may have a ready run, next turn first
         self.slots = [Slot(index) for index in range(settings.slots)]
+        self.report_by = NEVER  # when the reports that are being held back must go
+        self.low_water = 0  # they go once no more runs than this are left
         self.stopping: list[tuple[int, int]] = []  # (graph, ticket) of unanswered cancellations
 
         self.values: dict[int, Value] = {}
         self.peers: dict[int, Peer] = {}
         self.links: dict[int, Link] = {}
         self.backlogged: dict[int, Link] = {}  # links with a queue and no transfer
+        self.links_tried: dict[int, bool] = {}  # these three are for the next ``Pong``
+        self.fetched: dict[int, tuple[int, int]] = {}
+        self.unreached: dict[int, None] = {}
+        self.fetched_at = -NEVER  # when a fetch last ended
         self.transfers: dict[int, Transfer] = {}
+        self.oversized: list[Value] = []  # bundles that proved large, and wait for memory
 
         self.stored = 0  # bytes of values in memory
         self.incoming = 0  # bytes wanted, being fetched or being loaded
@@ -242,8 +294,13 @@ class WorkerState:
         self.spills: dict[int, list[Value]] = {}
         self.loads: dict[int, list[Value]] = {}
         self.spill_retry_at = NEVER  # set while the disk is failing
-        self.crowded_since = NEVER
+        self.throttled_since = NEVER
         self.starved_at = NEVER  # when deferred runs will have kept a slot idle for too long
+
+        # For a restarted scheduler. See ``rejoining``.
+        self.recent: deque[tuple[float, Finished | Failed | Returned]] = deque()
+        self.settled = -NEVER  # earlier reports have been forgotten
+        self.heard: list[float] = []  # from the latest pings
 
         # What the current step has decided so far.
         self.instructions: list[WorkerInstruction] = []

@@ -58,6 +58,17 @@ export function bar(fraction) {
   return el("span.bar", fill);
 }
 
+/** A link to a job's page. */
+export function jobLink({ job, name: text }) {
+  const link = el("a", name(text || "unnamed"));
+  link.href = `#job=${job}`;
+  return link;
+}
+
+export const percent = (fraction) => `${Math.floor(100 * fraction)}%`;
+export const moment = (seconds) =>
+  new Date(1000 * seconds).toLocaleString([], { dateStyle: "medium", timeStyle: "short", hourCycle: "h23" });
+
 /** A button that has the finder explain a task. */
 export function taskLink(text, job, task) {
   const button = el("button.link", text);
@@ -88,6 +99,12 @@ export function bytes(size) {
   const units = ["B", "kB", "MB", "GB", "TB", "PB"];
   const power = Math.min(Math.floor(Math.log10(Math.max(size, 1)) / 3), units.length - 1);
   return `${rough(size / 1000 ** power)} ${units[power]}`;
+}
+
+/** A duration, to three figures if it is short. */
+export function exactly(seconds) {
+  if (seconds >= 60) return duration(seconds);
+  return seconds >= 1 ? `${rough(seconds)} s` : `${rough(1000 * seconds)} ms`;
 }
 
 export function duration(seconds) {

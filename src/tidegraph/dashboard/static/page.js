@@ -1,22 +1,27 @@
-// Signing in, polling, and the finder's clicks.
+// Signing in, polling, and clicks. The link's fragment says whether a job's page is wanted.
 
 import { byId, el, show } from "./elements.js";
-import { drawOverview, drawTask } from "./panels.js";
+import { drawJob } from "./job.js";
+import { drawHistory, drawOverview, drawTask } from "./panels.js";
 
 const POLL_MS = 2000;
+const HISTORY_MS = 5000;
 const PATIENCE_MS = 15000;
 
 let workers = [];
 let watched = null; // the job and number of the task that the finder shows
 let questions = 0; // so that a slow answer cannot replace a later one
+let historyDue = 0;
 let timer;
+
+const inLink = (field) => new URLSearchParams(location.hash.slice(1)).get(field);
 
 /** Move a token out of the address bar, where it would be bookmarked or seen on a shared screen. */
 function signIn() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  const [token, job] = [inLink("token"), inLink("job")];
   if (token) {
     localStorage.setItem("token", token);
-    history.replaceState(null, "", location.pathname);
+    history.replaceState(null, "", location.pathname + (job ? `#job=${job}` : ""));
   }
 }
 
@@ -31,13 +36,22 @@ function warn(text, stale = false) {
   document.body.classList.toggle("stale", stale);
 }
 
-async function refresh() {
-  const response = await get("api/overview", AbortSignal.timeout(PATIENCE_MS));
+async function refresh(about = "job") {
+  const job = inLink("job");
+  const path = job ? `api/${about}?${new URLSearchParams({ job })}` : "api/overview";
+  const response = await get(path, AbortSignal.timeout(PATIENCE_MS));
+  if (job !== inLink("job")) return;
   const refused = response.status === 401;
   byId("signed-out").hidden = !refused;
-  document.querySelector("main").hidden = refused;
-  if (refused) return warn("");
-  const overview = await response.json();
+  byId("job").hidden = refused || !job;
+  document.querySelector("main").hidden = refused || Boolean(job);
+  if (!refused && !job) return refreshOverview(await response.json());
+  warn("");
+  if (response.ok) drawJob(await response.json(), true);
+  else show("job", el("section", el("p.verdict", await response.text())));
+}
+
+async function refreshOverview(overview) {
   const { worker_fields, log_error, stranded } = overview.cluster;
   workers = overview.cluster.workers.map((row) =>
     Object.fromEntries(worker_fields.map((field, i) => [field, row[i]])),
@@ -46,6 +60,12 @@ async function refresh() {
   const spool = stranded ? "The spool disk is full or failing, so recipes wait in memory." : "";
   warn(log_error ? `The event log is not being written: ${log_error}. ${spool}` : spool);
   if (watched) await explain(`#${watched.task}`, watched.job);
+  if (Date.now() >= historyDue) {
+    historyDue = Date.now() + HISTORY_MS;
+    const response = await get("api/history", AbortSignal.timeout(PATIENCE_MS));
+    if (response.ok) drawHistory(await response.json());
+    else show("jobs", el("p.empty", await response.text()));
+  }
 }
 
 async function poll() {
@@ -87,9 +107,11 @@ byId("search").addEventListener("submit", (event) => {
 });
 document.addEventListener("click", ({ target }) => {
   if (target.dataset.task) ask(`#${target.dataset.task}`, target.dataset.job);
+  if (target.id === "profile") refresh("profile").catch(console.warn);
 });
 document.addEventListener("visibilitychange", poll);
 window.addEventListener("hashchange", () => {
+  historyDue = 0;
   signIn();
   poll();
 });

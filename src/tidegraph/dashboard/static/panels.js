@@ -1,14 +1,15 @@
 // Each panel, drawn from the overview that the scheduler last gave.
 
 import {
-  badge, bar, byId, bytes, count, duration, el, name, plural, rough, show, sum, svg, table,
-  taskLink, titled,
+  badge, bar, byId, bytes, count, duration, el, exactly, jobLink, moment, name, percent, plural,
+  rough, show, sum, svg, table, taskLink, titled,
 } from "./elements.js";
 
 const TROUBLE = {
   silent: "not answering",
   full: "out of memory and disk",
   late: "answering seconds late",
+  isolated: "cut off from its peers",
   paused: "short of memory",
   draining: "handing over its data",
 };
@@ -64,15 +65,12 @@ function drawTotals(cluster, workers) {
 function ending(graph) {
   if (graph.state === "done" && graph.persisted) return badge("persisted");
   if (graph.state !== "running") return badge(graph.state);
-  if (graph.pace === null) return el("span.dim", "too early to say");
-  if (graph.seconds_left === null) {
-    return [el("span.dim", "unknown"), el("small", "no task finished lately")];
-  }
+  if (graph.seconds_left === null) return el("span.dim", "cannot be told yet");
   const end = new Date(Date.now() + 1000 * graph.seconds_left);
   const clock = end.toLocaleTimeString([], { timeStyle: "short", hourCycle: "h23" });
   return [
     el("b", `in ${duration(graph.seconds_left)}`),
-    el("small", `${clock}, at ${rough(graph.pace)} a second`),
+    el("small", `at about ${clock}`),
   ];
 }
 
@@ -84,14 +82,14 @@ function drawGraphs(graphs) {
     Job: "td", Progress: "td.grow", Ends: "td", Recomputed: "td.number", Holds: "td.number",
   };
   const cells = (graph) => {
-    const fraction = graph.state === "done" ? 1 : graph.done / Math.max(graph.tasks, 1);
+    const fraction = graph.state === "done" ? 1 : (graph.fraction ?? 0);
     return [
       [
-        taskLink(graph.job, graph.job, graph.tasks - 1),
-        el("small", name(graph.user), ` · ${duration(graph.age)} old`),
+        jobLink(graph),
+        el("small", taskLink(graph.job, graph.job, graph.tasks - 1), " ", name(graph.user), ` · ${duration(graph.age)} old`),
       ],
       [
-        el("span.meter", bar(fraction), el("b", `${Math.floor(100 * fraction)}%`)),
+        el("span.meter", bar(fraction), el("b", percent(fraction))),
         el("small", `${count(graph.done)} of ${plural(graph.tasks, "task")}`),
       ],
       ending(graph),
@@ -102,6 +100,25 @@ function drawGraphs(graphs) {
     ];
   };
   show("graphs", ...table(columns, graphs, cells));
+}
+
+export function drawHistory({ jobs, usage }) {
+  const columns = {
+    Job: "td.grow", Started: "td", State: "td", Took: "td.number", "Slot time": "td.number",
+    "Limited by": "td",
+  };
+  const cells = (job) => [
+    [jobLink(job), el("small", `${job.job} `, name(job.user))],
+    moment(job.started),
+    badge(job.state),
+    exactly(job.seconds),
+    exactly(job.slot_seconds),
+    job.limit,
+  ];
+  show("jobs", jobs.length ? table(columns, jobs, cells) : el("p.empty", "There has been none."));
+  const headings = { Day: "td", User: "td", Jobs: "td.number", "Slot time": "td.number" };
+  const row = (each) => [each.day, name(each.user), count(each.jobs), duration(each.slot_seconds)];
+  show("usage", usage.length ? table(headings, usage, row, 1000) : el("p.empty", "None yet."));
 }
 
 function drawUsers({ users, rate_seconds }) {

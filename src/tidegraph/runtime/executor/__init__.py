@@ -1,5 +1,5 @@
-"""The child processes in which user code runs, one for each slot of a worker.
+"""The child processes in which user code runs, each for one client only.
 
-``messages`` and ``journal`` are what an executor shares with its worker, and are the only parts
-that the worker imports. ``current`` is what tasks may import.
+``messages`` and ``journal`` are what an executor shares with its worker. ``fork_server`` starts
+executors. ``current`` is what tasks may import.
 """

@@ -1,24 +1,56 @@
 """The executor's end of the socket to its worker. When the worker has gone, so does the process."""
 
+import io
 import os
 import signal
 import socket
 import threading
+from array import array
 from collections import deque
-from typing import Final, NoReturn
+from typing import Any, Final, NoReturn
 
 import msgspec
 
 from tidegraph.runtime.executor.messages import (
     LENGTH,
+    MOST_ATTACHED,
+    Attached,
     Blob,
     FromExecutor,
+    Granted,
     ToExecutor,
     WantBlob,
+    WantKernel,
+    WantSegment,
     pack,
 )
 
 _RING: Final = LENGTH.pack(0)
+_ROOM_FOR_DESCRIPTORS: Final = socket.CMSG_SPACE(4 * MOST_ATTACHED)
+_CLOSE_ON_EXEC: Final = int(socket.MSG_CMSG_CLOEXEC)
+_SOME_WERE_LOST: Final = int(socket.MSG_CTRUNC)
+
+Received = tuple[ToExecutor, dict[int, int]]
+"""A message, and the descriptors that came with it, by the worker's number for each segment."""
+
+
+class _Incoming(io.RawIOBase):
+    """A socket's bytes. The descriptors among them, which a plain read would drop, are queued."""
+
+    def __init__(self, sock: socket.socket) -> None:
+        self.descriptors: deque[int] = deque()
+        self._receive = sock.recvmsg_into
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        count, extras, flags, _ = self._receive([buffer], _ROOM_FOR_DESCRIPTORS, _CLOSE_ON_EXEC)
+        if flags & _SOME_WERE_LOST:
+            raise OSError("this process has too many open files to be sent its inputs")
+        for _, _, numbers in extras:
+            self.descriptors.extend(array("i", numbers))
+        return count
 
 
 class Channel:
@@ -28,23 +60,24 @@ class Channel:
         self._socket = socket.socket(fileno=fd)
         self._socket.setblocking(True)
         self._socket.set_inheritable(False)
-        self._file = open(fd, "rb", buffering=1 << 16, closefd=False)  # noqa: SIM115
+        self._incoming = _Incoming(self._socket)
+        self._file = io.BufferedReader(self._incoming, 1 << 16)
         self._encoder = msgspec.msgpack.Encoder()
         self._decode = msgspec.msgpack.Decoder(ToExecutor).decode
         self._sending = threading.RLock()  # a finaliser may print in the middle of a send
         self._receiving = threading.Lock()
-        self._early: deque[ToExecutor] = deque()
+        self._early: deque[Received] = deque()
 
-    def receive(self) -> ToExecutor:
+    def receive(self) -> Received:
         with self._receiving:
             return self._early.popleft() if self._early else self._read()
 
-    def pull(self, graph: int, blob: int) -> Blob:
+    def ask(self, request: WantBlob | WantKernel | WantSegment) -> Received:
         with self._receiving:
-            self.send(WantBlob(graph, blob))
-            while not isinstance(message := self._read(), Blob):
-                self._early.append(message)
-            return message
+            self.send(request)
+            while not isinstance((received := self._read())[0], Blob | Granted):
+                self._early.append(received)
+            return received
 
     def send(self, message: FromExecutor) -> None:
         self._write(pack(self._encoder, message))
@@ -62,13 +95,16 @@ class Channel:
             except OSError:
                 _end_group()
 
-    def _read(self) -> ToExecutor:
+    def _read(self) -> Received:
         try:
             (length,) = LENGTH.unpack(self._file.read(LENGTH.size))
             message: ToExecutor = self._decode(self._file.read(length))
         except Exception:
             _end_group()
-        return message
+        if type(message) is not Attached:
+            return message, {}
+        attached = {segment: self._incoming.descriptors.popleft() for segment in message.segments}
+        return self._read()[0], attached
 
 
 def _end_group() -> NoReturn:

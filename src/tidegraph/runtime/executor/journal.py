@@ -12,7 +12,10 @@ So if the executor dies having taken more tickets than it finished runs, the nex
 and all earlier results are whole.
 
 Each finished run has a row: size, fingerprint, microseconds, and where its bytes end in the data
-area. A result with no bytes there was written to a spare segment, named in the row.
+area. A result with no bytes there was written to a spare segment, named in the row, or else was
+``PASSED_ON`` to its reader. For that the executor first takes every ticket up to the reader's.
+
+A task can write anything here, so the worker checks all that it reads.
 """
 
 import ctypes
@@ -24,11 +27,14 @@ import time
 from collections.abc import Callable
 from typing import Final
 
+from tidegraph.values.segments import is_backed, punch_hole, unshrinkable_memory
+
 MOST_RUNS: Final = 4096
 """A longer batch is cut short, and its tail is reported as skipped."""
 
 ROW: Final = struct.Struct("5Q")  # size, fingerprint, microseconds, end, spare's descriptor
 ROW_WORDS: Final = 5
+PASSED_ON: Final = 1 << 32  # in place of a spare
 ROWS_AT: Final = 256
 DATA_AT: Final = ROWS_AT + MOST_RUNS * ROW.size
 MAPPED: Final = 1 << 20
@@ -62,7 +68,7 @@ class Journal:
 
     @classmethod
     def create(cls) -> "Journal":
-        fd = os.memfd_create("tidegraph-journal")
+        fd = unshrinkable_memory("tidegraph-journal")
         os.ftruncate(fd, MAPPED)
         return cls(fd)
 
@@ -72,9 +78,9 @@ class Journal:
         _libc.sem_init(self._tickets, 1, runs)
         _libc.sem_init(self._finished, 1, 0)
 
-    def revoke(self) -> int:
-        """Take back every unstarted run but the first, and say how many runs may yet finish."""
-        while self._issued > 1 and not self.no_ticket():
+    def revoke(self, keep: int = 1) -> int:
+        """Take back unstarted runs after the first ``keep``, and say how many may yet finish."""
+        while self._issued > keep and not self.no_ticket():
             self._issued -= 1
         return self._issued
 
@@ -89,14 +95,13 @@ class Journal:
     def rows(self, start: int, stop: int) -> list[int]:
         return self._rows[start * ROW_WORDS : stop * ROW_WORDS].tolist()
 
-    def read_overflow(self, start: int, end: int) -> bytearray:
-        """Take the result that outgrew the mapping, and give its pages back."""
+    def read_overflow(self, start: int, end: int) -> bytearray | None:
+        """Take the result that outgrew the mapping, if it is there, and give its pages back."""
+        if not is_backed(self.fd, start, end):
+            return None
         data = bytearray(end - start)
         rest = memoryview(data)
         while rest:
-            count = os.preadv(self.fd, [rest], end - len(rest))
-            if not count:
-                raise OSError("an executor's journal is shorter than it claims")
-            rest = rest[count:]
-        os.ftruncate(self.fd, MAPPED)
+            rest = rest[os.preadv(self.fd, [rest], end - len(rest)) :]
+        punch_hole(self.fd, MAPPED, end)
         return data

@@ -1,34 +1,27 @@
-"""An executor's start: ``python -c 'main()' SOCKET JOURNAL LIFELINE WORKER_PID EPOCH``."""
+"""An executor's start, just after the ``fork_server`` has forked it."""
 
 import contextlib
 import faulthandler
+import fcntl
 import gc
 import os
 import signal
-import sys
 import threading
 import traceback
 from typing import Final, NoReturn
 
 from tidegraph.graph import once
-from tidegraph.runtime.executor import current
+from tidegraph.runtime.confinement import confine
+from tidegraph.runtime.executor import current, kernels, libraries
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.journal import Journal
+from tidegraph.runtime.executor.messages import PID, Descriptors, Start
 from tidegraph.runtime.executor.runner import Runner
 
 _WORKERS_SIGNALS: Final = (signal.SIGHUP, signal.SIGINT, signal.SIGTERM)
 
 
-def main() -> NoReturn:
-    try:
-        _serve(*map(int, sys.argv[1:]))
-    except BaseException:
-        os.write(2, traceback.format_exc().encode())
-    finally:
-        os._exit(1)
-
-
-def _serve(socket: int, journal: int, lifeline: int, worker: int, epoch: int) -> None:
+def outlive_workers_signals() -> None:
     # A notice of preemption reaches the whole job, and what to do about it is the worker's
     # business. These are handlers because a task's subprocesses would inherit SIG_IGN.
     # A stopped executor gets SIGHUP as its worker dies, and must keep the lifeline open until
@@ -36,21 +29,53 @@ def _serve(socket: int, journal: int, lifeline: int, worker: int, epoch: int) ->
     for number in _WORKERS_SIGNALS:
         signal.signal(number, lambda *_: None)
     signal.pthread_sigmask(signal.SIG_SETMASK, ())
-    del sys.argv[1:]
-    os.set_inheritable(journal, False)
-    os.set_inheritable(lifeline, False)
+
+
+def run(start: Start, descriptors: Descriptors) -> NoReturn:
+    try:
+        _set_apart(descriptors)
+        # Here it has one thread, only its own descriptors, and nothing of any client's.
+        confine(start.policy)
+        _serve(start, descriptors)
+    except BaseException:
+        os.write(2, traceback.format_exc().encode())
+    finally:
+        os._exit(1)
+
+
+def _set_apart(descriptors: Descriptors) -> None:
+    """Stop being a copy of the fork server. ``worker.child`` explains the lifeline."""
+    os.setpgid(0, 0)
+    fcntl.fcntl(descriptors.lifeline, fcntl.F_SETOWN, -os.getpid())
+    fcntl.fcntl(descriptors.lifeline, fcntl.F_SETSIG, signal.SIGKILL)
+    fcntl.fcntl(descriptors.lifeline, fcntl.F_SETFL, os.O_ASYNC)
+    try:
+        os.write(descriptors.socket, PID.pack(os.getpid()))
+    except ConnectionError:  # the worker ended before we started
+        os._exit(1)
+    for pipe, standard in ((descriptors.stdout, 1), (descriptors.stderr, 2)):
+        os.dup2(pipe, standard)
+        os.close(pipe)
+    os.set_inheritable(descriptors.journal, False)
+    os.set_inheritable(descriptors.lifeline, False)
     with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "w") as score:
         score.write("500")  # if the kernel must kill, an executor's death loses no data
-    faulthandler.enable(2)
+    libraries.reseed()
 
-    channel = Channel(socket)
-    runner = Runner(channel, Journal(journal), worker, epoch)
+
+def _serve(start: Start, descriptors: Descriptors) -> None:
+    faulthandler.enable(2)
+    channel = Channel(descriptors.socket)
+    runner = Runner(channel, Journal(descriptors.journal), start.epoch)
     current.describe = runner.describe
     once.forbid()
+    kernels.share(runner.kernel)
+    runner.read_ahead.install()
+    runner.whole_chunks.install()
 
     def disown() -> None:
         """A task has forked, and the child is not an executor."""
-        runner.chatter.stop()
+        runner.printer.stop()
         channel.close()
         current.describe = None
         for number in _WORKERS_SIGNALS:

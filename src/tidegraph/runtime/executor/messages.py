@@ -1,18 +1,46 @@
 """What a worker and its executor say over their socket. Results go by the ``journal`` instead."""
 
 import struct
-from typing import Final
+from typing import Final, NamedTuple
 
 import msgspec
 
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.wire import Printed
+from tidegraph.runtime.confinement import Policy
 
 LENGTH: Final = struct.Struct("<Q")
 """Precedes each message. A length of 0 from the executor says that its batch ended well."""
 
 SegmentAt = tuple[int, int]
 """A segment, by the worker's descriptor for it and its size."""
+
+MOST_ATTACHED: Final = 64
+"""How many descriptors may come with one message."""
+
+PID: Final = struct.Struct("<Q")
+"""The first thing that an executor sends, before it has run any user code."""
+
+
+class Start(Record):
+    """Asks the fork server for an executor. It comes with ``Descriptors``."""
+
+    epoch: int
+    policy: Policy
+
+
+class Descriptors(NamedTuple):
+    socket: int
+    journal: int
+    lifeline: int
+    stdout: int
+    stderr: int
+
+
+class Attached(Record):
+    """Carries a descriptor for each of these segments. They belong to the next message."""
+
+    segments: list[int]
 
 
 class OpenGraph(Record):
@@ -32,11 +60,19 @@ class Batch(Record):
     inputs: list[list[int]]
     values: dict[int, bytes | SegmentAt]  # every input that the batch does not make itself
     spares: list[SegmentAt]  # for large results; the batch ends when they run out
-    workspace: int  # how many freed bytes may be kept for the next task
+    gathers: dict[int, list[int]] = {}  # as in ``Execute``
+    inner: dict[int, int] = {}  # as in ``Execute``
+    room: int = 0  # for the inner values that wait for their readers
+    bulky: bool = False  # as in ``Execute``
 
 
 class Blob(Record):
-    data: bytes | SegmentAt | None  # None if it cannot be had
+    data: bytes | SegmentAt | None
+    refusal: str = ""  # why there is none
+
+
+class Granted(Record):
+    """Answers ``WantSegment``, which is refused if nothing is attached."""
 
 
 class Rest(Record):
@@ -54,8 +90,26 @@ class WantBlob(Record):
     blob: int
 
 
-ToExecutor = OpenGraph | CloseGraph | Batch | Blob | Rest
-FromExecutor = Raised | WantBlob | Printed
+class WantKernel(Record):
+    """Answered by a ``Blob``. See ``kernels``."""
+
+    description: bytes
+
+
+class WantSegment(Record):
+    """The batch names this input or spare, but its descriptor has not come."""
+
+    segment: int
+
+
+class Imported(Record):
+    """Tasks have imported these, of the ``libraries.PRELOADABLE``."""
+
+    libraries: list[str]
+
+
+ToExecutor = Attached | OpenGraph | CloseGraph | Batch | Blob | Granted | Rest
+FromExecutor = Raised | WantBlob | WantKernel | WantSegment | Printed | Imported
 
 BLOB_STAMP: Final = 0
 """Stands for an assignment in the stamp of a segment that holds a blob."""

@@ -18,7 +18,10 @@ from importlib.machinery import ModuleSpec, PathFinder
 from types import ModuleType
 from typing import Final
 
-from tidegraph.graph.environment import Environment
+import msgspec
+
+from tidegraph.graph.recipes.environment import Environment
+from tidegraph.runtime.executor import libraries
 from tidegraph.values.segments import write_at
 
 _KEPT: Final = 8
@@ -142,12 +145,12 @@ class Modules:
         return any(os.path.dirname(place) in self._paths for place in places)
 
 
-class Switchboard:
+class ModuleSwitcher:
     """Knows the recent environments, so that a run of graphs imports its modules only once."""
 
     def __init__(self) -> None:
         self._installed = {os.path.abspath(path) for path in sys.path}
-        self._essential = {*sys.modules, *sys.builtin_module_names}
+        self._essential = {*sys.modules, *sys.builtin_module_names} - libraries.preloaded
         self._home = os.open(".", os.O_PATH)
         self._recent: dict[Environment, Modules] = {}
         self._active: Modules | None = None
@@ -155,6 +158,8 @@ class Switchboard:
     def open(
         self, environment: Environment, archive: Callable[[], bytes | bytearray | memoryview]
     ) -> Modules:
+        # These are no matter to imports.
+        environment = msgspec.structs.replace(environment, settings=b"", fences=None)
         modules = self._recent.pop(environment, None)
         if modules is None or modules.is_outdated():  # graphs under way keep the old ones
             paths = [os.path.normpath(path) for path in environment.paths]

@@ -1,35 +1,57 @@
 """Run batches of tasks. This is the only place where a cluster runs user code."""
 
+import contextlib
 import gc
 import os
+import sys
 import time
 import warnings
 from typing import Any, Final, NoReturn
 
-from tidegraph.graph.cookbook import Cookbook, RecipeError, is_private
-from tidegraph.graph.environment import MODULES_BLOB, unpack_preamble
+from tidegraph.graph.recipes import fencing
+from tidegraph.graph.recipes.environment import MODULES_BLOB, Environment, unpack_preamble
+from tidegraph.graph.recipes.interpreter import Interpreter, RecipeError, is_private
 from tidegraph.protocol.names import NONE_SIZE, fencing_token
+from tidegraph.runtime.executor import heap, libraries
 from tidegraph.runtime.executor.channel import Channel
-from tidegraph.runtime.executor.chatter import Allowance, Chatter
 from tidegraph.runtime.executor.current import CurrentTask
-from tidegraph.runtime.executor.heap import Workspace
-from tidegraph.runtime.executor.journal import DATA_AT, MAPPED, ROW, ROWS_AT, Journal, clock
+from tidegraph.runtime.executor.handed import Handed
+from tidegraph.runtime.executor.journal import (
+    DATA_AT,
+    MAPPED,
+    PASSED_ON,
+    ROW,
+    ROWS_AT,
+    Journal,
+    clock,
+)
 from tidegraph.runtime.executor.messages import (
     BLOB_STAMP,
     Batch,
+    Blob,
     CloseGraph,
+    Imported,
     OpenGraph,
     Raised,
     Rest,
     SegmentAt,
+    WantBlob,
+    WantKernel,
 )
-from tidegraph.runtime.executor.modules import Modules, Switchboard
+from tidegraph.runtime.executor.modules import Modules, ModuleSwitcher
+from tidegraph.runtime.executor.passing import Passing
+from tidegraph.runtime.executor.printing import Allowance, Printer
+from tidegraph.runtime.executor.read_ahead import ReadAhead
 from tidegraph.runtime.executor.selecting import SHARED_FROM, Selecting
-from tidegraph.values import Parts, Stage, decode, encode, encode_failure, fingerprint
+from tidegraph.runtime.executor.settings import Settings
+from tidegraph.runtime.executor.whole_chunks import WholeChunks
+from tidegraph.values import Parts, Stage, decode, encode, encode_failure, fingerprint, origins
 from tidegraph.values.classes import Namespace
-from tidegraph.values.segments import best_spare, fill_segment, read_segment, write_at
+from tidegraph.values.codec import recode
+from tidegraph.values.segments import best_spare, write_at
 
 _BATCH_SECONDS: Final = 0.005
+_BULKY_BATCH_SECONDS: Final = 0.025
 _NONE: Final = bytes(encode(None))
 _NONE_FINGERPRINT: Final = fingerprint(None, _NONE)
 _UNCOMPARED: Final = 1  # a value that one task alone sees may differ when it is recomputed
@@ -42,48 +64,65 @@ class _Graph:
         self.preamble = preamble
         self.allowance = Allowance()
         self.classes = Namespace()
-        self.opened: tuple[Cookbook, Modules] | None = None
+        self.environment = Environment()
+        self.opened: tuple[Interpreter, Modules] | None = None
 
 
 class Runner:
-    def __init__(self, channel: Channel, journal: Journal, worker_pid: int, epoch: int) -> None:
+    def __init__(self, channel: Channel, journal: Journal, epoch: int) -> None:
         self._channel = channel
         self._journal = journal
-        self._worker_pid = worker_pid
+        self._handed = Handed(channel, epoch)
         self._epoch = epoch
         self._graphs: dict[int, _Graph] = {}
         self._graph = self._no_graph = _Graph(0, b"")
         self._task = self._assignment = 0
-        self._switchboard = Switchboard()
+        self._recipe = b""
+        self._origins = origins.current = origins.Origins()
+        self._switcher = ModuleSwitcher()
+        self._settings = Settings()
+        self._gathered: dict[int, Any] = {}  # ``Bundles``, by the name that stands for them
         self._selecting = Selecting()
-        self._workspace = Workspace()
-        self.chatter = Chatter(
+        self._runs: tuple[list[int], list[list[int]]] = [], []  # of the batch, and their inputs
+        self.read_ahead = ReadAhead(self._has_inputs, self._is_given_only_literals)
+        self.whole_chunks = WholeChunks()
+        heap.tune()
+        self.printer = Printer(
             channel.send, lambda: (self._graph.id, self._task, self._graph.allowance)
         )
 
     def serve(self) -> None:
-        channel = self._channel
+        channel, modules = self._channel, len(sys.modules)
         while True:
-            message = channel.receive()
+            message, self._handed.descriptors = channel.receive()
             if type(message) is Batch:
+                self._runs = message.assignments, message.inputs
                 failure = self._run(message)
-                self.chatter.flush()
+                self._handed.close()  # now, or the worker could not reuse what it frees next
+                if self._gathered:
+                    self._forget_bundles(message)
+                self.printer.flush()
+                if len(sys.modules) > modules:
+                    modules = len(sys.modules)
+                    channel.send(Imported(libraries.imported()))
                 if failure is None:
                     channel.ring()
                 else:
                     channel.send(Raised(failure))
-                if self._workspace.size:
-                    self._workspace.expire()
             elif type(message) is OpenGraph:
                 self._graphs[message.graph] = _Graph(message.graph, message.preamble)
             elif type(message) is CloseGraph:
+                self.read_ahead.forget()
                 self._selecting.forget()
+                self._gathered.clear()
                 if self._graphs.pop(message.graph) is self._graph:
                     self._graph = self._no_graph
             elif type(message) is Rest:
+                self.read_ahead.forget()
                 self._selecting.forget()
+                self._gathered.clear()
                 gc.collect(1)
-                self._workspace.release()
+                heap.trim()
             del message
 
     def describe(self) -> CurrentTask:
@@ -104,28 +143,40 @@ class Runner:
         row, end = ROWS_AT, DATA_AT
         call = None
         began = clock()
-        deadline = began + _BATCH_SECONDS
+        deadline = began + (_BULKY_BATCH_SECONDS if batch.bulky else _BATCH_SECONDS)
+        inner, passing = batch.inner, Passing(batch, journal, began, self._origins)
+        held, met, origin_of = passing.held, self._origins.met, self._origin_of
 
         for self._task, self._assignment, recipe, sources in zip(
             batch.tasks, batch.assignments, batch.recipes, batch.inputs, strict=False
         ):
-            if no_ticket():
+            if passing.tickets:
+                passing.tickets -= 1
+            elif no_ticket():
                 break
             stage, position = _LOADING, -1
             try:
                 if call is None:
                     call = self._enter(self._graphs[batch.graph]).run
                 stage = _DECODING
+                met.clear()
                 inputs: list[Any] = []
                 for source in sources:
                     position += 1
-                    blob = values[source]
+                    if source in held:
+                        inputs.append(passing.take(source))
+                        continue
+                    blob = values.get(source)
                     if type(blob) is bytes and len(blob) < SHARED_FROM:
                         inputs.append(decode(blob))
+                    elif blob is None:
+                        inputs.append(self._bundles(batch, source))
                     elif len(sources) == 1:
                         inputs.append(self._sole_input(recipe, source, blob))
                     else:
                         inputs.append(self._decode(source, blob))
+                if met:
+                    self._origins.join(inputs, recode)
                 if selecting.name and sources != [selecting.name]:
                     selecting.forget()
                 if clock() > lease[0]:
@@ -133,12 +184,27 @@ class Runner:
                 stage = _RUNNING
                 result = call(recipe, inputs)
                 del inputs
-                stage = _ENCODING
+                stage, self._recipe = _ENCODING, recipe
+                box: list[Any] = []
+                if inner and self._assignment in inner:
+                    box = [result]
+                    del result
+                    if size := passing.offer(
+                        self._assignment, box, row, end, origin_of, is_private(recipe)
+                    ):
+                        now = clock()
+                        micros = int((now - began) * 1e6)
+                        write_row(memory, row, size, _UNCOMPARED, micros, end, PASSED_ON)
+                        publish()
+                        row += ROW.size
+                        began = now
+                        continue
+                    result = box[0]
                 if result is None:
                     encoded: bytes | Parts = _NONE
                     mark = _NONE_FINGERPRINT
                 else:
-                    encoded = encode(result)
+                    encoded = box[1] if len(box) > 1 else encode(result, origin_of)
                     if type(encoded) is Parts and is_private(recipe):
                         mark = _UNCOMPARED
                     else:
@@ -159,49 +225,97 @@ class Runner:
                     deadline = 0.0
             if result is None:
                 size = NONE_SIZE
-            del result, encoded
-            if spare:
-                self._workspace.note_result(size, batch.workspace)
+            del result, encoded, box
             now = clock()
             write_row(memory, row, size, mark, int((now - began) * 1e6), end, spare)
             publish()
-            if now > deadline:
+            if now > deadline and not (held and deadline):
                 break
             row += ROW.size
             began = now
         return None
 
+    def _origin_of(self, array: Any, number: int) -> origins.Origin | None:
+        """New memory that one task alone will see can meet no other view, and needs no name."""
+        place = self._origins.locate(array)
+        if place or is_private(self._recipe):
+            return place
+        return ((self._graph.id, self._task, number),)
+
     def _failure(self, error: BaseException, stage: Stage, position: int) -> bytes:
         opened = self._graph.opened
         return encode_failure(error, stage, position, opened[0].take_trail() if opened else b"")
 
-    def _enter(self, graph: _Graph) -> Cookbook:
+    def _enter(self, graph: _Graph) -> Interpreter:
         if graph is not self._graph:
             self._graph = graph
+            self.read_ahead.forget()
+            self.whole_chunks.forget()
             graph.classes.enter()
-            self.chatter.take_over()
+            self.printer.take_over()
             with warnings.catch_warnings():
                 pass  # leaving it makes Python forget which warnings another graph has seen
         if graph.opened is None:
             preamble, environment = unpack_preamble(graph.preamble)
             name = graph.id
-            modules = self._switchboard.open(environment, lambda: self._pull(name, MODULES_BLOB))
-            cookbook = Cookbook(preamble, lambda blob: self._pull(name, blob), lambda: self._task)
-            graph.opened = cookbook, modules
-        self._switchboard.switch(graph.opened[1])
+            modules = self._switcher.open(environment, lambda: self._pull(name, MODULES_BLOB))
+            interpreter = Interpreter(
+                preamble, lambda blob: self._pull(name, blob), lambda: self._task, self._await_lease
+            )
+            if environment.fences and environment.fences.has_zarr:
+                from tidegraph.graph.writes import zarr_fences  # which imports numpy
+
+                zarr_fences.install()
+            graph.opened, graph.environment = (interpreter, modules), environment
+        self._switcher.switch(graph.opened[1])
+        self._settings.switch(graph.environment.settings, graph.opened[1])
+        fencing.switch(graph.environment.fences, self._await_lease)
         return graph.opened[0]
 
     def _pull(self, graph: int, blob: int) -> bytes | bytearray | memoryview:
-        data = self._channel.pull(graph, blob).data
-        if data is None:
-            raise LookupError(f"the scheduler does not have blob {blob} of this graph")
-        # The wait may have outlasted the lease, and the task's own code may be yet to start.
+        handed = Handed(self._channel, self._epoch)  # its own, since this may be a task's thread
+        answer, handed.descriptors = self._channel.ask(WantBlob(graph, blob))
+        assert isinstance(answer, Blob)
+        if (data := answer.data) is None:
+            raise LookupError(answer.refusal)
+        with contextlib.closing(handed):
+            return data if isinstance(data, bytes) else _read(handed, BLOB_STAMP, data)
+
+    def kernel(self, description: bytes) -> bytes | None:
+        answer, _ = self._channel.ask(WantKernel(description))
+        return answer.data if isinstance(answer, Blob) and type(answer.data) is bytes else None
+
+    def _has_inputs(self) -> bool:
+        assignments, inputs = self._runs
+        return self._assignment not in assignments or bool(
+            inputs[assignments.index(self._assignment)]
+        )
+
+    def _is_given_only_literals(self) -> bool:
+        opened = self._graph.opened
+        return opened is not None and opened[0].is_given_only_literals()
+
+    def _await_lease(self) -> None:
+        """Pulling and unpickling a task's function or literals may have outlasted the lease."""
         while clock() > self._journal.lease[0]:
             time.sleep(0.01)
-        return data if isinstance(data, bytes) else self._read(BLOB_STAMP, data)
 
     def _decode(self, value: int, blob: bytes | SegmentAt) -> Any:
-        return decode(blob if type(blob) is bytes else self._read(value, blob))
+        return decode(blob if type(blob) is bytes else _read(self._handed, value, blob))
+
+    def _bundles(self, batch: Batch, gather: int) -> Any:
+        from tidegraph.values.pieces import Bundles  # which imports numpy
+
+        if gather not in self._gathered:
+            blobs = [(name, batch.values[name]) for name in batch.gathers[gather]]
+            views = [b if type(b) is bytes else _read(self._handed, n, b) for n, b in blobs]
+            self._gathered[gather] = Bundles(views)
+        return self._gathered[gather]
+
+    def _forget_bundles(self, batch: Batch) -> None:
+        """Mapping a group's bundles costs more than a merge, so they stay until its last one."""
+        known = self._gathered.items()
+        self._gathered = {name: b for name, b in known if name in batch.gathers and not b.spent}
 
     def _sole_input(self, recipe: bytes, value: int, blob: bytes | SegmentAt) -> Any:
         assert self._graph.opened is not None
@@ -209,15 +323,6 @@ class Runner:
         if selection is None:
             return self._decode(value, blob)
         return self._selecting.input_for(selection, value, lambda: self._decode(value, blob))
-
-    def _read(self, value: int, place: Any) -> bytearray | memoryview:
-        fd, size = place
-        try:
-            if (data := read_segment(self._worker_pid, fd, self._epoch, value, size)) is not None:
-                return data
-            raise OSError("its segment cannot be opened")
-        except OSError as error:
-            _die(f"cannot read value {value}: {error}")
 
     def _write_large(self, batch: Batch, encoded: bytes | Parts, end: int) -> tuple[int, int]:
         """Gives the spare that now holds the result, or 0, and the new end of the journal."""
@@ -227,7 +332,7 @@ class Runner:
             if isinstance(encoded, Parts) and batch.spares:
                 spare = best_spare(batch.spares, size)
                 batch.spares.remove(spare)
-                fill_segment(self._worker_pid, spare[0], self._epoch, self._assignment, size, parts)
+                self._handed.fill(spare[0], self._assignment, size, parts)
                 batch.values[self._assignment] = spare[0], size
                 return spare[0], end
             for part in parts:
@@ -242,6 +347,14 @@ _LOADING: Final = Stage.LOADING_RECIPE
 _DECODING: Final = Stage.DECODING_INPUT
 _RUNNING: Final = Stage.RUNNING
 _ENCODING: Final = Stage.ENCODING_RESULT
+
+
+def _read(handed: Handed, value: int, place: Any) -> bytearray | memoryview:
+    segment, size = place
+    try:
+        return handed.read(segment, value, size)
+    except OSError as error:
+        _die(f"cannot read value {value}: {error}")
 
 
 def _die(reason: str) -> NoReturn:

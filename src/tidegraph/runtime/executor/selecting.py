@@ -10,7 +10,7 @@ import sys
 from collections.abc import Callable
 from typing import Any, Final
 
-from tidegraph.graph.cookbook import Selection
+from tidegraph.graph.recipes.interpreter import Selection
 from tidegraph.values import arrays
 
 SHARED_FROM: Final = 2048

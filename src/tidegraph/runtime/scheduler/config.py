@@ -17,4 +17,11 @@ class SchedulerConfig:
     log: LogSettings = field(default_factory=LogSettings)
     spool_dir: Path | None = None  # for nameless files; the system's temporary folder by default
     spool_memory: int = 1 << 30  # for what a full spool disk will not take
-    direct_connections: int = 64  # with more workers than this, new ones go to the switchboard
+    checkpoint_dir: Path | None = None  # on storage that every worker sees at the same path
+    state_dir: Path | None = None  # without one, no graph survives a restart
+    standby: bool = False  # wait for the scheduler that has the state, rather than refuse to start
+    direct_connections: int = 64  # with more workers than this, new ones go to the multiplexer
+
+    @property
+    def log_dir(self) -> str:
+        return str(self.log.folder.absolute()) if self.log.folder else ""

@@ -6,8 +6,8 @@ import math
 import os
 import socket
 import time
-from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from contextlib import AbstractAsyncContextManager
 from functools import partial
 
 import msgspec
@@ -15,70 +15,137 @@ import psutil
 
 from tidegraph.core.scheduler import SchedulerCore, views
 from tidegraph.eventlog import LoggedCore
-from tidegraph.net.clusterfile import ClusterFile
+from tidegraph.eventlog.layout import Resumed
+from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.net.auth.handshake import Door, Identity
+from tidegraph.net.auth.tls import listening_context
 from tidegraph.net.connections import Listener
-from tidegraph.net.extensions import Switchboard
-from tidegraph.net.handshake import Door, Identity
-from tidegraph.net.sessions import Sessions
-from tidegraph.net.tls import listening_context
-from tidegraph.protocol.names import split_graph_id
+from tidegraph.net.mux.transports import Multiplexer
+from tidegraph.net.stream.sessions import Sessions
+from tidegraph.protocol.names import Record, split_graph_id
 from tidegraph.protocol.scheduler_io import (
+    DeletePacks,
     Dismiss,
     Expel,
     ForgetGraph,
     Probe,
+    Restarted,
     SchedulerInstruction,
+    SchedulerStimulus,
+    Sync,
     ToClient,
     ToWorker,
     WakeAt,
 )
-from tidegraph.protocol.wire import DriverView, StatusReport, Uploaded
+from tidegraph.protocol.wire import BlobPiece, DriverView, Mark, StatusReport, Uploaded
+from tidegraph.runtime.checkpoints.folders import Folders
 from tidegraph.runtime.scheduler.config import SchedulerConfig
-from tidegraph.runtime.scheduler.disk import Disk
-from tidegraph.runtime.scheduler.graphs import Graphs
 from tidegraph.runtime.scheduler.inbox import Inbox
-from tidegraph.runtime.scheduler.members import Members
-from tidegraph.runtime.scheduler.outbox import Rotation
-from tidegraph.runtime.scheduler.postponing import Postponer
-from tidegraph.runtime.scheduler.relay import Relay
+from tidegraph.runtime.scheduler.jobs.registry import Jobs
+from tidegraph.runtime.scheduler.sessions.context import Context
+from tidegraph.runtime.scheduler.sessions.members import Members
+from tidegraph.runtime.scheduler.sessions.outbox import Outbox
+from tidegraph.runtime.scheduler.sessions.postponing import Postponer
+from tidegraph.runtime.scheduler.sessions.relay import Relay
+from tidegraph.runtime.scheduler.sessions.workers import WorkerSession
 from tidegraph.runtime.scheduler.stalls import StallMeter
+from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder
+from tidegraph.runtime.scheduler.state.ledger import Note
+from tidegraph.runtime.scheduler.state.recovery import Recovered
+from tidegraph.runtime.scheduler.state.writer import NoState, StateWriter
+from tidegraph.runtime.scheduler.storage.disk import Disk
+from tidegraph.runtime.scheduler.storage.graphs import Graphs
 
 logger = logging.getLogger(__name__)
 
 _TIMER_GRAIN = 0.001  # the loop's timers count whole milliseconds
+_WITNESS_SECONDS = 0.7
+
+
+class Outdated(StateError):
+    """A worker or a client has shown that the state which was resumed is an old copy."""
 
 
 class Driver:
     """One epoch of a scheduler. Services may read ``core`` and ``status()``, and call ``stop``."""
 
-    def __init__(self, config: SchedulerConfig, cluster: ClusterFile, sock: socket.socket) -> None:
+    def __init__(
+        self,
+        config: SchedulerConfig,
+        cluster: ClusterFile,
+        sock: socket.socket,
+        folders: Folders | None = None,
+        state_folder: StateFolder | None = None,
+        recovered: Recovered | None = None,
+    ) -> None:
         self._loop = asyncio.get_running_loop()
         self.disk = Disk(config.spool_dir, config.spool_memory)
         self.config = config
         self.cluster = cluster
-        self.log_dir = str(config.log.folder.absolute()) if config.log.folder else ""
+        self.origin = recovered.ledger.origin if recovered else cluster.epoch
+        resumed = None
+        if recovered is not None:
+            resumed = Resumed(recovered.core, self.origin, sum(recovered.ledger.steps.values()))
         self.logged = LoggedCore(
-            SchedulerCore, config.settings, cluster.epoch, config.log, self.weigh
+            SchedulerCore, config.settings, cluster.epoch, config.log, self.weigh, resumed
         )
         self.core = self.logged.core
+        # The core's time goes on from where a predecessor left it.
+        self._clock_offset = self.core.now - time.monotonic() if recovered else 0.0
         self.dashboard = self.dashboard_certificate = ""  # set by the service that serves it
+        self.checkpoint_error = ""  # why there are no ``folders``, though some were asked for
+        self._folders = folders
         self.stopped: asyncio.Future[None] = self._loop.create_future()
 
-        self.inbox = Inbox(self._turn_soon)
-        self.graphs = Graphs(self.disk, self.inbox.post)
-        self.members = Members(self)
-        self.relay = Relay(self.members.workers, partial(views.is_responsive, self.core))
-        self.rotation = Rotation()
-        self.received: defaultdict[type, int] = defaultdict(int)
-        self.sent: defaultdict[type, int] = defaultdict(int)
+        self.state = NoState()
+        if state_folder is not None:
+            self.state = StateWriter(
+                state_folder,
+                config.cluster_file,
+                cluster,
+                self.core,
+                recovered,
+                self._turn_soon,
+                self._fail,
+            )
+            self.logged.also_to = lambda *step: self.state.append(self._notes, *step)
+        self._notes: list[Note] = []  # of the step that is being taken
+        self._paused = state_folder is not None  # until it is open
+
+        self.inbox = Inbox(self._turn_soon, takes_notes=state_folder is not None)
+        self.graphs = Graphs(self.disk, self.inbox.post, folders)
+        self.outbox = Outbox(self.graphs)
+        workers: dict[int, WorkerSession] = {}
+        self.relay = Relay(workers, partial(views.is_responsive, self.core), cluster.epoch)
+        self.jobs = Jobs(
+            config, self.origin, self.core, self._tell_worker, self.state.is_superseded
+        )
+        self._context = Context(
+            cluster,
+            self.origin,
+            self.core,
+            self.inbox,
+            self.state,
+            self.outbox,
+            self.disk,
+            self.graphs,
+            self.jobs,
+            self.relay,
+            workers,
+            self.status,
+            self.logged.save_names,
+            self._forget_refused_graphs,
+        )
+        self.members = Members(config, self._context, workers)
 
         self._sock = sock
         self._listener: Listener | None = None
         self._sessions = Sessions(cluster.epoch, self.members.begin)
         self._sessions.pacer.behind = self.inbox.is_behind
+        self._sessions.witnessed = self._consider_mark
         certificate = cluster.tls.scheduler if cluster.tls else None
-        self._switchboard = Switchboard(certificate, self._is_crowded)
-        self.rotation.behind = self._switchboard.is_behind
+        self._multiplexer = Multiplexer(certificate, self._needs_multiplexer)
+        self.outbox.behind = self._multiplexer.is_behind
         self._stalls = StallMeter()
         self._started = time.monotonic()
         self._steps = 0
@@ -88,19 +155,54 @@ class Driver:
         self._wake_at = math.inf
         self._alarm: asyncio.TimerHandle | None = None
         self._alarm_at = math.inf
-        self._ticker = self._loop.create_task(self._tick())
+        self._ticker: asyncio.Task[None] | None = None
+
+    async def start(self, recovered: Recovered | None, claimed_at: float) -> None:
+        """Return once this epoch is part of the state on disk."""
+        if not isinstance(self.state, StateWriter):
+            return
+        if recovered is not None:
+            await self._restore_graphs(recovered)  # first, since a full disk costs us the files
+        await self.state.begin()
+        if recovered is not None:
+            self._step(self._now(), [Restarted(self.config.settings)])
+            self.members.restore(recovered.ledger, self._sessions, claimed_at)
+        synced = self._loop.create_future()
+        self.state.hold()
+        self.state.in_turn(lambda: synced.set_result(None))
+        await asyncio.wait([synced, self.stopped], return_when=asyncio.FIRST_COMPLETED)
+        if self.stopped.done():
+            self.stopped.result()
+
+    async def _restore_graphs(self, recovered: Recovered) -> None:
+        entries = list(recovered.ledger.graphs.values())
+        graphs = {entry.id: self.graphs.create(entry) for entry in entries}
+        for message in recovered.user_data():
+            graphs[message.graph].add(message)
+            if isinstance(message, BlobPiece) and message.key_names:
+                self.logged.save_names(message.graph, message.blob, message.data)
+            while self.disk.is_behind():
+                await asyncio.sleep(_TIMER_GRAIN)
+        for entry in entries:
+            if not entry.whole:
+                self.graphs.spool_failed(entry.id, OSError("the state folder lacks its data"))
+            else:
+                self.jobs.resume(graphs[entry.id])
 
     def open(self) -> None:
+        # Anyone may know that a resumed state is an old copy, so all have time to dial first.
+        resumed = self.origin != self.cluster.epoch
+        self._ticker = self._loop.create_task(self._tick(_WITNESS_SECONDS if resumed else 0.0))
         tls = self.cluster.tls
         door = Door(
             self.members.key_of,
             lambda: Identity(self.cluster.epoch),
             listening_context(tls.scheduler) if tls else None,
         )
-        greet, divert = self._sessions.greet, self._switchboard.adopt
+        greet, divert = self._sessions.greet, self._multiplexer.adopt
         self._listener = Listener(self._sock, door, greet, divert=divert)
 
-    def _is_crowded(self) -> bool:
+    def _needs_multiplexer(self) -> bool:
         arriving = self._listener.strangers if self._listener else 0
         return len(self.members.workers) + arriving > self.config.direct_connections
 
@@ -108,16 +210,44 @@ class Driver:
         if not self.stopped.done():
             self.stopped.set_result(None)
 
-    def close(self) -> None:
+    def _fail(self, error: Exception) -> None:
+        if not self.stopped.done():
+            self.stopped.set_exception(error)
+        self.state.close()
+
+    def _consider_mark(self, mark: Mark | None) -> None:
+        if self.state.is_outdated_by(mark):
+            self._sessions.hang_up()
+            self._fail(Outdated("it is an old copy, as a worker or a client has shown"))
+
+    async def hand_over(self) -> None:
+        """Stop cleanly. With a snapshot and no steps after it, another release can resume."""
+        self._hang_up()
+        if isinstance(self.state, StateWriter) and not self.stopped.exception():
+            await self.state.take_snapshot()
+
+    def _hang_up(self) -> None:
         self.stop()
         if self._listener is not None:
             self._listener.close()
+            self._listener = None
+        if self.config.state_dir is not None:
+            self._sessions.hang_up()
         self._sessions.end_all("the scheduler has shut down")
-        self._switchboard.close()
-        self._ticker.cancel()
+
+    def close(self) -> None:
+        self._hang_up()
+        self.state.close()
+        self._multiplexer.close()
+        if self._ticker is not None:
+            self._ticker.cancel()
         self._stalls.close()
+        self.jobs.close(lost=self.config.state_dir is None)
         for data in self.graphs:
             self.graphs.forget(data.id)
+            if self._folders is not None and self.config.state_dir is None:
+                self._folders.remove(data.id)
+        self.outbox.deliveries.clear()
         self.logged.close()
         self.disk.close()
 
@@ -130,7 +260,7 @@ class Driver:
             epoch=self.cluster.epoch,
             pid=os.getpid(),
             address=self.cluster.address,
-            log_dir=self.log_dir,
+            log_dir=self.config.log_dir,
             log_error=self.logged.problem or "",
             uptime=time.monotonic() - self._started,
             memory=psutil.Process().memory_info().rss,
@@ -138,53 +268,66 @@ class Driver:
             longest_stall=self._stalls.longest,
             recent_stall=self._stalls.recent,
             steps=self._steps,
-            received=_by_name(self.received),
-            sent=_by_name(self.sent),
+            received=_by_name(self._context.received),
+            sent=_by_name(self.outbox.sent),
             worker_pids={number: w.hello.pid for number, w in self.members.workers.items()},
             worker_labels={number: w.hello.label for number, w in self.members.workers.items()},
-            worker_counters=dict(self.members.worker_counters),
+            worker_counters=dict(self._context.worker_counters),
             stranded=self.disk.stranded,
-            switchboard_pid=self._switchboard.pid,
+            unconfined=self.members.unconfined(),
+            multiplexer_pid=self._multiplexer.pid,
+            checkpoint_error=self._folders.problem if self._folders else self.checkpoint_error,
             dashboard=self.dashboard,
             dashboard_certificate=self.dashboard_certificate,
+            origin=self.origin,
+            state_dir=str(self.config.state_dir or ""),
+            state_error=self.state.problem,
         )
-        return StatusReport(views.status(self.core), process)
+        cluster = views.status(self.core)
+        for graph in cluster.graphs:
+            self.jobs.fill_in(graph)
+        return StatusReport(cluster, process)
 
-    def forget_refused_graphs(self, client: int) -> None:
+    def _tell_worker(self, worker: int, message: Record) -> None:
+        if (session := self.members.workers.get(worker)) is not None:
+            session.send([message])
+
+    def _forget_refused_graphs(self, client: int) -> None:
         """No ``ForgetGraph`` comes for a departed client's graphs that the core never took."""
         for data in self.graphs:
             if split_graph_id(data.id)[0] == client and views.owner(self.core, data.id) is None:
-                self._forget(data.id)
+                self.state.in_turn(partial(self._forget, data.id))
+        self.state.in_turn(partial(self._announce_if_ended, client))
+
+    def _now(self) -> float:
+        return time.monotonic() + self._clock_offset
 
     def _turn_soon(self) -> None:
         if self._turn_due:
             return
         self._turn_due = True
-        if (wait := self._gather_until - time.monotonic()) > _TIMER_GRAIN:
+        if (wait := self._gather_until - self._now()) > _TIMER_GRAIN:
             self._loop.call_later(wait, self._turn)
         else:
             self._loop.call_soon(self._turn)
 
     def _turn(self) -> None:
         self._turn_due = False
-        if self.stopped.done():
+        if self.stopped.done() or self._paused or not self.state.may_step():
             return
-        if self._steps and self.logged.rotate_if_due(time.monotonic()):
+        if self._steps and self.logged.rotate_if_due(self._now()):
             # A fork is slow, and so is the step after it. Look at the sockets in between.
             self._turn_soon()
             return
         try:
-            stimuli, actions = self.inbox.take()
-            now = time.monotonic()
-            if stimuli or now >= self._wake_at:
-                if now >= self._wake_at:
-                    self._wake_at = math.inf
-                self._steps += 1
-                self._carry_out(self.logged.step(now, stimuli))
+            stimuli, self._notes, actions = self.inbox.take()
+            now = self._now()
+            if stimuli or self._notes or now >= self._wake_at:
+                self._step(now, stimuli)
         except Exception as error:
             # Half a step may have happened. Carrying on could give a wrong answer.
             logger.critical("the scheduler's core failed; its event log can reproduce this")
-            self.stopped.set_exception(error)
+            self._fail(error)
             return
         # A step costs as much as several reports. While a large cluster has work queued, reports
         # that trickle in are left to gather, unless there is already more to do.
@@ -197,6 +340,17 @@ class Driver:
             except Exception:
                 logger.exception("a query failed")
 
+    def _step(self, now: float, stimuli: list[SchedulerStimulus]) -> None:
+        if now >= self._wake_at:
+            self._wake_at = math.inf
+        self._steps += 1
+        instructions = self.logged.step(now, stimuli)
+        if instructions and type(timer := instructions[-1]) is WakeAt:
+            self._wake_at = timer.time
+        if instructions and type(instructions[0]) is Sync:
+            self.state.hold()
+        self.state.in_turn(partial(self._carry_out, instructions))
+
     def _carry_out(self, instructions: list[SchedulerInstruction]) -> None:
         # A session may have ended while the stimulus that says so is still in the inbox.
         workers, clients = self.members.workers, self.members.clients
@@ -207,12 +361,13 @@ class Driver:
                     self._postponer.send(worker, instruction.messages)
                 continue
             match instruction:
-                case WakeAt():
-                    self._wake_at = instruction.time
                 case ToClient() if instruction.client in clients:
                     clients[instruction.client].forward(instruction.messages)
                 case ForgetGraph():
                     self._forget(instruction.graph)
+                case DeletePacks() if self._folders is not None:
+                    delete = self._folders.delete_packs
+                    self.state.once_synced(partial(delete, instruction.graph, instruction.packs))
                 case Probe() if instruction.worker in workers:
                     workers[instruction.worker].probe()
                 case Dismiss() if instruction.worker in workers:
@@ -221,8 +376,18 @@ class Driver:
                     clients[instruction.client].end(instruction.reason)
 
     def _forget(self, graph: int) -> None:
+        self.jobs.forget(graph)
         self.graphs.forget(graph)
+        if self._folders is not None:
+            self.state.once_synced(partial(self._folders.remove, graph))
+        self.outbox.deliveries.pop(graph, None)
         self.logged.release_names(graph)
+        self._announce_if_ended(split_graph_id(graph)[0])
+
+    def _announce_if_ended(self, client: int) -> None:
+        if client not in self.members.clients and not self.graphs.has_any_of(client):
+            for worker in self.members.workers.values():
+                worker.client_ended(client)
 
     def _set_alarm(self, now: float) -> None:
         """Arrange the next turn. An alarm that is early does no harm, so it is left as it is."""
@@ -232,21 +397,31 @@ class Driver:
             if self._alarm is not None:
                 self._alarm.cancel()
             self._alarm_at = self._wake_at
-            delay = max(self._wake_at - time.monotonic(), _TIMER_GRAIN)
+            delay = max(self._wake_at - self._now(), _TIMER_GRAIN)
             self._alarm = self._loop.call_later(delay, self._ring)
 
     def _ring(self) -> None:
         self._alarm, self._alarm_at = None, math.inf
         self._turn_soon()
 
-    async def _tick(self) -> None:
+    async def _tick(self, delay: float) -> None:
+        if self._paused:
+            await asyncio.sleep(delay)
+            self._paused = False
+            self._turn_soon()
         seconds = min(1.0, self.config.settings.lease / 15)
         while True:
             await asyncio.sleep(seconds)
             self.members.tick(seconds)
+            self.relay.tick()
+            self.state.tick()
             self._sessions.reassure()
-            self._switchboard.tick()
-            self.logged.catch_up(time.monotonic())
+            self._multiplexer.tick()
+            self.logged.catch_up(self._now())
+
+
+Service = Callable[[Driver], AbstractAsyncContextManager[object]]
+"""Something that shares the scheduler's event loop while it runs, such as a dashboard."""
 
 
 def _by_name(counts: Mapping[type, int]) -> dict[str, int]:

@@ -6,10 +6,10 @@ batch at a time, with a look at the sockets between batches.
 
 from collections import deque
 from collections.abc import Callable
-from typing import Final
+from typing import Any, Final
 
-from tidegraph.protocol.names import Record
 from tidegraph.protocol.scheduler_io import SchedulerStimulus
+from tidegraph.runtime.scheduler.state.ledger import Note
 
 BATCH_COST: Final = 3000
 """The unit of cost is one task in a worker's report."""
@@ -20,9 +20,10 @@ Action = Callable[[], None]
 
 
 class Inbox:
-    def __init__(self, wake: Action) -> None:
+    def __init__(self, wake: Action, takes_notes: bool = False) -> None:
+        self._takes_notes = takes_notes
         self._wake = wake
-        self._waiting: deque[tuple[SchedulerStimulus | Action, int]] = deque()
+        self._waiting: deque[tuple[Any, int]] = deque()
         self._cost = 0
 
     def __bool__(self) -> bool:
@@ -38,16 +39,26 @@ class Inbox:
         self._waiting.append((item, cost))
         self._cost += cost
 
-    def take(self) -> tuple[list[SchedulerStimulus], list[Action]]:
+    def note(self, note: Note) -> None:
+        """Queue something for the state's log. Being free, it stays with what is posted next."""
+        if self._takes_notes:
+            if not self._waiting:
+                self._wake()
+            self._waiting.append((note, 0))
+
+    def take(self) -> tuple[list[SchedulerStimulus], list[Note], list[Action]]:
+        notes: list[Note] = []
         stimuli: list[SchedulerStimulus] = []
         actions: list[Action] = []
         waiting, spent = self._waiting, 0
         while waiting and spent < BATCH_COST:
             item, cost = waiting.popleft()
             spent += cost
-            if isinstance(item, Record):
-                stimuli.append(item)
-            else:
+            if not cost:
+                notes.append(item)
+            elif callable(item):
                 actions.append(item)
+            else:
+                stimuli.append(item)
         self._cost -= spent
-        return stimuli, actions
+        return stimuli, notes, actions

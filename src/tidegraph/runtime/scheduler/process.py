@@ -2,19 +2,28 @@
 
 import asyncio
 import contextlib
+import hashlib
 import logging
 import os
 import signal
 import socket
 import time
 from collections.abc import AsyncIterator, Sequence
+from dataclasses import replace
 from pathlib import Path
 
+import msgspec
 import uvloop
 
-from tidegraph.net import blocking
-from tidegraph.net.clusterfile import Certificates, ClusterFile
-from tidegraph.net.credentials import ADMIN, Credential
+from tidegraph.net.auth.clusterfile import (
+    Certificates,
+    ClusterFile,
+    make_private_folder,
+    workers_file,
+    write_private,
+)
+from tidegraph.net.auth.credentials import ADMIN, WORKER, Credential
+from tidegraph.net.auth.tls import generate_certificate
 from tidegraph.net.failures import ClusterFileError
 from tidegraph.net.sockets import (
     is_loopback,
@@ -24,10 +33,16 @@ from tidegraph.net.sockets import (
     raise_file_limit,
     split_address,
 )
-from tidegraph.net.tls import generate_certificate
-from tidegraph.runtime.scheduler import Service, heap
+from tidegraph.runtime.checkpoints.folders import Folders, make_root
+from tidegraph.runtime.scheduler import heap, standby
 from tidegraph.runtime.scheduler.config import SchedulerConfig
-from tidegraph.runtime.scheduler.driver import Driver
+from tidegraph.runtime.scheduler.driver import Driver, Outdated, Service
+from tidegraph.runtime.scheduler.state import recovery
+from tidegraph.runtime.scheduler.state.files import About
+from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder
+from tidegraph.runtime.scheduler.state.ledger import Ledger
+from tidegraph.runtime.scheduler.state.marks import Marks
+from tidegraph.runtime.scheduler.state.recovery import Recovered
 
 logger = logging.getLogger(__name__)
 
@@ -44,17 +59,37 @@ async def scheduler(
     config: SchedulerConfig, services: Sequence[Service] = ()
 ) -> AsyncIterator[Driver]:
     """A scheduler on the running loop. It leaves signals and the heap alone."""
-    previous = _previous_cluster(config.cluster_file)
     async with contextlib.AsyncExitStack() as stack:
+        previous, state_folder = await _take_over(config, stack)
         sock = stack.enter_context(_listen(config, previous))
-        cluster = _next_cluster(config, previous, sock)
-        driver = Driver(config, cluster, sock)
+        claimed = state_folder.latest() if state_folder else None
+        cluster = _next_cluster(config, previous, sock, claimed[0] if claimed else 0)
+        claimed_at, recovered = time.monotonic(), None
+        if state_folder is not None:
+            recovered = _recover(config.cluster_file, state_folder, previous, cluster)
+            lease = recovered.core.settings.lease if recovered else config.settings.lease
+            if lease != config.settings.lease:
+                logger.warning("the lease stays at %g s, since workers still count on it", lease)
+            config = _with_settings(config, durable=True, lease=lease)
+        folders, problem = None, ""
+        try:
+            folders = await _checkpoint_folders(config, cluster, recovered)
+        except OSError as error:
+            problem = f"{error}; there will be none until the scheduler is restarted"
+            logger.error("cannot keep checkpoints on storage: %s", problem)
+        if folders is not None:
+            stack.push_async_callback(folders.close)
+            config = _with_settings(config, storage=True)
+        driver = Driver(config, cluster, sock, folders, state_folder, recovered)
+        driver.checkpoint_error = problem
         stack.push_async_callback(asyncio.sleep, _FAREWELL_SECONDS)
         stack.callback(driver.close)
+        await driver.start(recovered, claimed_at)
         for service in services:
             await stack.enter_async_context(service(driver))
-        # Nobody is admitted before the new epoch is on disk, so no two schedulers share one.
-        cluster.write(config.cluster_file)
+        if driver.state.is_superseded():  # while we were frozen
+            await driver.stopped
+        _publish(config.cluster_file, previous, cluster)
         driver.open()
         logger.info(
             "scheduler at %s, epoch %d, %s",
@@ -62,12 +97,89 @@ async def scheduler(
             cluster.epoch,
             "encrypted" if cluster.tls else "not encrypted",
         )
-        yield driver
+        try:
+            yield driver
+        except Outdated as error:
+            assert state_folder is not None
+            recovery.give_up(state_folder, str(error))
+            raise
+        await driver.hand_over()
+
+
+async def _take_over(
+    config: SchedulerConfig, stack: contextlib.AsyncExitStack
+) -> tuple[ClusterFile | None, StateFolder | None]:
+    """Make sure that no other scheduler is running, and lock the state folder."""
+    previous = None if config.standby else await _previous_cluster(config.cluster_file)
+    make_private_folder(config.cluster_file)
+    if config.state_dir is None:
+        return previous, None
+    folder = stack.enter_context(contextlib.closing(StateFolder(config.state_dir)))
+    if config.standby:
+        await standby.await_turn(folder, config.cluster_file, config.settings.lease)
+        previous = await _previous_cluster(config.cluster_file)
+    elif not folder.try_lock():
+        raise StateError(
+            f"another scheduler is using {folder.root}. Stop it first, or use --standby, "
+            "which also takes over from one that is frozen"
+        )
+    return previous, folder
+
+
+def _recover(
+    cluster_file: Path, folder: StateFolder, previous: ClusterFile | None, cluster: ClusterFile
+) -> Recovered | None:
+    began, marks = time.monotonic(), Marks(cluster_file, cluster)
+    last_epoch = marks.sign(previous.epoch, 0) if previous else None
+    try:
+        about = About.of(cluster)
+        state = recovery.claim_and_recover(folder, cluster.epoch, about, marks, last_epoch)
+    except FileNotFoundError:
+        folder.check()  # most likely, another standby has taken the state meanwhile
+        raise
+    if state is not None:
+        logger.info(
+            "resuming %d graphs and %d workers, which took %.1f s to read from %s",
+            len(state.ledger.graphs),
+            len(state.ledger.workers),
+            time.monotonic() - began,
+            folder.root,
+        )
+    return state
+
+
+def _with_settings(config: SchedulerConfig, **changes: object) -> SchedulerConfig:
+    return replace(config, settings=msgspec.structs.replace(config.settings, **changes))
+
+
+def _publish(path: Path, previous: ClusterFile | None, cluster: ClusterFile) -> None:
+    """Nobody is admitted before the new epoch is on disk, so no two schedulers share one."""
+    write_private(workers_file(path), cluster.issue(WORKER))
+    cluster.write(path)
+    if previous is not None and previous.address != cluster.address:
+        for failure in cluster.redirect_issued(path, previous.address):
+            logger.warning("an issued file still has the old address: %s", failure)
+
+
+async def _checkpoint_folders(
+    config: SchedulerConfig, cluster: ClusterFile, recovered: Recovered | None
+) -> Folders | None:
+    if config.checkpoint_dir is None:
+        return None
+    # Clusters may share the folder. Each has its own part, whose name lasts across restarts.
+    name = hashlib.blake2b(cluster.credential.key, digest_size=8, person=b"checkpoints").hexdigest()
+    root = await make_root(config.checkpoint_dir / f"tidegraph-{name}")
+    ledger = recovered.ledger if recovered else Ledger(cluster.epoch)
+    return Folders(root, ledger.origin, config.settings.checkpoint_seconds / 2, ledger.graphs)
 
 
 async def _serve(config: SchedulerConfig, services: Sequence[Service]) -> None:
-    async with scheduler(config, [_owning_the_process, *services]) as driver:
-        await driver.stopped
+    while True:
+        # An old state would give out names that have been used, so nothing of it can be kept.
+        with contextlib.suppress(Outdated):
+            async with scheduler(config, [_owning_the_process, *services]) as driver:
+                await driver.stopped
+            return
 
 
 @contextlib.asynccontextmanager
@@ -82,7 +194,7 @@ async def _owning_the_process(driver: Driver) -> AsyncIterator[None]:
         collector.cancel()
 
 
-def _previous_cluster(path: Path) -> ClusterFile | None:
+async def _previous_cluster(path: Path) -> ClusterFile | None:
     if not path.exists() or not path.stat().st_size:
         return None
     if path.stat().st_uid != os.getuid():
@@ -90,11 +202,8 @@ def _previous_cluster(path: Path) -> ClusterFile | None:
     previous = ClusterFile.read(path)
     if previous.credential.principal != ADMIN:
         raise ClusterFileError(f"{path} is an analyst's or a worker's file, not a scheduler's")
-    try:
-        sock, _ = blocking.dial(previous.address, previous.scheduler_ticket(), timeout=2.0)
-    except OSError:
+    if not await standby.is_answering(previous):
         return previous
-    sock.close()
     raise ClusterFileError(f"the scheduler of {path} is still running, at {previous.address}")
 
 
@@ -107,7 +216,7 @@ def _listen(config: SchedulerConfig, previous: ClusterFile | None) -> socket.soc
 
 
 def _next_cluster(
-    config: SchedulerConfig, previous: ClusterFile | None, sock: socket.socket
+    config: SchedulerConfig, previous: ClusterFile | None, sock: socket.socket, last_claim: int
 ) -> ClusterFile:
     bound, port = sock.getsockname()[:2]
     asked, _ = split_address(config.listen)
@@ -120,6 +229,6 @@ def _next_cluster(
         join_address(host, port),
         previous.credential if previous else Credential.generate(),
         tls,
-        # The file guards against a clock that was set back, and the clock against a lost file.
-        max(previous.epoch + 1 if previous else 1, int(time.time())),
+        # The files guard against a clock that was set back, and the clock against lost files.
+        max(previous.epoch + 1 if previous else 1, last_claim + 1, int(time.time())),
     )

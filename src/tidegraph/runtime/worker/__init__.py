@@ -5,5 +5,5 @@
 * ``incarnation``: one core and its driver.
 * ``slot``: a succession of executors, seen from outside. ``child``: the process of one.
 * ``store`` and ``spill``: held values. ``graphs``: recipes' preambles and blobs.
-* ``memory``: the limit, and how much is in use. ``versions``: of the libraries, for clients.
+* ``memory``: the limit, and how much is in use.
 """

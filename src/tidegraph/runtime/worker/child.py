@@ -2,45 +2,39 @@
 
 import asyncio
 import contextlib
-import fcntl
+import ctypes
 import os
 import signal
 import socket
-import subprocess
-import sys
+from array import array
 from collections import deque
-from collections.abc import Callable
-from pathlib import Path
+from collections.abc import Callable, Iterable
 from typing import Final
 
-from tidegraph.runtime.executor.messages import LENGTH
+from tidegraph.runtime.executor.messages import LENGTH, MOST_ATTACHED, PID, Descriptors
+from tidegraph.runtime.worker.output import Output
 
-_PACKAGE_ROOT: Final = str(Path(__file__).parents[3])
-_PROGRAM: Final = f"""import sys
-if {_PACKAGE_ROOT!r} not in sys.path: sys.path.insert(0, {_PACKAGE_ROOT!r})
-from tidegraph.runtime.executor.main import main; main()"""
+_SET_CHILD_SUBREAPER: Final = 36
+_PEEK: Final = os.WEXITED | os.WNOHANG | os.WNOWAIT
+_MOST_UNSENT_DESCRIPTORS: Final = 4 * MOST_ATTACHED  # an executor asks for more only as it reads
 
-_THREAD_LIMITS: Final = (
-    "OMP_NUM_THREADS",
-    "OPENBLAS_NUM_THREADS",
-    "MKL_NUM_THREADS",
-    "BLIS_NUM_THREADS",
-    "NUMEXPR_NUM_THREADS",
-    "NUMBA_NUM_THREADS",
-    "BLOSC_NTHREADS",
-)
+_awaited: Final[set[int]] = set()  # the pids whose exit statuses a ``Child`` wants
 
 
-def executor_environment() -> dict[str, str]:
-    """One thread for a slot unless the operator says otherwise, and one hash seed everywhere.
+def adopt_orphans(adopt: bool = True) -> None:
+    """Needed before any ``Child``: executors become this process's children by being orphaned."""
+    ctypes.CDLL(None).prctl(_SET_CHILD_SUBREAPER, ctypes.c_ulong(adopt))
 
-    With the seed pinned, a recomputed set of strings is in the same order as the lost one.
-    """
-    return dict.fromkeys(_THREAD_LIMITS, "1") | dict(os.environ) | {"PYTHONHASHSEED": "0"}
+
+def reap_orphans() -> None:
+    """The processes that tasks leave behind are adopted too, and would stay as zombies."""
+    with contextlib.suppress(ChildProcessError):
+        while (ended := os.waitid(os.P_ALL, 0, _PEEK)) and ended.si_pid not in _awaited:
+            os.waitpid(ended.si_pid, 0)
 
 
 class Child:
-    """Calls ``received`` with each message, and ``gone`` with the exit status, once and last.
+    """Calls ``received`` with each message, ``wrote`` with its output, and last of all ``gone``.
 
     It leads a process group, and holds the read end of a pipe whose write end only the worker
     has. The kernel is asked to send the group SIGKILL when that closes. So however the worker
@@ -50,16 +44,19 @@ class Child:
     def __init__(
         self,
         journal: int,
-        epoch: int,
+        fork: Callable[[Descriptors], None],
         received: Callable[[bytes], None],
+        wrote: Callable[[bytes], None],
         gone: Callable[[int], None],
     ) -> None:
         self._received = received
         self._gone = gone
         self._loop = asyncio.get_running_loop()
         self._unread = bytearray()
-        self._unsent: deque[memoryview] = deque()
+        self._unsent: deque[tuple[memoryview, list[int]]] = deque()  # with descriptors
+        self._output = Output(wrote)
         self.dying = False
+        self.pid = 0  # until it has said
         with contextlib.ExitStack() as theirs, contextlib.ExitStack() as ours:
             self._socket, far_end = socket.socketpair()
             ours.callback(self._socket.close)
@@ -67,73 +64,94 @@ class Child:
             lifeline, self._lifeline = os.pipe()
             ours.callback(os.close, self._lifeline)
             theirs.callback(os.close, lifeline)
-            fds = far_end.fileno(), journal, lifeline
-            arguments = map(str, (*fds, os.getpid(), epoch))
-            self._process = subprocess.Popen(
-                [sys.executable, "-P", "-c", _PROGRAM, *arguments],
-                stdin=subprocess.DEVNULL,
-                pass_fds=fds,
-                env=executor_environment(),
-                process_group=0,
-            )
-            fcntl.fcntl(lifeline, fcntl.F_SETOWN, -self._process.pid)
-            fcntl.fcntl(lifeline, fcntl.F_SETSIG, signal.SIGKILL)
-            fcntl.fcntl(lifeline, fcntl.F_SETFL, os.O_ASYNC)
+            ours.callback(self._output.close)
+            theirs.callback(os.close, stdout := self._output.open(1))
+            theirs.callback(os.close, stderr := self._output.open(2))
+            fork(Descriptors(far_end.fileno(), journal, lifeline, stdout, stderr))
             ours.pop_all()
-        self.pid = self._process.pid
         self._socket.setblocking(False)
         self._loop.add_reader(self._socket.fileno(), self._readable)
 
-    def send(self, data: bytes | bytearray) -> None:
+    def send(self, data: bytes | bytearray, attached: Iterable[int] = ()) -> None:
+        """The ``attached`` descriptors go with the first byte, and are then closed here."""
+        fds = list(attached)
         if self.dying:
-            return
-        if self._unsent:
-            self._unsent.append(memoryview(data))
-        elif (sent := self._try_send(data)) < len(data):
-            self._unsent.append(memoryview(data)[sent:])
+            _close(fds)
+        elif self._unsent:
+            self._unsent.append((memoryview(data), fds))
+            if fds and sum(len(fds) for _, fds in self._unsent) > _MOST_UNSENT_DESCRIPTORS:
+                self.kill()
+        elif (sent := self._try_send(data, fds)) < len(data):
+            self._unsent.append((memoryview(data)[sent:], fds))
             self._loop.add_writer(self._socket.fileno(), self._writable)
 
     def check(self) -> None:
         """Notice a death that the socket does not show, because a descendant holds it open."""
-        if not self.dying and os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
-            self.kill()
+        with contextlib.suppress(ChildProcessError):  # it has not been adopted yet
+            if self.pid and not self.dying and os.waitid(os.P_PID, self.pid, _PEEK):
+                self.kill()
 
     def kill(self) -> None:
         if self.dying:
             return
         self.dying = True
-        # It has not been waited for yet, so its number cannot be anyone else's.
-        for kill in (os.killpg, os.kill):
-            with contextlib.suppress(ProcessLookupError, PermissionError):
-                kill(self.pid, signal.SIGKILL)
+        self._signal()
         os.close(self._lifeline)
         self._loop.remove_reader(self._socket.fileno())
         self._loop.remove_writer(self._socket.fileno())
-        self._unsent.clear()
+        while self._unsent:
+            _close(self._unsent.pop()[1])
         self._loop.call_soon(self._await_exit, 0.001)
 
+    def _signal(self) -> None:
+        if self.pid:  # it has not been waited for yet, so its number cannot be anyone else's
+            for kill in (os.killpg, os.kill):
+                with contextlib.suppress(ProcessLookupError, PermissionError):
+                    kill(self.pid, signal.SIGKILL)
+
     def _await_exit(self, pause: float) -> None:
-        if (status := self._process.poll()) is None:
+        if (status := self._exit_status()) is None:
             self._loop.call_later(pause, self._await_exit, min(2 * pause, 0.05))
             return
+        _awaited.discard(self.pid)
         while self._read():
             pass
         self._socket.close()
+        self._output.close()
         self._gone(status)
 
-    def _try_send(self, data: bytes | bytearray | memoryview) -> int:
+    def _exit_status(self) -> int | None:
+        if not self.pid:
+            if self._read() is False:
+                return os.EX_OSERR  # it was never forked
+            self._signal()
+            return None
         try:
-            return self._socket.send(data)
+            pid, status = os.waitpid(self.pid, os.WNOHANG)
+        except ChildProcessError:  # not adopted yet, or reaped before we knew that it was ours
+            return None if os.path.exists(f"/proc/{self.pid}") else os.EX_OSERR
+        return os.waitstatus_to_exitcode(status) if pid else None
+
+    def _try_send(self, data: bytes | bytearray | memoryview, fds: list[int]) -> int:
+        """Unless this gives 0, ``fds`` is left empty."""
+        try:
+            if not fds:
+                return self._socket.send(data)
+            rights = socket.SOL_SOCKET, socket.SCM_RIGHTS, array("i", fds)
+            sent = self._socket.sendmsg([data], [rights])
         except BlockingIOError:
             return 0
-        except OSError:
-            return len(data)  # it has died, which reading will show
+        except OSError:  # it has died, or else it would wait for this message for ever
+            self._loop.call_soon(self.kill)
+            sent = len(data)
+        _close(fds)
+        return sent
 
     def _writable(self) -> None:
         while self._unsent:
-            data = self._unsent.popleft()
-            if (sent := self._try_send(data)) < len(data):
-                self._unsent.appendleft(data[sent:])
+            data, fds = self._unsent.popleft()
+            if (sent := self._try_send(data, fds)) < len(data):
+                self._unsent.appendleft((data[sent:], fds))
                 return
         self._loop.remove_writer(self._socket.fileno())
 
@@ -151,6 +169,10 @@ class Child:
             return False
         unread = self._unread
         unread += data
+        if not self.pid and len(unread) >= PID.size:
+            (self.pid,) = PID.unpack_from(unread)
+            del unread[: PID.size]
+            _awaited.add(self.pid)
         while len(unread) >= LENGTH.size:
             end = LENGTH.size + LENGTH.unpack_from(unread)[0]
             if len(unread) < end:
@@ -159,3 +181,8 @@ class Child:
             del unread[:end]
             self._received(message)
         return bool(data)
+
+
+def _close(fds: list[int]) -> None:
+    while fds:
+        os.close(fds.pop())

@@ -17,11 +17,15 @@ class WorkerConfig:
     advertise: str = ""  # the host that peers should dial, if it is not ``host``
     machine: str = ""  # equal for workers that fail together; by default the host name
     label: str = ""  # shown in status reports
+    resources: dict[str, float] = field(default_factory=dict)  # of each worker
     spill_dir: Path | None = None  # by default the system's folder for temporary files
     share_memory: bool = True  # False, like TIDEGRAPH_SHARE_MEMORY=0, forces the network path
     drain_grace: float = 30.0  # seconds from SIGTERM to exit
+    confine: bool = False  # keep tasks from credentials, logs and other processes
+    hide: tuple[Path, ...] = ()  # more that confined tasks are not to see
+    settings_file: Path | None = None  # which confined tasks are not to change
     log: LogSettings = field(default_factory=LogSettings)
-    """Without a folder, the worker logs beside the scheduler if it can see that folder."""
+    """Without a folder, ``log_folder`` chooses one."""
 
     @property
     def machine_name(self) -> str:

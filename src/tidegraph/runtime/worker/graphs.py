@@ -1,17 +1,21 @@
 """What a worker keeps for each graph besides values: its preamble, its owner and its blobs."""
 
+import weakref
 from array import array
 from bisect import bisect_right
 from collections.abc import Callable
 from typing import Final
 
 from tidegraph.protocol.wire import MISSING, PIECE_BYTES, BlobPiece, Preamble, PullBlob
+from tidegraph.runtime.executor.journal import clock
 from tidegraph.runtime.executor.messages import BLOB_STAMP
 from tidegraph.values.segments import Segment, SegmentPool, Stored
 
 _PULLS_AHEAD: Final = 2  # more would only delay the control messages behind them
+_OVERSIZE_SECONDS: Final = 30.0
 
-Waiter = Callable[[Stored | None], None]
+Waiter = Callable[[Stored | str], None]
+"""Is given a blob, or the reason why it cannot be had."""
 
 
 class Graph:
@@ -37,23 +41,33 @@ class _Pull:
 
 
 class Blobs:
-    """Pulls blobs from the scheduler when an executor wants them, and caches the recent ones."""
+    """Pulls blobs from the scheduler when an executor wants them, and caches the recent ones.
 
-    def __init__(self, send: Callable[[PullBlob], None], pool: SegmentPool, budget: int) -> None:
+    Executors map a large blob instead of copying it, so this is its only copy on the worker. One
+    blob that is too large for the cache is kept beside it, for as long as tasks keep asking.
+    """
+
+    def __init__(self, send: Callable[[PullBlob], None], pool: SegmentPool, limit: int) -> None:
+        """``limit`` is the worker's memory limit."""
         self._send = send
         self._pool = pool
-        self._budget = budget
+        self._limit = limit
+        self._budget = limit // 16
         self._cached: dict[tuple[int, int], Stored] = {}  # least recently used first
         self._cached_bytes = 0
+        self._oversize: dict[tuple[int, int], Stored] = {}  # one at most
+        self._oversize_used_at = 0.0
+        # Whether they are cached, being pulled, or pinned for an executor.
+        self._segments = weakref.WeakValueDictionary[tuple[int, int], Segment]()
         self._pulls: dict[tuple[int, int], _Pull] = {}
 
     def get(self, graph: int, blob: int, waiter: Waiter) -> None:
         name = graph, blob
-        if (stored := self._cached.pop(name, None)) is not None:
-            self._cached[name] = stored
-            waiter(stored)
-        elif name in self._pulls:
+        if name in self._pulls:
             self._pulls[name].waiters.append(waiter)
+        elif stored := self._uncache(name) or self._segments.get(name):
+            self._cache(name, stored)
+            waiter(stored)
         else:
             self._pulls[name] = _Pull(waiter)
             self._send(PullBlob(graph, blob, 0))
@@ -64,9 +78,14 @@ class Blobs:
         if pull is None or (piece.offset != pull.received and piece.size != MISSING):
             return  # it answers a pull that has already failed
         if piece.size == MISSING:
-            self._finish(name, None)
+            self._segments.pop(name, None)
+            self._finish(name, f"the scheduler does not have blob {piece.blob} of this graph")
             return
-        stored, view = pull.room = pull.room or self._pool.allocate(BLOB_STAMP, piece.size)
+        if piece.size > self._limit:
+            reason = f"an argument of {piece.size:,} bytes does not fit the worker's memory limit"
+            self._finish(name, f"{reason} of {self._limit:,}. Load it in tasks, in chunks")
+            return
+        stored, view = pull.room = pull.room or self._allocate(name, piece.size)
         pull.received += len(piece.data)
         view[piece.offset : pull.received] = piece.data
         if pull.received == piece.size:
@@ -77,19 +96,48 @@ class Blobs:
             self._send(PullBlob(*name, pull.asked))
             pull.asked += PIECE_BYTES
 
+    def ask_again(self) -> None:
+        """The stream is a new one."""
+        for name, pull in self._pulls.items():
+            self._send(PullBlob(*name, pull.received))
+            pull.asked = pull.received + PIECE_BYTES
+
     def drop(self, graph: int) -> None:
         for name in [name for name in self._cached if name[0] == graph]:
-            self._cached_bytes -= len(self._cached.pop(name))
+            self._uncache(name)
+        if any(name[0] == graph for name in self._oversize):
+            self._oversize.clear()
+
+    def tick(self, now: float) -> None:
+        if now - self._oversize_used_at > _OVERSIZE_SECONDS:
+            self._oversize.clear()
 
     def segment_bytes(self) -> int:
-        return sum(len(stored) for stored in self._cached.values() if isinstance(stored, Segment))
+        return sum(map(len, self._segments.values()))
 
-    def _finish(self, name: tuple[int, int], stored: Stored | None) -> None:
+    def _allocate(self, name: tuple[int, int], size: int) -> tuple[Stored, memoryview]:
+        if size > self._budget:
+            self._oversize.clear()
+        stored, view = self._pool.allocate(BLOB_STAMP, size)
+        if isinstance(stored, Segment):
+            self._segments[name] = stored
+        return stored, view
+
+    def _finish(self, name: tuple[int, int], stored: Stored | str) -> None:
         for waiter in self._pulls.pop(name).waiters:
             waiter(stored)
 
     def _cache(self, name: tuple[int, int], stored: Stored) -> None:
+        if len(stored) > self._budget:
+            self._oversize, self._oversize_used_at = {name: stored}, clock()
+            return
         self._cached[name] = stored
         self._cached_bytes += len(stored)
         while self._cached_bytes > self._budget:
-            self._cached_bytes -= len(self._cached.pop(next(iter(self._cached))))
+            self._uncache(next(iter(self._cached)))
+
+    def _uncache(self, name: tuple[int, int]) -> Stored | None:
+        if (stored := self._cached.pop(name, None)) is not None:
+            self._cached_bytes -= len(stored)
+            return stored
+        return self._oversize.pop(name, None)

@@ -8,33 +8,44 @@ import asyncio
 import functools
 import math
 import os
-from collections.abc import Callable, Coroutine, Mapping
-from dataclasses import replace
+from collections import deque
+from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from pathlib import Path
 from typing import Any, Final
 
 from tidegraph.core.worker import WorkerCore
-from tidegraph.core.worker.memory import room_before_spilling
+from tidegraph.core.worker.memory import graph_of, room_before_spilling
 from tidegraph.eventlog import LoggedCore
-from tidegraph.net.dialer import Dialer
-from tidegraph.net.transfer import Fetcher
-from tidegraph.net.transfer_hedge import HEDGED_BYTES, HedgedFetcher
-from tidegraph.net.transfer_relay import RelayFetcher
+from tidegraph.net.stream.dialer import Dialer
+from tidegraph.net.transfer.fetcher import Fetcher
+from tidegraph.net.transfer.frames import TransferError
+from tidegraph.net.transfer.hedge import HEDGED_BYTES, HedgedFetcher
+from tidegraph.net.transfer.relay import RelayFetcher
 from tidegraph.protocol import control, wire
 from tidegraph.protocol import worker_io as io
-from tidegraph.protocol.names import Record
+from tidegraph.protocol.names import FIRST_BUNDLE, Record, client_of
 from tidegraph.protocol.scheduler_io import WakeAt
+from tidegraph.runtime.checkpoints.transfers import PackTransfers
+from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.journal import clock
+from tidegraph.runtime.executor.messages import Start
+from tidegraph.runtime.worker.activity import ActivityRecorder
+from tidegraph.runtime.worker.child import reap_orphans
 from tidegraph.runtime.worker.config import WorkerConfig
+from tidegraph.runtime.worker.executors import ExecutorPool
 from tidegraph.runtime.worker.graphs import Blobs, Graph
 from tidegraph.runtime.worker.memory import differs, private_bytes
+from tidegraph.runtime.worker.profiler import profile
+from tidegraph.runtime.worker.slicing import Slicer, size_claimed
 from tidegraph.runtime.worker.slot import Slot
 from tidegraph.runtime.worker.store import Store
-from tidegraph.values.segments import Stored
+from tidegraph.values.segments import UNKNOWN_CLIENT, Stored
 
 _TICK_SECONDS: Final = 0.2
 _COUNTERS_SECONDS: Final = 1.0
 _IDLE_SECONDS: Final = 1.0
+_IDLE_EXECUTORS_SHARE: Final = 0.25  # of the memory that everything else leaves free
+_RESERVED_SHARE: Final = 0.25  # of the limit, which executors that wait for a turn must leave free
 
 
 class Incarnation:
@@ -45,11 +56,12 @@ class Incarnation:
         config: WorkerConfig,
         dialer: Dialer[wire.SchedulerToWorker],
         welcome: wire.Welcome,
+        policy: Policy,
         finished: Callable[[], None],
         broke: Callable[[Exception], None],
     ) -> None:
         assert dialer.cluster is not None
-        self.epoch, self.worker = welcome.epoch, welcome.id
+        self.epoch, self.worker = welcome.origin, welcome.id  # which outlast a restart
         self.bytes_sent = 0
         self.draining = False
         self._limit = limit = config.memory_limit
@@ -59,26 +71,46 @@ class Incarnation:
         self._loop = asyncio.get_running_loop()
         self._closed = False
 
-        log = config.log
-        if log.folder is None and os.path.isdir(welcome.log_dir):
-            log = replace(log, folder=Path(welcome.log_dir))
-        settings = io.WorkerSettings(self.worker, config.slots, limit, welcome.lease)
-        self._core = LoggedCore(WorkerCore, settings, self.epoch, log)
+        self._durable = durable = bool(welcome.state_dir)
+        settings = io.WorkerSettings(self.worker, config.slots, limit, welcome.lease, durable)
+        self._core = LoggedCore(WorkerCore, settings, self.epoch, config.log)
+        self._activity = ActivityRecorder(self._core.core, dialer.send, self._printed)
+        self._profiling = asyncio.Lock()
         self._stimuli: list[io.WorkerStimulus] = []
+        self._runs_finished = 0
         self._stepping = False
         self._outbox: list[Record] = []
+        self._held: list[Record] = []
+        self._uploads: deque[tuple[float, wire.Uploaded]] = deque()  # that a restart could lose
         self._wake_at = math.inf
         self._alarm: asyncio.TimerHandle | None = None
 
-        self._store = store = Store(self.epoch, limit, config.spill_dir, self.post)
+        self._store = store = Store(self.epoch, limit, config.spill_dir, self.post, self._client_of)
+        self._slicer = Slicer(store)
         self._recipes: dict[int, bytes] = {}
         self._graphs: dict[int, Graph] = {}
         self._dropped: set[int] = set()  # graphs to forget once the core has stepped
-        self._blobs = Blobs(self._send, store.pool, limit // 16)
-        self._slots = [
-            Slot(index, store, self._blobs, self.post, self._printed, limit // 4 // config.slots)
-            for index in range(config.slots)
-        ]
+        self._blobs = Blobs(self._send, store.pool, limit)
+        self._departed: set[int] = set()  # clients to forget once their graphs are dropped
+        self._executors = ExecutorPool(
+            store.pool,
+            self._blobs,
+            self._printed,
+            limit,
+            policy,
+            welcome.libraries,
+            config.spill_dir,
+        )
+        self._preloaded = self._executors.server.libraries
+        workspace = limit // 4 // config.slots
+        try:
+            self._slots = [
+                Slot(index, store, self._executors, self.post, workspace)
+                for index in range(config.slots)
+            ]
+        except OSError:
+            self._executors.close().close()
+            raise
 
         ticket = dialer.cluster.worker_ticket()
         self._direct = Fetcher(ticket, self.epoch, store.pool, share_memory=config.share_memory)
@@ -87,7 +119,9 @@ class Incarnation:
         self._host = config.machine_name
         self.machine = self._direct.machine
         self._fetches: dict[int, asyncio.Future[dict[int, Stored]]] = {}
-        self._relaying: set[asyncio.Task[None]] = set()
+        self._errands: set[asyncio.Task[None]] = set()  # answers to the relay, and writes of packs
+        root = Path(welcome.checkpoint_dir)
+        self._packs = PackTransfers(root, self.epoch, store.pool, patience=welcome.lease)
 
         self._sample: io.MemorySampled | None = None
         self._swollen = self._dozing = False
@@ -98,9 +132,8 @@ class Incarnation:
     def close(self) -> Coroutine[Any, Any, object]:
         """Stop at once. The result can be awaited, until the executors have gone."""
         self._closed = True
-        for slot in self._slots:
-            slot.close()
-        for pending in (*self._fetches.values(), *self._relaying, self._ticker, self._alarm):
+        ended = self._executors.close()
+        for pending in (*self._fetches.values(), *self._errands, self._ticker, self._alarm):
             if pending is not None:
                 pending.cancel()
         self._fetches.clear()
@@ -111,12 +144,38 @@ class Incarnation:
         self._recipes.clear()
         self._store.close()
         self._core.close()
-        return asyncio.wait([slot.ended for slot in self._slots])
+        return ended
+
+    def rejoin(self) -> None:
+        """Carry on with a restarted scheduler, over a new stream."""
+        self._held, self._counters = [], {}
+        self._preloaded = frozenset()
+        for _, upload in self._uploads:
+            self._send(upload)
+        self._stimuli.insert(0, io.Rejoined())
+        self._step()
+        self._blobs.ask_again()
+
+    def replace_executors(self, policy: Policy | None = None) -> None:
+        if policy is not None:
+            self._executors.start = Start(self.epoch, policy)
+        self._executors.retire_all()
+
+    def _client_of(self, value: int) -> int:
+        graph = graph_of(self._core.core, value)
+        return UNKNOWN_CLIENT if graph is None else client_of(graph)
+
+    def _start(self, errand: Coroutine[Any, Any, None]) -> None:
+        task = self._loop.create_task(errand)
+        self._errands.add(task)
+        task.add_done_callback(self._errands.discard)
 
     # Stimuli.
 
     def post(self, stimulus: io.WorkerStimulus) -> None:
         self._stimuli.append(stimulus)
+        if type(stimulus) is io.Executed:
+            self._runs_finished += len(stimulus.assignments)
         if not self._stepping:
             self._stepping = True
             self._loop.call_soon(self._step)
@@ -141,18 +200,25 @@ class Incarnation:
             case wire.Preamble():
                 self._dropped.discard(message.graph)
                 self._graphs.setdefault(message.graph, Graph(message))
+            case wire.Synced():
+                self._dialer.mark = message.mark
             case wire.BlobPiece():
                 self._blobs.received(message)
             case wire.RelayPiece() | wire.RelayRefused():
                 self._relay.answered(message)
             case wire.RelayPull():
-                task = self._loop.create_task(self._answer_relay(message))
-                self._relaying.add(task)
-                task.add_done_callback(self._relaying.discard)
+                self._start(self._answer_relay(message))
             case control.Replicate():
                 self._graphs[message.graph].replicas.update(message.assignments)
             case control.DropGraph():
                 self._dropped.add(message.graph)
+            case wire.ClientEnded():
+                self._departed.add(message.client)
+                self._retire_departed()
+            case wire.ActivityWanted():
+                self._activity.send_soon(message.graph)
+            case wire.ProfileWanted():
+                self._start(self._profile(message.graph))
             case control.Drain():
                 self.draining = True
         return isinstance(message, control.Replicate | control.DropGraph | control.Drain)
@@ -166,7 +232,7 @@ class Incarnation:
         stimuli, self._stimuli, self._stepping = self._stimuli, [], False
         try:
             instructions = self._core.step(clock(), stimuli)
-            self._store.ration_spares(room_before_spilling(self._core.core))
+            self._store.limit_spares(room_before_spilling(self._core.core))
             for instruction in instructions:
                 _PERFORM[type(instruction)](self, instruction)
             self._flush()
@@ -177,16 +243,29 @@ class Incarnation:
 
     def _drop_graph(self, graph: int) -> None:
         self._graphs.pop(graph, None)
+        self._activity.drop(graph)
         self._blobs.drop(graph)
-        for slot in self._slots:
-            slot.drop_graph(graph)
+        self._executors.drop_graph(graph)
+        if self._departed:
+            self._retire_departed()
+
+    def _retire_departed(self) -> None:
+        for client in self._departed - set(map(client_of, self._graphs)):
+            self._departed.remove(client)
+            self._executors.retire(client)
 
     # Instructions.
 
     def _execute(self, execute: io.Execute) -> None:
         self._note_work()
         preamble = self._graphs[execute.graph].preamble
-        self._slots[execute.slot].execute(execute, self._recipes, preamble)
+        slot = self._slots[execute.slot]
+        client = slot.client
+        slot.execute(execute, self._recipes, preamble)
+        sampled = self._sample.executors[execute.slot] if self._sample else 0
+        if slot.client != client and sampled > self._limit // 32 // len(self._slots):
+            self._sample = None  # or the core could blame this client for the last one's memory
+            self._sample_memory()
 
     def _kill(self, kill: io.KillExecutor) -> None:
         self._slots[kill.slot].kill(kill.generation)
@@ -194,15 +273,26 @@ class Incarnation:
     def _extend_lease(self, lease: io.ExtendLease) -> None:
         for slot in self._slots:
             slot.extend_lease(lease.until)
+        while self._uploads and self._uploads[0][0] < lease.settled:
+            self._uploads.popleft()
 
     def _fetch(self, fetch: io.Fetch) -> None:
         self._note_work()
-        # A slow neighbour on this machine is only busy, and asking twice would make it busier.
-        hedge = fetch.size <= HEDGED_BYTES and fetch.peer.host != self._host
-        fetcher = self._relay if fetch.relay else self._hedged if hedge else self._direct
-        future = asyncio.ensure_future(fetcher.fetch(fetch.peer, fetch.values, fetch.patience))
+        future = asyncio.ensure_future(self._get(fetch))
         future.add_done_callback(functools.partial(self._fetch_ended, fetch.fetch))
         self._fetches[fetch.fetch] = future
+
+    def _get(self, fetch: io.Fetch) -> Awaitable[dict[int, Stored]]:
+        if fetch.peer.worker < 0:
+            return self._packs.restore(int(fetch.peer.address), -fetch.peer.worker, fetch.values)
+        # A slow neighbour on this machine is only busy, and asking twice would make it busier.
+        hedge = fetch.size <= HEDGED_BYTES and fetch.peer.host != self._host
+        if fetch.slice is not None and fetch.peer.worker == self.worker:
+            return self._slicer.fetch(fetch.values[0], fetch.slice)
+        if hedge and not fetch.relay and fetch.slice is None:
+            return self._hedged.fetch(fetch.peer, fetch.values, fetch.patience)
+        fetcher = self._relay if fetch.relay else self._direct
+        return fetcher.fetch(fetch.peer, fetch.values, fetch.patience, fetch.slice)
 
     def _fetch_ended(self, fetch: int, future: asyncio.Future[dict[int, Stored]]) -> None:
         if future.cancelled():
@@ -211,10 +301,21 @@ class Incarnation:
         if fetch not in self._fetches:
             return
         if error is None:
-            self.post(io.Fetched(fetch, list(future.result())))
+            self.post(_as_fetched(fetch, future.result()))
         else:
             error.__traceback__ = None  # its frames would keep half-fetched values alive
             self.post(io.FetchFailed(fetch, getattr(error, "timed_out", False)))
+
+    def _knock(self, knock: io.Knock) -> None:
+        async def ask_for_nothing() -> None:
+            try:
+                await self._direct.fetch(knock.peer, [], knock.patience)
+            except TransferError:
+                self.post(io.Knocked(knock.peer.worker, False))
+            else:
+                self.post(io.Knocked(knock.peer.worker, True))
+
+        self._start(ask_for_nothing())
 
     def _keep(self, keep: io.Keep) -> None:
         future = self._fetches.pop(keep.fetch)
@@ -222,6 +323,7 @@ class Incarnation:
             arrived = future.result()
             self._store.add({value: arrived[value] for value in keep.values})
             arrived.clear()
+            self._activity.fetched(keep.values)
         future.cancel()
 
     def _delete(self, delete: io.Delete) -> None:
@@ -232,6 +334,16 @@ class Incarnation:
 
     def _spill(self, spill: io.Spill) -> None:
         self._store.spill(spill.spill, spill.values)
+        self._activity.spilled(spill.values)
+
+    def _save(self, store: io.Store) -> None:
+        async def save() -> None:
+            ok = await self._packs.save(
+                store.graph, store.pack, store.values, self._store.pieces_of
+            )
+            self.post(io.Stored(store.graph, store.pack, ok))
+
+        self._start(save())
 
     def _evict(self, evict: io.Evict) -> None:
         self._store.evict(evict.values)
@@ -241,12 +353,19 @@ class Incarnation:
 
     def _upload(self, upload: io.Upload) -> None:
         values: list[Any] = [self._store.memory[value] for value in upload.assignments]
-        self._outbox.append(wire.Uploaded(upload.graph, upload.assignments, values))
+        message = wire.Uploaded(upload.graph, upload.assignments, list(map(bytes, values)))
+        self._outbox.append(message)
+        if self._durable:
+            self._uploads.append((clock(), message))
         if sum(map(len, values)) > wire.PIECE_BYTES // 16:
             self._flush()
 
     def _report(self, report: io.Report) -> None:
-        self._outbox += report.messages
+        self._activity.reported(report.messages)
+        self._held += report.messages
+        if not report.held:
+            self._outbox += self._held
+            self._held = []
 
     def _exit(self, _: io.Exit) -> None:
         self._flush()
@@ -287,7 +406,10 @@ class Incarnation:
         if pull.reader:
             allowed = set(self.readable(values, pull.reader))
             values = [value if value in allowed else 0 for value in values]
-        parts = await self.read(values, pull.offset)
+        if pull.slice is None or pull.reader:
+            parts = await self.read(values, pull.offset)
+        else:
+            parts = await self.read_bundle(pull.slice, pull.offset)
         data = b"".join([data for _, data in parts])
         self.bytes_sent += len(data)
         self._send(wire.RelayPiece(pull.ticket, [size for size, _ in parts], data))
@@ -301,6 +423,9 @@ class Incarnation:
     def readable(self, values: list[int], reader: str) -> list[int]:
         own = [graph for graph in self._graphs.values() if graph.owner == reader]
         return [value for value in values if any(graph.includes(value) for graph in own)]
+
+    async def read_bundle(self, bundle: control.Slice, offset: int) -> list[tuple[int, memoryview]]:
+        return [await self._slicer.read(bundle, offset)]
 
     async def read(self, values: list[int], offset: int) -> list[tuple[int, memoryview]]:
         return await self._store.read(values, offset)
@@ -317,25 +442,44 @@ class Incarnation:
     def _tick(self) -> None:
         now, pool = clock(), self._store.pool
         quiet = now - self._busy_at > _IDLE_SECONDS and not self._fetches
-        self._dozing = quiet and all(slot.resting for slot in self._slots)
+        self._dozing = (
+            quiet and self._executors.resting and all(slot.resting for slot in self._slots)
+        )
         pause = _IDLE_SECONDS if self._dozing else _TICK_SECONDS
         self._ticker = self._loop.call_later(pause, self._tick)
+        self._slicer.tick(now)
+        self._activity.tick(now)
         if quiet:
             pool.trim()
         else:
             pool.age()
         self._store.trim_heap()
+        self._blobs.tick(now)
+        self._executors.tick(now)
+        if self._preloaded != self._executors.server.libraries:
+            self._preloaded = self._executors.server.libraries
+            self._send(wire.Preloaded(sorted(self._preloaded)))
         for slot in self._slots:
             slot.tick(now)
+        reap_orphans()
         self._sample_memory()
         if now - self._counted_at >= _COUNTERS_SECONDS and self._dialer.connected:
             self._report_counters(now)
+
+    async def _profile(self, graph: int) -> None:
+        async with self._profiling:
+            pids = self._executors.pids_of(graph)
+            self._send(await profile(graph, pids))
 
     def _sample_memory(self) -> None:
         own = max(private_bytes(os.getpid()) - self._store.heap_bytes, 0)
         spares = self._store.pool.idle_bytes + sum([slot.spare_bytes() for slot in self._slots])
         overhead = own + spares + self._blobs.segment_bytes()
+        overhead += self._executors.server.private_bytes()
         executors = [slot.private_bytes() for slot in self._slots]
+        free = self._limit - self._core.core.stored - overhead - sum(executors)
+        room = free - int(_RESERVED_SHARE * self._limit)
+        overhead += self._executors.shrink_to(int(_IDLE_EXECUTORS_SHARE * free), room)
         sample = io.MemorySampled(overhead, executors, [slot.generation for slot in self._slots])
         if differs(sample, self._sample, self._limit):
             self._sample = sample
@@ -350,6 +494,9 @@ class Incarnation:
             "bytes_relayed": self._relay.bytes_received,
             "bytes_spilled": self._store.bytes_spilled,
             "bytes_loaded": self._store.bytes_loaded,
+            "bytes_saved": self._packs.bytes_saved,
+            "bytes_restored": self._packs.bytes_restored,
+            "runs_finished": self._runs_finished,
             "fetches_in_flight": len(self._fetches),
         }
         if counters != self._counters:
@@ -357,9 +504,21 @@ class Incarnation:
             self._send(wire.WorkerCounters(counters))
 
 
+def _as_fetched(fetch: int, arrived: dict[int, Stored]) -> io.Fetched:
+    name = next(iter(arrived), 0)
+    if name < FIRST_BUNDLE:
+        return io.Fetched(fetch, list(arrived))
+    size = size_claimed(arrived[name])
+    return io.Fetched(fetch, [name] if size == len(arrived[name]) else [], size)
+
+
 _NOTED: Final = frozenset(
     {
+        wire.Synced,
         wire.Preamble,
+        wire.ClientEnded,
+        wire.ActivityWanted,
+        wire.ProfileWanted,
         wire.BlobPiece,
         wire.RelayPiece,
         wire.RelayRefused,
@@ -375,9 +534,11 @@ _PERFORM: Final[dict[type, Callable[[Incarnation, Any], None]]] = {
     io.KillExecutor: Incarnation._kill,
     io.ExtendLease: Incarnation._extend_lease,
     io.Fetch: Incarnation._fetch,
+    io.Knock: Incarnation._knock,
     io.Keep: Incarnation._keep,
     io.Delete: Incarnation._delete,
     io.Spill: Incarnation._spill,
+    io.Store: Incarnation._save,
     io.Evict: Incarnation._evict,
     io.Load: Incarnation._load,
     io.Upload: Incarnation._upload,

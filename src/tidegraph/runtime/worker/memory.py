@@ -49,6 +49,16 @@ def private_bytes(pid: int) -> int:
     return (int(resident) - int(shared)) * mmap.PAGESIZE
 
 
+def inherited_bytes(pid: int) -> int:
+    """How much of ``private_bytes`` is others' share of pages from a fork. This is slow."""
+    try:
+        lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()
+        sizes = {name: int(size) for name, size, _ in map(str.split, lines[1:])}
+        return 1024 * (sizes["Anonymous:"] - sizes["Pss_Anon:"])
+    except (OSError, ValueError, KeyError):
+        return 0
+
+
 def differs(new: MemorySampled, old: MemorySampled | None, memory_limit: int) -> bool:
     """Whether a sample is worth a step and a line in the event log."""
     if old is None or new.generations != old.generations:

@@ -12,21 +12,24 @@ from typing import Final
 
 import uvloop
 
-from tidegraph.net.clusterfile import ClusterFile
+from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.net.auth.credentials import Principal, Role
+from tidegraph.net.auth.handshake import Identity
 from tidegraph.net.connections import Listener
-from tidegraph.net.credentials import Principal, Role
-from tidegraph.net.dialer import worker_dialer
 from tidegraph.net.failures import Rejected
-from tidegraph.net.handshake import Identity
 from tidegraph.net.sockets import is_wildcard, join_address, listen, raise_file_limit, split_address
-from tidegraph.net.transfer_server import TransferServer
-from tidegraph.protocol.wire import Roster, SchedulerToWorker, Welcome, WorkerHello
+from tidegraph.net.stream.dialer import worker_dialer
+from tidegraph.net.transfer.server import TransferServer
+from tidegraph.protocol.wire import Roster, SchedulerToWorker, Unconfined, Welcome, WorkerHello
 from tidegraph.protocol.worker_io import DrainRequested
 from tidegraph.runtime.executor.journal import clock
+from tidegraph.runtime.worker.child import adopt_orphans
 from tidegraph.runtime.worker.config import WorkerConfig
 from tidegraph.runtime.worker.incarnation import Incarnation
+from tidegraph.runtime.worker.log_folder import log_folder
 from tidegraph.runtime.worker.memory import machine_memory
-from tidegraph.runtime.worker.versions import library_versions
+from tidegraph.runtime.worker.protection import Protection
+from tidegraph.version import library_versions
 
 logger = logging.getLogger(__name__)
 
@@ -42,6 +45,7 @@ def run_worker(config: WorkerConfig) -> int:
     SIGTERM starts a drain, and SIGINT stops at once. A scheduler that is down is waited for.
     """
     raise_file_limit()
+    adopt_orphans()
     config = replace(config, memory_limit=config.memory_limit or machine_memory())
     return uvloop.run(_Worker(config).run())
 
@@ -50,6 +54,8 @@ class _Worker:
     def __init__(self, config: WorkerConfig) -> None:
         self.holdings: Incarnation | None = None
         self._config = config
+        self._protection = Protection(config)
+        self._gaps: list[str] = []
         self._servers: weakref.WeakKeyDictionary[TransferServer, Principal]
         self._servers = weakref.WeakKeyDictionary()
         self._analysts: set[str] = set()  # those who are not revoked
@@ -105,6 +111,8 @@ class _Worker:
 
     def _heed(self, roster: Roster) -> None:
         self._analysts = set(roster.analysts)
+        if self.holdings is not None and self._protection.has_more_to_hide():
+            self.holdings.replace_executors()
         for server, principal in list(self._servers.items()):
             if not self._is_welcome(principal):
                 server.hang_up()
@@ -167,6 +175,7 @@ class _Worker:
             os.getpid(),
             library_versions(),
             config.label,
+            config.resources,
         )
 
     def joined(self, welcome: Welcome) -> None:
@@ -177,7 +186,10 @@ class _Worker:
         self._listener.door = self._dialer.cluster.worker_door(self._identity, self._is_welcome)
         self._analysts = set()
         try:
-            holdings = Incarnation(self._config, self._dialer, welcome, self._stop, self._broke)
+            log = replace(self._config.log, folder=log_folder(self._config, welcome))
+            config = replace(self._config, log=log)
+            policy, gaps = self._protection.policy(welcome, log.folder)
+            holdings = Incarnation(config, self._dialer, welcome, policy, self._stop, self._broke)
         except OSError as error:
             logger.error("Cannot start a worker: %s", error)
             if not self._has_joined:  # one that has worked before tries again when its lease ends
@@ -185,6 +197,34 @@ class _Worker:
             return
         self.holdings, self._has_joined = holdings, True
         logger.info("Joined as worker %d, at %s", welcome.id, self._address)
+        self._welcome, self._log_folder = welcome, log.folder
+        self._report_gaps(gaps)
+
+    def rejoined(self, welcome: Welcome) -> None:
+        if self.holdings is None or welcome.checkpoint_dir != self._welcome.checkpoint_dir:
+            self._dialer.restart("the restarted scheduler has another folder for checkpoints")
+            return
+        self._complaint, gaps = "", self._gaps
+        try:
+            if _paths_in(welcome) != _paths_in(self._welcome):
+                policy, gaps = self._protection.policy(welcome, self._log_folder)
+                self.holdings.replace_executors(policy)
+            self.holdings.rejoin()
+        except Exception as error:
+            self._broke(error)
+            return
+        logger.info(
+            "Worker %d carries on with the scheduler of epoch %d", welcome.id, welcome.epoch
+        )
+        self._welcome = welcome
+        self._report_gaps(gaps)
+
+    def _report_gaps(self, gaps: list[str]) -> None:
+        if gaps:
+            self._dialer.send([Unconfined(gaps)])
+            if self._config.confine and gaps != self._gaps:
+                logger.warning("Not confined: tasks can %s", "; and can ".join(gaps))
+        self._gaps = gaps
 
     def received(self, messages: list[SchedulerToWorker]) -> None:
         if messages and type(messages[0]) is Roster:  # which travels alone
@@ -212,6 +252,10 @@ class _Worker:
         elif clock() - self._rejected_at > _REJECTED_SECONDS and not self._status.done():
             logger.error("Cannot join the cluster: %s", error)
             self._stop(1)
+
+
+def _paths_in(welcome: Welcome) -> tuple[str, ...]:
+    return welcome.cluster_file, welcome.state_dir, welcome.log_dir, welcome.log_ship_dir
 
 
 def _route_to(address: str) -> str:

@@ -1,65 +1,77 @@
-"""One slot: a succession of executors, the batches sent to them, and the news that comes back."""
+"""One slot: the executor that it holds, the batches sent to it, and the news that comes back."""
 
 import asyncio
 import logging
 import os
 import signal
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from itertools import chain
 from typing import Final
 
-import msgspec
-
-from tidegraph.protocol.wire import Printed
+from tidegraph.protocol.names import NONE_SIZE, client_of
 from tidegraph.protocol.worker_io import (
     DrainRequested,
     Execute,
     Executed,
     ExecutorDied,
+    Overran,
     WorkerStimulus,
 )
-from tidegraph.runtime.executor.journal import DATA_AT, MAPPED, MOST_RUNS, ROW_WORDS, Journal, clock
-from tidegraph.runtime.executor.messages import (
-    Batch,
-    Blob,
-    CloseGraph,
-    FromExecutor,
-    OpenGraph,
-    Raised,
-    Rest,
-    SegmentAt,
-    WantBlob,
-    pack,
+from tidegraph.runtime.executor.journal import (
+    DATA_AT,
+    MAPPED,
+    MOST_RUNS,
+    PASSED_ON,
+    ROW_WORDS,
+    clock,
 )
-from tidegraph.runtime.worker.child import Child
-from tidegraph.runtime.worker.graphs import Blobs
-from tidegraph.runtime.worker.memory import private_bytes
+from tidegraph.runtime.executor.messages import Batch, Raised
+from tidegraph.runtime.executor.passing import PASSING_SECONDS
+from tidegraph.runtime.worker.executors import NO_CLIENT, Executor, ExecutorPool
 from tidegraph.runtime.worker.store import Store
-from tidegraph.values.segments import Segment, Spare, Stored
+from tidegraph.values.segments import Spare, Stored, is_filled
 
 logger = logging.getLogger(__name__)
 
 _HARVEST_SECONDS: Final = 0.01
-_SPARES: Final = 8
-_REST_SECONDS: Final = 0.25
+_BULKY_HARVEST_SECONDS: Final = 0.04
+_LONGEST_TICK: Final = 0.5  # a longer gap means that this machine was frozen
+_SPARES: Final = 8  # or twice as many, for a bulky batch
 _RESTART_SECONDS: Final = 0.5
 _MOST_FALSE_STARTS: Final = 10
 _DRAIN_SECONDS: Final = 30.0
-
-_decode: Final = msgspec.msgpack.Decoder(FromExecutor).decode
+_MOST_MICROS: Final = 1 << 42  # seven weeks: the scheduler distrusts a worker that claims far more
 
 
 class _Out:
     """A batch that has been sent. Runs before ``reported`` and from ``allowed`` are settled."""
 
-    __slots__ = ("allowed", "assignments", "end", "reported", "spares")
+    __slots__ = (
+        "age",
+        "allowed",
+        "assignments",
+        "end",
+        "forged",
+        "inner",
+        "reported",
+        "sent_at",
+        "spares",
+        "timed",
+        "timeouts",
+    )
 
-    def __init__(self, assignments: list[int], spares: list[Spare]) -> None:
-        self.assignments = assignments
+    def __init__(self, execute: Execute, spares: list[Spare]) -> None:
+        self.assignments = assignments = execute.assignments
+        self.timeouts = execute.timeouts
+        self.inner = execute.inner
+        self.sent_at = clock()
+        self.timed = -1  # the run that was in progress at the last tick
+        self.age = 0.0  # and the seconds that count against its timeout
         self.spares = spares
         self.reported = 0
         self.allowed = len(assignments)
         self.end = DATA_AT
+        self.forged = False  # a task has written nonsense in the journal
 
 
 class Slot:
@@ -67,145 +79,146 @@ class Slot:
         self,
         index: int,
         store: Store,
-        blobs: Blobs,
+        pool: ExecutorPool,
         post: Callable[[WorkerStimulus], None],
-        printed: Callable[[Printed], None],
         workspace: int = 0,
     ) -> None:
-        """``workspace`` is how many freed bytes an executor may keep for its next task."""
+        """``workspace`` is how many bytes of inner values an executor may hold."""
         self.generation = 0
         self._index = index
         self._store = store
-        self._blobs = blobs
+        self._pool = pool
         self._post = post
-        self._printed = printed
         self._workspace = workspace
         self._loop = asyncio.get_running_loop()
-        self._journal = Journal.create()
-        self._encoder = msgspec.msgpack.Encoder(enc_hook=self._pin)
-        self._pinned: list[Segment] = []  # what the executor may open, even if it is deleted
-        self._graphs: set[int] = set()
         self._out: _Out | None = None
         self._harvest: asyncio.TimerHandle | None = None
-        self._worked_at: float | None = None  # None once it has been told to rest
-        self._closed = False
+        self._lease = self._ticked_at = 0.0
         self._false_starts = 0
-        self.ended: asyncio.Future[None] = self._loop.create_future()
-        self._child: Child | None = None
-        self._start()
+        self._executor: Executor | None = pool.take(NO_CLIENT, self)  # None while it restarts
+
+    @property
+    def client(self) -> int:
+        return self._executor.client if self._executor else NO_CLIENT
 
     def execute(self, execute: Execute, recipes: dict[int, bytes], preamble: bytes) -> None:
-        if execute.generation != self.generation or self._child is None or self._child.dying:
+        executor = self._executor
+        if execute.generation != self.generation or executor is None or executor.child.dying:
             return  # the core is about to hear that this generation is over
         assert self._out is None, "a slot runs one batch at a time"
         graph, assignments, inputs = execute.graph, execute.assignments, execute.inputs
-        if graph not in self._graphs:
-            self._graphs.add(graph)
-            self._child.send(pack(self._encoder, OpenGraph(graph, preamble)))
+        client = client_of(graph)
+        if (executor.client != client or executor.retired) and not (executor := self._take(client)):
+            return
+        executor.open_graph(graph, preamble)
         wanted = set(chain.from_iterable(inputs))
-        wanted.difference_update(assignments, (0,))
-        memory, spares = self._store.memory, self._store.pool.lend(_SPARES)
+        wanted.update(*execute.gathers.values())
+        wanted.difference_update(assignments, execute.gathers, (0,))
+        memory = self._store.memory
+        spares = self._store.pool.lend(client, 2 * _SPARES if execute.bulky else _SPARES)
         batch = Batch(
             graph,
             execute.tasks,
             assignments,
             list(map(recipes.__getitem__, assignments)),
             inputs,
-            {value: memory[value] for value in wanted},  # type: ignore[misc]  # see ``_pin``
+            {value: memory[value] for value in wanted},  # type: ignore[misc]  # see ``Handover.pin``
             spares,
-            # Kept memory would raise the peak, unless spilling has already put a lid on that.
-            self._workspace if self._store.has_spilled else 0,
+            execute.gathers,
+            execute.inner,
+            self._workspace,
+            execute.bulky,
         )
-        self._out = _Out(assignments, spares)
-        self._journal.begin(min(len(assignments), MOST_RUNS))
-        self._child.send(pack(self._encoder, batch))
+        self._out = _Out(execute, spares)
+        executor.journal.begin(min(len(assignments), MOST_RUNS))
+        executor.send_batch(batch)
         if len(assignments) > 1:
-            self._harvest = self._loop.call_later(_HARVEST_SECONDS, self._harvest_early)
+            wait = _BULKY_HARVEST_SECONDS if execute.bulky else _HARVEST_SECONDS
+            self._harvest = self._loop.call_later(wait, self._harvest_early)
 
     def kill(self, generation: int) -> None:
-        if generation == self.generation and self._child is not None:
-            self._child.kill()
+        if generation == self.generation and self._executor is not None:
+            self._executor.child.kill()
 
     def extend_lease(self, until: float) -> None:
-        self._journal.lease[0] = until
-
-    def drop_graph(self, graph: int) -> None:
-        if graph in self._graphs and self._child is not None:
-            self._graphs.remove(graph)
-            self._child.send(pack(self._encoder, CloseGraph(graph)))
+        self._lease = until
+        if self._executor is not None:
+            self._executor.journal.lease[0] = until
 
     @property
     def resting(self) -> bool:
-        return self._out is None and self._worked_at is None
+        return self._out is None and (self._executor is None or self._executor.resting)
 
     def private_bytes(self) -> int:
-        return private_bytes(self._child.pid) if self._child else 0
+        return self._executor.private_bytes() if self._executor else 0
 
     def spare_bytes(self) -> int:
         return sum([size for _, size in self._out.spares]) if self._out else 0
 
     def tick(self, now: float) -> None:
-        if self._child is None:
+        elapsed, self._ticked_at = min(now - self._ticked_at, _LONGEST_TICK), now
+        if (executor := self._executor) is None:
             return
-        self._child.check()
-        if self._out is None and self._worked_at and now - self._worked_at > _REST_SECONDS:
-            self._worked_at = None
-            self._child.send(pack(self._encoder, Rest()))
+        executor.child.check()
+        if self._out is not None and self._out.timeouts:
+            held_up = executor.awaits_blob or now > self._lease
+            self._time_run(self._out, 0.0 if held_up else elapsed)
+        if self._out is None and not executor.child.dying:
+            if executor.retired:
+                self._take(NO_CLIENT)
+            else:
+                executor.rest_if_due(now)
 
-    def close(self) -> None:
-        """Kill the executor for good. ``ended`` is done once it has gone."""
-        self._closed = True
-        self.kill(self.generation)
+    def _time_run(self, out: _Out, elapsed: float) -> None:
+        """Count a tick against the run in progress. No fault of ours uses up a task's time."""
+        journal = self._working.journal
+        index = journal.finished()
+        if journal.started() <= index or not out.reported <= index < out.allowed:
+            return
+        out.age = out.age + elapsed if index == out.timed else 0.0
+        out.timed = index
+        if 0 < out.timeouts[index] <= out.age:
+            self._post(Overran(self._index, self.generation, out.assignments[index]))
 
-    def _pin(self, segment: Segment) -> SegmentAt:
-        self._pinned.append(segment)
-        return segment.fd, segment.size
-
-    def _start(self) -> None:
-        self._started_at = clock()
+    def _take(self, client: int) -> Executor | None:
+        """Swap our executor, if we have one, for one that may serve this client."""
+        previous, self._executor = self._executor, None
         try:
-            self._child = Child(
-                self._journal.fd, self._store.pool.epoch, self._received, self._gone
-            )
+            if previous is not None and previous.client == NO_CLIENT:
+                self._pool.put_back(previous)  # first, since it may be just what is needed
+                previous = None
+            self._executor = self._pool.take(client, self)
+            self._executor.journal.lease[0] = self._lease
         except OSError as error:
             logger.warning("Cannot start an executor: %s", error)
             self._false_start(os.EX_OSERR)
+        if previous is not None:
+            self._pool.put_back(previous)
+        return self._executor
 
     def _false_start(self, status: int) -> None:
         """Try again soon. A worker that can run nothing must leave, or its tasks would hang."""
         self._false_starts += 1
-        if self._false_starts == _MOST_FALSE_STARTS and not self._closed:
+        if self._false_starts == _MOST_FALSE_STARTS:
             logger.error("Executors keep failing to start here, so this worker is draining")
             self._post(DrainRequested(_DRAIN_SECONDS))
         self._loop.call_later(_RESTART_SECONDS, self._replace, 0, status)
 
-    def _received(self, data: bytes) -> None:
-        if self._closed:
+    def batch_ended(self, error: Raised | None) -> None:
+        if (out := self._out) is None or out.forged:
             return
-        try:
-            message = _decode(data) if data else None
-        except msgspec.DecodeError:  # a task has written to a descriptor that is not its own
-            self.kill(self.generation)
-            return
-        if isinstance(message, Printed):
-            self._printed(message)
-        elif isinstance(message, WantBlob):
-            child = self._child
-            self._blobs.get(message.graph, message.blob, lambda blob: self._give(child, blob))
-        elif self._out is not None:
-            self._end_batch(self._out, message)
-
-    def _give(self, child: Child | None, blob: Stored | None) -> None:
-        if child is not None and not child.dying:
-            child.send(pack(self._encoder, Blob(blob)))  # type: ignore[arg-type]  # see ``_pin``
-
-    def _end_batch(self, out: _Out, error: Raised | None) -> None:
-        finished = self._journal.finished()
+        finished = self._working.journal.finished()
         raised = 0
         if error is not None:
+            if not (0 <= finished < out.allowed and error.failure):
+                self._reject(out)
+                return
             raised = out.assignments[finished]
-            self._store.add({raised: error.failure})
         self._report(out, finished, out.assignments[finished + bool(raised) : out.allowed], raised)
+        if out.forged:
+            return
+        if error is not None:
+            self._store.add({raised: error.failure})
         self._store.pool.take_back(out.spares)
         self._false_starts = 0
         self._forget_batch()
@@ -214,60 +227,113 @@ class Slot:
         """A run is taking long, so free the results before it and the runs after it."""
         out, self._harvest = self._out, None
         assert out is not None
-        allowed = self._journal.revoke()
-        finished = self._journal.finished()
+        if self._pool.closed or out.forged:
+            return
+        allowed = self._working.journal.revoke(self._end_of_group(out))
+        finished = self._working.journal.finished()
         # With nothing left running, the core would send a new batch ahead of this one's end.
         if finished < allowed:
-            skipped, out.allowed = out.assignments[allowed:], allowed
-            if finished or skipped:
+            skipped, out.allowed = out.assignments[allowed : out.allowed], allowed
+            if finished > out.reported or skipped:
                 self._report(out, finished, skipped, 0)
+            if allowed > finished + 1:
+                self._harvest = self._loop.call_later(_BULKY_HARVEST_SECONDS, self._harvest_early)
+
+    def _end_of_group(self, out: _Out) -> int:
+        """How many runs to leave, so that inner values can still reach their readers."""
+        if not out.inner or clock() > out.sent_at + PASSING_SECONDS:
+            return 1
+        last = max(0, self._working.journal.finished())
+        for position, name in enumerate(out.assignments):
+            if position > last:
+                break
+            last = max(last, out.inner.get(name, 0))
+        return last + 1
 
     def _report(self, out: _Out, finished: int, skipped: list[int], raised: int) -> None:
         """Move the results that have not been reported into the store, and tell the core."""
-        journal, store = self._journal, self._store
+        if not out.reported <= finished <= min(out.allowed, MOST_RUNS):
+            self._reject(out)
+            return
         done = out.assignments[out.reported : finished]
-        rows = journal.rows(out.reported, finished)
+        rows = self._working.journal.rows(out.reported, finished)
         sizes, fingerprints, micros, ends, spares = (rows[i::ROW_WORDS] for i in range(ROW_WORDS))
-        memory, start = journal.memory, out.end
-        results: dict[int, Stored] = {}
-        for value, size, end, spare in zip(done, sizes, ends, spares, strict=True):
-            if end > MAPPED:
-                results[value] = journal.read_overflow(start, end)
-            elif end > start:
-                results[value] = memory[start:end]
-            else:
-                out.spares[:] = [unused for unused in out.spares if unused[0] != spare]
-                results[value] = segment = store.pool.hold(spare, size)
-                self._pinned.append(segment)
-            start = end
-        store.add(results)
-        out.reported, out.end = finished, start
+        results, passed = self._take_results(out, zip(done, sizes, ends, spares, strict=True))
+        if len(results) + len(passed) < len(done):
+            self._reject(out)
+            return
+        if sum(micros) > _MOST_MICROS:
+            micros = [_MOST_MICROS // len(micros)] * len(micros)
+        self._store.add(results)
+        out.reported = finished
         news = Executed(
-            self._index, self.generation, done, sizes, fingerprints, micros, skipped, raised
+            self._index, self.generation, done, sizes, fingerprints, micros, skipped, raised, passed
         )
         self._post(news)
 
+    def _take_results(
+        self, out: _Out, rows: Iterable[tuple[int, ...]]
+    ) -> tuple[dict[int, Stored], list[int]]:
+        """Those that were stored, and those that were passed on.
+
+        Stops at a row that cannot be true, such as one that names a segment it was not lent.
+        """
+        journal, start = self._working.journal, out.end
+        memory = journal.memory
+        results: dict[int, Stored] = {}
+        passed = []
+        for value, size, end, spare in rows:
+            if start < end <= MAPPED and (size == end - start or size == NONE_SIZE):
+                results[value] = memory[start:end]
+            elif spare == PASSED_ON:
+                if not (end == start and value in out.inner and 0 < size <= self._workspace):
+                    break
+                passed.append(value)
+            elif end == start:
+                unused = [lent for lent in out.spares if lent[0] != spare]
+                if len(unused) == len(out.spares) or not is_filled(spare, size):
+                    break
+                out.spares[:] = unused
+                results[value] = segment = self._store.pool.hold(spare, size)
+                self._working.handover.pinned.append(segment)
+            elif size in (end - start, NONE_SIZE) and (data := journal.read_overflow(start, end)):
+                results[value] = data
+            else:
+                break
+            start = end
+        out.end = start
+        return results, passed
+
+    def _reject(self, out: _Out) -> None:
+        """Believe nothing more from this executor. The run under way is blamed, as for a crash."""
+        out.forged = True
+        self._working.child.kill()
+
+    @property
+    def _working(self) -> Executor:
+        assert self._executor is not None, "a batch is out"
+        return self._executor
+
     def _forget_batch(self) -> None:
         self._out = None
-        self._pinned.clear()
-        self._worked_at = clock()
+        self._working.end_batch()
         if self._harvest is not None:
             self._harvest.cancel()
             self._harvest = None
 
-    def _gone(self, status: int) -> None:
-        out, culprit, self._child = self._out, 0, None
+    def executor_gone(self, executor: Executor, status: int) -> None:
+        out, culprit = self._out, 0
         if out is not None:
-            finished = self._journal.finished()
-            if self._journal.started() > finished:
-                culprit = out.assignments[finished]
-            if finished > out.reported and not self._closed:
+            finished = executor.journal.finished()
+            if finished > out.reported and not (self._pool.closed or out.forged):
                 self._report(out, finished, [], 0)
+            if out.forged or executor.journal.started() > finished:
+                culprit = next(iter(out.assignments[out.reported : out.allowed]), 0)
             self._store.pool.discard(out.spares)  # one of them may be half written
-            os.ftruncate(self._journal.fd, MAPPED)
             self._forget_batch()
-        young = clock() - self._started_at < 10 * _RESTART_SECONDS
-        if young and not culprit and status != -signal.SIGKILL:
+        self._executor = None
+        young = clock() - executor.started_at < 10 * _RESTART_SECONDS
+        if young and not culprit and status != -signal.SIGKILL and not self._pool.closed:
             logger.warning("An executor ended with status %d as it started", status)
             self._false_start(status)
         else:
@@ -275,11 +341,7 @@ class Slot:
             self._replace(culprit, status)
 
     def _replace(self, culprit: int, status: int) -> None:
-        if self._closed:
-            os.close(self._journal.fd)
-            self.ended.set_result(None)
-            return
-        self._post(ExecutorDied(self._index, self.generation, culprit, status))
-        self.generation += 1
-        self._graphs.clear()
-        self._start()
+        if not self._pool.closed:
+            self._post(ExecutorDied(self._index, self.generation, culprit, status))
+            self.generation += 1
+            self._take(NO_CLIENT)

@@ -2,14 +2,14 @@
 
 Spill files have no name, so they vanish with the worker however it ends. Each takes many values,
 one after another, and is closed when the last of them has been forgotten. Checksums stay in
-memory, one for each piece, so that any piece can be checked without reading the rest.
+memory, one for each block, so that any block can be checked without reading the rest.
 """
 
 import contextlib
-import ctypes
 import os
 import tempfile
 import weakref
+from array import array
 from collections.abc import Callable, Container, Iterable
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -17,13 +17,11 @@ from typing import Final, NamedTuple
 from xxhash import xxh3_64_intdigest
 
 from tidegraph.protocol.wire import PIECE_BYTES
-from tidegraph.values.segments import Stored, view_of, write_at
+from tidegraph.values.headers import PIECES
+from tidegraph.values.segments import Stored, punch_hole, view_of, write_at
 
 _FILE_BYTES: Final = 256 << 20
-_PUNCH_HOLE: Final = 3  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
-
-_fallocate = ctypes.CDLL(None).fallocate
-_fallocate.argtypes = (ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64)
+_SPLIT_BLOCK: Final = 8 << 10  # a split is read in short ranges, and any other value in pieces
 
 
 class _File:
@@ -42,25 +40,46 @@ class Place(NamedTuple):
     file: _File
     start: int
     size: int
-    checksums: tuple[int, ...]
+    checksums: "array[int]"
+    block: int
+
+    def prefetch(self, offset: int, length: int) -> None:
+        """Have the disk start on a range, so that it can work on many at once."""
+        low = offset - offset % self.block
+        length += offset - low
+        with contextlib.suppress(OSError):
+            whole = length + -length % self.block
+            os.posix_fadvise(self.file.fd, self.start + low, whole, os.POSIX_FADV_WILLNEED)
 
     def read_into(self, room: memoryview, offset: int = 0, flags: int = 0) -> bool:
-        """Fill ``room`` from a piece's boundary onwards. False if the bytes are not as written."""
+        """Fill ``room`` from this offset onwards. False if the bytes are not as written."""
+        block, end = self.block, offset + len(room)
+        low, high = offset - offset % block, min(end + -end % block, self.size)
+        if (low, high) != (offset, end):
+            whole = memoryview(bytearray(high - low))
+            sound = self.read_into(whole, low, flags)
+            room[:] = whole[offset - low : end - low]
+            return sound
         for done in range(0, len(room), PIECE_BYTES):
             piece, at = room[done : done + PIECE_BYTES], offset + done
             try:
                 count = os.preadv(self.file.fd, [piece], self.start + at, flags)
             except OSError:
                 return False
-            if count != len(piece) or xxh3_64_intdigest(piece) != self.checksums[at // PIECE_BYTES]:
+            expected = self.checksums[at // block : (at + PIECE_BYTES) // block]
+            if count != len(piece) or not all(map(int.__eq__, _checksums(piece, block), expected)):
                 return False
         return True
+
+
+def _checksums(piece: memoryview, block: int) -> list[int]:
+    return [xxh3_64_intdigest(piece[at : at + block]) for at in range(0, len(piece), block)]
 
 
 def free_space(places: Iterable[Place]) -> None:
     """Give blocks back ahead of the file's end, where the file system can."""
     for place in places:
-        _fallocate(place.file.fd, _PUNCH_HOLE, place.start, place.size)
+        punch_hole(place.file.fd, place.start, place.size)
 
 
 class SpillWriter:
@@ -91,18 +110,19 @@ def _append(file: _File, values: dict[int, Stored], held: Container[int]) -> dic
     places = {}
     written, gathered = file.end, bytearray()
     for value, stored in values.items():
-        view, start, checksums = view_of(stored), written + len(gathered), []
+        view, start, checksums = view_of(stored), written + len(gathered), array("Q")
+        block = _SPLIT_BLOCK if view and view[0] == PIECES else PIECE_BYTES
         for offset in range(0, len(view), PIECE_BYTES):
             if value not in held:
                 break
             piece = view[offset : offset + PIECE_BYTES]
-            checksums.append(xxh3_64_intdigest(piece))
+            checksums.extend(_checksums(piece, block))
             if len(gathered) + len(piece) < PIECE_BYTES // 4:
                 gathered += piece
             else:
                 written = write_at(file.fd, piece, write_at(file.fd, gathered, written))
                 gathered = bytearray()
         else:
-            places[value] = Place(file, start, len(view), tuple(checksums))
+            places[value] = Place(file, start, len(view), checksums, block)
     file.end = write_at(file.fd, gathered, written)
     return places

@@ -8,7 +8,7 @@ import asyncio
 import logging
 import os
 import threading
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from queue import SimpleQueue
@@ -24,6 +24,7 @@ from tidegraph.values.segments import (
     SegmentPool,
     Stored,
     descriptor_budget,
+    prefault,
     view_of,
 )
 
@@ -64,10 +65,11 @@ class Store:
         memory_limit: int,
         spill_dir: Path | None,
         post: Callable[[WorkerStimulus], None],
+        client_of: Callable[[int], int],
     ) -> None:
         self.memory: dict[int, Stored] = {}
         self._most_idle = min(memory_limit // 8, _MOST_IDLE_BYTES)
-        self.pool = SegmentPool(epoch, self._most_idle, descriptor_budget(), _close_soon)
+        self.pool = SegmentPool(epoch, self._most_idle, descriptor_budget(), _close_soon, client_of)
         self.heap_bytes = 0  # of the values in memory, those that are not in segments
         self.bytes_spilled = 0
         self.bytes_loaded = 0
@@ -85,7 +87,7 @@ class Store:
         """Whether any value is on disk now."""
         return bool(self._disk)
 
-    def ration_spares(self, room: int) -> None:
+    def limit_spares(self, room: int) -> None:
         """Keep freed segments for reuse only as far as there is room, or else just a few.
 
         Otherwise dropping a large value would free nothing, and others would be spilled for it.
@@ -165,7 +167,22 @@ class Store:
         places = {value: self._disk[value] for value in values if value in self._disk}
         rooms = {value: self.pool.allocate(value, place.size) for value, place in places.items()}
         reads = [(value, place, 0, rooms[value][1]) for value, place in places.items()]
-        self._loop.run_in_executor(self._readers, _read_all, reads).add_done_callback(read)
+        self._loop.run_in_executor(self._readers, _load_all, reads).add_done_callback(read)
+
+    def pieces_of(self, value: int) -> Iterator[memoryview]:
+        """For another thread, since it may wait for the disk. Raises ``OSError`` if it has gone."""
+        # In this order, because a value is on disk before it leaves memory.
+        if (stored := self.memory.get(value)) is not None:
+            view = view_of(stored)
+            yield from (view[at : at + PIECE_BYTES] for at in range(0, len(view), PIECE_BYTES))
+            return
+        if (place := self._disk.get(value)) is None:
+            raise OSError("a value was released before it could be written")
+        for offset in range(0, place.size, PIECE_BYTES):
+            piece = memoryview(bytearray(min(place.size - offset, PIECE_BYTES)))
+            if not place.read_into(piece, offset):
+                raise OSError("a spilled value cannot be read back")
+            yield piece
 
     async def read(self, values: list[int], offset: int) -> list[tuple[int, memoryview]]:
         """See ``Holdings.read``. Serving from disk brings nothing back into the store."""
@@ -193,15 +210,56 @@ class Store:
                 break
         if not reads:
             return parts
-        damaged = await self._loop.run_in_executor(self._readers, _read_all, reads)
+        damaged = await self._read_disk(reads)
+        answered = zip(values, parts, strict=False)
+        return [(MISSING, _NOTHING) if value in damaged else part for value, part in answered]
+
+    def size_of(self, value: int) -> int:
+        stored, place = self.memory.get(value), self._disk.get(value)
+        return len(stored) if stored is not None else place.size if place else MISSING
+
+    async def read_ranges(
+        self, ranges: Iterable[tuple[int, int, int, int]], room: memoryview
+    ) -> bool:
+        """For each (value, offset, start, end), fill ``room[start:end]``. False if one has gone."""
+        memory = self.memory
+        reads: list[tuple[int, Place, int, memoryview]] = []
+        for value, offset, start, end in ranges:
+            if type(stored := memory.get(value)) is Segment:
+                if not stored.read_into(room[start:end], offset):
+                    return False
+            elif stored is not None:
+                room[start:end] = stored[offset : offset + end - start]  # type: ignore[index]
+            elif (place := self._disk.get(value)) is not None:
+                # Once one is not in the kernel's cache, the rest probably are not either.
+                if reads or not place.read_into(room[start:end], offset, os.RWF_NOWAIT):
+                    reads.append((value, place, offset, room[start:end]))
+            else:
+                return False
+        return not (reads and await self._read_disk(reads))
+
+    async def _read_disk(self, reads: list[tuple[int, Place, int, memoryview]]) -> set[int]:
+        damaged = await self._loop.run_in_executor(self._readers, _read_scattered, reads)
         # A value that was deleted while it was being read only looks damaged.
-        lost = [v for v, place, _, _ in reads if v in damaged and self._disk.get(v) is place]
+        lost = {v: None for v, place, _, _ in reads if v in damaged and self._disk.get(v) is place}
         if lost:
             for value in lost:
                 del self._disk[value]
-            self._post(SpillDamaged(lost))
-        answered = zip(values, parts, strict=False)
-        return [(MISSING, _NOTHING) if value in damaged else part for value, part in answered]
+            self._post(SpillDamaged(list(lost)))
+        return damaged
+
+
+def _read_scattered(reads: list[tuple[int, Place, int, memoryview]]) -> set[int]:
+    for _, place, offset, room in reads[1:]:
+        place.prefetch(offset, len(room))
+    return _read_all(reads)
+
+
+def _load_all(reads: list[tuple[int, Place, int, memoryview]]) -> set[int]:
+    for *_, room in reads:
+        if len(room) >= LARGE:
+            prefault(room)
+    return _read_all(reads)
 
 
 def _read_all(reads: list[tuple[int, Place, int, memoryview]]) -> set[int]:

@@ -1,0 +1,116 @@
+# Surviving a restart: the state folder
+
+This entry is about the drivers. What the cores decide after a restart is in [its sibling](restart-cores.md).
+It was written afterwards, from the code and its history, by a reviewer who had built none of it.
+
+## The problem
+
+The first version lost every graph with its scheduler, finished detached jobs included. Keeping them needs
+a copy of the state that outlives the process and the machine, costs little while nothing fails, and can never
+make two schedulers, or one with an old copy, both give orders.
+
+## Replay the log, or rebuild from inventories
+
+| | Rebuild from inventories | Replay, acting only once synced | Replay, then reconcile (**built**) |
+|---|---|---|---|
+| Written without faults | Submissions, grants, seals and shares | Every step | Every step |
+| Waits for the disk | Those | Every round trip | Steps that cannot be undone |
+| Fingerprints of released values | Lost | Kept | Kept |
+| Finished writes, which no worker holds | Repeated | Kept | Kept, but for the last moment's |
+| Code that decides after a restart | A second way to build every table | The core, and an inventory | The core, and an inventory |
+
+The first two were [ruled out by reasoning](restart-cores.md#three-designs), and have no figures. The core is
+deterministic and its steps were already encoded for the event log, so the third costs one more write a step.
+The event log itself would not do: it is pruned, may have gaps, and holds no recipes.
+
+## The folder
+
+```
+lock
+epoch-1799140000/
+    about.json                 the version, and whose state this is. Without it there is no state
+    snapshot-7                 the core and the ledger as they were when log-7 began
+    log-7, log-8               each step's user data, ledger entries and stimuli, in checksummed frames
+    user-data-<graph>-<epoch>  what earlier logs had of a living graph's recipes and results
+    pulse
+set-aside/                     the last state that could not be trusted
+```
+
+The *ledger* is what only the driver knows: each session's token and owner, and how many of a client's messages
+have taken effect. It is logged with the step that it precedes, so it always agrees with the core. A client keeps
+what it has sent until it hears that this is synced, and repeats the rest. So a submission can be cut anywhere.
+Recipes go to the log first, which means that a small graph costs no file, and that one sync covers everything.
+
+## Syncing
+
+A step is written before it is acted on, so a killed process loses none. A thread syncs the log every 50 ms, and at
+once for [a step that cannot be undone](restart-cores.md#three-designs). That step's instructions are held until then, and so are
+all later ones, which keeps their order. If the disk falls a tick behind the scheduler stands still, because workers
+keep only three ticks of reports to say again.
+
+If a write or a sync fails, the state is **deleted** and work goes on without it. Stopping would cost the
+night for a full disk, and a state that was merely left behind could later pass for current.
+
+## Snapshots
+
+A forked child writes the snapshot, while a new log begins. One is due when the log would take 6 s to replay, when it is
+longer than both 256 MiB and the core, or after five minutes. At first it was 256 MiB alone, and a large state was
+forked too often while its graphs arrived (00a345d). SIGTERM ends with a snapshot and no step after it, so the next release
+replays nothing. Every replayed step must give the digest that it gave before, or the state is refused.
+The version includes a digest of the saved classes' fields, since unpickling would not notice a new one.
+
+## Epochs, and never two schedulers
+
+Each start has an *epoch*, larger than the cluster file's, the folder's and the clock's seconds. A state has an *origin*, the epoch
+in which it began, which is part of job ids, fetches and fencing tokens. A restart keeps the origin and skips 2^28 assignment
+numbers, so that none which a lost step gave out is used again.
+
+A lock cannot fence: a frozen process keeps it, and a network file system may ignore it. So a scheduler **renames the state** after its own epoch before
+reading it. Its predecessor counts a sync only if its own path is still there afterwards, so all that it could not undo is
+in what the successor read. Workers and clients never go back to an earlier epoch.
+
+An old copy looks just like a state whose last steps went with the power, but may lack a grant. So each step that was waited for leaves a signed *mark*
+outside the folder: beside the cluster file, and with whoever hears of the step. A resumed scheduler takes no step for 0.7 s while they dial. If any mark
+is ahead of the state, that is set aside, and its graphs fail.
+
+## The standby
+
+It watches the `pulse` file, which changes four times a second. It takes over after a second's silence if the lock is free, and after a lease if
+it is not, but never while the scheduler answers at its port. A wrong guess wastes time and no more, because of the rename.
+
+## What it costs
+
+From `python -m benchmarks.parts.state_costs`, on c6d81b6 with four workers. Other work started on the machine during these runs and took
+its load from 1 to 78, so only the first pair is from a quiet one.
+
+| Three alternating pairs | Without a state | With |
+|---|---|---|
+| One task's round trip, median of 300, ms | 3.4, 2.1, 3.3 | 4.8, 6.2, 9.5 |
+| 300,000 empty tasks, s | 2.83, 2.62, 3.00 | 2.87, 2.94, 4.65 |
+| ... the scheduler's processor time, s | 1.63, 1.44, 1.79 | 1.80, 1.90, 2.32 |
+
+A power cut that takes the log's last 0.1 s, in the middle of a stencil:
+
+| Stencil | Tasks run again |
+|---|---|
+| 300,000 empty tasks, which take about 3 s in all | 24%, 51%, 44% |
+| 19,200 of 1 ms | 4.9%, 5.3%, 5.4% |
+| 1,600 of 20 ms | 2.0%, 1.9%, 3.8% |
+
+That is more than 0.1 s of work. Values that the lost steps released are on no worker, and are made again from further back.
+
+## At scale
+
+| Run | Code | Until work resumed | Run again |
+|---|---|---|---|
+| 1,000 encrypted workers on 100 machines, 2 million tasks, and three real power cuts on the scheduler's machine (`benchmarks/results/machines.json`) | d683c3e | 16.8, 12.1 and 15.8 s | None, as counted in the tasks. No worker was lost |
+| 800 workers on one machine, 20 million tasks resident, one kill (`python -m benchmarks restart`) | e86efc0 | 9.8 s | None by the time it was stopped |
+
+The second was **cut short**: it went on at only 6,273 tasks a second, so its answers were never checked. An earlier attempt also resumed, and ran out of time.
+On a quiet machine the state raised a round trip from 3.2 to 5.3 ms, and no cost showed in throughput (45ce171).
+
+## What the audit found
+
+[The third audit](audit-of-the-third-round.md) ended the scheduler over 200 times under load. With its state unharmed no plain graph was lost, and with it harmed no answer was wrong.
+The faults were all around the state, and none in it: chains of futures were refused, a cancellation was reported that nobody had heard, `why` read
+only the last log, and workers could wait on a frozen scheduler until its successor's lease had run out.

@@ -1,0 +1,108 @@
+"""What has become of one call. Any thread may read it, and whichever learns something writes it."""
+
+import threading
+from collections.abc import Callable, Hashable
+from typing import Any, Final, Literal, Protocol
+
+from tidegraph.errors import FutureCancelled
+
+Status = Literal["pending", "finished", "error", "cancelled"]
+
+Watcher = Callable[["Call"], object]
+"""It may be called on the connection's loop, so it must neither block nor run the user's code."""
+
+_lock: Final = threading.RLock()  # re-entrant, because a collection can close a client
+
+
+class Graph(Protocol):
+    """What a call needs of the graph that it was sent in."""
+
+    graph: int
+    failure: Any
+
+    @property
+    def cluster(self) -> tuple[str, int]: ...
+
+    def forget(self, task: int) -> None: ...
+
+    def secure(
+        self, tasks: list[int], fetch: bool, deliver: Callable[[Any], object]
+    ) -> Callable[[], None]: ...
+
+
+class Held:
+    """A large value on a worker, which is released once nothing refers to this."""
+
+    __slots__ = ("graph", "is_sealed", "task")
+
+    def __init__(self, graph: Graph, task: int) -> None:
+        self.graph = graph
+        self.task = task
+        self.is_sealed = False  # from then on, it fails if a recomputation gives another value
+
+    def __del__(self) -> None:
+        self.graph.forget(self.task)
+
+    @property
+    def cluster(self) -> tuple[str, int]:
+        return self.graph.cluster
+
+    def failure(self) -> Exception | None:
+        failure = self.graph.failure
+        return failure if isinstance(failure, Exception) else None
+
+
+class Call:
+    __slots__ = ("__weakref__", "_watchers", "name", "outcome", "place", "status")
+
+    def __init__(self, name: Hashable) -> None:
+        self.name = name
+        self.status: Status = "pending"
+        # An encoded value, one that is held, an error, or a way to unpickle an error.
+        self.outcome: bytes | Held | Exception | Callable[[], Exception] | None = None
+        self.place: tuple[Graph, int] | None = None  # while the cluster is running it
+        self._watchers: tuple[Watcher, ...] = ()
+
+    def watch(self, watcher: Watcher) -> None:
+        """Have it called once, when this is no longer pending, which may be at once."""
+        with _lock:
+            if self.status == "pending":
+                self._watchers += (watcher,)
+                return
+        watcher(self)
+
+    def unwatch(self, watcher: Watcher) -> None:
+        with _lock:
+            self._watchers = tuple(other for other in self._watchers if other is not watcher)
+
+    def finish(self, value: bytes | Held) -> None:
+        self._settle("finished", value, ("pending",))
+
+    def fail(self, error: Exception | Callable[[], Exception]) -> None:
+        """A value that was held can fail too, if it is lost and cannot be made again."""
+        status: Status = "cancelled" if isinstance(error, FutureCancelled) else "error"
+        self._settle(status, error, ("pending", "finished"))
+
+    def cancel(self) -> bool:
+        """Returns whether it was pending."""
+        pending = self.status == "pending"
+        error = FutureCancelled(f"future {self.name!r} was cancelled")
+        self._settle("cancelled", error, ("pending", "finished", "error"))
+        if (place := self.place) is not None:
+            place[0].forget(place[1])
+        return pending
+
+    def error(self) -> Exception | None:
+        outcome = self.outcome
+        if callable(outcome):
+            return outcome()
+        return outcome if isinstance(outcome, Exception) else None
+
+    def _settle(self, status: Status, outcome: Any, before: tuple[Status, ...]) -> None:
+        with _lock:
+            if self.status not in before:
+                return
+            self.outcome, self.status = outcome, status
+            watchers, self._watchers = self._watchers, ()
+        for watcher in watchers:
+            watcher(self)

@@ -1,0 +1,169 @@
+"""While a client is open, Dask builds its rechunks, shuffles and groupbys as exchanges.
+
+Dask's other methods pass data through one machine's files, or through its own cluster's plugins.
+Asking for one gives an exchange too. Each rewrite is imported when it is first needed, because it
+imports Dask's arrays or dataframes, which is slow.
+
+The rewrites of arrays and dataframes copy what Dask's own code does, so a release of Dask that we
+do not know builds its own tasks instead.
+"""
+
+import inspect
+from contextvars import ContextVar
+from typing import Any, Final
+
+import dask.config
+
+from tidegraph.graph.dask.releases import installed_is_known
+from tidegraph.graph.recipes.library_hooks import Hook, Hooks
+
+_may_exchange: Final = ContextVar("may_exchange", default=False)
+"""True within a call to ``rechunk`` that has left the plan to us."""
+
+_adds_axes: Final = ContextVar("adds_axes", default=False)
+"""True within indexing by ``None``, for which Dask takes apart the tasks that it has just made."""
+
+
+def use_exchanges(wanted: bool) -> None:
+    _hooks.activate(wanted)
+
+
+def _rechunk(original: Any, *arguments: Any, **keywords: Any) -> Any:
+    """Dask still works out the new chunks, and then calls the next two functions."""
+    given = inspect.signature(original).bind(*arguments, **keywords).arguments
+    method = given.get("method")
+    if method not in (None, "p2p"):
+        return original(**given)
+    before = _may_exchange.set(method == "p2p" or not given.get("threshold"))
+    try:
+        return original(**given | {"method": "tasks"})
+    finally:
+        _may_exchange.reset(before)
+
+
+class _Steps(list[Any]):
+    """The chunks after each step of Dask's plan, to be reached in one."""
+
+
+def _plan_rechunk(original: Any, *arguments: Any, **keywords: Any) -> Any:
+    steps = original(*arguments, **keywords)
+    if not (_may_exchange.get() and installed_is_known()):
+        return steps
+    from tidegraph.graph.rewrites import rechunk
+
+    return [_Steps(steps)] if rechunk.is_worthwhile(*arguments[:2]) else steps
+
+
+def _compute_rechunk(original: Any, array: Any, chunks: Any) -> Any:
+    if type(chunks) is not _Steps:
+        return original(array, chunks)
+    from tidegraph.graph.rewrites import rechunk
+
+    return rechunk.rechunk(array, chunks)
+
+
+def _slice(original: Any, *arguments: Any) -> Any:
+    before = _adds_axes.set(any(part is None for part in arguments[-1]))
+    try:
+        return original(*arguments)
+    finally:
+        _adds_axes.reset(before)
+
+
+def _reorder(original: Any, *arguments: Any) -> Any:
+    if _adds_axes.get() or not installed_is_known():
+        return original(*arguments)
+    from tidegraph.graph.rewrites import reorder
+
+    return reorder.reorder(*arguments) or original(*arguments)
+
+
+def _default_method(original: Any) -> Any:
+    method = original()
+    return "tasks" if method in ("p2p", "disk") else method
+
+
+def _specified_method(original: Any, method: Any) -> Any:
+    return original(method) or "tasks"
+
+
+def _shuffle_frame(original: Any, *arguments: Any, **keywords: Any) -> Any:
+    """For "p2p", Dask would import its own cluster to check the columns."""
+    call = inspect.signature(original).bind(*arguments, **keywords)
+    if call.arguments.get("shuffle_method") == "p2p":
+        call.arguments["shuffle_method"] = "tasks"
+    return original(*call.args, **call.kwargs)
+
+
+def _lower_merge(original: Any, merge: Any) -> Any:
+    if merge.shuffle_method in ("p2p", "disk"):
+        merge = merge.substitute_parameters({"shuffle_method": "tasks"})
+    if not installed_is_known():
+        return original(merge)
+    from tidegraph.graph.rewrites.shuffle import spare_indexes
+
+    return spare_indexes(merge, original(merge))
+
+
+def _lower_shuffle(original: Any, shuffle: Any) -> Any:
+    if shuffle.method == "disk":  # which always keeps the index
+        shuffle = shuffle.substitute_parameters({"method": "tasks", "ignore_index": False})
+    elif shuffle.method == "p2p":
+        shuffle = shuffle.substitute_parameters({"method": "tasks"})
+    return original(shuffle)
+
+
+def _shuffle_layer(original: Any, shuffle: Any) -> Any:
+    if not installed_is_known():
+        return original(shuffle)
+    from tidegraph.graph.rewrites.shuffle import can_exchange, shuffle_layer
+
+    return shuffle_layer(shuffle) if can_exchange(shuffle) else original(shuffle)
+
+
+def _group_bag(original: Any, *arguments: Any, **keywords: Any) -> Any:
+    """A bag's two methods give different groups, so the default is that of a serial run."""
+    call = inspect.signature(original).bind(*arguments, **keywords)
+    configured = dask.config.get("dataframe.shuffle.method", None)
+    if call.arguments.get("shuffle") is None and configured in (None, "disk"):
+        call.arguments["shuffle"] = "disk"
+    return original(*call.args, **call.kwargs)
+
+
+def _group_by_tasks(_: Any, bag: Any, grouper: Any, hash: Any = None, max_branch: Any = 32) -> Any:
+    from tidegraph.graph.rewrites import bags
+
+    return bags.group_as_tasks(bag, grouper, hash, max_branch)
+
+
+def _group_on_disk(
+    _: Any, bag: Any, grouper: Any, npartitions: Any = None, blocksize: int = 2**20
+) -> Any:
+    from tidegraph.graph.rewrites import bags
+
+    return bags.group_as_on_disk(bag, grouper, npartitions, blocksize)
+
+
+_BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
+    "dask.array.rechunk": {
+        "rechunk": _rechunk,
+        "plan_rechunk": _plan_rechunk,
+        "_compute_rechunk": _compute_rechunk,
+    },
+    "dask.array.slicing": {"slice_with_newaxes": _slice},
+    "dask.array._shuffle": {"_shuffle": _reorder},
+    "dask.utils": {"get_default_shuffle_method": _default_method},
+    "dask.dataframe.dask_expr._util": {"get_specified_shuffle": _specified_method},
+    "dask.dataframe.dask_expr._collection": {"FrameBase.shuffle": _shuffle_frame},
+    "dask.dataframe.dask_expr._merge": {"Merge._lower": _lower_merge},
+    "dask.dataframe.dask_expr._shuffle": {
+        "Shuffle._lower": _lower_shuffle,
+        "TaskShuffle._layer": _shuffle_layer,
+    },
+    "dask.bag.core": {
+        "Bag.groupby": _group_bag,
+        "groupby_tasks": _group_by_tasks,
+        "groupby_disk": _group_on_disk,
+    },
+}
+_hooks: Final = Hooks(_BY_MODULE)

@@ -1,0 +1,239 @@
+"""One graph of separate calls. Methods run on the connection's loop, unless they say otherwise."""
+
+import asyncio
+import functools
+import itertools
+import weakref
+from collections import deque
+from collections.abc import Callable, Hashable
+from typing import Any, Final
+
+from tidegraph.client.call_state import Call, Held
+from tidegraph.client.connection import Connection
+from tidegraph.client.endings import explain
+from tidegraph.client.gather import Blob
+from tidegraph.client.remote_graph import RemoteGraph
+from tidegraph.errors import FutureCancelled, GraphLost, JobCancelled
+from tidegraph.graph.dask.fusion import Fusion
+from tidegraph.protocol.control import Peer
+from tidegraph.protocol.jobs import (
+    KEPT,
+    Attach,
+    CallFailed,
+    Ending,
+    Find,
+    Forget,
+    Found,
+    GraphFailed,
+    Made,
+    Submit,
+)
+from tidegraph.protocol.names import MOST_CALLS, NONE_SIZE
+from tidegraph.protocol.wire import Description, Printed
+from tidegraph.values import encode
+
+_NONE: Final = bytes(encode(None))
+_FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 1.0
+_ASK_AGAIN_SECONDS: Final = 5.0
+
+
+class Batch(RemoteGraph):
+    """It closes itself once no call is pending and no value is held."""
+
+    def __init__(
+        self,
+        connection: Connection,
+        calls: dict[int, Call],
+        at_most_once: frozenset[int],
+        notices: deque[Printed],
+        *arguments: Any,
+        **keywords: Any,
+    ) -> None:
+        super().__init__(*arguments, **keywords)
+        self.notices = notices
+        self.pending = calls  # by task
+        self._tasks = sorted(calls)
+        self._post = connection.post
+        self._at_most_once = at_most_once
+        self._held: dict[int, weakref.ref[Call]] = {}
+        self._handles: set[int] = set()  # tasks with a ``Held``, which may outlive a failure
+        self._unwanted: list[int] = []  # that the scheduler has yet to be told of
+        self._requests = itertools.count(1)
+        self._asked: dict[int, asyncio.Future[Found]] = {}
+        self._fetches: set[asyncio.Task[Any]] = set()
+
+    @property
+    def cluster(self) -> tuple[str, int]:
+        return self.session.address, self.session.origin
+
+    def rejoined(self) -> None:
+        """The scheduler may have lost the runs of calls that have ended. It must repeat none."""
+        self._unwanted = [x for x in self._tasks if not (x in self.pending or x in self._handles)]
+        self._send_unwanted()
+        self._locate()
+
+    def open(self, *opening: Submit | Description | Attach) -> None:
+        super().open(*opening)
+        for task, call in list(self.pending.items()):
+            call.place = self, task
+            if call.status != "pending":
+                self._forget(task)
+
+    def received(self, message: Any) -> None:
+        if isinstance(message, Made):
+            self._made(message)
+        elif isinstance(message, CallFailed):
+            self._call_failed(message.failure)
+        elif isinstance(message, Found):
+            if (answer := self._asked.pop(message.request, None)) and not answer.done():
+                answer.set_result(message)
+        else:
+            super().received(message)
+
+    def fail(self, failure: GraphFailed | Exception) -> None:
+        if self.failure is not None:
+            return
+        if isinstance(failure, GraphFailed):
+            failure = explain(failure, self.id, "a future", (), None, Fusion(), False)
+        error = FutureCancelled(str(failure)) if isinstance(failure, JobCancelled) else failure
+        for task in [*self.pending, *self._held]:
+            if (call := self._take(task)) is not None:
+                call.fail(error)
+        for fetch in self._fetches:
+            fetch.cancel()
+        self.blobs = {}
+        super().fail(failure)
+
+    def forget(self, task: int) -> None:
+        """Cancel a call, or release its value. Any thread may ask, and so may a finalizer."""
+        self._post(self._forget, task)
+
+    def secure(
+        self, tasks: list[int], fetch: bool, deliver: Callable[[Any], object]
+    ) -> Callable[[], None]:
+        """From any thread, seal held values, and fetch them if asked. Returns a way to give up.
+
+        ``deliver`` is given an error, or else the blobs by task, less those of calls that failed.
+        """
+        started: list[asyncio.Task[Any]] = []
+
+        def start() -> None:
+            started.append(work := self.session.spawn(self._secure(tasks, fetch)))
+            self._fetches.add(work)
+            work.add_done_callback(self._fetches.discard)
+            work.add_done_callback(
+                lambda _: deliver({} if work.cancelled() else work.exception() or work.result())
+            )
+
+        self._post(start)
+        return lambda: self._post(lambda: started[0].cancel())
+
+    def _made(self, made: Made) -> None:
+        for task, assignment, size in zip(made.tasks, made.assignments, made.sizes, strict=True):
+            blob = self.blobs.pop(assignment, _NONE)
+            if (call := self.pending.pop(task, None)) is None:
+                continue
+            call.place = None
+            if size == KEPT:
+                self._held[task] = weakref.ref(call)
+                self._handles.add(task)
+                call.finish(Held(self, task))
+            else:
+                assert (blob is _NONE) == (size == NONE_SIZE), "a value was not uploaded"
+                call.finish(bytes(blob))
+        self._close_if_spent()
+
+    def _call_failed(self, failed: GraphFailed) -> None:
+        blob = self.blobs.pop(failed.assignment, None)
+        if (call := self._take(failed.task)) is not None:
+            once = failed.task in self._at_most_once
+            explained = functools.partial(_explain, failed, self.id, call.name, blob, once)
+            call.fail(functools.cache(explained))  # not now, since it unpickles
+        self._close_if_spent()
+
+    def _take(self, task: int) -> Call | None:
+        call = self._held.pop(task)() if task in self._held else self.pending.pop(task, None)
+        if call is not None:
+            call.place = None
+        return call
+
+    def _forget(self, task: int) -> None:
+        if task in self.pending or task in self._handles:
+            self._take(task)
+            self._handles.discard(task)
+            if not self._unwanted:
+                self._post(self._send_unwanted)
+            self._unwanted.append(task)
+
+    def _send_unwanted(self) -> None:
+        tasks, self._unwanted = self._unwanted, []
+        for start in range(0, len(tasks) if self.failure is None else 0, MOST_CALLS):
+            self.session.send(Forget(self.graph, tasks[start : start + MOST_CALLS]))
+        self._close_if_spent()
+
+    def _close_if_spent(self) -> None:
+        if not (self.pending or self._handles or self._unwanted):
+            self.cancel()
+
+    async def _secure(self, tasks: list[int], fetch: bool) -> dict[int, Blob]:
+        values: dict[int, Blob] = {}
+        for start in range(0, len(tasks), MOST_CALLS):
+            await self._secure_some(tasks[start : start + MOST_CALLS], fetch, values)
+        return values
+
+    async def _secure_some(self, tasks: list[int], fetch: bool, values: dict[int, Blob]) -> None:
+        """A value counts only once the scheduler has confirmed that it is still the current one.
+
+        That seals it, after which every run that the scheduler names has the same value.
+        """
+        blobs: dict[int, Blob] = {}  # by assignment
+        names: dict[int, int] = {}  # by task: its latest assignment
+        pause = _FIRST_PAUSE
+        while tasks := [task for task in tasks if task in self._held and task not in values]:
+            fetched = {task: names[task] for task in tasks if names.get(task) in blobs}
+            sealed = {task for task in tasks if getattr(self._value_of(task), "is_sealed", False)}
+            found = await self._find(tasks, [fetched.get(task, 0) for task in tasks])
+            before = len(values) + len(blobs)
+            lacking: dict[int, tuple[Peer, dict[int, int]]] = {}
+            rows = zip(found.tasks, found.assignments, found.sizes, found.holders, strict=True)
+            for task, name, size, holder in rows:
+                names[task] = name
+                if fetched.get(task) == name:
+                    values[task] = blobs[name]
+                    if (held := self._value_of(task)) is not None:
+                        held.is_sealed = True
+                elif size == NONE_SIZE or not fetch:
+                    blobs[name] = _NONE
+                elif holder is not None:
+                    lacking.setdefault(holder.worker, (holder, {}))[1][name] = size
+            get = self.session.gatherer.fetch
+            await asyncio.gather(*[get(peer, sizes, blobs) for peer, sizes in lacking.values()])
+            sealed.intersection_update(found.tasks)  # an earlier name may be from before the seal
+            values.update((task, blobs[names[task]]) for task in sealed if names[task] in blobs)
+            if len(values) + len(blobs) == before:
+                await asyncio.sleep(pause)
+                pause = min(2 * pause, _LONGEST_PAUSE)
+
+    def _value_of(self, task: int) -> Held | None:
+        call = self._held[task]() if task in self._held else None
+        outcome = call.outcome if call else None
+        return outcome if isinstance(outcome, Held) else None
+
+    async def _find(self, tasks: list[int], fetched: list[int]) -> Found:
+        """The answer may be lost with a scheduler that is then restarted."""
+        request = next(self._requests)
+        answer: asyncio.Future[Found] = asyncio.get_running_loop().create_future()
+        self._asked[request] = answer
+        while not answer.done():
+            self.session.send(Find(self.graph, request, tasks, fetched))
+            await asyncio.wait([answer], timeout=_ASK_AGAIN_SECONDS)
+        return answer.result()
+
+
+def _explain(
+    failed: GraphFailed, job: str, key: Hashable, blob: Blob | None, at_most_once: bool
+) -> Exception:
+    if failed.ending is Ending.SOURCE_LOST:
+        return GraphLost(f"an input of task {key!r} was lost, and could not be remade as it was")
+    exception = None if blob is None else bytes(blob)
+    return explain(failed, job, key, (), exception, Fusion(), at_most_once)

@@ -1,0 +1,289 @@
+"""Hold each call until its inputs have finished, and send those that are ready as one graph.
+
+A thread of its own does the sending. While it waits for the scheduler to accept one batch, the
+next builds up, so a lone call goes at once and a loop of them needs few graphs.
+
+While the scheduler is away a new call is refused, like any submission. One that has waited for its
+inputs is part of work under way, so it goes on waiting, as the tasks of a graph do.
+"""
+
+import contextlib
+import functools
+import itertools
+import marshal
+import queue
+import secrets
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, Final, NamedTuple
+
+from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
+
+from tidegraph.client import environment, notices, submission
+from tidegraph.client.call_state import Call, Held
+from tidegraph.client.connection import Connection, Patience
+from tidegraph.client.futures.batch import Batch
+from tidegraph.client.futures.freezing import Frozen, freeze
+from tidegraph.client.futures.future import Deadline, Future, Key, as_settled
+from tidegraph.client.job import Plan
+from tidegraph.errors import FutureCancelled, GraphError, SchedulerUnavailable
+from tidegraph.graph import once
+from tidegraph.graph.compile.compiler import collector_paused, compile_graph
+from tidegraph.graph.dask.persisted import CHOSEN_KEYS, Persisted
+from tidegraph.graph.recipes import frozen
+from tidegraph.graph.recipes.environment import Environment
+from tidegraph.protocol.wire import Printed
+
+# Graphs with work left cost the scheduler time at every step. So the more of them a client has,
+# the longer it lets calls gather.
+_PAUSE_PER_BATCH, _LONGEST_PAUSE = 0.0002, 0.1
+_MOST_NOTICES: Final = 10_000
+
+# A key stands for its future in Dask's graphs, and in the names of whatever is made from it, which
+# may outlive the future. So no key is ever used again.
+_naming: Final = threading.Lock()
+
+
+class Terms(NamedTuple):
+    """Calls share a graph only if these are equal."""
+
+    options: submission.Options
+    environment: Environment
+    annotations: dict[str, Any]
+    refusable: bool = True
+
+
+class Unsent:
+    __slots__ = ("frozen", "key", "silences", "terms", "unfinished")
+
+    def __init__(self, key: Key, frozen: Frozen, terms: Terms, silences: int) -> None:
+        self.key = key
+        self.frozen = frozen
+        self.terms = terms
+        self.silences = silences
+        self.unfinished = len(frozen.inputs)
+
+
+class Dispatcher:
+    def __init__(self, connection: Connection) -> None:
+        self.callbacks = ThreadPoolExecutor(1, "tidegraph-callbacks")
+        self._awaited: dict[Call, Key] = {}
+        self._connection = connection
+        self._notices: deque[Printed] = deque(maxlen=_MOST_NOTICES)
+        self._versions: deque[dict[str, str]] = deque()
+        self._prefix, self._numbers = secrets.token_hex(10), itertools.count()
+        self._news: queue.SimpleQueue[list[Unsent] | Call | None] = queue.SimpleQueue()
+        self._starting = threading.Lock()
+        self._thread: threading.Thread | None = None
+        self._closed = False
+        self._silences = 0  # times that a batch has waited for the scheduler in vain
+        # For its own thread only.
+        self._readers: dict[Call, list[Unsent]] = {}  # by unfinished input
+        self._busy: list[Batch] = []
+
+    # For any thread.
+
+    def start(
+        self,
+        client: object,
+        function: Callable[..., Any],
+        rows: Iterable[tuple[Any, ...]],
+        keywords: dict[str, Any],
+        names: str | Sequence[Hashable],
+        options: submission.Options,
+        annotations: dict[str, Any],
+    ) -> list[Future]:
+        """Call a function with each row of arguments. ``names`` are their keys, or a prefix."""
+        session = self._connection.session(Patience())
+        self._versions = session.worker_versions
+        terms = Terms(options, environment.describe(session.address, options.archive), annotations)
+        drawn: list[tuple[Any, ...]] = []
+
+        def named() -> Iterator[tuple[Key, tuple[Any, ...]]]:
+            for index, row in enumerate(rows):
+                drawn.append(row)
+                if isinstance(names, str) or index < len(names):
+                    yield Key(*self._name(names, index), self, client), row
+
+        # Drawing any other rows runs the user's code, which may need the collector.
+        with collector_paused() if isinstance(rows, list) else contextlib.nullcontext():
+            calls = freeze(function, named(), keywords, isinstance(rows, list) and len(rows) == 1)
+            unsent = [Unsent(key, call, terms, self._silences) for key, call in calls]
+            keys = [item.key for item in unsent]
+            futures = list(map(Future, keys))
+        if not isinstance(names, str) and len(names) != len(drawn):
+            raise ValueError(f"there are {len(names)} keys for {len(drawn)} calls")
+        if any(key.owner is not self for item in unsent for key in item.frozen.inputs):
+            raise GraphError("a future of another client cannot be an argument: pass its result()")
+        if once.in_use():
+            marked = terms._replace(annotations=annotations | {"at_most_once": True})
+            for index in once.find_marked([(function, row, keywords) for row in drawn]):
+                unsent[index].terms = marked
+        for item in unsent:
+            if item.unfinished and any(key.call.status == "pending" for key in item.frozen.inputs):
+                item.terms = item.terms._replace(refusable=False)
+        self._news.put(unsent)
+        with self._starting:
+            if self._thread is None:
+                self._thread = threading.Thread(target=self._run, name="tidegraph-futures")
+                self._thread.daemon = True
+                self._thread.start()
+        if self._closed:  # meanwhile, so the thread may have gone
+            for key in keys:
+                key.call.cancel()
+        return futures
+
+    def attend(self) -> None:
+        """What a thread should do while it waits for futures."""
+        self._connection.refuse_forks()
+        notices.check_versions(self._versions)
+        notices.show_printed(self._notices)
+
+    def await_at_close(self, key: Key) -> None:
+        self._awaited[key.call] = key
+        key.call.watch(lambda call: self._awaited.pop(call, None))
+
+    def finish_awaited(self) -> None:
+        keys = list(self._awaited.values())
+        if keys and not self._connection.is_forked:
+            list(as_settled(keys, Deadline(None)))
+
+    def close(self) -> None:
+        """After the connection has closed, which ends every call that was sent."""
+        self._closed = True
+        self._news.put(None)
+
+    def _name(self, names: str | Sequence[Hashable], index: int) -> tuple[str, Call]:
+        if isinstance(names, str):
+            name = f"{names}-{self._prefix}{next(self._numbers):012x}"
+            return name, Call(name)
+        call, text = Call(names[index]), str(names[index])
+        with _naming:
+            if text in CHOSEN_KEYS:
+                return f"{text}-{self._prefix}{next(self._numbers):012x}", call
+            CHOSEN_KEYS.add(text)
+        return text, call
+
+    # On its own thread.
+
+    def _run(self) -> None:
+        while not (self._closed and self._news.empty() and not self._readers):
+            self._take_turn()
+
+    def _take_turn(self) -> None:
+        news = [self._news.get()]
+        self._busy = [batch for batch in self._busy if batch.pending]
+        if len(self._busy) > 1:
+            time.sleep(min(_LONGEST_PAUSE, _PAUSE_PER_BATCH * len(self._busy)))
+        news += [self._news.get() for _ in range(self._news.qsize())]
+        groups: list[tuple[Terms, list[Unsent]]] = []
+        for terms, run in itertools.groupby(self._ready_after(news), lambda item: item.terms):
+            group = next((items for other, items in groups if other == terms), None)
+            if group is None:
+                groups.append((terms, group := []))
+            group += run
+        for terms, items in groups:
+            try:
+                self._send(terms, items)
+            except Exception as error:
+                self._silences += isinstance(error, SchedulerUnavailable)
+                self._fail(items, error)
+
+    def _fail(self, items: list[Unsent], error: Exception) -> None:
+        cancelled = FutureCancelled("its client was closed")
+        for item in items:
+            if item.key.call.status == "pending":
+                item.key.call.fail(cancelled if self._connection.closed else error)
+
+    def _ready_after(self, news: Iterable[list[Unsent] | Call | None]) -> list[Unsent]:
+        """Given new calls, and inputs that are no longer pending."""
+        ready = []
+        for event in news:
+            if isinstance(event, Call):
+                for item in self._readers.pop(event):
+                    item.unfinished -= 1
+                    if event.status != "finished":
+                        _fail_like(item, event)
+                    elif not item.unfinished:
+                        ready.append(item)
+                continue
+            for item in event or ():
+                for key in item.frozen.inputs:
+                    if key.call.status == "finished":
+                        item.unfinished -= 1
+                    elif self._readers.setdefault(key.call, readers := [item]) is readers:
+                        key.call.watch(self._news.put)
+                    else:
+                        self._readers[key.call].append(item)
+                if not item.unfinished:
+                    ready.append(item)
+        return ready
+
+    def _send(self, terms: Terms, items: list[Unsent]) -> None:
+        if terms.refusable:  # those that queued behind a silence must not wait out another
+            late = [item for item in items if item.silences < self._silences]
+            self._fail(late, self._connection.unavailable())
+        with collector_paused():
+            tasks, imports, calls = _build_graph(items)
+        if not tasks:
+            return
+        graph: Any = tasks | imports
+        if terms.annotations:
+            layers: Any = {"calls": MaterializedLayer(tasks, terms.annotations), "imports": imports}
+            graph = HighLevelGraph(layers, {"calls": set(), "imports": set()})
+        compiled = compile_graph(graph, list(tasks), finalize_locally=False)
+        numbers = map(compiled.outputs.__getitem__, compiled.answer.places)
+        by_task = dict(zip(numbers, calls, strict=True))
+        connection = self._connection
+        kind = functools.partial(Batch, connection, by_task, compiled.at_most_once, self._notices)
+        plan = Plan.of(compiled, None)
+        batch = submission.launch(
+            connection, compiled, plan, terms.options, kind, terms.environment, terms.refusable
+        )
+        assert isinstance(batch, Batch)
+        self._silences += not batch.accepted.is_set()
+        self._busy.append(batch)
+
+
+def _build_graph(items: list[Unsent]) -> tuple[dict[Any, Any], dict[Any, Persisted], list[Call]]:
+    """The calls' tasks, the imports that they read, and the calls that are left in."""
+    tasks: dict[Hashable, tuple[Any, ...]] = {}
+    imports: dict[Hashable, Persisted] = {}
+    heads: dict[bytes, Callable[..., Any]] = {}
+    calls = []
+    for item in items:
+        call, (function, keywords, arguments, inputs) = item.key.call, item.frozen
+        small: list[bytes | None] = []
+        imported = []
+        for key in inputs:
+            if isinstance(outcome := key.call.outcome, Held):
+                imported.append(alias := f"input-{id(outcome):x}")
+                imports[alias] = Persisted(outcome.graph.graph, outcome.task, outcome)
+                small.append(None)
+            elif isinstance(outcome, bytes):
+                small.append(outcome)
+            else:
+                _fail_like(item, key.call)
+        if call.status == "pending":
+            if (head := heads.get(function)) is None:
+                head = heads[function] = functools.partial(frozen.run, function)
+            own = type(call.name) is tuple and call.name not in tasks  # else its text is unique
+            task = (
+                head,
+                imported or None,
+                marshal.dumps(small) if small else b"",
+                keywords,
+                arguments,
+            )
+            tasks[call.name if own else str.__str__(item.key)] = task
+            calls.append(call)
+    return tasks, imports, calls
+
+
+def _fail_like(item: Unsent, source: Call) -> None:
+    if item.key.call.status == "pending":
+        assert not isinstance(source.outcome, bytes | Held | None)
+        item.key.call.fail(source.outcome)

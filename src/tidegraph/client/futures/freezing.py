@@ -1,0 +1,82 @@
+"""Encode a call as it is now, and find the futures anywhere among its arguments."""
+
+import functools
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any, NamedTuple
+
+from tidegraph.client.futures.future import Future, Key
+from tidegraph.errors import GraphError
+from tidegraph.graph.recipes import entangled, frozen
+from tidegraph.values.codec import ATOMS, ValuePickler, encode
+
+
+class Frozen(NamedTuple):
+    """See ``graph.recipes.frozen``."""
+
+    function: bytes
+    keywords: bytes
+    arguments: bytes
+    inputs: tuple[Key, ...]
+
+
+def freeze(
+    function: Callable[..., Any],
+    rows: Iterable[tuple[Key, tuple[Any, ...]]],
+    keywords: dict[str, Any],
+    is_single: bool,
+) -> Iterator[tuple[Key, Frozen]]:
+    """A call for each row of arguments, which are encoded together in case they share memory.
+
+    The function and the keywords are encoded once for all, except with a row that is entangled.
+    Each row is encoded before the next is drawn, which may change it.
+    """
+    common: dict[Key, int] = {}
+    head = shared = b""
+    alone = is_single and bool(keywords)
+    own = functools.cache(lambda: entangled.state_of(function))
+    named: entangled.State | None = None
+    allowance, is_always_whole = entangled.Allowance(), False
+    for key, row in rows:
+        try:
+            if named is None:
+                named = entangled.state_of(*keywords.values())
+                is_always_whole = bool(named) and not entangled.are_apart(named, own())
+            if not head:
+                head = _encode(function, common)
+                shared = _encode(keywords, common) if keywords and not alone else b""
+            is_whole = is_always_whole
+            if not is_whole and not ATOMS.issuperset(map(type, row)):
+                others = [state for state in (own(), {} if alone else named) if state]
+                state = entangled.state_of(*row) if others else {}
+                is_whole = not all(entangled.are_apart(state, other) for other in others)
+            if is_whole:
+                allowance.repeat(0 if is_single else len(head) + len(shared))
+                inputs: dict[Key, int] = {}
+                yield (
+                    key,
+                    Frozen(b"", b"", _encode([row, keywords, function], inputs), tuple(inputs)),
+                )
+                continue
+            inputs = common.copy()
+            arguments = _encode([row, keywords] if alone else row, inputs)
+        except Exception as error:
+            reason = f"task {key.call.name!r} cannot be pickled: {type(error).__name__}: {error}"
+            raise GraphError(reason, key.call.name) from error
+        yield key, Frozen(head, shared, arguments, tuple(inputs))
+
+
+def _encode(value: object, inputs: dict[Key, int]) -> bytes:
+    return bytes(encode(value, None, _Pickler, (inputs,)))
+
+
+class _Pickler(ValuePickler):
+    redefines_classes = names_sentinels = True
+
+    def __init__(self, inputs: dict[Key, int], *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self._inputs = inputs
+
+    def reducer_override(self, obj: Any) -> Any:
+        if not isinstance(obj, Future):
+            return super().reducer_override(obj)
+        return frozen.input_at, (self._inputs.setdefault(obj.key, len(self._inputs)),)

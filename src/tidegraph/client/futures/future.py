@@ -1,0 +1,275 @@
+"""A handle on one call, and how to wait for many."""
+
+import contextlib
+import logging
+import math
+import queue
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from types import TracebackType
+from typing import TYPE_CHECKING, Any, Final, NoReturn, Protocol, Self
+
+from tidegraph import unsupported
+from tidegraph.client.call_state import Call, Graph, Held, Status
+from tidegraph.client.connection import TICK
+from tidegraph.errors import FutureCancelled, task_error
+from tidegraph.graph.compile.compiler import collector_paused
+from tidegraph.graph.dask.persisted import FutureKey, PersistedKey
+from tidegraph.graph.dask.task_spec import TaskRef
+from tidegraph.graph.recipes.frozen import Encoded
+from tidegraph.values import decode
+
+logger = logging.getLogger(__name__)
+
+_GLANCE_SECONDS: Final = 1.0  # for the scheduler to answer a caller that did not ask to wait
+
+
+class Owner(Protocol):
+    """What a future needs of its client's dispatcher."""
+
+    callbacks: ThreadPoolExecutor
+
+    def attend(self) -> None: ...
+
+    def await_at_close(self, key: "Key") -> None: ...
+
+
+class Key(FutureKey):
+    __slots__ = ("call", "client", "owner")
+    call: Call
+    owner: Owner
+    client: Any  # which would close if it were collected
+
+    def __new__(cls, text: str, call: Call, owner: Owner, client: Any) -> Self:
+        self = super().__new__(cls, text)
+        self.call, self.owner, self.client = call, owner, client
+        return self
+
+    def source(self) -> PersistedKey | Encoded | None:
+        outcome = self.call.outcome
+        if isinstance(outcome, Held):
+            return PersistedKey(outcome.graph.graph, outcome.task, outcome)
+        if isinstance(outcome, bytes):
+            return Encoded(outcome)
+        if (error := self.call.error()) is not None:
+            raise error
+        return None
+
+
+class Future(TaskRef):
+    """The result of a call that ``Client.submit``, ``map`` or ``scatter`` started.
+
+    It may be an argument of another call, or part of a Dask collection, which then gets its value.
+    The value is freed once nothing refers to the future or to its ``key``. The call itself runs to
+    its end unless it is cancelled.
+    """
+
+    __slots__ = ("__weakref__",)
+    key: Key
+
+    def __repr__(self) -> str:
+        return f"<Future: {self.key.call.status}, key: {self.key}>"
+
+    __str__ = __repr__
+
+    if not TYPE_CHECKING:
+
+        def __getattr__(self, name: str) -> Any:
+            raise unsupported.missing(self, name)
+
+    def __deepcopy__(self, memo: object) -> Self:
+        return self
+
+    def __reduce__(self) -> NoReturn:
+        raise TypeError(
+            "a Future is hidden where Dask does not look, so its task would not get the value: "
+            "make it an argument by itself, or pass its result()"
+        )
+
+    def __dask_tokenize__(self) -> str:
+        return f"future-{self.key}"
+
+    @property
+    def client(self) -> Any:
+        return self.key.client
+
+    @property
+    def status(self) -> Status:
+        """``"pending"``, ``"finished"``, ``"error"`` or ``"cancelled"``."""
+        try:
+            if self.key.call.status == "pending":
+                return "pending"
+            seal([self.key], Deadline(0))
+        except TimeoutError:  # its value is being made again, or the scheduler is away
+            return "pending"
+        return self.key.call.status
+
+    def done(self) -> bool:
+        return self.status != "pending"
+
+    def cancelled(self) -> bool:
+        return self.key.call.status == "cancelled"
+
+    def result(self, timeout: float | str | None = None) -> Any:
+        """Wait for the value, or raise the call's error. ``TimeoutError`` leaves it running."""
+        return results([self.key], Deadline(timeout))[0]
+
+    def exception(self, timeout: float | str | None = None) -> Exception | None:
+        """Wait, and return what the call raised, if anything. Raises if it was cancelled."""
+        list(as_settled([self.key], deadline := Deadline(timeout)))
+        seal([self.key], deadline)
+        if isinstance(error := self.key.call.error(), FutureCancelled):
+            raise error
+        return error
+
+    def traceback(self, timeout: float | str | None = None) -> TracebackType | None:
+        error = self.exception(timeout)
+        return None if error is None else (error.__cause__ or error).__traceback__
+
+    def cancel(self) -> bool:
+        """Stop the call or free its value, and cancel the calls that are waiting for it.
+
+        Returns whether it was still pending.
+        """
+        return self.key.call.cancel()
+
+    def release(self) -> None:
+        """Give up this handle, as deleting it would."""
+        spent = Call(self.key.call.name)
+        spent.fail(FutureCancelled(f"future {spent.name!r} was released"))
+        self.key = Key(self.key, spent, self.key.owner, self.client)
+
+    def add_done_callback(self, function: Callable[["Future"], object]) -> None:
+        """Have ``function(future)`` called once it is done, in a thread kept for callbacks."""
+
+        def run() -> None:
+            try:
+                seal([self.key], Deadline(None))
+                function(self)
+            except BaseException:
+                logger.exception("a callback of %r raised", self)
+
+        def enqueue(_: Call) -> None:
+            with contextlib.suppress(RuntimeError):  # the interpreter is exiting
+                self.key.owner.callbacks.submit(run)
+
+        self.key.call.watch(enqueue)
+
+
+class Deadline:
+    def __init__(self, timeout: float | str | None) -> None:
+        if isinstance(timeout, str):
+            from dask.utils import parse_timedelta
+
+            timeout = parse_timedelta(timeout)
+        self._timeout = math.inf if timeout is None else float(timeout)
+        self._end = time.monotonic() + self._timeout
+
+    @property
+    def left(self) -> float:
+        return max(0.0, self._end - time.monotonic())
+
+    def at_least(self, seconds: float) -> "Deadline":
+        return self if self.left >= seconds else Deadline(seconds)
+
+    def take(self, arrivals: queue.SimpleQueue[Any], owner: Owner) -> Any:
+        """The next arrival, or None after a tick without one."""
+        if not arrivals.empty():
+            return arrivals.get()
+        owner.attend()
+        left = self.left
+        with contextlib.suppress(queue.Empty):
+            return arrivals.get(timeout=min(TICK, left))
+        if left <= TICK:
+            raise TimeoutError(f"a future is not done after {self._timeout:g} s")
+        return None
+
+
+def as_settled(keys: Sequence[Key], deadline: Deadline) -> Iterator[Call]:
+    """The keys' calls, each as soon as it is not pending."""
+    arrivals: queue.SimpleQueue[Call] = queue.SimpleQueue()
+    watcher = arrivals.put
+    with collector_paused():
+        for key in keys:
+            key.call.watch(watcher)
+    left = len(keys)
+    try:
+        while left:
+            if (call := deadline.take(arrivals, keys[0].owner)) is not None:
+                left -= 1
+                yield call
+    finally:
+        for key in keys if left else ():
+            key.call.unwatch(watcher)
+        if keys:
+            keys[0].owner.attend()
+
+
+def results(keys: Sequence[Key], deadline: Deadline, skip: object = None) -> list[Any]:
+    """Each one's value. One that has none raises at once, or else gives ``skip`` if that is set."""
+    for call in as_settled(keys, deadline):
+        if skip is None and call.status != "finished" and (error := call.error()):
+            raise error
+    outcomes = [key.call.outcome for key in keys]
+    held = [outcome for outcome in outcomes if isinstance(outcome, Held)]
+    fetched = _secure(held, True, deadline, keys[0].owner) if held else {}
+    values = []
+    for key, outcome in zip(keys, outcomes, strict=True):
+        if isinstance(outcome, Held):
+            blob = fetched[outcome.graph].get(outcome.task)
+        else:
+            blob = outcome if isinstance(outcome, bytes) else None
+        if blob is None and skip is None:
+            raise key.call.error() or AssertionError(f"{key} has no value and no error")
+        try:
+            values.append(skip if blob is None else decode(blob))
+        except Exception as error:
+            reason = f"returned a value that the client cannot unpickle: {error!r}"
+            raise task_error(key.call.name, reason, error) from error
+    return values
+
+
+def seal(keys: Iterable[Key], deadline: Deadline) -> None:
+    """Before a user learns that calls have finished, and so may change the files that they read.
+
+    A value that is lost afterwards must come out the same, or its future fails.
+    """
+    pairs = [(key, key.call.outcome) for key in keys]
+    if held := [value for _, value in pairs if isinstance(value, Held) and not value.is_sealed]:
+        _secure(held, False, deadline.at_least(_GLANCE_SECONDS), pairs[0][0].owner)
+
+
+def begin_to_seal(calls: Iterable[Call]) -> None:
+    """All at once, since each request waits for the scheduler's disk. This does not wait."""
+    wanted: dict[Graph, list[int]] = {}
+    for call in calls:
+        if isinstance(value := call.outcome, Held) and not value.is_sealed:
+            wanted.setdefault(value.graph, []).append(value.task)
+    for graph, tasks in wanted.items():
+        graph.secure(list(dict.fromkeys(tasks)), False, lambda _: None)
+
+
+def _secure(
+    held: list[Held], fetch: bool, deadline: Deadline, owner: Owner
+) -> dict[Graph, dict[int, Any]]:
+    wanted: dict[Graph, dict[int, None]] = {}
+    for value in held:
+        wanted.setdefault(value.graph, {})[value.task] = None
+    arrivals: dict[Graph, queue.SimpleQueue[Any]] = {graph: queue.SimpleQueue() for graph in wanted}
+    stops = [graph.secure(list(wanted[graph]), fetch, arrivals[graph].put) for graph in wanted]
+    fetched = {}
+    try:
+        for graph in wanted:
+            while (blobs := deadline.take(arrivals[graph], owner)) is None and not graph.failure:
+                pass
+            if isinstance(blobs, BaseException):
+                raise blobs
+            fetched[graph] = blobs or {}
+    except BaseException:
+        for stop in stops:
+            stop()
+        raise
+    for value in held:
+        value.is_sealed = True
+    return fetched

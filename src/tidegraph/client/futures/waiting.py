@@ -1,0 +1,244 @@
+"""Wait for many futures, or for whatever holds them."""
+
+import queue
+import threading
+from collections import deque
+from collections.abc import Iterable, Iterator, KeysView, ValuesView
+from concurrent.futures import ALL_COMPLETED, FIRST_COMPLETED, FIRST_EXCEPTION
+from typing import Any, Final, NamedTuple, Self
+
+from dask.base import is_dask_collection
+
+from tidegraph.client.call_state import Call
+from tidegraph.client.futures.future import (
+    Deadline,
+    Future,
+    Key,
+    as_settled,
+    begin_to_seal,
+    results,
+    seal,
+)
+from tidegraph.client.job import Job, PersistedOutputs
+from tidegraph.client.progress import Progress, open_bar
+from tidegraph.errors import FutureCancelled
+from tidegraph.graph.dask.persisted import PersistedKey
+from tidegraph.values.computed import AMBIGUOUS, Computed
+
+_CONTAINERS: Final = (dict, list, tuple, set, frozenset, Iterator, KeysView, ValuesView)
+_SKIPPED: Final = object()
+
+
+class DoneAndNotDone(NamedTuple):
+    done: set[Future]
+    not_done: set[Future]
+
+
+def futures_of(holder: Any) -> list[Future]:
+    """The futures in nested lists, tuples, sets and dictionaries, or in a Dask collection."""
+    handles = list(handles_in(holder))
+    if any(isinstance(item, Job) for item in handles):
+        raise TypeError(
+            "a job or a persisted collection has no futures: "
+            "give it to wait or cancel as it is, and read its chunks through to_delayed()"
+        )
+    return futures_in(handles)
+
+
+def futures_in(holder: Any) -> list[Future]:
+    """Like ``futures_of``, but passing over jobs and persisted chunks."""
+    return list(dict.fromkeys(item for item in handles_in(holder) if isinstance(item, Future)))
+
+
+def handles_in(holder: Any) -> Iterator[Future | Job]:
+    if isinstance(holder, Future | Job):
+        yield holder
+    elif isinstance(holder, _CONTAINERS):
+        for item in holder.values() if isinstance(holder, dict) else holder:
+            yield from handles_in(item)
+    elif is_dask_collection(holder):
+        for task in holder.__dask_graph__().values():
+            if isinstance(task, Future):
+                yield task
+            for key in getattr(task, "dependencies", None) or [getattr(task, "key", None)]:
+                if isinstance(key, PersistedKey) and isinstance(key.owner, PersistedOutputs):
+                    yield key.owner.job
+
+
+def wait(
+    futures: Any, timeout: float | str | None = None, return_when: str = ALL_COMPLETED
+) -> DoneAndNotDone:
+    """Wait for futures, jobs or persisted collections, without fetching their values.
+
+    A future's error is not raised, unless it was cancelled. That of a job or a collection is.
+    ``return_when`` may also be ``"FIRST_COMPLETED"`` or ``"FIRST_EXCEPTION"``. Raises
+    ``TimeoutError`` if the time runs out.
+    """
+    if return_when not in (ALL_COMPLETED, FIRST_COMPLETED, FIRST_EXCEPTION):
+        raise ValueError(f"return_when cannot be {return_when!r}")
+    deadline, found = Deadline(timeout), dict.fromkeys(handles_in(futures))
+    waited = [item for item in found if isinstance(item, Future)]
+    for job in [item for item in found if isinstance(item, Job)]:
+        if return_when != ALL_COMPLETED:
+            raise ValueError(f"{return_when} is only for futures, which submit(function) returns")
+        job.wait(deadline.left)
+    for call in as_settled([future.key for future in waited], deadline):
+        if return_when == FIRST_COMPLETED or (return_when, call.status) == (
+            FIRST_EXCEPTION,
+            "error",
+        ):
+            break
+    done = {future for future in waited if future.key.call.status != "pending"}
+    seal([future.key for future in done], deadline)
+    if cancelled := [str(future.key) for future in done if future.cancelled()]:
+        raise FutureCancelled(f"{len(cancelled)} futures were cancelled, such as {cancelled[0]}")
+    return DoneAndNotDone(done, set(waited) - done)
+
+
+def progress(*futures: Any, **_: Any) -> None:
+    """Like ``wait``, and show a bar meanwhile."""
+    waited, deadline = futures_in(futures), Deadline(None)
+    if waited and (bar := open_bar(True)) is not None:
+        done, due = 0, Deadline(0)
+        try:
+            for done, _call in enumerate(as_settled([item.key for item in waited], deadline), 1):
+                if not due.left:
+                    bar.show(Progress(done, len(waited), "running"))
+                    due = Deadline(0.1)
+        finally:
+            bar.close(Progress(done, len(waited), "running"))
+    wait(futures)
+
+
+def fire_and_forget(futures: Any) -> None:
+    """Have these calls run to their end: closing their client, or exiting, waits for them."""
+    for future in futures_in(futures):
+        future.key.owner.await_at_close(future.key)
+
+
+def gather(holder: Any, errors: str) -> Any:
+    if errors not in ("raise", "skip"):
+        raise ValueError(f"errors cannot be {errors!r}")
+    found: dict[Key, None] = {}
+
+    def note(future: Future) -> Future:
+        found[future.key] = None
+        return future
+
+    shape, keys = _replace(holder, note), list(found)  # with lists in place of iterators
+    values = results(keys, Deadline(None), _SKIPPED if errors == "skip" else None)
+    by_key = dict(zip(keys, values, strict=True))
+    gathered = _replace(shape, lambda future: by_key[future.key])
+    return None if gathered is _SKIPPED else gathered
+
+
+def _replace(holder: Any, replace: Any) -> Any:
+    """A copy with each future replaced, and without those that are skipped."""
+    if isinstance(holder, Future):
+        return replace(holder)
+    if isinstance(holder, Job | Computed):
+        return holder.result()
+    if isinstance(holder, dict):
+        pairs = ((key, _replace(item, replace)) for key, item in holder.items())
+        return {key: item for key, item in pairs if item is not _SKIPPED}
+    if not isinstance(holder, _CONTAINERS):
+        return holder
+    items = [new for item in holder if (new := _replace(item, replace)) is not _SKIPPED]
+    if isinstance(holder, tuple) and hasattr(holder, "_make"):
+        return holder._make(items)
+    kind: Any = type(holder)
+    return kind(items) if kind in (tuple, set, frozenset) else items
+
+
+class as_completed:
+    """Iterate over futures in the order in which they end. More may be added meanwhile.
+
+    ``with_results`` gives ``(future, value)`` pairs. Then a failure is raised or, without
+    ``raise_errors``, given as ``(type, error, traceback)``. A cancelled future gives its error.
+    """
+
+    def __init__(
+        self,
+        futures: Iterable[Future] = (),
+        *,
+        with_results: bool = False,
+        raise_errors: bool = True,
+        timeout: float | str | None = None,
+    ) -> None:
+        self._with_results = with_results
+        self._raise_errors = raise_errors
+        self._deadline = Deadline(timeout)
+        self._lock = threading.Lock()
+        self.clear()
+        self.update(futures or ())
+
+    def update(self, futures: Iterable[Future]) -> None:
+        if isinstance(futures, Computed):
+            raise TypeError(AMBIGUOUS)
+        for future in futures:
+            self.add(future)
+
+    def add(self, future: Future) -> None:
+        if not isinstance(future, Future):
+            raise TypeError(f"as_completed takes futures, which submit(function) gives: {future!r}")
+        with self._lock:
+            self._count += 1
+            self._owner = future.key.owner
+            self._futures.setdefault(future.key.call, deque()).append(future)
+            future.key.call.watch(self._unsealed.append)
+            future.key.call.watch(self._arrivals.put)
+
+    def clear(self) -> None:
+        with self._lock:
+            self._count = 0
+            self._futures: dict[Call, deque[Future]] = {}
+            self._arrivals: queue.SimpleQueue[Call] = queue.SimpleQueue()
+            self._unsealed: deque[Call] = deque()  # arrivals since the last was given
+
+    def count(self) -> int:
+        """How many have yet to be given."""
+        return self._count
+
+    def is_empty(self) -> bool:
+        return not self._count
+
+    def has_ready(self) -> bool:
+        return not self._arrivals.empty()
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Any:
+        while self._count:
+            if (call := self._deadline.take(self._arrivals, self._owner)) is not None:
+                return self._give(call)
+        raise StopIteration
+
+    def next_batch(self, block: bool = True) -> list[Any]:
+        """All that are ready, and with ``block`` at least one."""
+        batch = [next(self)] if block else []
+        return batch + [next(self) for _ in range(self._arrivals.qsize())]
+
+    def batches(self) -> Iterator[list[Any]]:
+        while self._count:
+            yield self.next_batch()
+
+    def _give(self, call: Call) -> Any:
+        with self._lock:
+            self._count -= 1
+            future = self._futures[call].popleft()
+            if not self._futures[call]:
+                del self._futures[call]
+            begin_to_seal([self._unsealed.popleft() for _ in range(len(self._unsealed))])
+        if not self._with_results:
+            seal([future.key], self._deadline)
+            self._owner.attend()
+            return future
+        try:
+            return future, future.result()
+        except FutureCancelled as error:
+            return future, error
+        except Exception as error:
+            if self._raise_errors:
+                raise
+            return future, (type(error), error, error.__traceback__)

@@ -1,0 +1,252 @@
+"""One graph, from its ``Submit`` until its outputs are here or it has failed.
+
+Methods run on the connection's loop. Other threads wait on the events and then read the outcome.
+"""
+
+import asyncio
+import threading
+from collections import deque
+from typing import Final, Self
+
+from tidegraph.client.gather import Announcement, Blob
+from tidegraph.client.notices import unmet_need
+from tidegraph.client.session import Session
+from tidegraph.client.upload import Upload
+from tidegraph.errors import ClusterError, GraphLost, JobCancelled
+from tidegraph.protocol.job_ids import format_job_id
+from tidegraph.protocol.jobs import (
+    Admitted,
+    Attach,
+    Close,
+    Ending,
+    GraphFailed,
+    Locate,
+    Outputs,
+    Retire,
+    Submit,
+)
+from tidegraph.protocol.names import client_of
+from tidegraph.protocol.views import GraphView
+from tidegraph.protocol.wire import Answer, AskProgress, AskSaved, Description, Printed, Uploaded
+
+_FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 2.0
+_WATCH_SECONDS: Final = 1.0
+_MOST_NOTICES: Final = 10_000
+_STILL_THERE = ". It is detached, so if only the link failed, Client.job can still collect it"
+
+
+class RemoteGraph:
+    def __init__(
+        self,
+        session: Session,
+        graph: int,
+        *,
+        admitted: bool = True,
+        persisted: bool = False,
+        detached: bool = False,
+    ) -> None:
+        self.session = session
+        self.graph = graph
+        self.persisted = persisted
+        self.detached = detached
+        self.upload = Upload(session, admitted=admitted)
+        self.accepted = threading.Event()  # the scheduler has the graph, or it has failed
+        self.settled = threading.Event()  # ``outputs`` or ``failure`` is set
+        self.outputs: list[Blob | None] = []
+        self.failure: GraphFailed | Exception | None = None  # a persisted graph may fail later
+        self.blobs: dict[int, Blob] = {}  # by assignment, from any run
+        self.notices: deque[Printed] = deque(maxlen=_MOST_NOTICES)
+        self.view: GraphView | None = None
+        self._asking = False
+        self._displaced = False  # another client has attached since we did
+        self._announcement: Announcement | None = None
+        self._gathering: asyncio.Task[None] | None = None
+        self._request = 0  # of the latest ``Locate``
+        self._pause = _FIRST_PAUSE
+
+    @classmethod
+    def empty(cls, session: Session) -> Self:
+        """For a request with no keys, which the scheduler need not hear of."""
+        remote = cls(session, 0)
+        remote.settled.set()
+        return remote
+
+    @property
+    def id(self) -> str:
+        return format_job_id(self.session.origin, self.graph)
+
+    def open(self, *opening: Submit | Description | Attach) -> None:
+        session = self.session
+        if session.ended is not None:
+            self.fail(session.ended)
+            return
+        session.graphs[self.graph] = self
+        try:
+            # Nothing else tells a scheduler that took a small graph from one that is frozen.
+            session.send(*opening, *self.upload.first_frame(), self._question())
+        except ValueError as error:
+            self.fail(ClusterError(f"the graph cannot be submitted: {error}"))
+        self.upload.pump()
+        if self.detached:
+            session.spawn(self._watch())
+        if isinstance(opening[0], Submit) and opening[0].needs:
+            session.spawn(self._watch_needs())
+
+    def refresh(self) -> None:
+        """Bring ``view`` up to date, unless that is already under way."""
+        if not self._asking and not self.settled.is_set():
+            self.session.send(self._question())
+
+    def confirm(self, arrived: threading.Event) -> None:
+        """Set the event once everything sent so far would survive the scheduler."""
+
+        def answered(answer: Answer) -> None:
+            if answer.error:
+                self.cancel(ClusterError(f"a detached job cannot be kept: {answer.error}"))
+            arrived.set()
+
+        self.session.send(AskSaved(self.session.expect(answered), self.graph))
+
+    def received(self, message: Admitted | Outputs | GraphFailed | Uploaded | Printed) -> None:
+        if isinstance(message, Uploaded):
+            self.blobs.update(zip(message.assignments, message.values, strict=True))
+        elif isinstance(message, Outputs):
+            self._announced(message)
+        elif isinstance(message, Printed):
+            self.notices.append(message)
+        elif isinstance(message, Admitted):
+            self.upload.admit()
+        elif message.ending is Ending.UNKNOWN:
+            self._displaced = True  # or else it has expired, which ``_watch`` will see
+        else:
+            self.fail(message)
+
+    def rejoined(self) -> None:
+        """An announcement may have been lost with the scheduler, or word of another's attaching."""
+        self._displaced |= self.detached and client_of(self.graph) != self.session.client
+        if not self.settled.is_set():
+            self._locate()
+
+    def session_ended(self, reason: str) -> None:
+        assert self.session.ended is not None
+        hope = _STILL_THERE if self.detached else ""
+        lost = GraphLost(f"job {self.id} was lost: {reason}{hope}")
+        self.fail(lost if self.accepted.is_set() else self.session.ended)
+
+    def fail(self, failure: GraphFailed | Exception) -> None:
+        if self.failure is None and (self.persisted or not self.settled.is_set()):
+            self.failure = failure
+            self._finish()
+
+    def cancel(self, why: Exception | None = None) -> None:
+        """Stop the graph and free whatever the cluster holds for it."""
+        if self.detached:
+            self.session.send(Close(self.graph))
+        self.fail(why or JobCancelled(f"job {self.id} was cancelled"))
+
+    def retire(self) -> None:
+        """Nothing more will be read from this persisted graph, but its failure still matters."""
+        if self.failure is None:
+            self.session.send(Retire(self.graph))
+
+    def abandon(self) -> None:
+        """The client is closing. A detached graph carries on without it."""
+        if self.detached:
+            self.fail(ClusterError(f"the client was closed; another can collect job {self.id}"))
+        else:
+            self.fail(JobCancelled(f"job {self.id} ended when its client was closed"))
+
+    def _question(self) -> AskProgress:
+        self._asking = True
+        return AskProgress(self.session.expect(self._answered), self.graph)
+
+    def _answered(self, answer: Answer) -> None:
+        self._asking = False
+        if isinstance(answer.result, GraphView):
+            self.view = answer.result
+        self.accepted.set()
+
+    def _announced(self, chunk: Outputs) -> None:
+        if self.persisted:
+            self.accepted.set()
+            self.settled.set()
+            return
+        if chunk.request != self._request:
+            return
+        if chunk.offset == 0 or self._announcement is None:
+            self._announcement = Announcement()
+            if self._gathering is not None:
+                self._gathering.cancel()
+        announcement = self._announcement
+        announcement.extend(chunk)
+        if len(announcement.assignments) == chunk.total and not self._deliver(announcement):
+            self._gathering = self.session.spawn(self._gather(announcement))
+
+    def _deliver(self, announcement: Announcement) -> bool:
+        if announcement.lacking(self.blobs):
+            return False
+        self.outputs, self.blobs = announcement.select(self.blobs), {}
+        self._finish()
+        return True
+
+    async def _gather(self, announcement: Announcement) -> None:
+        fetch, lacking = self.session.gatherer.fetch, announcement.lacking(self.blobs)
+        try:
+            await asyncio.gather(*[fetch(peer, sizes, self.blobs) for peer, sizes in lacking])
+            if self._deliver(announcement):
+                return
+        except Exception as error:  # most likely, the answer does not fit in memory
+            self.fail(error)
+            return
+        # Until the scheduler learns that a holder has gone, it gives the same answer again.
+        await asyncio.sleep(self._pause)
+        self._pause = min(2 * self._pause, _LONGEST_PAUSE)
+        self._locate()
+
+    def _locate(self) -> None:
+        """Give up every announcement so far, and ask for another."""
+        if self._gathering is not None:
+            self._gathering.cancel()
+        self._announcement = None
+        self._request += 1
+        self.session.send(Locate(self.graph, self._request))
+
+    async def _watch(self) -> None:
+        """Only the latest client to attach hears of a graph's end, so the others must ask.
+
+        Attaching starts the uploads again from the first, so it must not be done needlessly.
+        """
+        while True:
+            await asyncio.sleep(_WATCH_SECONDS)
+            if self.settled.is_set():
+                return
+            view = (await self.session.ask(AskProgress, self.graph)).result
+            if not isinstance(view, GraphView):
+                self.fail(GraphLost(f"job {self.id} was cancelled elsewhere, or has expired"))
+                return
+            ended = view.announced or view.state in ("done", "failed")
+            if self._displaced and ended and not self._announcement:
+                self._displaced, self._request = False, 0
+                self.session.send(Attach(self.graph))
+
+    async def _watch_needs(self) -> None:
+        """Warn whenever tasks begin to wait for resources that no worker has."""
+        told: list[dict[str, float]] = []
+        view = None
+        while self.session.graphs.get(self.graph) is self:
+            idle = getattr(view, "state", "") == "done"  # persisted, so a loss may wake it
+            await asyncio.sleep(_WATCH_SECONDS * (30 if idle else 1))
+            view = (await self.session.ask(AskProgress, self.graph)).result
+            unmet = view.unmet_needs if isinstance(view, GraphView) else []
+            self.notices.extend(unmet_need(self.graph, self.id, x) for x in unmet if x not in told)
+            told = unmet
+
+    def _finish(self) -> None:
+        known = self.session.graphs.pop(self.graph, None) is not None
+        self.upload.stop()
+        if self._gathering is not None:
+            self._gathering.cancel()
+        if known and not self.detached:
+            self.session.send(Close(self.graph))
+        self.accepted.set()
+        self.settled.set()

@@ -1,0 +1,64 @@
+"""A job that writes files, and so has work to do in the client once its graph has ended."""
+
+import contextlib
+import threading
+from typing import Any
+
+from tidegraph.client.job import Job
+from tidegraph.errors import ClusterError, JobCancelled
+from tidegraph.graph.writes.file_writes import FileWrites
+
+
+class WritingJob(Job):
+    """A thread does that work, whether or not anybody waits. The job is done only afterwards."""
+
+    def __init__(self, files: FileWrites, running: set["WritingJob"], *arguments: Any) -> None:
+        """It is a member of ``running`` until then. The other arguments are a ``Job``'s."""
+        super().__init__(*arguments)
+        self._files, self._running = files, running
+        self._done = threading.Event()
+        self._thread = threading.Thread(target=self._finish, name="tidegraph-write", daemon=True)
+        running.add(self)
+        self._thread.start()
+
+    def cancel(self) -> bool:
+        self._files.stopping.set()
+        try:
+            super().cancel()
+        finally:
+            self.join()
+        return self.cancelled()
+
+    def cancelled(self) -> bool:
+        return super().cancelled() or isinstance(self._error, JobCancelled)
+
+    def wait(self, timeout: float | None = None) -> None:
+        try:
+            super().wait(timeout)
+        except KeyboardInterrupt:
+            if not self._remote.detached:
+                self.join()  # the caller is about to close what the thread may be writing to
+            raise
+        if self._error is not None:
+            raise self._error
+
+    def join(self) -> None:
+        """For a graph that is ending: write no more, and wait for its files to be put in order."""
+        self._files.stopping.set()
+        self._thread.join()
+
+    def _finish(self) -> None:
+        remote, files = self._remote, self._files
+        remote.settled.wait()
+        try:
+            with contextlib.closing(files):
+                if remote.failure is None and files.client_tasks is not None:
+                    self._assemble()
+                # A detached graph runs on when this client loses sight of it.
+                if not (remote.detached and isinstance(remote.failure, ClusterError)):
+                    files.end(succeeded=remote.failure is None and self._error is None)
+        except Exception as error:
+            self._error = self._error or error
+        finally:
+            self._running.discard(self)
+            self._done.set()

@@ -1,0 +1,1 @@
+"""What the scheduler knows. Each part says whether ``safety`` or ``policy`` writes it."""

@@ -1,0 +1,188 @@
+"""Everything the scheduler knows, and the few operations that all its parts share."""
+
+from array import array
+from collections import Counter
+from dataclasses import dataclass
+
+from tidegraph.core.scheduler.model.columns import StateColumn
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import NEVER, Client, User, Worker
+from tidegraph.core.scheduler.model.plan import Pool
+from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
+from tidegraph.core.scheduler.tuning import TICKS_PER_LEASE
+from tidegraph.protocol.control import Assign, Peers, Release, Running, SchedulerMessage
+from tidegraph.protocol.jobs import CallFailed, Ending, GraphFailed, JobMessage
+from tidegraph.protocol.scheduler_io import SchedulerInstruction, SchedulerSettings
+from tidegraph.protocol.views import DeathView
+
+
+@dataclass
+class Detached:
+    """A finished or failed graph that waits for a client to collect it."""
+
+    user: User
+    expires: float
+    failure: GraphFailed | None
+
+
+class Cluster:
+    # The simulator substitutes a subclass that counts each move.
+    state_column = StateColumn
+
+    def __init__(self, settings: SchedulerSettings) -> None:
+        self.settings = settings
+        self.tick_seconds = settings.lease / TICKS_PER_LEASE
+        self.now = 0.0
+        self.tick_at = NEVER
+        self.wake_at = NEVER
+        self.last_assignment = 0
+        self.last_before_stall = 0  # the last assignment that has waited through a stall of ours
+        self.excusing_until = 0.0  # a timeout that the stall caused is heard of by then
+        self.last_ticket = 0
+        self.finished = 0
+        self.counters: Counter[str] = Counter()
+
+        self.workers: dict[int, Worker] = {}
+        # By incarnation. Entry 0 stands for values that need no worker.
+        self.responsive = bytearray(b"\x01")
+        self.leaving = bytearray(1)  # dead or draining: values must move off it
+        self.silent: set[int] = set()
+        self.accepting: dict[int, Worker] = {}
+        self.roster = 0  # counts the changes to that
+        self.slots = 0  # of accepting workers
+        self.memory_limit = 0  # likewise
+        self.returning: dict[int, dict[int, array[int]]] = {}  # see ``safety.restart``
+        self.deaths: dict[int, DeathView] = {}  # the most recent
+        self.returned_at = -NEVER  # when any worker last handed tasks back
+        self.small_graph_at = -NEVER  # when one last came while a large one was running
+
+        self.users: dict[str, User] = {}
+        self.clients: dict[int, Client] = {}
+        self.graphs: dict[int, Graph] = {}
+        self.detached: dict[int, Detached] = {}
+        self.footprint = 0
+
+        # Graphs that safety has something left to do for, by what that is.
+        self.admitting: dict[int, Graph] = {}
+        self.building: dict[int, Graph] = {}
+        self.repairing: dict[int, Graph] = {}
+        self.changed: dict[int, Graph] = {}  # may be complete, failed or closed
+
+        # News for policy.
+        self.touched: dict[int, Worker] = {}  # its load or condition has changed
+        self.stirred: dict[int, Graph] = {}  # it has fresh tasks, exposed values or a bill
+        self.unblocked: dict[int, Graph] = {}  # whatever held its tasks back may have passed
+
+        # Policy's.
+        self.pool = Pool()
+        self.runnable: dict[int, Graph] = {}
+        self.cutting: dict[int, Graph] = {}  # may be due for a cut
+
+        # What the current step has decided so far.
+        self.budget = 0
+        self.must_sync = False  # a restart could not undo it
+        self.blank_orders: dict[int, list[tuple[Worker, Assign]]] = {}  # by graph
+        self.gone: list[int] = []
+        self.reachability_changed = False
+        self.admission_due = False
+        self.to_workers: dict[int, list[SchedulerMessage]] = {}
+        self.to_clients: dict[int, list[JobMessage]] = {}
+        self.instructions: list[SchedulerInstruction] = []
+        self.afterwards: list[SchedulerInstruction] = []  # these follow the step's messages
+
+    def next_ticket(self) -> int:
+        self.last_ticket += 1
+        return self.last_ticket
+
+    def outbox(self, worker: int) -> list[SchedulerMessage]:
+        messages = self.to_workers.get(worker)
+        if messages is None:
+            messages = self.to_workers[worker] = []
+        return messages
+
+    def tell_client(self, client: int, message: JobMessage) -> None:
+        if client:
+            self.to_clients.setdefault(client, []).append(message)
+
+    def introduce(self, w: Worker, g: Graph) -> None:
+        """Prepare a worker for a message about this graph that names other workers.
+
+        Telling every worker of every join as it happened would take a number of messages
+        quadratic in the size of the cluster.
+        """
+        newest = len(self.responsive) - 1
+        if w.peers_known != newest:
+            peers = []
+            for other in reversed(self.workers.values()):
+                if other.id <= w.peers_known:
+                    break
+                if other is not w:
+                    peers.append(other.peer)
+            self.outbox(w.id).append(Peers(peers))
+            self.budget -= len(peers) // 16
+            w.peers_known = newest
+        g.load_on(w.id)
+
+    def release(self, worker: int, g: Graph, assignments: list[int]) -> None:
+        if worker not in self.workers:
+            return
+        messages = self.outbox(worker)
+        last = messages[-1] if messages else None
+        if type(last) is Release and last.graph == g.id:
+            last.assignments.extend(assignments)
+        else:
+            messages.append(Release(g.id, assignments))
+
+    def charge(self, w: Worker, g: Graph, runs: int, ahead: int, micros: int) -> None:
+        w.load.add(runs, ahead, micros)
+        g.loads[w.id].add(runs, ahead, micros)
+        if runs:
+            user = g.user
+            before = user.runs.pop(w.id, 0)
+            if before + runs:
+                user.runs[w.id] = before + runs
+            user.slots += min(before + runs, w.slots) - min(before, w.slots)
+        if runs <= 0:
+            self.touched[w.id] = w
+
+    def schedule_review(self, g: Graph, task: int) -> None:
+        g.repairs.reviews.append(task)
+        self.repairing[g.id] = g
+
+    def fail(
+        self, g: Graph, ending: Ending, task: int = -1, assignment: int = 0, amount: int = 0
+    ) -> None:
+        """Doom a graph. The gate ignores it from now on, and it is removed as soon as can be.
+
+        Among separate calls, only the task that is named is doomed.
+        """
+        failure = GraphFailed(g.id, ending, task, assignment, amount)
+        if g.submit.separate and g.running and task >= 0 and task not in g.lending.imports:
+            if task not in g.lending.dropped:
+                g.lending.dropped[task] = failure
+                self.tell_client(g.client, CallFailed(g.id, failure))
+                self.schedule_review(g, task)
+        elif g.failure is None:
+            g.failure = failure
+            self.changed[g.id] = g
+
+    def sources(self, g: Graph, task: int) -> list[int]:
+        """Workers that have a finished task's value, and are answering."""
+        first, second = g.copies.backups
+        listed = [g.holder[task], *(x for x in (first[task], second[task]) if x > 0)]
+        if caches := g.copies.caches.get(task):
+            listed += [worker for worker, confirmed in caches.items() if confirmed]
+        return list(filter(self.responsive.__getitem__, listed))
+
+    def running(self) -> list[tuple[Worker, Graph, Running]]:
+        """What workers last said that they were executing, less what has ended since."""
+        return [
+            (w, g, run)
+            for w in self.workers.values()
+            for run in w.running
+            if (g := self.graphs.get(run.graph)) is not None
+            and g.running
+            and 0 <= run.task < len(g.state)
+            and (g.assignment[run.task], g.holder[run.task]) == (run.assignment, w.id)
+            and AHEAD <= g.state[run.task] <= ASSIGNED
+        ]

@@ -1,0 +1,256 @@
+"""One submitted graph, as columns: no Python object for a task that is merely waiting.
+
+Two exact counters drive it:
+
+``missing[t]``
+    Inputs of a waiting task that are not ``DONE``. At zero it is ready.
+``needed[t]``
+    Active readers of t, plus one for each reason to keep it regardless (an output, a pin, a cut).
+    At zero the value is released and the task becomes ``ABSENT``.
+
+Everything unusual ends the same way: the task goes on ``reviews``, and ``repair.review`` later
+works out from the columns what it needs. That stack is worked off in slices.
+
+An assigned task pins its inputs' assignments and keeps them even if the scheduler loses those
+values, since its worker may have copies. If a recomputed input then turns out different, the
+rollback cancels it.
+"""
+
+from array import array
+from dataclasses import dataclass, field
+from typing import Final
+
+from tidegraph.core.scheduler.model.columns import StateColumn
+from tidegraph.core.scheduler.model.parties import Load, Share, User
+from tidegraph.core.scheduler.model.plan import Cuts, Profile, Queues
+from tidegraph.protocol.control import Directory
+from tidegraph.protocol.jobs import GraphFailed, Submit
+from tidegraph.protocol.names import OUTPUT, SPLIT
+
+BYTES_PER_TASK: Final = 84
+BYTES_PER_EDGE: Final = 8
+
+
+def _ints() -> "array[int]":
+    return array("i")
+
+
+@dataclass(eq=False)
+class Copies:
+    """Where values are besides their holders, and why they are kept. See ``safety.copies``."""
+
+    # Columns of workers, negated until they have confirmed. The scheduler counts on these.
+    backups: "tuple[array[int], ...]" = field(default_factory=lambda: (_ints(), _ints()))
+    backed_up: bool = False  # some value has had one
+    # Of hot values, by task and then worker; true once confirmed. A worker may drop these.
+    caches: dict[int, dict[int, bool]] = field(default_factory=dict)
+    spreading: set[int] = field(default_factory=set)  # the large ones among them
+    kept: bytearray = field(default_factory=bytearray)  # a column: the cuts that keep it
+    pinned: set[int] = field(default_factory=set)  # kept, and always backed up
+    exposed: "array[int]" = field(default_factory=_ints)  # to back up or restore, for policy
+    moves: int = 0  # goes up when a copy is taken off the list while its value stays
+    # Shared storage.
+    saved: "array[int]" = field(default_factory=_ints)  # a column of packs, once there are any
+    packs: set[int] = field(default_factory=set)  # whose files may exist
+    saving: "dict[int, tuple[int, list[int], list[int]]]" = field(default_factory=dict)
+    """By pack: the worker that is writing it, its tasks and their assignments."""
+
+
+@dataclass(eq=False)
+class Repairs:
+    """What is left to mend. See ``safety.repair``."""
+
+    reviews: "array[int]" = field(default_factory=_ints)
+    parked: list[int] = field(default_factory=list)
+    copied_out: list[int] = field(default_factory=list)  # from holders that are leaving
+    sweep_cursor: int = -1  # how far the search for dead and draining holders has come
+    unneeded: list[int] = field(default_factory=list)  # to release once nothing is left to mend
+    rollback: "array[int]" = field(default_factory=_ints)
+    stopping: dict[int, int] = field(default_factory=dict)  # ticket: who owes a ``Stopped``
+
+    @property
+    def pending(self) -> bool:
+        return bool(self.reviews or self.rollback or self.copied_out) or self.sweep_cursor >= 0
+
+    @property
+    def fenced(self) -> bool:
+        """During a rollback nothing is assigned, announced or imported."""
+        return bool(self.rollback or self.stopping)
+
+
+@dataclass(eq=False)
+class Attempts:
+    """What is known of the few tasks that are not routine. See ``safety.reports``."""
+
+    retries: dict[int, int]
+    timeouts: dict[int, float]
+    failures: dict[int, int] = field(default_factory=dict)
+    crashes: dict[int, int] = field(default_factory=dict)
+    mismatches: dict[int, int] = field(default_factory=dict)
+    bounces: dict[tuple[int, int], int] = field(default_factory=dict)  # by task and failed holder
+    needs_memory: dict[int, int] = field(default_factory=dict)
+    granted: set[int] = field(default_factory=set)
+    interrupted: set[int] = field(default_factory=set)
+    losable_writes: bool = False  # a write has returned a value, so remaking that would repeat it
+
+
+@dataclass(eq=False)
+class Lending:
+    """Ties to persisted graphs and their readers. See ``safety.imports``."""
+
+    # As an importer. A *link* is an import that never runs: its readers read the source's value.
+    imports: "dict[int, tuple[Graph, int]]" = field(default_factory=dict)
+    links: set[int] = field(default_factory=set)
+    sources: "dict[int, Graph]" = field(default_factory=dict)
+    claiming: set[int] = field(default_factory=set)  # imports that unfinished tasks read
+    # As a source.
+    importers: "dict[int, Graph]" = field(default_factory=dict)
+    claims: dict[int, int] = field(default_factory=dict)  # on each output
+    watchers: "dict[int, list[tuple[Graph, int]]]" = field(default_factory=dict)  # parked on it
+    sealed: set[int] = field(default_factory=set)  # outputs that were read, or reported done
+    doubted: dict[int, int] = field(default_factory=dict)  # and then rolled back: its fingerprint
+    retired: bool = False  # no further graph will import from it
+    released: set[int] = field(default_factory=set)  # outputs that are not kept, for now
+    # Of separate calls. See ``safety.calls``.
+    unwanted: set[int] = field(default_factory=set)  # retired, each by itself
+    dropped: dict[int, GraphFailed | None] = field(default_factory=dict)  # failed, or cancelled
+
+
+@dataclass(eq=False)
+class Barrier:
+    """See ``safety.exchanges``."""
+
+    parts: list[int]  # of each of its readers
+    holding: bool = False  # it counts once more in each split's ``needed``
+    # While it is ``DONE``.
+    directory: Directory | None = None
+    sources: bytes = b""  # the worker that the directory gives for each split
+    moves: int = 0  # ``Copies.moves`` when those were last known to be right
+    briefed: set[int] = field(default_factory=set)  # workers that have the directory
+
+
+@dataclass
+class Tally:
+    done: int = 0
+    outputs_left: int = 0
+    held_bytes: int = 0
+    busy_micros: int = 0
+    work: int = 0  # the same, with what each task costs besides its function
+    unbilled: int = 0  # that less the estimates, since policy last took it
+    recomputed: int = 0
+    recomputed_micros: int = 0
+    losses: int = 0  # workers that have gone while they knew of this graph
+
+
+class Graph:
+    def __init__(self, submit: Submit, user: User, client: int, state: StateColumn) -> None:
+        self.id = submit.graph
+        self.submit = submit
+        self.user = user
+        self.client = client  # 0 once it has gone
+        self.footprint = submit.tasks * BYTES_PER_TASK + submit.edges * BYTES_PER_EDGE
+        self.submitted_at = 0.0
+        self.admitted = False
+        self.running = False  # the structure is whole and checked
+        self.closed = False
+        self.failure: GraphFailed | None = None
+        self.spooled = 0  # tasks below this have recipes
+        self.announce = True  # tell the client when no output is left
+        self.collecting = False  # the client has been told, and has not asked again
+        self.request = 0  # of its latest ``Locate``
+        self.unattended = False  # the client has not been heard from since a restart
+
+        # Structure. Task t's inputs are inputs[input_start[t]:input_start[t + 1]].
+        self.input_start = array("i", [0])
+        self.inputs = array("i")
+        self.reader_start = array("i", [0])
+        self.readers = array("i")
+        self.group = array("H")
+        self.place = array("H")
+        self.flags = bytearray()
+        self.roots = array("i")
+        self.outputs = array("i")
+        self.wide: set[int] = set()  # tasks with too many inputs or readers for a plain loop
+        self.needs: dict[int, int] = {}  # of the tasks that have any: an index in ``submit.needs``
+        self.any_flags = 0  # of all tasks together
+        self.built = 0  # how far deriving the readers has come
+
+        # Safety's.
+        self.state = state
+        self.missing = array("i")
+        self.needed = array("i")
+        self.assignment = array("q")
+        self.holder = array("i")  # runs it, or has the main copy
+        self.size = array("q")
+        self.fingerprint = array("Q")  # 0 until it has run, and again after a rollback
+        self.charged = array("i")  # the estimate that it added to its worker's load
+        self.fresh: list[int] = []  # have become ready, and policy has yet to queue them
+        self.loads: dict[int, Load] = {}  # for every live worker that has heard of this graph
+        self.copies = Copies()
+        self.repairs = Repairs()
+        self.attempts = Attempts(dict(submit.task_retries), dict(submit.task_timeouts))
+        self.lending = Lending()
+        self.barriers: dict[int, Barrier] = {}
+        self.tally = Tally()
+
+        # Policy's.
+        zeros = [0] * submit.groups
+        self.profile = Profile(zeros.copy(), zeros.copy(), zeros.copy(), zeros.copy())
+        self.queues = Queues()
+        self.cuts = Cuts()
+        self.share = Share()
+
+    def inputs_of(self, task: int) -> "array[int]":
+        return self.inputs[self.input_start[task] : self.input_start[task + 1]]
+
+    def readers_of(self, task: int) -> "array[int]":
+        return self.readers[self.reader_start[task] : self.reader_start[task + 1]]
+
+    def reader_count(self, task: int) -> int:
+        return self.reader_start[task + 1] - self.reader_start[task]
+
+    def is_shared(self, task: int) -> bool:
+        """Could two parties see different generations of this value?"""
+        if self.flags[task] & SPLIT:
+            return True
+        return self.reader_count(task) + (self.flags[task] & OUTPUT) > 1
+
+    def barriers_read_by(self, task: int) -> list[int]:
+        if task in self.barriers:
+            return []
+        return list(filter(self.barriers.__contains__, self.inputs_of(task)))
+
+    def is_at(self, task: int, worker: int) -> bool:
+        """Whether the worker has the value, or has been told to make or get it."""
+        first, second = self.copies.backups
+        listed = worker in (self.holder[task], abs(first[task]), abs(second[task]))
+        return listed or worker in self.copies.caches.get(task, ())
+
+    def is_confirmed_at(self, task: int, worker: int) -> bool:
+        first, second = self.copies.backups
+        listed = worker in (self.holder[task], first[task], second[task])
+        return listed or self.copies.caches.get(task, {}).get(worker, False)
+
+    def load_on(self, worker: int) -> Load:
+        return self.loads.get(worker) or self.loads.setdefault(worker, Load())
+
+    def imports_read_by(self, task: int) -> list[int]:
+        """The tasks that stand for other graphs' outputs which this task reads."""
+        if task in self.lending.imports:
+            return [task]
+        return [x for x in self.inputs_of(task) if x in self.lending.links]
+
+    def imported_inputs(self, task: int) -> "list[tuple[Graph, int]]":
+        return [self.lending.imports[x] for x in self.imports_read_by(task)]
+
+    def timeout(self, task: int) -> float:
+        return self.attempts.timeouts.get(task, self.submit.timeout)
+
+    @property
+    def halted(self) -> bool:
+        """Whether nothing may be assigned.
+
+        A client that is collecting may already have its answer. Remaking an output that has been
+        lost since could repeat a write behind its back, so that waits until the client asks.
+        """
+        return self.collecting or self.unattended or self.repairs.fenced or bool(self.failure)

@@ -1,0 +1,95 @@
+"""Workers, users and clients."""
+
+from dataclasses import dataclass, field
+from typing import Final
+
+from tidegraph.protocol.control import Peer, Running, Status
+from tidegraph.protocol.jobs import GraphFailed
+
+NEVER: Final = float("inf")
+
+
+@dataclass
+class Load:
+    """Unfinished assignments: of a worker, or of one graph on one worker."""
+
+    runs: int = 0
+    ahead: int = 0  # those that still wait for another of them
+    micros: int = 0  # their estimated duration
+
+    def add(self, runs: int, ahead: int, micros: int) -> None:
+        self.runs += runs
+        self.ahead += ahead
+        self.micros += micros
+
+
+@dataclass(eq=False)
+class Worker:
+    """One incarnation. Safety writes it."""
+
+    id: int
+    peer: Peer
+    slots: int
+    memory_limit: int
+    environment: tuple[tuple[str, str], ...]  # the versions of Python and of libraries
+    heard: float  # its clock, at its last sign of life
+    progress_at: float  # when it last finished a run, or was given one while it had none
+    resources: dict[str, float] = field(default_factory=dict)
+    status: Status = Status.ACTIVE
+    grace: float = 0.0  # of a drain that was ordered
+    linked: bool = True
+    isolated: bool = False  # from its peers, so it is given nothing; see ``policy.links``
+    silent_ticks: int = 0
+    peers_known: int = 0  # it has been told of every live worker up to this one
+    load: Load = field(default_factory=Load)
+    finished: int = 0
+    joined_at: float = -NEVER
+
+    # As of its last answer to a ping.
+    round_trip: float = 0.0
+    lag: float = 0.0  # how late that answer was, if it was too late
+    memory: int = 0
+    spilled: int = 0
+    running: list[Running] = field(default_factory=list)
+
+    retraction: int = 0  # the ticket of an unanswered ``Retract``
+    retracted_at: float = -NEVER  # when it answered the last one
+    returned_at: float = -NEVER  # when it last handed tasks back
+
+
+@dataclass
+class Share:
+    """A user's or a graph's place in a fair queue. Policy writes it: see ``fairness``."""
+
+    clock: float = 0.0  # slot time received, over weight
+    front: float = 0.0  # where the clock of its last-served member stood
+    served_at: float = 0.0
+    # The rest is only for users.
+    starved: bool = False  # it has long had no slot, so it goes out of turn
+    allowance: int = 0  # for this much slot time
+    relieved_at: float = 0.0  # when it last did
+    had_slot_at: float = NEVER  # or wanted none
+    waiting: bool = False  # that was so long ago that a slot is being freed for it
+    over_cap_ticks: int = 0
+
+
+@dataclass(eq=False)
+class User:
+    name: str
+    weight: float = 1.0
+    analyst: bool = False  # has credentials of their own, so others may come
+    slot_cap: int = 0  # 0 for none
+    memory_cap: int = 0
+    share: Share = field(default_factory=Share)
+    runs: dict[int, int] = field(default_factory=dict)  # unfinished assignments, by worker
+    slots: int = 0  # that those could fill
+    progress_at: float = 0.0  # when one of them last finished
+    busy_micros: int = 0
+
+
+@dataclass
+class Client:
+    id: int
+    user: User
+    last_graph: int = 0
+    failures: dict[int, GraphFailed] = field(default_factory=dict)  # that it may not have heard of

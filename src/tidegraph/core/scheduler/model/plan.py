@@ -1,0 +1,137 @@
+"""Policy's notes. They can be stale or wrong, and safety never reads them."""
+
+from array import array
+from dataclasses import dataclass, field
+
+from tidegraph.core.scheduler.model.parties import NEVER, Share, User, Worker
+
+Environment = tuple[tuple[str, str], ...]
+
+
+@dataclass(eq=False)
+class Profile:
+    """What a graph's tasks have been like. See ``policy.profile``."""
+
+    # By group.
+    estimates: list[int]  # 0 until measured
+    longest: list[int]
+    sizes: list[int]  # of the latest result
+    returns: list[int]  # how many results have been seen, or -1 once one was ``None``
+    typical: int = 0  # the latest estimate of any group
+    root_bytes: int = 0  # the largest result of a root
+    bulky: bool = False  # it has made a value that is costly to move
+    quick: bool = False  # its tasks are best run wherever there is room
+
+
+@dataclass(eq=False)
+class Queues:
+    """A graph's tasks that could be assigned. One that no longer could is skipped in its turn."""
+
+    # Ready tasks, in heaps. See ``policy.affinity``.
+    homes: dict[int, list[int]] = field(default_factory=dict)  # by the worker with first refusal
+    shared: list[int] = field(default_factory=list)
+    oversized: list[int] = field(default_factory=list)  # too big for some workers
+    needy: dict[int, list[int]] = field(default_factory=dict)  # by need; see ``policy.resources``
+    count: int = 0  # in all of those
+    equipped: dict[int, set[int]] = field(default_factory=dict)  # needy tasks given to each worker
+    following: dict[int, list[int]] = field(default_factory=dict)  # wait only for that worker
+    unstoppable: dict[int, int] = field(default_factory=dict)  # assignments; see ``policy.limits``
+    served: set[int] = field(default_factory=set)  # workers that have been given some
+    deserted: set[int] = field(default_factory=set)  # silent workers whose runs were taken back
+    emptied: set[int] = field(default_factory=set)  # isolated workers whose values were given up
+    environment: Environment | None = None  # of the workers that may run them
+    unsuited_ticks: int = 0
+
+    retained: dict[int, None] = field(default_factory=dict)  # barriers; see ``policy.retention``
+
+    # Roots, by their positions in ``Graph.roots``. See ``policy.stretches``.
+    stretches: dict[int, range] = field(default_factory=dict)  # by worker
+    dealt: int = 0  # none from here on is in a stretch, or has been assigned
+    roots_taken: int = 0
+    oldest_active: int = 0
+    roots_allowed: int = 0  # however far behind the oldest active task is
+    weigh_lead_at: float = 0.0
+
+
+@dataclass(eq=False)
+class Cut:
+    """Values from which all that a graph had yet to do could be made, when the cut was taken."""
+
+    number: int
+    tasks: "array[int]"
+    bytes: int  # with their backups
+    work: int  # that the graph had done
+    stored: bool  # it was sent to storage, and not to other workers
+    spares: int  # the backups that each value should have otherwise
+    turn: int  # which chose the buddies for those
+    kept: bool = True  # in workers' memory; a cut that is on storage need not be
+    safe: bool = False  # every value has a confirmed backup, or is on storage
+
+
+@dataclass(eq=False)
+class Cuts:
+    """See ``policy.cuts``, and for the last three ``policy.generations``."""
+
+    held: list[Cut] = field(default_factory=list)  # oldest first
+    taken: int = 0
+    turn: int = 0  # how many of those were mostly new values, which go to the next buddies
+    taken_at: float = 0.0
+    look_at: float = NEVER
+    spent: int = 0
+    too_costly: bool = False  # the last one considered cost more than all the work could pay for
+    losses: int = 0  # ``Tally.losses`` when the newest was taken
+    frontier: int = 0  # the values that unfinished tasks read, at the last look
+    mended: int = 0  # and when their backups were last replaced
+    lineage: "array[float]" = field(default_factory=lambda: array("f"))  # columns, if it is bulky
+    made_at: "array[float]" = field(default_factory=lambda: array("f"))
+    history: int = -1  # microseconds to replay it from the last insured generation, once complete
+    insured: list[int] = field(default_factory=list)  # the outputs that are pinned
+    fallbacks: list[int] = field(default_factory=list)  # the nearest earlier insured graphs
+
+
+@dataclass(eq=False)
+class Reach:
+    """How a worker's links to its peers have been doing. See ``policy.links``."""
+
+    outward: float = 0.0  # the share of its recent tries that failed
+    inward: float = 0.0  # and of the tries to reach it
+    bad: bool = False
+    doubted: bool = False  # a fetch to or from it has failed since its last round
+    tried_at: float = -NEVER
+
+    @property
+    def failing(self) -> float:
+        return max(self.outward, self.inward)
+
+
+@dataclass(eq=False)
+class Pool:
+    """The workers as policy sees them. See ``policy.balance``."""
+
+    idle: dict[int, Worker] = field(default_factory=dict)
+    roomy: dict[int, Worker] = field(default_factory=dict)
+    loaded: dict[int, Worker] = field(default_factory=dict)
+    vacating: dict[int, float] = field(default_factory=dict)  # a slot is being freed, until then
+    lent: dict[int, tuple[User, float]] = field(default_factory=dict)  # for whom, and until when
+    rings: dict[Environment, list[int]] = field(default_factory=dict)  # a worker for each slot
+    members: list[Worker] = field(default_factory=list)  # those that accept work, in that order
+    equipped: list[Worker] = field(default_factory=list)  # those of them that have resources
+    positions: dict[int, int] = field(default_factory=dict)  # of each in that list
+    roster: int = -1  # ``Cluster.roster`` when these were made
+    window_micros: int = 0
+    runs_per_slot: int = 0
+    bearable_lag: float = 0.0  # a worker that answers later than this is given no tasks
+    reach: dict[int, Reach] = field(default_factory=dict)  # by worker
+    rounds: int = 0  # of trying links
+    fetched_bytes: float = 0.0  # lately, between machines; see ``policy.moving``
+    fetched_micros: float = 0.0
+    booked_until: dict[int, float] = field(default_factory=dict)  # each holder's link, by thefts
+    balance_at: float = NEVER
+    speculate_at: float = 0.0
+    queued: dict[int, None] = field(default_factory=dict)  # graphs; see ``policy.load_control``
+    suspects: set[int] = field(default_factory=set)  # silent for so long that we do without them
+    false_alarms: dict[int, list[float]] = field(default_factory=dict)  # when each came back
+    held_back: bool = False  # in this step, a worker was refused a task that it may get later
+    full_ticks: int = 0
+    share: Share = field(default_factory=Share)  # the front of the users' queue
+    relief: int = 0  # slot time that may yet be given out of turn

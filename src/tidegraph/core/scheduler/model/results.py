@@ -1,0 +1,42 @@
+"""The ``Finished`` reports of one step about one graph, joined into one set of columns."""
+
+from functools import cached_property
+
+from tidegraph.core.scheduler.model import columns
+from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.protocol.control import Finished
+
+
+class Results:
+    def __init__(self, reports: list[tuple[Worker, Finished]]) -> None:
+        self.tasks: list[int] = []
+        self.assignments: list[int] = []
+        self.sizes: list[int] = []
+        self.fingerprints: list[int] = []
+        self.micros: list[int] = []
+        self.spans: list[tuple[Worker, int, int]] = []  # consecutive rows from one worker
+        self.workers: list[int] = []
+
+        tasks, assignments, sizes = self.tasks, self.assignments, self.sizes
+        fingerprints, micros = self.fingerprints, self.micros
+        sender = reports[0][0]
+        for w, report in reports:
+            if w is not sender:
+                self._end_span(sender)
+                sender = w
+            tasks += report.tasks
+            assignments += report.assignments
+            sizes += report.sizes
+            fingerprints += report.fingerprints
+            micros += report.micros
+        self._end_span(sender)
+
+    @cached_property
+    def index(self) -> columns.Ints:
+        """The tasks, for numpy. Only once they are known to be in range."""
+        return columns.ints(self.tasks)
+
+    def _end_span(self, w: Worker) -> None:
+        start, end = len(self.workers), len(self.tasks)
+        self.spans.append((w, start, end))
+        self.workers += [w.id] * (end - start)

@@ -1,0 +1,17 @@
+"""The half of the scheduler that chooses. It reads the model, and acts through ``safety.commands``.
+
+There is one mechanism for each question:
+
+* ``stretches`` and ``affinity``: which worker has first refusal of a root, and of any other task.
+* ``blocks``: how much connected work it is given at a time.
+* ``balance``: who is served, and evening out queues. ``moving`` says what that costs.
+* ``newcomers``: which workers may be slow over their first tasks.
+* ``lateness`` and ``links``: which workers are better left unused.
+* ``fairness``: whose graph goes first. ``interrupting`` takes slots back.
+* ``cuts``: what is copied against failures, which ``replication`` then places.
+"""
+
+from tidegraph.core.scheduler.policy.interrupting import remake_outputs
+from tidegraph.core.scheduler.policy.turn import choose, observe, observe_worker
+
+__all__ = ["choose", "observe", "observe_worker", "remake_outputs"]

@@ -1,0 +1,115 @@
+"""Which worker has first refusal of a ready task.
+
+The client's plan gives each task a *place*, such that neighbours share data (``graph.order.plan``).
+The workers' slots form a ring that divides those places evenly, so when one comes or goes, the
+others' edges move a little. A task goes where the plan says, unless its inputs are all on one
+worker, or moving them would take a good part of its time.
+"""
+
+from heapq import heappush
+
+from tidegraph.core.scheduler import tuning
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.tasks import DONE, READY
+from tidegraph.core.scheduler.policy import resources, retention
+from tidegraph.core.scheduler.policy.profile import estimate
+from tidegraph.core.scheduler.safety import commands
+from tidegraph.protocol.names import NO_WORKER, PLACES
+
+
+def make_rings(s: Cluster) -> None:
+    pool = s.pool
+    pool.members = sorted(s.accepting.values(), key=lambda w: (w.peer.host, w.id))
+    pool.positions = {w.id: position for position, w in enumerate(pool.members)}
+    pool.equipped = [w for w in pool.members if w.resources]
+    pool.rings = {}
+    for w in pool.members:
+        pool.rings.setdefault(w.environment, []).extend([w.id] * w.slots)
+
+
+def ring(s: Cluster, g: Graph) -> list[int]:
+    """The worker of each slot that may run this graph's tasks."""
+    environment = g.queues.environment
+    return [] if environment is None else s.pool.rings.get(environment, [])
+
+
+def planned(s: Cluster, g: Graph, task: int) -> int:
+    """A graph that is narrower than the ring has a part of it, and another graph another."""
+    slots = ring(s, g)
+    if not (slots and g.submit.width > 0):
+        return NO_WORKER
+    start = g.id * 40_503 if g.submit.width < len(slots) else 0
+    return slots[(start + g.place[task] * min(g.submit.width, len(slots)) // PLACES) % len(slots)]
+
+
+def inputs_to_weigh(s: Cluster, g: Graph, task: int) -> list[tuple[Graph, int]]:
+    """A bounded sample. A source that is still arriving has no columns to read."""
+    inputs = [(g, x) for x in g.inputs_of(task)[-s.settings.wide :]]
+    if g.lending.imports:
+        imported = g.imported_inputs(task)[-s.settings.wide :]
+        inputs += [(source, x) for source, x in imported if source.running]
+    return inputs
+
+
+def home(s: Cluster, g: Graph, task: int, maker: int = NO_WORKER) -> int:
+    """``maker`` will have whichever inputs do not exist yet."""
+    weights: dict[int, float] = {}
+    hot: list[tuple[Graph, int]] = []
+    for owner, x in inputs_to_weigh(s, g, task):
+        if worker := owner.holder[x] if owner.state[x] == DONE else maker:
+            if owner.reader_start[x + 1] - owner.reader_start[x] >= tuning.HOT_READERS:
+                hot.append((owner, x))
+            else:
+                weights[worker] = weights.get(worker, 0) + owner.size[x] + tuning.VALUE_BYTES
+    if len(weights) == 1 and not hot:
+        return next(iter(weights))
+    if not weights and hot and (partner := _partners_holder(g, task, *hot[0])):
+        return partner
+    if len(weights) != 1 and (worker := planned(s, g, task)):
+        bonus = tuning.PLAN_BONUS * tuning.NETWORK_RATE * estimate(g, task)
+        weights[worker] = weights.get(worker, 0) + bonus
+    for owner, x in hot:  # it will be copied about anyway, so each reader bears only a part
+        worker = owner.holder[x] or maker
+        weights[worker] = weights.get(worker, 0) + owner.size[x] / max(1, owner.needed[x])
+    return max(weights, key=weights.__getitem__, default=NO_WORKER)
+
+
+def _partners_holder(g: Graph, task: int, owner: Graph, hot: int) -> int:
+    """For a task that reads only hot values: where its result will meet a value as large."""
+    if g.reader_count(task) != 1:
+        return NO_WORKER
+    others = g.inputs_of(g.readers[g.reader_start[task]])
+    if len(others) > tuning.FAMILY // 2:
+        return NO_WORKER
+    partner = max(others, key=lambda x: g.size[x] * (g.state[x] == DONE))
+    large = g.state[partner] == DONE and 2 * g.size[partner] >= owner.size[hot]
+    return g.holder[partner] if large else NO_WORKER
+
+
+def queue_fresh(s: Cluster, g: Graph) -> None:
+    queues, needs_memory = g.queues, g.attempts.needs_memory
+    anywhere = g.profile.quick and not needs_memory
+    tasks = commands.take_fresh(g, s.settings.slice_size * (16 if anywhere else 1))
+    if g.barriers:
+        tasks = retention.pass_barriers(s, g, tasks)
+    if g.fresh:
+        s.stirred[g.id] = g
+    s.runnable[g.id] = g
+    queues.count += len(tasks)
+    if g.needs:
+        tasks = resources.queue(s, g, tasks)
+    if anywhere:
+        for task in tasks:
+            heappush(queues.shared, task)
+        return
+    for task in tasks:
+        if task in needs_memory:
+            queues.oversized.append(task)
+            continue
+        w = s.accepting.get(home(s, g, task)) if g.state[task] == READY else None
+        if w is None or w.environment != queues.environment:
+            heappush(queues.shared, task)
+        else:
+            heappush(queues.homes.setdefault(w.id, []), task)
+            s.touched[w.id] = w

@@ -1,0 +1,200 @@
+"""Matching workers that have room with graphs that have work, and evening out queues.
+
+This runs at the end of every step, so its cost must follow what changed and not the size of the
+cluster. Workers that something happened to are served first. The rest are alike enough that the
+round stops at the first for which there is nothing.
+"""
+
+from tidegraph.core.scheduler import tuning
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import NEVER, Worker
+from tidegraph.core.scheduler.policy import (
+    blocks,
+    environments,
+    fairness,
+    limits,
+    load_control,
+    moving,
+    newcomers,
+    resources,
+    stretches,
+    windows,
+)
+from tidegraph.core.scheduler.safety import commands
+from tidegraph.core.scheduler.tuning import BALANCE_SECONDS
+
+
+def offer(s: Cluster, g: Graph) -> None:
+    """Whatever held back a graph's tasks may have passed."""
+    if g.running:
+        s.runnable[g.id] = g
+        for worker in (*g.queues.homes, *g.queues.following):
+            if worker in s.accepting:
+                s.touched[worker] = s.accepting[worker]
+        if g.queues.needy:
+            resources.wake(s)
+
+
+def _classify(s: Cluster, w: Worker) -> None:
+    pool, name = s.pool, w.id
+    assert 0 <= w.load.ahead <= w.load.runs and w.load.micros >= 0
+    spare = w.load.runs - w.load.ahead - w.slots
+    accepting = name in s.accepting
+    wanted = accepting and w.lag <= pool.bearable_lag
+    if wanted and spare < 0:
+        pool.idle[name] = w
+        pool.roomy.pop(name, None)
+        pool.vacating.pop(name, None)
+    else:
+        pool.idle.pop(name, None)
+        if wanted and name not in pool.vacating and windows.has_room(s, w):
+            pool.roomy[name] = w
+        else:
+            pool.roomy.pop(name, None)
+    if accepting and spare > 0:
+        pool.loaded[name] = w
+    else:
+        pool.loaded.pop(name, None)
+
+
+def dispatch(s: Cluster) -> None:
+    pool = s.pool
+    pool.held_back = False
+    for w in s.touched.values():
+        _classify(s, w)
+    unfilled = []
+    # Tasks just handed back go first to the workers that have gone longest without refusing any.
+    # Otherwise they would return to their inputs, or pass to and fro between two full workers.
+    rehoming = s.now < s.returned_at + 2 * BALANCE_SECONDS
+    while s.touched and s.runnable and s.budget > 0:
+        w = s.touched.pop(next(iter(s.touched)))
+        if w.id in pool.idle or w.id in pool.roomy:
+            sharing = len(pool.idle) > (w.id in pool.idle)
+            if not (rehoming and sharing and s.now < w.returned_at + tuning.STAND_ASIDE_SECONDS):
+                _serve(s, w, sharing)
+            if sharing:
+                unfilled.append(w)
+    if not s.runnable:
+        s.touched.clear()
+        return
+    if s.now == s.returned_at:
+        pool.idle = dict(sorted(pool.idle.items(), key=lambda item: item[1].returned_at))
+    _serve_in_turn(s, pool.idle, sharing=True)
+    if pool.held_back:
+        _serve_veterans(s)
+    # Whatever idle workers did not want, those it suits may have.
+    for w in unfilled:
+        if s.budget <= 0:
+            s.touched[w.id] = w
+        elif s.runnable and (w.id in pool.idle or w.id in pool.roomy):
+            _serve(s, w, sharing=False)
+    _serve_in_turn(s, pool.roomy, sharing=False)
+
+
+def _serve_in_turn(s: Cluster, workers: dict[int, Worker], sharing: bool) -> None:
+    for environment in s.pool.rings:
+        while s.runnable and s.budget > 0:
+            w = next((w for w in workers.values() if w.environment == environment), None)
+            if w is None:
+                break
+            if not _serve(s, w, sharing):
+                workers[w.id] = workers.pop(w.id)  # another gets the first try next time
+                break
+
+
+def _serve_veterans(s: Cluster) -> None:
+    """A newcomer that stands aside ends the round, before those for whom it did so are asked."""
+    for g in [g for g in s.runnable.values() if g.barriers and _veterans_suffice(s, g)]:
+        for w in [w for w in s.pool.idle.values() if newcomers.is_veteran(s, g, w)]:
+            if s.budget <= 0 or g.id not in s.runnable or not _serve(s, w, sharing=True):
+                break
+
+
+def _serve(s: Cluster, w: Worker, sharing: bool) -> bool:
+    """Fill a worker from the graphs in fair order; if ``sharing``, leave idle workers a part."""
+    served = False
+    graphs = fairness.in_order(s, w)
+    for g in load_control.reorder(s, graphs) if s.pool.queued else graphs:
+        queues = g.queues
+        if queues.environment is None:
+            environments.bind(s, g)
+        if not g.halted and w.environment == queues.environment:
+            seeds = _fair_part(s, w, g) if sharing else queues.count + stretches.roots_left(g)
+            wanted = seeds or w.id in queues.following
+            if g.barriers and not newcomers.is_veteran(s, g, w) and _veterans_suffice(s, g):
+                wanted, s.pool.held_back = False, True
+            most = wanted and limits.most_runs(s, w, g)
+            if most and blocks.fill(s, w, g, seeds, most):
+                served = True
+        if g.halted or not (queues.count or stretches.roots_left(g) or _has_followers(s, g)):
+            del s.runnable[g.id]
+        if served and not windows.has_room(s, w):
+            break
+    if served:
+        _classify(s, w)
+    return served
+
+
+def _veterans_suffice(s: Cluster, g: Graph) -> bool:
+    ready = g.queues.count + stretches.roots_left(g)
+    return 0 < ready <= len(s.pool.idle) and ready <= newcomers.idle_veterans(s, g)
+
+
+def _has_followers(s: Cluster, g: Graph) -> bool:
+    following = g.queues.following
+    while following and (worker := next(iter(following))) not in s.accepting:
+        del following[worker]
+    return bool(following)
+
+
+def _fair_part(s: Cluster, w: Worker, g: Graph) -> int:
+    """How many of a graph's ready tasks one worker may have, while others are idle.
+
+    Dividing quick tasks finely would only multiply messages, the more so if there are other graphs
+    to keep the idle workers busy.
+    """
+    ready, rivals = g.queues.count + stretches.roots_left(g), len(s.pool.idle)
+    if g.profile.quick:
+        rivals = -(-rivals // len(s.runnable))
+    part = -(-ready // rivals) if w.id in s.pool.idle else ready // (rivals + 1)
+    if g.profile.quick and w.id in s.pool.idle:
+        part = max(part, tuning.MESSAGE_MICROS // g.profile.typical)
+    return part
+
+
+def even_out(s: Cluster) -> None:
+    """While some workers idle, ask those with a queue that is not moving to give part of it back.
+
+    A retraction needs no thief. What comes back is ready like any other task, and idle workers
+    are served first.
+    """
+    pool = s.pool
+    if s.budget <= 0:
+        # Workers are idle only until we get to them, and the next step is due at once.
+        pool.balance_at = NEVER
+        return
+    if s.now >= pool.balance_at:
+        pool.balance_at = NEVER
+        wanted = len(pool.idle)
+        for w in pool.loaded.values():
+            if not wanted:
+                break
+            stalled = s.now - w.progress_at
+            wait = max(stalled, w.load.micros / w.slots / 1e6 / 4) - w.round_trip
+            # Backing off as the stall grows stops a task that nobody else wants from shuttling.
+            rested = s.now >= w.retracted_at + min(1.0, (w.retracted_at - w.progress_at) / 4)
+            if wait > 2 * BALANCE_SECONDS and rested and not w.retraction and wait > _moving(s, w):
+                commands.retract(s, w)
+                wanted -= 1
+    if pool.balance_at == NEVER and ((pool.idle and pool.loaded) or pool.held_back):
+        pool.balance_at = s.now + BALANCE_SECONDS
+
+
+def _moving(s: Cluster, w: Worker) -> float:
+    """The least seconds that moving one of a worker's tasks is likely to cost in transfers."""
+    graphs = [g for g in s.graphs.values() if (load := g.loads.get(w.id)) and load.runs]
+    size = min([g.profile.bulky * g.profile.root_bytes for g in graphs], default=0)
+    near = next(iter(s.pool.idle.values())).peer.host == w.peer.host  # the likeliest taker
+    doubt = moving.doubtful_stall(s, w) if size and not near else 0.0
+    return moving.micros_to_move(s, size, near) / 1e6 + doubt

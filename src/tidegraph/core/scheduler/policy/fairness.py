@@ -1,0 +1,109 @@
+"""Whose turn it is: start-time fair queueing over users, and again over each user's graphs.
+
+A clock advances by the slot time that its owner is given, and the lowest clock goes first. One
+that has fallen behind, by being idle or new, is brought up to just behind the clock last served.
+So nobody saves up credit, and a small graph has enough to run to its end at the head of the queue.
+
+Estimates can be far too low, as when a run has to import a library. The bill then leaves a debt
+that would shut its owner out for minutes. So a user who is *starved* goes first for a moment.
+"""
+
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.core.scheduler.safety import commands
+from tidegraph.core.scheduler.tuning import (
+    COLD_START_MICROS,
+    HEAD_START_MICROS,
+    RESERVED_SHARE,
+    STARVED_SECONDS,
+)
+
+
+def in_order(s: Cluster, w: Worker) -> list[Graph]:
+    """The runnable graphs, in the order of their claims on this worker.
+
+    A user's first task on a worker starts an executor, which may then spend seconds on importing
+    and compiling. So one who already has twice their share of the workers goes to another only if
+    they have fallen far behind, or it would otherwise idle.
+    """
+    graphs = list(s.runnable.values())
+    if len(graphs) < 3:
+        return sorted(graphs, key=rank)
+    share = 2 * len(s.accepting) / sum([user.weight for user in {g.user: None for g in graphs}])
+    cold = {g.user for g in graphs if len(g.loads) >= share * g.user.weight}
+    cold -= {g.user for g in graphs if w.id in g.loads}
+    graphs.sort(key=lambda g: rank(g, COLD_START_MICROS * (g.user in cold)))
+    if not cold or w.id in s.pool.idle:
+        return graphs
+    # It is only adding to its queue, which can wait for work that it is ready for.
+    due = True, s.pool.share.front - COLD_START_MICROS
+    return [g for g in graphs if g.user not in cold or rank(g)[:2] < due]
+
+
+def rank(g: Graph, handicap: int = 0) -> tuple[bool, float, int, float]:
+    share = g.user.share
+    if (
+        share.starved or share.waiting
+    ):  # by turns, or the deepest debtor would wait behind the others
+        return False, share.relieved_at, -g.submit.priority, g.share.clock
+    return True, share.clock + handicap, -g.submit.priority, g.share.clock
+
+
+def charge(s: Cluster, g: Graph, micros: int) -> None:
+    """Bill an estimate when work is assigned, so that the very next choice takes it in."""
+    users, user, weight = s.pool.share, g.user.share, g.user.weight
+    head_start = HEAD_START_MICROS * s.slots
+    # The front moves on whoever is served. Otherwise a stream of newcomers, each starting behind
+    # it, would keep the older graphs waiting for ever.
+    part = micros / max(1, len(s.runnable))
+    user.clock = max(user.clock, users.front - head_start)
+    if user.starved or user.waiting:  # out of turn, so its clock says nothing of where the front is
+        user.allowance -= micros
+        user.starved, user.waiting = user.starved and user.allowance > 0, False
+        user.relieved_at = user.had_slot_at = s.now
+        s.pool.relief -= micros
+    else:
+        # A long task must not carry the front past users who wait, and so erase their credit.
+        users.front = max(users.front + min(part, HEAD_START_MICROS) / weight, user.clock)
+        user.served_at = s.now
+    payers = [g]
+    if g.id in s.pool.queued:
+        payers = [s.graphs[graph] for graph in s.pool.queued if graph in s.graphs]
+    for payer in payers:
+        payer.user.share.clock += micros / len(payers) / payer.user.weight
+    g.share.clock = max(g.share.clock, user.front - head_start)
+    user.front = max(user.front + part, g.share.clock)
+    g.share.clock += micros
+    g.share.served_at = s.now
+
+
+def settle(s: Cluster, g: Graph) -> None:
+    """Bill or refund the difference between the estimates and what was used."""
+    micros, user = commands.take_bill(g), g.user.share
+    if user.relieved_at > user.served_at:
+        s.pool.relief -= micros
+    user.clock += micros / g.user.weight
+    g.share.clock += micros
+
+
+def find_starved(s: Cluster) -> None:
+    """At each tick, help whoever has ready tasks but has long had no slot at all.
+
+    A graph is forgiven what it owes to its own user's other graphs. A debt to other users stands,
+    or hiding the length of one's tasks would pay. But the debtor may go first for a slot or two,
+    while the cluster has relief to give.
+    """
+    pool, tick = s.pool, int(s.tick_seconds * 1e6)
+    for user in s.users.values():
+        user.share.starved = False
+    pool.relief = min(2 * tick, pool.relief + int(RESERVED_SHARE * s.slots * tick))
+    since = s.now - STARVED_SECONDS
+    for g in s.runnable.values():
+        share = g.user.share
+        if g.share.served_at < since and not any(load.runs for load in g.loads.values()):
+            g.share.clock = min(g.share.clock, share.front)
+        indebted = share.served_at < since and share.clock > pool.share.front
+        if indebted and pool.relief > 0 and not (g.user.runs or share.starved):
+            s.counters["allowances for starved users"] += 1
+            share.starved, share.allowance = True, 2 * tick

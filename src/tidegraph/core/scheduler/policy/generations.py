@@ -1,0 +1,70 @@
+"""Cuts across a chain of persisted graphs, such as ``x = step(x).persist()`` makes in a loop.
+
+Old generations release their outputs (see ``safety.imports``), so losing one value of the newest
+could replay the whole loop. So every so often all the outputs of a generation are pinned,
+which backs them up. They are let go once a later one is safe, so a chain holds two at most.
+"""
+
+from tidegraph.core.scheduler import tuning
+from tidegraph.core.scheduler.model import columns
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.policy import cuts, replication
+from tidegraph.core.scheduler.safety import commands
+from tidegraph.protocol.names import NO_WORKER
+
+
+def reconsider(s: Cluster, g: Graph) -> None:
+    """Something has happened to a persisted graph."""
+    if g.lending.retired:
+        cuts.let_all_go(s, g)
+    if g.cuts.history < 0 and not (g.tally.outputs_left or g.repairs.fenced):
+        _on_complete(s, g)
+    if g.cuts.insured and g.cuts.fallbacks and _is_safe(g):
+        for earlier in _fallbacks(s, g):
+            _let_go(s, earlier)
+        g.cuts.fallbacks = []
+
+
+def _fallbacks(s: Cluster, g: Graph) -> list[Graph]:
+    return [s.graphs[x] for x in g.cuts.fallbacks if x in s.graphs and s.graphs[x].cuts.insured]
+
+
+def _is_safe(g: Graph) -> bool:
+    return bool(replication.backups(g, columns.ints(g.cuts.insured), confirmed=True).all())
+
+
+def _on_complete(s: Cluster, g: Graph) -> None:
+    sources = g.lending.sources.values()
+    nearest = [x for y in sources for x in ([y] if y.cuts.insured else _fallbacks(s, y))]
+    g.cuts.fallbacks = [x.id for x in dict.fromkeys(nearest)]
+    # Replaying a generation takes round trips, however quick its tasks are.
+    own = g.tally.work + 5 * tuning.MESSAGE_MICROS
+    g.cuts.history = own + max([0, *(source.cuts.history for source in sources)])
+    # In a loop that waits for each step, the generation before this one is not yet retired.
+    looping = any(x.lending.retired for y in sources for x in (y, *y.lending.sources.values()))
+    if not looping or g.lending.released or not _is_worth_insuring(s, g):
+        return
+    s.counters["generations insured"] += 1
+    g.cuts.history = 0
+    for overtaken in [x for x in _fallbacks(s, g) if not _is_safe(x)]:
+        g.cuts.fallbacks += overtaken.cuts.fallbacks
+        _let_go(s, overtaken)
+    g.cuts.insured = [task for task in g.outputs if g.holder[task] != NO_WORKER]
+    for task in g.cuts.insured:
+        commands.pin(g, task)
+    replication.top_up(s, g)
+
+
+def _is_worth_insuring(s: Cluster, g: Graph) -> bool:
+    if not s.settings.checkpoint_seconds or len(s.workers) < 2:
+        return False
+    size = g.tally.held_bytes
+    cost = size / tuning.NETWORK_RATE / tuning.CUT_SHARE + s.settings.checkpoint_seconds * 1e6
+    return g.cuts.history >= cost and 2 * size <= tuning.CUT_MEMORY_SHARE * s.memory_limit
+
+
+def _let_go(s: Cluster, g: Graph) -> None:
+    if g.failure is None:
+        commands.unpin(s, g, g.cuts.insured)
+    g.cuts.insured, g.cuts.fallbacks = [], []

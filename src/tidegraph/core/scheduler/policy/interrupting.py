@@ -1,0 +1,208 @@
+"""Ending runs early: for a user who has no slot, and for workers that are slow or silent.
+
+A task that is known or likely to have side effects is left alone.
+"""
+
+from collections import Counter, defaultdict
+
+import numpy as np
+
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.columns import view
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import User, Worker
+from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE
+from tidegraph.core.scheduler.policy import newcomers, resources
+from tidegraph.core.scheduler.safety import commands
+from tidegraph.core.scheduler.tuning import (
+    BALANCE_SECONDS,
+    HOT_READERS,
+    LOAN_SECONDS,
+    MEMORY_SECONDS,
+    NEWCOMER_RUN_SECONDS,
+    NEWCOMER_SECONDS,
+    SILENT_TICKS,
+    STARVED_SECONDS,
+    STRAGGLER_SECONDS,
+)
+from tidegraph.protocol.control import Running
+from tidegraph.protocol.names import SIDE_EFFECTS
+
+_Run = tuple[Worker, Graph, Running]
+
+
+def preempt(s: Cluster) -> None:
+    """Once a tick."""
+    pool = s.pool
+    for worker in [worker for worker, until in pool.vacating.items() if until <= s.now]:
+        del pool.vacating[worker]
+        if worker in s.workers:
+            s.touched[worker] = s.workers[worker]
+    _note_false_alarms(s)
+    for g in s.graphs.values():
+        g.queues.deserted = set()  # what could not be superseded then may be now
+    running = s.running()
+    slots = Counter(g.user for _, g, _ in running)
+    stoppable = [
+        (w, g, run)
+        for w, g, run in running
+        if w.id in s.accepting and w.id not in pool.vacating
+        if not (g.flags[run.task] & SIDE_EFFECTS or g.failure)
+    ]
+    if waiting := _find_waiting(s, slots, running):
+        _free_slots(s, waiting, slots, stoppable)
+    elif pool.idle:
+        _restart_stragglers(s, stoppable)
+
+
+def _find_waiting(s: Cluster, slots: Counter[User], running: list[_Run]) -> list[Graph]:
+    """A graph of each user who has had tasks to run for a long time, and has run none.
+
+    One who has had more than anybody is helped only while the cluster has relief to give.
+    """
+    unbilled = (g.user.share.clock + 1e6 * run.seconds / g.user.weight for _, g, run in running)
+    front = max([s.pool.share.front, *unbilled])
+    wanting = {
+        g.user: g
+        for g in s.graphs.values()
+        if (g.id in s.runnable or any(load.runs for load in g.loads.values())) and not g.halted
+        if not resources.waits_only_for_them(g)
+    }
+    for worker, (user, until) in list(s.pool.lent.items()):
+        unused = worker in s.pool.idle and worker not in user.runs
+        if unused or until <= s.now or user not in wanting or worker not in s.accepting:
+            del s.pool.lent[worker]
+    for user in s.users.values():
+        if slots[user] or user not in wanting or user.share.had_slot_at > s.now:
+            user.share.had_slot_at = s.now
+        since = max(user.share.had_slot_at, user.progress_at)
+        owed = user.share.clock <= front or s.pool.relief > 0
+        user.share.waiting = owed and s.now - since > STARVED_SECONDS and not s.pool.idle
+    return [g for user, g in wanting.items() if user.share.waiting]
+
+
+def _free_slots(s: Cluster, waiting: list[Graph], slots: Counter[User], runs: list[_Run]) -> None:
+    """Take the youngest runs of users who are over their shares. So their oldest still finish."""
+    weights = sum([user.weight for user in {*slots, *(g.user for g in waiting)}])
+    runs.sort(key=lambda run: run[2].seconds)
+    for needy in waiting:
+        if needy.user.runs:  # they are queued behind long tasks, and must come back first
+            for worker in needy.user.runs:
+                commands.retract(s, s.workers[worker], whole=True)
+            continue
+        for w, g, run in runs:
+            share = max(1.0, s.slots * g.user.weight / weights)
+            suits = w.environment == needy.queues.environment and w.id not in s.pool.vacating
+            if suits and slots[g.user] > share:
+                s.counters["preemptions"] += 1
+                slots[g.user] -= 1
+                s.pool.lent[w.id] = needy.user, s.now + LOAN_SECONDS
+                _vacate(s, w, g, run)
+                break
+
+
+def _vacate(s: Cluster, w: Worker, g: Graph, run: Running) -> None:
+    commands.preempt(s, w, g, run)
+    s.pool.vacating[w.id] = s.now + SILENT_TICKS * s.tick_seconds
+    s.touched[w.id] = w
+
+
+def may_speculate(g: Graph, task: int, seen: int = 1) -> bool:
+    """A kind of task that returns None is there for its side effects."""
+    harmless = g.profile.returns[g.group[task]] >= seen and not g.flags[task] & SIDE_EFFECTS
+    return harmless and g.submit.speculate
+
+
+def _restart_stragglers(s: Cluster, runs: list[_Run]) -> None:
+    """Each once at most. A worker that has just joined has less time, if a veteran is idle."""
+    veterans: dict[int, int] = {}  # that are still idle, by graph
+    for w, g, run in runs:
+        usual = g.profile.longest[g.group[run.task]] / 1e6
+        if run.seconds <= max(NEWCOMER_RUN_SECONDS, usual) or run.task in g.attempts.interrupted:
+            continue
+        if not may_speculate(g, run.task, seen=2 * HOT_READERS):
+            continue
+        if not w.finished and s.now > w.joined_at + NEWCOMER_SECONDS:
+            continue  # each restart begins its imports anew, and it must be of use some time
+        if run.seconds <= max(STRAGGLER_SECONDS, 4 * usual):
+            if not (g.barriers and newcomers.has_just_joined(s, g, w)):
+                continue
+            if g.id not in veterans:
+                veterans[g.id] = newcomers.idle_veterans(s, g)
+            veterans[g.id] -= 1
+            if veterans[g.id] < 0:
+                continue
+        s.counters["stragglers restarted"] += 1
+        _vacate(s, w, g, run)
+
+
+def speculate(s: Cluster) -> None:
+    """Free the slots that wait for silent workers. Once any slot idles, do without them."""
+    if s.now < s.pool.speculate_at:
+        return
+    s.pool.speculate_at = s.now + 5 * BALANCE_SECONDS
+    s.pool.balance_at = min(s.pool.balance_at, s.pool.speculate_at)
+    suspects = _suspects(s)
+    if fresh := suspects - s.pool.suspects:
+        commands.stop_waiting_for(s, sorted(fresh))
+    s.pool.suspects |= suspects
+    for g in s.graphs.values() if suspects and s.pool.idle else ():
+        if g.submit.speculate and g.running and not g.halted:
+            if not suspects <= g.queues.deserted:  # a look at every task, so only once for each
+                g.queues.deserted = suspects
+                _supersede_runs(s, g, suspects)
+            if commands.may_write_off(g):
+                _write_off_inputs(s, g, suspects)
+
+
+def remake_outputs(s: Cluster, g: Graph) -> None:
+    """The client has failed to collect. Do not send it back to workers that are silent."""
+    restarting = bool(s.returning)  # then all are silent, for no fault of theirs
+    if s.silent and not restarting and g.running and not g.halted and commands.may_write_off(g):
+        outputs = view(g.outputs)
+        outputs = outputs[np.isin(view(g.holder).take(outputs), sorted(_suspects(s)))]
+        commands.give_up_copies(s, g, [x for x in outputs.tolist() if may_speculate(g, x)])
+
+
+def _suspects(s: Cluster) -> set[int]:
+    alarms = s.pool.false_alarms
+    patience = {x: SILENT_TICKS << len(alarms.get(x, ())) for x in s.silent}
+    return {x for x in s.silent if s.workers[x].silent_ticks > patience[x]}
+
+
+def _note_false_alarms(s: Cluster) -> None:
+    """A suspect that came back is given twice as long, for a while. That bounds a link's cost."""
+    pool = s.pool
+    for worker in pool.suspects - s.silent:
+        pool.false_alarms.setdefault(worker, []).append(s.now)
+    pool.suspects &= s.silent
+    pool.false_alarms = {
+        worker: times
+        for worker, times in sorted(pool.false_alarms.items())
+        if worker in s.workers and s.now < times[-1] + MEMORY_SECONDS
+    }
+
+
+def _supersede_runs(s: Cluster, g: Graph, suspects: set[int]) -> None:
+    if not any(g.loads[x].runs for x in suspects if x in g.loads):
+        return
+    state, by_worker = view(g.state), defaultdict(list)
+    for task in ((state == AHEAD) | (state == ASSIGNED)).nonzero()[0].tolist():
+        if g.holder[task] in suspects and may_speculate(g, task):
+            by_worker[g.holder[task]].append(task)
+    for worker, tasks in by_worker.items():
+        commands.supersede(s, s.workers[worker], g, tasks)
+
+
+def _write_off_inputs(s: Cluster, g: Graph, suspects: set[int]) -> None:
+    expected = s.silent - suspects  # they may well come back
+    stuck = {
+        x: None
+        for task in g.repairs.parked[: s.settings.slice_size]
+        for x in g.inputs_of(task)
+        if g.holder[x] in suspects and g.state[x] == DONE
+        if may_speculate(g, x) and not s.sources(g, x)
+        if expected.isdisjoint([*(y[x] for y in g.copies.backups), *g.copies.caches.get(x, ())])
+    }
+    if stuck:
+        commands.write_off(s, g, list(stuck))

@@ -1,0 +1,103 @@
+"""Caps on what one user may take, and ending graphs that can never have what they need."""
+
+from collections import Counter
+
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import User, Worker
+from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
+from tidegraph.core.scheduler.policy import cuts, resources
+from tidegraph.core.scheduler.tuning import PATIENT_TICKS, RESERVED_SHARE, STARVED_SECONDS
+from tidegraph.protocol.control import Status
+from tidegraph.protocol.jobs import Ending
+from tidegraph.protocol.names import SIDE_EFFECTS
+
+
+def most_runs(s: Cluster, w: Worker, g: Graph) -> int:
+    """How many more runs of this graph a worker may be given."""
+    user, cap = g.user, g.user.slot_cap or s.slots
+    most = _beside_loans(s, w, user) if s.pool.lent or user.share.waiting else 1 << 30
+    spare = cap - user.slots
+    if cap >= s.slots or user.runs.get(w.id, 0) + max(0, spare) >= w.slots:
+        return most  # more would only queue for the slots that it has
+    s.counters["refusals at a cap"] += spare <= 0
+    s.pool.held_back = True
+    return min(most, max(0, spare))
+
+
+def _beside_loans(s: Cluster, w: Worker, user: User) -> int:
+    """A slot that is freed for a user must last them for more than their first few tasks."""
+    lent = s.pool.lent
+    if user.share.waiting or any(user is borrower for borrower, _ in lent.values()):
+        # It is owed a slot, and not a place behind another long task.
+        stalled = w.id not in s.pool.idle and s.now > w.progress_at + s.tick_seconds
+        return 0 if stalled else 1 << 30
+    if w.id not in lent or not user.runs:
+        return 1 << 30
+    s.pool.held_back = True
+    return max(0, w.slots - w.load.runs + w.load.ahead - (w.id not in lent[w.id][0].runs))
+
+
+def is_unstoppable(g: Graph, task: int) -> bool:
+    """Whether it may be long, and its slot could not be taken back."""
+    brief = 0 < g.profile.estimates[g.group[task]] < STARVED_SECONDS * 1e6
+    return bool(g.flags[task] & SIDE_EFFECTS) and not brief
+
+
+def unstoppable_allowed(s: Cluster, user: User) -> int:
+    """How many more such tasks a user may have. On a shared cluster, they leave some slots."""
+    count = 0
+    for g in s.graphs.values():
+        if g.user is user and (runs := g.queues.unstoppable):
+            g.queues.unstoppable = runs = {
+                task: name
+                for task, name in runs.items()
+                if g.assignment[task] == name and AHEAD <= g.state[task] <= ASSIGNED
+            }
+            count += len(runs)
+    if s.slots < 2 or not (user.analyst or len(s.users) > 1):
+        return 1 << 30
+    return s.slots - max(1, int(RESERVED_SHARE * s.slots)) - count
+
+
+def enforce(s: Cluster) -> None:
+    """Once a tick."""
+    held: Counter[User] = Counter()
+    for g in s.graphs.values():
+        held[g.user] += g.tally.held_bytes
+        for task in [*g.queues.oversized, *(heap[0] for heap in g.queues.needy.values())]:
+            size = g.attempts.needs_memory.get(task, 0)
+            suited = [w for w in s.workers.values() if w.environment == g.queues.environment]
+            if task in g.needs:
+                need = g.submit.needs[g.needs[task]]
+                suited = [w for w in suited if resources.covers(w.resources, need)]
+            if suited and all(size > w.memory_limit for w in suited):
+                s.fail(g, Ending.TOO_BIG, task, amount=size)
+    for user, size in held.items():
+        user.share.over_cap_ticks = (
+            user.share.over_cap_ticks + 1 if 0 < user.memory_cap < size else 0
+        )
+        if user.share.over_cap_ticks >= PATIENT_TICKS:
+            user.share.over_cap_ticks = 0
+            newest = [g for g in s.graphs.values() if g.user is user and g.tally.held_bytes][-1]
+            s.fail(newest, Ending.OVER_CAP, amount=user.memory_cap)
+        elif user.share.over_cap_ticks >= PATIENT_TICKS // 2:  # our cuts go before their graph does
+            for g in s.graphs.values():
+                if g.user is user and g.failure is None:
+                    cuts.let_all_go(s, g)
+    _relieve_full_cluster(s, held)
+
+
+def _relieve_full_cluster(s: Cluster, held: Counter[User]) -> None:
+    """If no worker can make room, only ending a graph will: one of whoever is most over a share."""
+    statuses = {w.status for w in s.workers.values()}
+    if Status.FULL not in statuses or Status.ACTIVE in statuses:
+        s.pool.full_ticks = 0
+        return
+    s.pool.full_ticks += 1
+    if s.pool.full_ticks >= PATIENT_TICKS and any(g.tally.outputs_left for g in s.graphs.values()):
+        s.pool.full_ticks = 0
+        largest = max(
+            s.graphs.values(), key=lambda g: (held[g.user] / g.user.weight, g.tally.held_bytes)
+        )
+        s.fail(largest, Ending.NO_SPACE, amount=largest.tally.held_bytes)

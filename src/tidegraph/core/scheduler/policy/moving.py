@@ -1,0 +1,85 @@
+"""What it costs to run a task away from its inputs, and when that beats waiting for their holder.
+
+Between machines the cost is mostly the holder's link. So its rate is learnt from what workers have
+fetched, and each theft is booked on it, or every idle worker would find the same link free.
+"""
+
+import math
+
+from tidegraph.core.scheduler import tuning
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.core.scheduler.policy import affinity, windows
+from tidegraph.core.scheduler.policy.profile import estimate
+from tidegraph.protocol.control import Pong
+
+
+def observe(s: Cluster, w: Worker, pong: Pong) -> None:
+    for peer, (size, micros) in pong.fetched.items():
+        far = peer in s.workers and s.workers[peer].peer.host != w.peer.host
+        if far and size > 0 and micros >= 0:
+            s.pool.fetched_bytes += size
+            s.pool.fetched_micros += min(micros, size / tuning.SLOWEST_RATE)
+
+
+def tick(s: Cluster) -> None:
+    """Old measurements fade, so that a bad minute does not stop all moves for good."""
+    pool, kept = s.pool, math.exp(-s.tick_seconds / tuning.MEMORY_SECONDS)
+    pool.fetched_bytes *= kept
+    pool.fetched_micros *= kept
+    pool.booked_until = {x: until for x, until in pool.booked_until.items() if until > s.now}
+
+
+def micros_to_move(s: Cluster, size: int, near: bool = False) -> float:
+    """``near`` is for two workers on one machine.
+
+    A quick network makes a move no cheaper, since copying the bytes takes both ends' processors.
+    """
+    if near:
+        return size / tuning.LOCAL_RATE
+    return tuning.MOVE_COST * size / min(_rate(s), tuning.NETWORK_RATE)
+
+
+def _rate(s: Cluster) -> float:
+    """The usual rate counts as one more measurement."""
+    micros = s.pool.fetched_micros + tuning.ASSUMED_BYTES / tuning.NETWORK_RATE
+    return (s.pool.fetched_bytes + tuning.ASSUMED_BYTES) / micros
+
+
+def doubtful_stall(s: Cluster, w: Worker) -> float:
+    """A short stall is more often a wait for inputs, which a thief would share, than a long run.
+
+    But one that each of many queued runs may meet adds up, whatever its cause.
+    """
+    return min(s.now - w.progress_at, s.tick_seconds / max(1, w.load.runs - w.slots))
+
+
+def tasks_to_steal(s: Cluster, w: Worker, g: Graph, victim: int, heap: list[int]) -> int:
+    """How many of a victim's ready tasks would start sooner here, inputs and all. Take them."""
+    other, half = s.accepting.get(victim), (len(heap) + 1) // 2
+    if other is None or other.environment != w.environment:
+        return half
+    if victim in s.touched and windows.has_room(s, other):
+        return 0  # its own turn comes in this step
+    task, stalled = heap[0], s.now - other.progress_at
+    wait = (len(heap) * estimate(g, task) + other.load.micros) / other.slots + stalled * 1e6
+    if w.id not in s.pool.idle:
+        wait -= (windows.window(s, w) + w.load.micros) / w.slots
+        wait -= tuning.HOT_READERS * g.profile.typical  # its own tasks will probably keep it busy
+    if wait < 0 or not g.profile.bulky:
+        return half if wait >= 0 else 0
+    extra = sum(
+        owner.size[x] * (owner.is_at(x, victim) - owner.is_at(x, w.id))
+        for owner, x in affinity.inputs_to_weigh(s, g, task)
+    )
+    near = other.peer.host == w.peer.host
+    cost = micros_to_move(s, extra, near)
+    if near or extra < tuning.BULKY_BYTES:
+        return half if wait >= cost else 0
+    wait -= doubtful_stall(s, other) * 1e6
+    free_at = max(s.now, s.pool.booked_until.get(victim, 0.0))
+    if wait < (free_at - s.now) * 1e6 + cost:
+        return 0
+    s.pool.booked_until[victim] = free_at + tuning.MOVE_COST * extra / _rate(s) / 1e6
+    return 1

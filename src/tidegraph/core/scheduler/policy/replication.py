@@ -1,0 +1,103 @@
+"""Finding workers for the backups that are wanted, and for values that are to be restored."""
+
+import numpy as np
+
+from tidegraph.core.scheduler.model import columns
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.columns import Ints, view
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
+from tidegraph.core.scheduler.policy import affinity
+from tidegraph.core.scheduler.safety import commands
+from tidegraph.core.scheduler.tuning import BUDDIES
+from tidegraph.protocol.names import NO_WORKER
+
+
+def backups(g: Graph, tasks: Ints, confirmed: bool = False) -> Ints:
+    """How many each of these values has."""
+    first, second = (view(column).take(tasks) for column in g.copies.backups)
+    count: Ints = np.add(first > 0, second > 0, dtype=int)
+    return count if confirmed else count + (first < 0) + (second < 0)
+
+
+def held(g: Graph, tasks: Ints) -> Ints:
+    """Those of these tasks whose values are on workers."""
+    found: Ints = tasks[(view(g.state)[tasks] == DONE) & (view(g.holder)[tasks] != NO_WORKER)]
+    return found
+
+
+def by_holder(s: Cluster, g: Graph, tasks: Ints) -> list[tuple[Worker, Ints]]:
+    """Leaving out the holders that are not answering."""
+    groups = columns.grouped(view(g.holder).take(tasks), tasks)
+    return [(s.workers[x], columns.ints(part)) for x, part in groups if s.responsive[x]]
+
+
+def back_up(s: Cluster, g: Graph, tasks: Ints, count: int, turn: int = 0) -> None:
+    """Bring each of these held values up to ``count`` backups. ``turn`` varies the buddies."""
+    for holder, part in by_holder(s, g, tasks[backups(g, tasks) < count]):
+        size = int(view(g.size).take(part).sum())
+        for attempt in range(count + 1):
+            target = _buddy(s, holder, size, count * turn + attempt, count)
+            if target is not None:
+                commands.back_up(s, g, holder, target, part)
+                s.budget -= 8 + len(part) // 8
+            if not len(part := part[backups(g, part) < count]):
+                break
+
+
+def _buddy(s: Cluster, holder: Worker, size: int, turn: int, count: int) -> Worker | None:
+    """One of a few workers far round the ring, preferring another machine, then spare memory."""
+    workers = s.pool.members
+    start = s.pool.positions.get(holder.id, holder.id + s.last_ticket)
+    best, best_rank = None, -1
+    for step in range(turn, turn + BUDDIES) if workers else ():
+        w = workers[_candidate(start, len(workers), step % BUDDIES, count)]
+        rank = 2 * (w.peer.host != holder.peer.host) + (w.memory + size < w.memory_limit // 2)
+        if w is not holder and rank > best_rank:
+            best, best_rank = w, rank
+            if rank == 3:
+                break
+    return best
+
+
+def _candidate(start: int, workers: int, step: int, count: int) -> int:
+    """A position in the ring. With two backups, each pair of steps divides it into *copysets*.
+
+    The three workers of a copyset back up each other. A wave loses a value only by taking a whole
+    copyset, and there are a third as many of those as if each worker chose two buddies of its own.
+    """
+    third = workers // 3
+    if count < 2 or not third:
+        return (start + max(workers * (1 + step) // (BUDDIES + 1), 1)) % workers
+    row, column = divmod(start % (3 * third), third)
+    other = (row + 1 + step % 2) % 3
+    return other * third + (column + (other - row) * (step // 2)) % third
+
+
+def place_exposed(s: Cluster, g: Graph) -> None:
+    _place(s, g, commands.take_exposed(g))
+
+
+def _place(s: Cluster, g: Graph, tasks: Ints) -> None:
+    back_up(s, g, held(g, tasks), 1, turn=int(s.now / s.tick_seconds))
+    tasks = tasks[(view(g.state).take(tasks) == RESTORING) & (backups(g, tasks) == 0)]
+    if len(tasks) and (workers := s.pool.members):
+        targets = [
+            affinity.planned(s, g, task) or workers[task * len(workers) // len(g.state)].id
+            for task in tasks.tolist()
+        ]
+        for target, part in columns.grouped(columns.ints(targets), tasks):
+            commands.restore(s, g, s.accepting[target], columns.ints(part))
+
+
+def top_up(s: Cluster, g: Graph) -> None:
+    """Once a tick, try again for whatever found no worker, or has lost its backup."""
+    wanted = [columns.ints(sorted(g.copies.pinned))] if g.copies.pinned else []
+    if len(s.accepting) < len(s.workers) and any(map(s.leaving.__getitem__, g.loads)):
+        tasks = (view(g.state) == DONE).nonzero()[0]
+        wanted.append(tasks[view(s.leaving).take(view(g.holder).take(tasks)) != 0])
+    if g.copies.saved:
+        wanted.append((view(g.state) == RESTORING).nonzero()[0])
+    if wanted:
+        _place(s, g, columns.distinct(np.concatenate(wanted)))

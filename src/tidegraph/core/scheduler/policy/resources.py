@@ -1,0 +1,64 @@
+"""Tasks that need something which only some workers have, such as a GPU.
+
+They wait in a queue for each distinct need. A worker is given no more of them than it could run at
+once, so it need only hold them back while one that was cancelled is stopping.
+"""
+
+from heapq import heappush
+
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, READY
+
+_ROUNDING = 1e-9  # so that ten tenths fit in one
+
+
+def queue(s: Cluster, g: Graph, tasks: list[int]) -> list[int]:
+    """Queue those of these ready tasks that have needs, and give the others."""
+    needy = [task for task in tasks if task in g.needs]
+    for task in needy:
+        heappush(g.queues.needy.setdefault(g.needs[task], []), task)
+    if needy:
+        wake(s)
+    return [task for task in tasks if task not in g.needs]
+
+
+def wake(s: Cluster) -> None:
+    """Idle workers are taken to be alike, so these must be served by name."""
+    s.touched.update((w.id, w) for w in s.pool.equipped)
+
+
+def spare(s: Cluster, w: Worker) -> dict[str, float]:
+    """What a worker has, less what its unfinished tasks need."""
+    left = dict(w.resources)
+    for g in s.graphs.values():
+        if runs := g.queues.equipped.pop(w.id, None):
+            runs = {x for x in runs if g.holder[x] == w.id and AHEAD <= g.state[x] <= ASSIGNED}
+            g.queues.equipped[w.id] = runs
+            for task in sorted(runs):
+                use(left, g.submit.needs[g.needs[task]])
+    return left
+
+
+def use(left: dict[str, float], need: dict[str, float]) -> None:
+    for name, amount in need.items():
+        left[name] = left.get(name, 0.0) - amount
+
+
+def covers(resources: dict[str, float], need: dict[str, float]) -> bool:
+    return all(resources.get(name, 0.0) + _ROUNDING >= amount for name, amount in need.items())
+
+
+def waits_only_for_them(g: Graph) -> bool:
+    """Then freeing a slot would not help it."""
+    needy = sum(map(len, g.queues.needy.values()))
+    return 0 < needy == g.queues.count and g.queues.roots_taken == len(g.roots)
+
+
+def unmet(s: Cluster, g: Graph) -> list[dict[str, float]]:
+    """The needs of ready tasks that none of the graph's workers could meet."""
+    workers = [w for w in s.workers.values() if w.environment == g.queues.environment]
+    waiting = [x for x, heap in g.queues.needy.items() if any(g.state[y] == READY for y in heap)]
+    needs = [g.submit.needs[index] for index in waiting]
+    return [need for need in needs if not any(covers(w.resources, need) for w in workers)]

@@ -1,0 +1,92 @@
+"""Policy's main ways in: learning from workers' reports, and its turn at the end of a step."""
+
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.core.scheduler.model.results import Results
+from tidegraph.core.scheduler.policy import (
+    affinity,
+    balance,
+    blocks,
+    cuts,
+    environments,
+    fairness,
+    generations,
+    interrupting,
+    lateness,
+    limits,
+    links,
+    load_control,
+    moving,
+    profile,
+    replication,
+    retention,
+    windows,
+)
+from tidegraph.protocol.control import Pong
+
+
+def observe(s: Cluster, g: Graph, results: Results) -> None:
+    profile.learn(s, g, results)
+    if not g.profile.quick:
+        blocks.note_followers(s, g, results.tasks)
+    cuts.observe(s, g, results)
+
+
+def observe_worker(s: Cluster, w: Worker, pong: Pong) -> None:
+    if pong.links_tried or pong.unreached:
+        links.observe(s, w, pong)
+    if pong.fetched:
+        moving.observe(s, w, pong)
+
+
+def choose(s: Cluster, ticking: bool) -> None:
+    if ticking:
+        links.reconsider(s)
+    if s.pool.roster != s.roster:
+        s.pool.roster = s.roster
+        affinity.make_rings(s)
+        windows.size(s)
+    if ticking:
+        _tick(s)
+    while s.unblocked:
+        balance.offer(s, s.unblocked.popitem()[1])
+    for g in list(s.stirred.values()):
+        del s.stirred[g.id]
+        if g.running and g.failure is None:
+            _take_news(s, g)
+    if s.cutting:
+        cuts.look(s, s.cutting.pop(next(iter(s.cutting))))
+    balance.dispatch(s)
+    balance.even_out(s)
+    if s.silent:
+        interrupting.speculate(s)
+
+
+def _take_news(s: Cluster, g: Graph) -> None:
+    fairness.settle(s, g)
+    if g.fresh:
+        affinity.queue_fresh(s, g)
+    if g.copies.exposed:
+        replication.place_exposed(s, g)
+    if g.submit.persist:
+        generations.reconsider(s, g)
+    if g.queues.retained and not g.tally.outputs_left:
+        retention.trim(s, g)
+
+
+def _tick(s: Cluster) -> None:
+    windows.size(s)
+    moving.tick(s)
+    lateness.reconsider(s)
+    fairness.find_starved(s)
+    load_control.reconsider(s)
+    interrupting.preempt(s)
+    limits.enforce(s)
+    for g in s.graphs.values():
+        if g.running and g.failure is None:
+            environments.reconsider(s, g)
+            replication.top_up(s, g)
+            cuts.tick(s, g)
+            if g.queues.retained:
+                retention.trim(s, g)

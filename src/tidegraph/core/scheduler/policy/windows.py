@@ -1,0 +1,27 @@
+"""How much unfinished work a worker should have. That hides the round trip to the scheduler."""
+
+from tidegraph.core.scheduler import tuning
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.parties import Worker
+
+
+def size(s: Cluster) -> None:
+    pool, per_slot = s.pool, tuning.RUNS_PER_SLOT
+    pool.window_micros = max(tuning.WINDOW_MICROS, tuning.WINDOW_MICROS_PER_SLOT * s.slots)
+    prompt = s.now < s.small_graph_at + tuning.MEMORY_SECONDS
+    runs = (tuning.PROMPT_CLUSTER_RUNS if prompt else tuning.CLUSTER_RUNS) // max(1, s.slots)
+    pool.runs_per_slot = max(per_slot[0], min(runs, per_slot[-1]))
+
+
+def window(s: Cluster, w: Worker) -> int:
+    return max(s.pool.window_micros, int(3e6 * w.round_trip)) * w.slots
+
+
+def has_room(s: Cluster, w: Worker) -> bool:
+    """Is it worth a message? A window is refilled when half empty, not after every task."""
+    load = w.load
+    return (
+        load.runs - load.ahead < w.slots
+        or load.runs < 2 * w.slots
+        or (2 * load.micros <= window(s, w) and 2 * load.runs <= s.pool.runs_per_slot * w.slots)
+    )

@@ -1,0 +1,201 @@
+"""All that policy can do. Each command checks what it is given, or is harmless whatever that is."""
+
+from array import array
+
+import numpy as np
+
+from tidegraph.core.scheduler.model import columns
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.columns import Ints, view
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, READY, RESTORING
+from tidegraph.core.scheduler.safety import (
+    copies,
+    exchanges,
+    finishing,
+    membership,
+    repair,
+    reports,
+    storage,
+)
+from tidegraph.core.scheduler.safety.copies import pin, unpin
+from tidegraph.core.scheduler.safety.moves import TO_UNCHECKED
+from tidegraph.core.scheduler.safety.orders import (
+    assign,
+    has_inner_values,
+    has_sources,
+    is_fragile,
+    may_be_followed,
+)
+from tidegraph.core.scheduler.safety.storage import delete_packs
+from tidegraph.protocol.control import Cancel, PeersSilent, Preempt, Retract, Running, TryLink
+from tidegraph.protocol.names import NO_WORKER, SIDE_EFFECTS
+
+__all__ = [
+    "assign",
+    "delete_packs",
+    "has_inner_values",
+    "has_sources",
+    "may_be_followed",
+    "pin",
+    "unpin",
+]
+
+
+def take_fresh(g: Graph, most: int) -> list[int]:
+    """Tasks that have become ready. Policy must not lose them."""
+    taken = g.fresh[:most]
+    del g.fresh[:most]
+    return taken
+
+
+def complete_barrier(s: Cluster, g: Graph, task: int) -> None:
+    """A barrier is not assigned. Its merges will come through ``fresh``, or else it will again."""
+    if g.state[task] == READY and not exchanges.complete(s, g, task):
+        recheck(s, g, task)
+
+
+def take_exposed(g: Graph) -> Ints:
+    exposed, g.copies.exposed = g.copies.exposed, array("i")
+    return columns.distinct(view(exposed))
+
+
+def take_bill(g: Graph) -> int:
+    """Slot time used beyond the estimates since the last call. It may be negative."""
+    unbilled, g.tally.unbilled = g.tally.unbilled, 0
+    return unbilled
+
+
+def recheck(s: Cluster, g: Graph, task: int) -> None:
+    """A ready task has an input without a source. It will come back through ``fresh``."""
+    s.counters["ready tasks found unready"] += 1
+    g.state[task] = TO_UNCHECKED[g.state[task]]
+    s.schedule_review(g, task)
+
+
+def retract(s: Cluster, w: Worker, whole: bool = False) -> None:
+    """Ask for half of a worker's queue back, or all. The answer is owed within its lease."""
+    if not w.retraction:
+        s.counters["retractions"] += 1
+        w.retraction = s.next_ticket()
+        s.outbox(w.id).append(Retract(w.retraction, whole))
+
+
+def try_link(s: Cluster, w: Worker, peer: Worker) -> None:
+    s.outbox(w.id).append(TryLink(peer.peer))
+
+
+def isolate(s: Cluster, w: Worker, isolated: bool) -> None:
+    """Give a worker no more tasks or copies, and ask for its queue back. Or undo that."""
+    s.counters["workers isolated" if isolated else "isolated workers used again"] += 1
+    membership.set_isolated(s, w, isolated)
+    if isolated and w.load.runs:
+        retract(s, w, whole=True)
+
+
+def keep(g: Graph, tasks: Ints) -> None:
+    """Hold these values, which are distinct, even after their readers have finished."""
+    view(g.needed)[tasks] += 1
+    view(g.copies.kept)[tasks] += 1
+
+
+def let_go(s: Cluster, g: Graph, tasks: Ints) -> None:
+    """Undo ``keep``."""
+    needed, kept = view(g.needed), view(g.copies.kept)
+    assert kept.take(tasks).all()
+    needed[tasks] -= 1
+    kept[tasks] -= 1
+    unneeded = tasks[needed.take(tasks) == 0].tolist()
+    if g.repairs.pending:
+        g.repairs.unneeded += unneeded
+    else:
+        copies.discard(s, g, unneeded)
+
+
+def back_up(s: Cluster, g: Graph, holder: Worker, target: Worker, tasks: Ints) -> None:
+    """Copy to ``target`` those of a holder's values that it lacks, and that have room for it."""
+    assert target.id in s.accepting and target is not holder and s.responsive[holder.id]
+    assert _are_held_by(g, holder, tasks)
+    first, second = (abs(view(column).take(tasks)) for column in g.copies.backups)
+    tasks = tasks[(first != target.id) & (second != target.id) & ((first == 0) | (second == 0))]
+    if len(tasks):
+        s.counters["backups ordered"] += len(tasks)
+        copies.order(s, g, target, tasks, np.full(len(tasks), holder.id))
+
+
+def save(s: Cluster, g: Graph, holder: Worker, tasks: Ints) -> None:
+    assert s.settings.storage and _are_held_by(g, holder, tasks)
+    storage.save(s, g, holder, tasks.tolist())
+
+
+def _are_held_by(g: Graph, w: Worker, tasks: Ints) -> bool:
+    done = view(g.state).take(tasks) == DONE
+    return bool((done & (view(g.holder).take(tasks) == w.id)).all())
+
+
+def restore(s: Cluster, g: Graph, target: Worker, tasks: Ints) -> None:
+    """Have a worker read values from storage. A pack is named as a holder by its negation."""
+    assert target.id in s.accepting and (view(g.state).take(tasks) == RESTORING).all()
+    assert not view(g.copies.backups[0]).take(tasks).any()
+    copies.order(s, g, target, tasks, -view(g.copies.saved).take(tasks))
+
+
+def preempt(s: Cluster, w: Worker, g: Graph, run: Running) -> None:
+    """Have a run killed. It is handed back once its process has exited, with the worker's queue."""
+    assert not g.flags[run.task] & SIDE_EFFECTS
+    g.attempts.interrupted.add(run.task)
+    finishing.bill(g, int(1e6 * min(max(0.0, run.seconds), s.now - g.submitted_at)))
+    s.stirred[g.id] = g
+    s.outbox(w.id).append(Preempt(run.assignment))
+
+
+def supersede(s: Cluster, w: Worker, g: Graph, tasks: list[int]) -> None:
+    """Take runs from a silent worker, without waiting to hear that they have stopped.
+
+    A run stays if one of its readers does. That reader might yet report a result made from a value
+    whose fingerprint we would never learn.
+    """
+    assert w.id in s.silent and g.submit.speculate
+    names = []
+    for task in sorted(tasks, reverse=True):
+        assert g.holder[task] == w.id and not g.flags[task] & SIDE_EFFECTS
+        if not any(AHEAD <= g.state[x] <= ASSIGNED for x in g.readers_of(task)):
+            names.append(g.assignment[task])
+            repair.unassign(s, g, task)
+    if names:
+        s.counters["runs superseded"] += len(names)
+        s.outbox(w.id).append(Cancel(g.id, s.next_ticket(), names))
+
+
+def stop_waiting_for(s: Cluster, silent: list[int]) -> None:
+    """Have workers hand back the runs that wait for these. Their own patience would take 9 s."""
+    assert s.silent.issuperset(silent)
+    for w in s.accepting.values():
+        if w.load.runs:
+            s.outbox(w.id).append(PeersSilent(silent))
+
+
+def may_write_off(g: Graph) -> bool:
+    return g.submit.speculate and not is_fragile(g)
+
+
+def write_off(s: Cluster, g: Graph, tasks: list[int]) -> None:
+    """Give up values that only silent workers have, so that they are made again."""
+    assert may_write_off(g)
+    for task in tasks:
+        assert g.state[task] == DONE and g.holder[task] != NO_WORKER and not s.sources(g, task)
+        s.counters["silent values written off"] += 1
+        repair.lose(s, g, task)
+    repair.unpark(s, g)
+
+
+def give_up_copies(s: Cluster, g: Graph, tasks: list[int]) -> None:
+    """Do without these values' isolated or silent holders: use a backup, or make them again."""
+    assert may_write_off(g)
+    for task in tasks:
+        if g.state[task] == DONE:
+            silent = g.holder[task] in s.silent
+            assert silent or s.workers[g.holder[task]].isolated
+            s.counters["silent outputs given up" if silent else "isolated values given up"] += 1
+            reports.remove_copy(s, g, task, g.holder[task])

@@ -1,0 +1,136 @@
+"""A batch of tasks has finished."""
+
+from collections import Counter
+
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.columns import view
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.results import Results
+from tidegraph.core.scheduler.model.tasks import WAITING
+from tidegraph.core.scheduler.safety import calls, copies, counting, imports, rollback
+from tidegraph.core.scheduler.tuning import TASK_MICROS
+from tidegraph.protocol.jobs import Ending
+from tidegraph.protocol.names import (
+    AT_MOST_ONCE,
+    INLINE,
+    INLINE_BYTES,
+    NO_WORKER,
+    NONE_SIZE,
+    OUTPUT,
+    WRITES,
+)
+
+
+def on_finished(s: Cluster, g: Graph, results: Results) -> None:
+    tasks, tally = results.tasks, g.tally
+    if len(tasks) >= s.settings.bulk or not g.wide.isdisjoint(tasks):
+        counted = counting.by_numpy(s, g, results)
+    else:
+        counted = counting.by_loop(s, g, results)
+    _account(s, g, results, counted.caught_up)
+    unneeded = counted.unneeded
+    if counted.unusual:
+        _see_to_unusual(s, g, results, counted.unusual, unneeded)
+    if g.submit.separate:
+        calls.on_finished(s, g, tasks)
+    if g.copies.pinned and (pinned := g.copies.pinned.intersection(tasks)):
+        copies.expose(s, g, sorted(pinned))
+    if g.repairs.pending:
+        # Losses that are yet to be looked at may need these. If they were released now, they and
+        # all behind them could be remade for each loss in turn.
+        g.repairs.unneeded += unneeded
+    elif unneeded:
+        copies.discard(s, g, unneeded)
+    if g.lending.imports or g.lending.retired or g.lending.unwanted:
+        imports.on_finished(s, g, tasks)
+    s.stirred[g.id] = g
+    assert tally.outputs_left >= 0 and tally.held_bytes >= 0 and 0 < tally.done <= len(g.state)
+
+
+def _account(s: Cluster, g: Graph, results: Results, caught_up: list[int]) -> None:
+    tasks = results.tasks
+    if len(tasks) >= s.settings.bulk:
+        charges = view(g.charged).take(results.index).tolist()
+    else:
+        charges = list(map(g.charged.__getitem__, tasks))
+    for w, start, end in results.spans:
+        estimate = sum(charges[start:end])
+        g.tally.unbilled -= estimate
+        s.charge(w, g, start - end, 0, -estimate)
+        w.finished += end - start
+        w.progress_at = s.now
+        if s.leaving[w.id]:
+            g.repairs.reviews.extend(tasks[start:end])
+            s.repairing[g.id] = g
+    if caught_up:
+        for worker, count in Counter(caught_up).items():
+            if worker in s.workers:
+                s.charge(s.workers[worker], g, 0, -count, 0)
+    bill(g, sum(results.micros), len(tasks))
+    s.finished += len(tasks)
+    g.user.progress_at = s.now
+    g.tally.done += len(tasks)
+    g.tally.held_bytes += sum(results.sizes)
+
+
+def bill(g: Graph, micros: int, runs: int = 1) -> None:
+    """Count slot time that a graph has used."""
+    g.user.busy_micros += micros
+    g.tally.busy_micros += micros
+    g.tally.work += micros + runs * TASK_MICROS
+    g.tally.unbilled += micros + runs * TASK_MICROS
+
+
+def _see_to_unusual(
+    s: Cluster, g: Graph, results: Results, unusual: list[tuple[int, int]], unneeded: list[int]
+) -> None:
+    """Handle outputs, ``None`` results, recomputations and values that must be kept safe."""
+    repeated = set()
+    for task, old_fingerprint in unusual:
+        flags, size = g.flags[task], g.size[task]
+        if size == NONE_SIZE or (flags & INLINE and size <= INLINE_BYTES):
+            # No worker's death can lose it now, so a finished write is never redone.
+            s.release(g.holder[task], g, [g.assignment[task]])
+            g.holder[task] = NO_WORKER
+            g.tally.held_bytes -= size
+        elif flags & WRITES:
+            g.attempts.losable_writes = True
+        if flags & AT_MOST_ONCE:
+            g.attempts.granted.discard(task)
+            copies.pin(g, task)
+        if old_fingerprint:
+            repeated.add(task)
+            if old_fingerprint != g.fingerprint[task]:
+                rollback.on_changed_value(s, g, task)
+            unneeded.append(task)  # if the readers that asked for it have done without it
+        if flags & OUTPUT:
+            on_output(s, g, task)
+    unneeded[:] = [task for task in dict.fromkeys(unneeded) if not g.needed[task]]
+    if repeated:
+        s.counters["tasks recomputed"] += len(repeated)
+        g.tally.recomputed += len(repeated)
+        pairs = zip(results.tasks, results.micros, strict=True)
+        g.tally.recomputed_micros += sum([micros for task, micros in pairs if task in repeated])
+
+
+def on_output(s: Cluster, g: Graph, task: int) -> None:
+    lending = g.lending
+    g.tally.outputs_left -= 1
+    if not g.tally.outputs_left:
+        s.changed[g.id] = g
+    if task in lending.doubted:
+        if lending.doubted.pop(task) != g.fingerprint[task]:
+            s.fail(g, Ending.UNSTABLE, task)
+        elif not lending.doubted:
+            imports.wake_watchers(s, g, list(lending.watchers))
+    if lending.watchers:
+        imports.wake_watchers(s, g, [task])
+
+
+def wake_readers(s: Cluster, g: Graph, task: int) -> None:
+    """A value is back without a run. Those that wait for nothing else will be found ready."""
+    for reader in g.readers_of(task):
+        if g.state[reader] == WAITING:
+            g.missing[reader] -= 1
+            if not g.missing[reader]:
+                s.schedule_review(g, reader)

@@ -1,0 +1,77 @@
+"""Reading a persisted graph's outputs from another graph.
+
+An importer *claims* each output that its unfinished tasks read. While the client has handles on a
+persisted graph, all its outputs are kept. Once it has none the graph is *retired*: its recipes stay
+for as long as it has importers, but an output that nobody claims is released. Such an output loses
+its ``OUTPUT`` flag, and so is a task like any other, until ``repair`` finds it claimed again.
+"""
+
+from collections.abc import Iterable
+
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.tasks import DONE
+from tidegraph.core.scheduler.safety import copies
+from tidegraph.protocol.names import OUTPUT
+
+
+def importable(source: Graph, task: int) -> bool:
+    return (
+        source.running
+        and source.state[task] == DONE
+        and bool(source.flags[task] & OUTPUT)
+        and task not in source.lending.dropped
+        and not (source.repairs.fenced or source.lending.doubted or source.failure)
+    )
+
+
+def wake_watchers(s: Cluster, source: Graph, outputs: list[int]) -> None:
+    for output in outputs:
+        for g, task in source.lending.watchers.pop(output, ()):
+            if g.id in s.graphs:
+                s.schedule_review(g, task)
+
+
+def claim(g: Graph, tasks: Iterable[int]) -> None:
+    """Keep the outputs that these imports stand for."""
+    for task in tasks:
+        if task not in g.lending.claiming:
+            g.lending.claiming.add(task)
+            source, output = g.lending.imports[task]
+            source.lending.claims[output] = source.lending.claims.get(output, 0) + 1
+
+
+def unclaim(s: Cluster, g: Graph, tasks: Iterable[int]) -> None:
+    for task in tasks:
+        if task in g.lending.claiming:
+            g.lending.claiming.remove(task)
+            source, output = g.lending.imports[task]
+            source.lending.claims[output] -= 1
+            if source.id in s.graphs:
+                release_unclaimed(s, source, [output])
+
+
+def on_finished(s: Cluster, g: Graph, tasks: list[int]) -> None:
+    if g.lending.imports:
+        read = [x for task in tasks for x in g.imports_read_by(task)]
+        unclaim(s, g, [x for x in read if x not in g.lending.links or not g.needed[x]])
+    release_unclaimed(s, g, tasks)
+
+
+def release_unclaimed(s: Cluster, g: Graph, tasks: Iterable[int]) -> None:
+    """Of these tasks, release the finished outputs that are retired and that nobody will read."""
+    if not g.running or g.failure is not None:
+        return
+    if not (g.lending.retired and g.lending.importers):
+        tasks = filter(g.lending.unwanted.__contains__, tasks)
+    idle = [
+        t
+        for t in tasks
+        if g.flags[t] & OUTPUT and g.state[t] == DONE and not g.lending.claims.get(t)
+    ]
+    for task in idle:
+        s.counters["retired outputs released"] += 1
+        g.lending.released.add(task)
+        g.flags[task] &= ~OUTPUT
+        g.needed[task] -= 1
+    copies.discard_unneeded(s, g, idle)

@@ -1,0 +1,384 @@
+"""A graph from submission to removal: admission, starting, announcing outputs, and ending."""
+
+from typing import Final
+
+import numpy as np
+
+from tidegraph.core.scheduler.model.cluster import Cluster, Detached
+from tidegraph.core.scheduler.model.columns import view
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import Client, User
+from tidegraph.core.scheduler.model.tasks import DONE
+from tidegraph.core.scheduler.safety import calls, exchanges, imports, ingest
+from tidegraph.core.scheduler.safety.ingest import MalformedError, require
+from tidegraph.protocol.control import DropGraph
+from tidegraph.protocol.jobs import (
+    Admitted,
+    Attach,
+    Ending,
+    GraphFailed,
+    Locate,
+    Outputs,
+    Retire,
+    Structure,
+    Submit,
+)
+from tidegraph.protocol.names import (
+    AT_MOST_ONCE,
+    CHUNK_ITEMS,
+    LONGEST_TIMEOUT,
+    NO_WORKER,
+    SMALL_GRAPH,
+    split_graph_id,
+)
+from tidegraph.protocol.scheduler_io import (
+    ClientJoined,
+    Expel,
+    ForgetGraph,
+    RecipesSpooled,
+    UserChanged,
+)
+
+_MAX_ITEMS: Final = (1 << 31) - 2
+_MAX_GROUPS: Final = 1 << 16
+
+
+def on_client_joined(s: Cluster, joined: ClientJoined) -> None:
+    user = s.users.setdefault(joined.user, User(joined.user))
+    user.weight, user.slot_cap, user.memory_cap = joined.weight, joined.slots, joined.memory
+    user.analyst = joined.analyst
+    s.clients[joined.client] = Client(joined.client, user)
+    s.must_sync = True
+
+
+def on_user_changed(s: Cluster, change: UserChanged) -> None:
+    if (user := s.users.get(change.user)) is not None:
+        user.weight, user.slot_cap, user.memory_cap = change.weight, change.slots, change.memory
+        s.unblocked.update((g.id, g) for g in s.graphs.values() if g.user is user and g.running)
+
+
+def remove_client(s: Cluster, client: Client) -> None:
+    del s.clients[client.id]
+    s.to_clients.pop(client.id, None)
+    s.afterwards += map(ForgetGraph, client.failures)
+    for g in s.graphs.values():
+        if g.client == client.id:
+            g.client = 0
+            if g.unattended:  # it may still have to make what another graph imports
+                g.unattended = False
+                s.unblocked[g.id] = g
+            if not (g.submit.keep_seconds and g.admitted and _fully_arrived(g)):
+                close(s, g)
+
+
+def _fully_arrived(g: Graph) -> bool:
+    return g.spooled == len(g.flags) == g.submit.tasks and len(g.inputs) == g.submit.edges
+
+
+def expel(s: Cluster, client: Client, reason: str) -> None:
+    s.counters["clients expelled"] += 1
+    s.instructions.append(Expel(client.id, reason))
+    remove_client(s, client)
+
+
+def on_submit(s: Cluster, client: Client, submit: Submit) -> None:
+    fresh = split_graph_id(submit.graph)[0] == client.id and submit.graph > client.last_graph
+    require(fresh, "a graph id that is not this client's next")
+    require(0 < submit.tasks <= _MAX_ITEMS and 0 <= submit.edges <= _MAX_ITEMS, "an absurd size")
+    require(0 < submit.groups <= _MAX_GROUPS, "an absurd number of groups")
+    require(0 <= submit.keep_seconds < float("inf"), "an absurd time to keep results")
+    require(submit.persist or not submit.separate, "separate calls that are not persisted")
+    timeouts = [submit.timeout, *(seconds for _, seconds in submit.task_timeouts)]
+    require(all(0 <= seconds <= LONGEST_TIMEOUT for seconds in timeouts), "an absurd timeout")
+    client.last_graph = submit.graph
+    g = s.graphs[submit.graph] = Graph(submit, client.user, client.id, s.state_column())
+    g.submitted_at = s.now
+    s.counters["graphs submitted"] += 1
+    for listed in submit.imports:
+        require(len(listed.tasks) == len(listed.source_tasks) > 0, "ragged imports")
+        require(min(listed.tasks) >= 0 and max(listed.tasks) < submit.tasks, "a stray import")
+        source = s.graphs.get(listed.source)
+        if source is None or source.user is not g.user or not source.submit.persist or source is g:
+            s.fail(g, Ending.SOURCE_LOST, listed.tasks[0])
+            return
+        known = min(listed.source_tasks) >= 0 and max(listed.source_tasks) < source.submit.tasks
+        require(known, "an import of a task that does not exist")
+        require(g.lending.imports.keys().isdisjoint(listed.tasks), "a task that imports twice")
+        g.lending.sources[source.id] = source
+        source.lending.importers[g.id] = g
+        pairs = zip(listed.tasks, listed.source_tasks, strict=True)
+        g.lending.imports.update((task, (source, output)) for task, output in pairs)
+        imports.claim(g, listed.tasks)
+    if _is_small(g):
+        _admit(s, g)
+        if any(other.tally.outputs_left and not _is_small(other) for other in s.graphs.values()):
+            s.small_graph_at = s.now
+    else:
+        s.admitting[g.id] = g
+        s.admission_due = True
+
+
+def _is_small(g: Graph) -> bool:
+    return g.submit.tasks + g.submit.edges <= SMALL_GRAPH
+
+
+def _admit(s: Cluster, g: Graph) -> None:
+    g.admitted = True
+    s.must_sync |= not _is_small(g)  # only then does its client wait for this
+    s.footprint += g.footprint
+    s.tell_client(g.client, Admitted(g.id))
+
+
+def admit_waiting(s: Cluster) -> None:
+    """Let large graphs in while memory lasts, the least served user's first."""
+    while s.admitting:
+        # A source always goes before its importers, being older and the same user's.
+        g = min(s.admitting.values(), key=lambda g: g.user.share.clock)
+        if s.footprint + g.footprint > s.settings.memory_budget and _room_will_come(s):
+            return
+        del s.admitting[g.id]
+        if g.footprint > s.settings.memory_budget:
+            s.fail(g, Ending.NO_SPACE, amount=g.footprint)
+        else:
+            _admit(s, g)
+
+
+def _room_will_come(s: Cluster) -> bool:
+    # Importers are left out, since they may be waiting for a graph that is still in the queue.
+    return any(
+        g.admitted
+        and (g.tally.outputs_left or not g.running)
+        and all(
+            source.running and not source.tally.outputs_left
+            for source in g.lending.sources.values()
+        )
+        for g in s.graphs.values()
+    )
+
+
+def on_structure(s: Cluster, g: Graph, chunk: Structure) -> None:
+    require(g.admitted and not g.running and g.id not in s.building, "structure out of turn")
+    if ingest.append_structure(g, chunk):
+        s.building[g.id] = g
+
+
+def build_some(s: Cluster) -> None:
+    budget = s.settings.slice_size
+    # Smallest first, so that a small graph never waits for a large one.
+    for g in sorted(s.building.values(), key=lambda g: g.footprint):
+        if budget <= 0:
+            return
+        try:
+            whole, spent = ingest.build(g, budget, s.settings.wide)
+            if whole:
+                _start(s, g)
+        except MalformedError as error:
+            s.building.pop(g.id, None)
+            close(s, g)
+            if g.client:
+                expel(s, s.clients[g.client], str(error))
+            continue
+        budget -= spent
+
+
+def _start(s: Cluster, g: Graph) -> None:
+    del s.building[g.id]
+    exchanges.link(g)
+    if g.lending.imports:
+        ingest.link_imports(g)
+        s.repairing[g.id] = g
+    if g.submit.needy:
+        ingest.link_needs(g)
+        s.repairing[g.id] = g
+    if g.submit.separate:
+        calls.check_shape(g)
+    if g.submit.separate or g.submit.in_order:  # no one call could be taken from a stretch
+        ingest.queue_roots(g)
+        s.repairing[g.id] = g
+    g.running = s.must_sync = True
+    g.tally.outputs_left = len(g.outputs)
+    s.unblocked[g.id] = g
+    imports.wake_watchers(s, g, list(g.lending.watchers))
+
+
+def on_recipes_spooled(s: Cluster, g: Graph, spooled: RecipesSpooled) -> None:
+    g.spooled = max(g.spooled, min(spooled.count, g.submit.tasks))
+    if g.running:
+        s.unblocked[g.id] = g
+
+
+def on_locate(s: Cluster, g: Graph, locate: Locate) -> None:
+    g.request = max(g.request, locate.request)
+    _announce_again(s, g)
+
+
+def _announce_again(s: Cluster, g: Graph) -> None:
+    if g.submit.separate:
+        calls.report_again(s, g)
+    s.detached.pop(g.id, None)  # it is being collected, so its time starts again when announced
+    g.announce = True
+    s.changed[g.id] = g
+    if g.collecting:
+        g.collecting = False
+        s.unblocked[g.id] = g
+
+
+def close(s: Cluster, g: Graph) -> None:
+    g.closed = True
+    if g.lending.importers and not _fully_arrived(g):
+        s.fail(g, Ending.CANCELLED)
+    _retire(s, g)
+
+
+def on_retire(s: Cluster, g: Graph, _: Retire) -> None:
+    require(g.submit.persist, "retiring a graph that is not persisted")
+    _retire(s, g)
+
+
+def _retire(s: Cluster, g: Graph) -> None:
+    s.changed[g.id] = s.stirred[g.id] = g
+    if not g.lending.retired:
+        g.lending.retired = True
+        imports.release_unclaimed(s, g, g.outputs)
+
+
+def on_attach(s: Cluster, client: Client, attach: Attach) -> None:
+    g, record = s.graphs.get(attach.graph), s.detached.get(attach.graph)
+    if g and g.submit.keep_seconds and g.user is client.user and not g.closed and _fully_arrived(g):
+        if g.client != client.id:
+            s.tell_client(g.client, GraphFailed(g.id, Ending.UNKNOWN))
+        g.client, g.request = client.id, 0
+        _announce_again(s, g)
+    elif record and record.failure and record.user is client.user:
+        s.tell_client(client.id, record.failure)
+    else:
+        s.tell_client(client.id, GraphFailed(attach.graph, Ending.UNKNOWN))
+
+
+def settle(s: Cluster) -> None:
+    """End the graphs that have failed or been closed, and announce those that are complete."""
+    postponed = {}
+    while s.changed:
+        g = s.changed.pop(next(iter(s.changed)))
+        if g.id not in s.graphs:
+            continue
+        if g.failure is not None or (g.lending.retired and not g.lending.importers):
+            _remove(s, g)
+        elif s.returning:
+            postponed[g.id] = g
+        elif g.running and not g.tally.outputs_left and not g.repairs.fenced and g.announce:
+            _announce(s, g)
+    s.changed = postponed
+
+
+def _announce(s: Cluster, g: Graph) -> None:
+    if g.id in s.repairing:
+        return  # a holder may be dead; the end of the repair brings us back here
+    if g.submit.keep_seconds and s.settings.durable and _is_at_risk(s, g):
+        s.counters["announcements that waited for a backup"] += 1
+        return  # each tick brings us back
+    g.announce = False
+    s.must_sync = True
+    s.admission_due = True
+    if g.submit.keep_seconds and g.id not in s.detached:
+        s.detached[g.id] = Detached(g.user, s.now + g.submit.keep_seconds, None)
+    s.stirred[g.id] = g
+    if g.lending.retired or g.submit.separate:
+        return
+    if g.submit.persist or g.submit.keep_seconds:
+        # Its user may now change the files that it read, and a recomputation would read them again.
+        g.lending.sealed.update(g.outputs)
+    g.collecting = bool(g.client) and not g.submit.persist
+    outputs = view(g.outputs)
+    for offset in range(0, len(outputs), CHUNK_ITEMS):
+        tasks = outputs[offset : offset + CHUNK_ITEMS]
+        assert (view(g.state).take(tasks) == DONE).all(), "an output that does not exist"
+        assignments, holders, sizes = (
+            view(column).take(tasks) for column in (g.assignment, g.holder, g.size)
+        )
+        named = np.unique(holders).tolist() if holders.any() else []
+        peers = [s.workers[worker].peer for worker in named if worker]
+        columns = assignments.tobytes(), holders.tobytes(), sizes.tobytes()
+        s.tell_client(g.client, Outputs(g.id, offset, len(outputs), *columns, peers, g.request))
+
+
+def _is_at_risk(s: Cluster, g: Graph) -> bool:
+    """Whether one death could take a value that cannot be remade, and a copy could prevent that."""
+    return any(
+        g.flags[task] & AT_MOST_ONCE
+        and g.state[task] == DONE
+        and g.holder[task] != NO_WORKER
+        and len(sources := s.sources(g, task)) < 2
+        and s.accepting.keys() - sources
+        for task in g.copies.pinned
+    )
+
+
+def _remove(s: Cluster, g: Graph) -> None:
+    for table in (s.graphs, s.admitting, s.building, s.repairing, s.stirred, s.unblocked):
+        table.pop(g.id, None)
+    for table in (s.runnable, s.cutting):  # policy's
+        table.pop(g.id, None)
+    s.detached.pop(g.id, None)
+    if g.admitted:
+        s.footprint -= g.footprint
+    s.admission_due = True
+    for worker, load in g.loads.items():
+        w = s.workers[worker]
+        s.outbox(worker).append(DropGraph(g.id))
+        if load.runs:
+            s.charge(w, g, -load.runs, -load.ahead, -load.micros)
+    for importer in g.lending.importers.values():
+        first = next(task for task, (source, _) in importer.lending.imports.items() if source is g)
+        s.fail(importer, Ending.SOURCE_LOST, first)
+        del importer.lending.sources[g.id]
+    for source in g.lending.sources.values():
+        del source.lending.importers[g.id]
+        s.changed[source.id] = source
+        if source.lending.watchers:
+            source.lending.watchers = {
+                output: others
+                for output, watchers in source.lending.watchers.items()
+                if (others := [watcher for watcher in watchers if watcher[0] is not g])
+            }
+    imports.unclaim(s, g, sorted(g.lending.claiming))
+    g.lending.watchers.clear()  # they would hold a cycle of columns until a full collection
+
+    if g.failure is not None and not g.closed:
+        s.counters[f"graphs failed: {g.failure.ending.name.lower()}"] += 1
+        s.tell_client(g.client, g.failure)
+        s.must_sync = True
+        if g.submit.keep_seconds:
+            s.detached[g.id] = Detached(g.user, s.now + g.submit.keep_seconds, g.failure)
+            return
+        if s.settings.durable and g.client:
+            s.clients[g.client].failures[g.id] = g.failure
+            return
+    s.afterwards.append(ForgetGraph(g.id))
+
+
+def on_close_of_failed(s: Cluster, client: Client, graph: int) -> bool:
+    """A failure is kept until its client closes the graph, since a crash could lose the news."""
+    if graph in client.failures:
+        del client.failures[graph]
+        s.afterwards.append(ForgetGraph(graph))
+        return True
+    g = s.graphs.get(graph)
+    if s.settings.durable and g and g.client == client.id and not g.submit.keep_seconds:
+        g.closed = True
+        return True
+    return False
+
+
+def tend_detached(s: Cluster) -> None:
+    """Once a tick."""
+    unannounced = [g for g in s.graphs.values() if g.announce and not g.tally.outputs_left]
+    s.changed.update((g.id, g) for g in unannounced if g.submit.keep_seconds)
+    for graph in [graph for graph, record in s.detached.items() if record.expires <= s.now]:
+        g = s.graphs.get(graph)
+        if g is None:
+            del s.detached[graph]
+            s.afterwards.append(ForgetGraph(graph))
+        elif not g.closed:
+            s.tell_client(g.client, GraphFailed(graph, Ending.UNKNOWN))
+            close(s, g)

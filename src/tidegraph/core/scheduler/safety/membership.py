@@ -1,0 +1,159 @@
+"""Workers joining, falling silent, draining and dying.
+
+A lease is counted in ticks that the scheduler itself has lived through. However long the
+scheduler was stalled, that is one tick, so its own pauses never kill a worker.
+"""
+
+from typing import Final
+
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.core.scheduler.safety import repair, rollback
+from tidegraph.core.scheduler.tuning import SILENT_TICKS, TICKS_PER_LEASE
+from tidegraph.protocol.control import Grant, PeersGone, Ping, Pong, Status, StatusChanged
+from tidegraph.protocol.scheduler_io import Dismiss, LinkChanged, Probe, WorkerJoined
+from tidegraph.protocol.views import DeathView
+
+LONGEST_ROUND_TRIP: Final = 0.25  # a longer one is a fault, and no reason to queue more work
+DEATHS_REMEMBERED: Final = 256
+
+
+def on_joined(s: Cluster, joined: WorkerJoined) -> None:
+    peer, environment = joined.peer, tuple(sorted(joined.environment.items()))
+    w = Worker(
+        peer.worker, peer, joined.slots, joined.memory_limit, environment, joined.sent, s.now
+    )
+    w.resources, w.joined_at = joined.resources, s.now
+    s.workers[w.id] = w
+    s.responsive.append(1)
+    s.leaving.append(0)
+    s.counters["workers joined"] += 1
+    s.must_sync = True
+    s.outbox(w.id).append(Ping(s.now, w.heard))
+    _reassess(s, w)
+
+
+def _reassess(s: Cluster, w: Worker) -> None:
+    """Derive from a worker's condition whether its data is relied on, and whether it gets work."""
+    alive = w.id in s.workers
+    responsive = alive and w.linked and w.silent_ticks <= SILENT_TICKS
+    if not alive or (responsive and not s.responsive[w.id]):
+        s.reachability_changed = True
+    s.responsive[w.id] = responsive
+    if alive and not responsive:
+        s.silent.add(w.id)
+    else:
+        s.silent.discard(w.id)
+
+    accepting = responsive and w.status == Status.ACTIVE and not w.isolated
+    if accepting != (w.id in s.accepting):
+        sign = 1 if accepting else -1
+        s.slots += sign * w.slots
+        s.memory_limit += sign * w.memory_limit
+        s.roster += 1
+        if accepting:
+            s.accepting[w.id] = w
+        else:
+            del s.accepting[w.id]
+    s.touched[w.id] = w
+
+
+def on_pong(s: Cluster, w: Worker, pong: Pong) -> None:
+    silence, w.silent_ticks = w.silent_ticks, 0
+    w.heard = max(w.heard, pong.sent)
+    w.memory, w.spilled, w.running = pong.memory, pong.spilled, pong.running
+    age = s.now - pong.ping_sent
+    # By then the next ping is on its way, so a worker that has caught up shows it at once.
+    was_late = bool(w.lag)
+    w.lag = age if age > max(s.tick_seconds, LONGEST_ROUND_TRIP) else 0.0
+    # Quick to fall and slow to rise: a late answer is more often a busy moment than a long wire.
+    sample = max(0.0, min(age, LONGEST_ROUND_TRIP))
+    w.round_trip = min(sample, w.round_trip + (sample - w.round_trip) / 8)
+    if silence > SILENT_TICKS or was_late or w.lag:
+        _reassess(s, w)
+
+
+def set_isolated(s: Cluster, w: Worker, isolated: bool) -> None:
+    w.isolated = isolated
+    _reassess(s, w)
+
+
+def on_link_changed(s: Cluster, w: Worker, change: LinkChanged) -> None:
+    w.linked = change.up
+    if not change.up:
+        s.counters["links dropped"] += 1
+        s.instructions.append(Probe(w.id))
+    _reassess(s, w)
+
+
+def on_status_changed(s: Cluster, w: Worker, change: StatusChanged) -> None:
+    if w.status == Status.DRAINING:
+        return
+    w.status = change.status
+    if change.status == Status.DRAINING:
+        s.counters["drains"] += 1
+        _evacuate(s, w)
+    _reassess(s, w)
+
+
+def _evacuate(s: Cluster, w: Worker) -> None:
+    s.leaving[w.id] = 1
+    for g in s.graphs.values():
+        if w.id in g.loads:
+            repair.start_sweep(s, g)
+
+
+def dismiss(s: Cluster, w: Worker, reason: str) -> None:
+    """End an incarnation. Nothing here depends on how much it held."""
+    del s.workers[w.id]
+    s.returning.pop(w.id, None)
+    s.must_sync = True
+    unsent = {m.assignment for m in s.to_workers.pop(w.id, ()) if type(m) is Grant}
+    s.gone.append(w.id)
+    s.instructions.append(Dismiss(w.id, reason))
+    s.counters["workers gone"] += 1
+    s.deaths[w.id] = DeathView(w.id, w.peer.address, reason, s.now, bool(s.leaving[w.id]))
+    if len(s.deaths) > DEATHS_REMEMBERED:
+        del s.deaths[next(iter(s.deaths))]
+    _evacuate(s, w)
+    _reassess(s, w)
+    for user in s.users.values():
+        user.slots -= min(user.runs.pop(w.id, 0), w.slots)
+    for g in s.graphs.values():
+        if g.loads.pop(w.id, None) is None:
+            continue
+        g.tally.losses += 1
+        g.copies.saving = {pack: x for pack, x in g.copies.saving.items() if x[0] != w.id}
+        if unsent:  # a run whose grant never left cannot have started
+            g.attempts.granted = {
+                task for task in g.attempts.granted if g.assignment[task] not in unsent
+            }
+        if g.repairs.stopping:
+            g.repairs.stopping = {
+                ticket: other for ticket, other in g.repairs.stopping.items() if other != w.id
+            }
+            rollback.reconsider_fence(s, g)
+
+
+def broadcast_deaths(s: Cluster) -> None:
+    """Tell each worker once, however many have died in this step."""
+    gone = PeersGone(s.gone)
+    oldest = min(s.gone)
+    s.gone = []
+    for w in s.workers.values():
+        if w.peers_known >= oldest:
+            s.outbox(w.id).append(gone)
+
+
+def tick(s: Cluster) -> None:
+    for w in list(s.workers.values()):
+        w.silent_ticks += 1
+        # The first tick may come just after the worker spoke, so it does not count.
+        if w.silent_ticks > TICKS_PER_LEASE + 1:
+            dismiss(s, w, "its lease expired")
+            continue
+        s.outbox(w.id).append(Ping(s.now, w.heard))
+        if w.silent_ticks > SILENT_TICKS:
+            _reassess(s, w)
+        if not w.linked:
+            s.instructions.append(Probe(w.id))

@@ -1,0 +1,213 @@
+"""Assigning a block of tasks to a worker, and what each ``Assign`` says about their inputs.
+
+The messages are put in the outboxes blank, and completed together at the end of the step. In a
+large cluster each has only a few tasks, and one numpy pass over all of them is far cheaper than a
+loop for each. No column that they read changes in between.
+"""
+
+from itertools import compress
+
+import numpy as np
+
+from tidegraph.core.scheduler.model import columns
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.columns import view
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, WAITING
+from tidegraph.core.scheduler.safety import copies, exchanges, imports
+from tidegraph.core.scheduler.safety.moves import TO_AHEAD, TO_ASSIGNED
+from tidegraph.protocol.control import Assign
+from tidegraph.protocol.names import AT_MOST_ONCE, INNER, NO_WORKER, SIDE_EFFECTS
+
+
+def may_be_followed(g: Graph, task: int) -> bool:
+    """Whether its readers may be assigned before it has finished.
+
+    A recomputed value may differ, and must be compared before two parties can see it. A side
+    effect ends its block, so that it is reported before anything is built on it.
+    """
+    return not (g.flags[task] & SIDE_EFFECTS or (g.fingerprint[task] and g.is_shared(task)))
+
+
+def is_fragile(g: Graph) -> bool:
+    """Whether remaking a value could repeat a write, or fail the graph if it came out differently.
+
+    Such a graph must lose nothing unless a worker does.
+    """
+    sealed = g.submit.persist or g.lending.imports
+    return bool(sealed or g.any_flags & AT_MOST_ONCE or g.attempts.losable_writes)
+
+
+def has_inner_values(g: Graph) -> bool:
+    """Whether large values with one reader may stay in their executors, and be lost if it fails.
+
+    Not where tasks are expected to fail, since each retry would remake all that is behind it. Nor
+    in a fragile graph, since the reader may be preempted.
+    """
+    return g.profile.bulky and not (g.submit.retries or g.attempts.retries or is_fragile(g))
+
+
+def has_sources(s: Cluster, g: Graph, task: int) -> bool:
+    """Whether each input that has been made can be had from somewhere, now."""
+    state, holder, responsive = g.state, g.holder, s.responsive
+    for x in g.inputs_of(task):
+        if state[x] == DONE and not responsive[holder[x]] and not s.sources(g, x):
+            return False
+    if g.barriers and any(exchanges.is_outdated(s, g, x) for x in g.barriers_read_by(task)):
+        return False
+    return not g.lending.imports or all(
+        imports.importable(source, x) and s.sources(source, x)
+        for source, x in g.imported_inputs(task)
+    )
+
+
+def assign(s: Cluster, w: Worker, g: Graph, block: dict[int, int], hold: float) -> None:
+    """Give a worker these tasks, in this order, each with an estimate of its duration.
+
+    Every input must be made, with a source, or be on its way on the same worker.
+    """
+    assert w.id in s.accepting and not g.halted and max(block) < g.spooled
+    bulk = len(block) >= s.settings.bulk and not g.repairs.pending
+    ahead = (_mark_by_numpy if bulk else _mark_by_loop)(g, w.id, s.last_assignment + 1, block)
+    if g.any_flags & SIDE_EFFECTS and any(g.fingerprint[x] for x in block):
+        s.must_sync = True  # a write may be about to replace one that the log has as done
+    s.introduce(w, g)
+    message = Assign(g.id, s.last_assignment + 1, list(block), [], [], [], [], [], [], hold)
+    message.needy = bool(g.needs)
+    s.last_assignment += len(block)
+    if g.barriers:
+        assert g.barriers.keys().isdisjoint(block)
+        exchanges.brief(s, w, g, message)
+    if g.submit.timeout or g.attempts.timeouts:
+        message.timeouts = list(map(g.timeout, block))
+    if g.copies.spreading:  # the caches that this orders decide who may be served next
+        _complete(s, g, [(w, message)])
+    else:
+        s.blank_orders.setdefault(g.id, []).append((w, message))
+    s.outbox(w.id).append(message)
+    if not w.load.runs:
+        w.progress_at = s.now
+    s.charge(w, g, len(block), ahead, sum(block.values()))
+
+
+def _mark_by_loop(g: Graph, worker: int, first: int, block: dict[int, int]) -> int:
+    """Write a block into the columns. Returns how many of its tasks are assigned ahead."""
+    state, holder, assignment, charged = g.state, g.holder, g.assignment, g.charged
+    ahead, unreviewed = 0, g.repairs.pending
+    for name, (task, cost) in enumerate(block.items(), first):
+        if (old := state[task]) == WAITING:
+            assert not g.flags[task] & AT_MOST_ONCE
+            state[task] = TO_AHEAD[old]
+            if unreviewed:  # its count may be out of date, and no review will now correct it
+                g.missing[task] = sum([state[x] != DONE for x in g.inputs_of(task)])
+            if unreviewed and not g.missing[task]:
+                state[task] = TO_ASSIGNED[state[task]]
+            else:
+                ahead += 1
+        else:
+            state[task] = TO_ASSIGNED[old]
+        holder[task] = worker
+        assignment[task] = name
+        charged[task] = cost
+    return ahead
+
+
+def _mark_by_numpy(g: Graph, worker: int, first: int, block: dict[int, int]) -> int:
+    """The same, for a graph with no reviews pending."""
+    tasks = columns.ints(block)
+    waiting = view(g.state).take(tasks) == WAITING
+    ahead = tasks[waiting]
+    assert not (view(g.flags).take(ahead) & AT_MOST_ONCE).any()
+    g.state.move_all(ahead, TO_AHEAD)
+    g.state.move_all(tasks[~waiting], TO_ASSIGNED)
+    view(g.holder)[tasks] = worker
+    view(g.assignment)[tasks] = np.arange(first, first + len(tasks))
+    view(g.charged)[tasks] = columns.ints(block.values(), "i")
+    return len(ahead)
+
+
+def complete_all(s: Cluster) -> None:
+    for graph, blanks in s.blank_orders.items():
+        _complete(s, s.graphs[graph], blanks)
+    s.blank_orders = {}
+
+
+def _complete(s: Cluster, g: Graph, blanks: list[tuple[Worker, Assign]]) -> None:
+    tasks: list[int] = []
+    for _, message in blanks:
+        tasks += message.tasks
+    if len(tasks) >= s.settings.bulk // 4 or not g.wide.isdisjoint(tasks):
+        chosen = columns.ints(tasks)
+        index, numbers = columns.rows(g.input_start, g.inputs, chosen)
+        edges, counts = index.tolist(), numbers.tolist()
+        flags = view(g.flags).take(chosen).tolist()
+        names, holders, sizes = (
+            view(column).take(index).tolist() for column in (g.assignment, g.holder, g.size)
+        )
+        states = view(g.state).take(index).tobytes()
+    else:
+        edges, counts, flags = [], [], []
+        for task in tasks:
+            row = g.inputs[g.input_start[task] : g.input_start[task + 1]]
+            counts.append(len(row))
+            flags.append(g.flags[task])
+            edges += row
+        names, holders, sizes = (
+            list(map(column.__getitem__, edges)) for column in (g.assignment, g.holder, g.size)
+        )
+        states = bytes(map(g.state.__getitem__, edges))
+    if has_inner_values(g):
+        flags = [
+            old if old or g.is_shared(task) or task in g.copies.pinned else INNER
+            for task, old in zip(tasks, flags, strict=True)
+        ]
+    unmade = states.translate(_IS_UNMADE)
+    assert not states.translate(None, _READABLE), "an input that nobody is making"
+
+    next_task = next_edge = 0
+    for w, message in blanks:
+        rows = slice(next_task, next_task + len(message.tasks))
+        message.flags, message.input_counts = flags[rows], counts[rows]
+        own = slice(next_edge, next_edge + sum(message.input_counts))
+        message.inputs, message.holders, message.sizes = names[own], holders[own], sizes[own]
+        next_task, next_edge = rows.stop, own.stop
+        assert {w.id}.issuperset(compress(message.holders, unmade[own])), "another is making it"
+        if g.copies.caches or s.silent or g.repairs.pending:
+            _choose_sources(s, w, g, message, edges[own])
+        if g.lending.imports:
+            _fill_in_imports(s, w, g, message)
+
+
+_READABLE = bytes((AHEAD, ASSIGNED, DONE))
+_IS_UNMADE = bytes(state != DONE for state in range(256))
+
+
+def _choose_sources(s: Cluster, w: Worker, g: Graph, message: Assign, inputs: list[int]) -> None:
+    chosen = list(filter(g.copies.caches.__contains__, inputs))
+    if s.silent or g.repairs.pending:
+        pairs = zip(inputs, message.holders, strict=True)
+        chosen += [x for x, holder in pairs if not s.responsive[holder]]
+    if chosen:
+        sources = {x: copies.source_for(s, g, x, w) for x in dict.fromkeys(chosen)}
+        message.holders = list(map(sources.get, inputs, message.holders))
+
+
+def _fill_in_imports(s: Cluster, w: Worker, g: Graph, message: Assign) -> None:
+    position, lending = 0, g.lending
+    for index, task in enumerate(message.tasks):
+        edges = list(g.inputs_of(task))
+        if task in lending.imports:
+            message.input_counts[index] = 1
+            for column in (message.inputs, message.holders, message.sizes):
+                column.insert(position, NO_WORKER)
+            edges = [task]
+        for x in edges:
+            if x in lending.links or x == task:
+                source, output = lending.imports[x]
+                source.lending.sealed.add(output)
+                holders = s.sources(source, output)
+                message.inputs[position] = source.assignment[output]
+                message.holders[position] = w.id if w.id in holders else holders[0]
+                message.sizes[position] = source.size[output]
+            position += 1

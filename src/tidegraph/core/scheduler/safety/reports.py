@@ -1,0 +1,143 @@
+"""Every report about tasks other than that they finished."""
+
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
+from tidegraph.core.scheduler.safety import copies, exchanges, finishing, repair, storage
+from tidegraph.core.scheduler.tuning import MAX_STRIKES
+from tidegraph.protocol.control import (
+    Copied,
+    Dropped,
+    Failed,
+    Failure,
+    Grant,
+    MayStart,
+    Returned,
+    Unreachable,
+)
+from tidegraph.protocol.jobs import Ending
+from tidegraph.protocol.names import ALONE, AT_MOST_ONCE
+
+
+def on_returned(s: Cluster, w: Worker, g: Graph, report: Returned) -> None:
+    s.counters["tasks handed back"] += len(report.tasks)
+    s.returned_at = w.returned_at = s.now
+    for task in report.tasks:
+        g.attempts.granted.discard(task)
+        repair.unassign(s, g, task)
+
+
+def on_unreachable(s: Cluster, w: Worker, report: Unreachable) -> None:
+    """Tasks came back because these peers did not deliver, even through the relay.
+
+    One complaint is only evidence: the peer is probably about to fall silent, or has moved the
+    value. But if it goes on answering us while it fails the same task again and again, its copy
+    is of no use to anyone. The relay also fails while we are stalled, which is not its fault.
+    """
+    answering = {peer for peer in report.peers if peer in s.workers and s.responsive[peer]}
+    for returned in report.returned:
+        g = s.graphs[returned.graph]
+        on_returned(s, w, g, returned)
+        for task, assignment in zip(returned.tasks, returned.assignments, strict=True):
+            if answering and not (assignment <= s.last_before_stall and s.now <= s.excusing_until):
+                _count_bounce(s, g, task, answering)
+
+
+def _count_bounce(s: Cluster, g: Graph, task: int, peers: set[int]) -> None:
+    own = dict.fromkeys([*g.inputs_of(task), *exchanges.splits_at(g, task, peers)])
+    inputs = [(g, x) for x in own] + g.imported_inputs(task)
+    useless = [
+        (owner, x, peer)
+        for owner, x in inputs
+        if owner.state[x] == DONE
+        for peer in s.sources(owner, x)
+        if peer in peers
+    ]
+    bounces, condemned = g.attempts.bounces, set()
+    for peer in dict.fromkeys(peer for _, _, peer in useless):
+        bounces[task, peer] = bounces.get((task, peer), 0) + 1
+        if bounces[task, peer] >= MAX_STRIKES:
+            del bounces[task, peer]
+            condemned.add(peer)
+    for owner, x, peer in useless:
+        if peer in condemned and owner.state[x] == DONE and owner.is_at(x, peer):
+            s.counters["copies written off"] += 1
+            remove_copy(s, owner, x, peer)
+
+
+def on_failed(s: Cluster, w: Worker, g: Graph, report: Failed) -> None:
+    attempts = g.attempts
+    for task, assignment in zip(report.tasks, report.assignments, strict=True):
+        retries = attempts.retries.get(task, g.submit.retries)
+        if report.failure == Failure.TOO_BIG:
+            attempts.needs_memory[task] = report.amount
+            again = any(report.amount <= other.memory_limit for other in s.workers.values())
+        elif report.failure in (Failure.RAISED, Failure.TIMED_OUT):
+            attempts.failures[task] = attempts.failures.get(task, 0) + 1
+            again = attempts.failures[task] <= retries
+        else:
+            attempts.crashes[task] = attempts.crashes.get(task, 0) + 1
+            g.flags[task] |= ALONE
+            again = attempts.crashes[task] < max(MAX_STRIKES, retries + 1)
+        if report.failure == Failure.TIMED_OUT:  # or hanging would be a way to get slots for free
+            finishing.bill(g, int(1e6 * g.timeout(task)))
+        if again and task not in attempts.granted:
+            s.counters[f"retries after {report.failure.name.lower()}"] += 1
+        else:
+            s.fail(g, Ending[report.failure.name], task, assignment, report.amount)
+        repair.unassign(s, g, task)
+
+
+def on_may_start(s: Cluster, w: Worker, g: Graph, report: MayStart) -> None:
+    for task, assignment in zip(report.tasks, report.assignments, strict=True):
+        if g.flags[task] & AT_MOST_ONCE:
+            g.attempts.granted.add(task)
+            s.must_sync = True
+            s.outbox(w.id).append(Grant(assignment))
+
+
+def on_copied(s: Cluster, w: Worker, g: Graph, report: Copied) -> None:
+    (first, second), caches = g.copies.backups, g.copies.caches
+    state, holder, leaving = g.state, g.holder, s.leaving
+    me, heirs = w.id, []
+    for task in report.tasks:
+        if state[task] == RESTORING:
+            storage.on_restored(s, w, g, task)
+        elif first[task] == -me:
+            first[task] = me
+        elif second[task] == -me:
+            second[task] = me
+        elif me in caches.get(task, ()):
+            caches[task][me] = True
+            s.unblocked[g.id] = g
+        if leaving[holder[task]]:
+            heirs.append(task)
+    if heirs:  # not at once, since this step may yet bring news of this worker's death
+        g.repairs.copied_out += heirs
+        s.repairing[g.id] = g
+    s.reachability_changed |= bool(s.silent)
+    s.stirred[g.id] = g
+
+
+def on_dropped(s: Cluster, w: Worker, g: Graph, report: Dropped) -> None:
+    s.counters["copies dropped"] += 0 if report.passed_on else len(report.tasks)
+    for task in report.tasks:
+        if g.state[task] == RESTORING:
+            storage.on_not_restored(s, w, g, task)
+        elif report.passed_on and g.holder[task] == w.id:
+            repair.do_without(s, g, task)
+        else:
+            remove_copy(s, g, task, w.id)
+
+
+def remove_copy(s: Cluster, g: Graph, task: int, worker: int) -> None:
+    """If the value must have another, policy sees to that at the next tick, and not in a loop."""
+    if g.holder[task] != worker:
+        copies.strike_off(s, g, task, worker)
+    elif copies.promote(s, g, task, even_to_a_leaver=True):
+        s.schedule_review(g, task)
+    else:
+        repair.lose(s, g, task)
+    if g.copies.spreading:
+        s.unblocked[g.id] = g

@@ -1,0 +1,177 @@
+"""Carrying on in a new process, from a state that the workers may have run ahead of.
+
+A driver rebuilds the core from its log. A power loss may have cut off the last steps, although they
+were acted on. What those steps decided is simply undone: a run or a value that this state does not
+list is cancelled or released. That is sound because whatever cannot be undone, such as a grant or
+an announcement, waits for a ``Sync``.
+
+What the workers have *said* is not lost, since each says its recent reports again in its
+``Inventory``. So a run that this state lists goes on, and counts if it has finished meanwhile.
+
+Nothing is assigned or announced until every worker has returned or been dismissed. Before that, one
+of them could be running a write that this state knows nothing of.
+"""
+
+from array import array
+from typing import Final
+
+import msgspec
+import numpy as np
+
+from tidegraph.core.scheduler.model import columns
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.columns import view
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import NEVER, Client, Worker
+from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
+from tidegraph.core.scheduler.safety import membership, repair, reports, rollback
+from tidegraph.protocol.control import (
+    Cancel,
+    Copied,
+    Drain,
+    DropGraph,
+    Dropped,
+    Holdings,
+    Inventory,
+    PeersGone,
+    Ping,
+    Status,
+    StatusChanged,
+)
+from tidegraph.protocol.jobs import Admitted, Ending, GraphFailed
+from tidegraph.protocol.scheduler_io import ClientRejoined, LinkChanged, Restarted
+
+# Far more than the lost steps can have used, so that no number is used twice.
+_SKIPPED_ASSIGNMENTS: Final = 1 << 28
+_SKIPPED_TICKETS: Final = 1 << 16
+
+
+def on_restarted(s: Cluster, restarted: Restarted) -> None:
+    s.counters["restarts"] += 1
+    s.settings = msgspec.structs.replace(restarted.settings, lease=s.settings.lease)
+    s.last_assignment += _SKIPPED_ASSIGNMENTS
+    s.last_ticket += _SKIPPED_TICKETS
+    s.must_sync = True
+    s.tick_at, s.wake_at = s.now + s.tick_seconds, NEVER
+    s.returning = {worker: {} for worker in s.workers}
+    for w in s.workers.values():
+        w.silent_ticks, w.running, w.retraction = 0, [], 0
+        membership.on_link_changed(s, w, LinkChanged(w.id, up=False))
+    for g in s.graphs.values():
+        g.unattended = not g.submit.keep_seconds and bool(g.client)
+        g.copies.saving = {}
+        for barrier in g.barriers.values():
+            barrier.briefed = set()
+        _list_by_worker(s, g)
+
+
+def _list_by_worker(s: Cluster, g: Graph) -> None:
+    """Note what each worker should have, so that no inventory costs a look at every task."""
+
+    def note(worker: int, tasks: list[int]) -> None:
+        if worker in s.returning:
+            s.returning[worker].setdefault(g.id, array("i")).fromlist(tasks)
+
+    for column in map(view, (g.holder, *g.copies.backups)):
+        if len(tasks := np.flatnonzero(column)):
+            for worker, own in columns.grouped(abs(column.take(tasks)), tasks):
+                note(worker, own)
+    for task, caches in g.copies.caches.items():
+        for worker in caches:
+            note(worker, [task])
+
+
+def misses_reports(w: Worker, inventory: Inventory) -> bool:
+    """Whether it made reports that this state has not had, and that it cannot say again.
+
+    Then none of its runs counts, or we might accept a result without that of its input.
+    """
+    return inventory.since > w.heard
+
+
+def on_inventory(s: Cluster, w: Worker, inventory: Inventory) -> None:
+    """Bring a worker and this state into line. Its reports have been heard again."""
+    s.counters["workers returned"] += 1
+    trusted = not misses_reports(w, inventory)
+    s.counters["workers that returned with reports missing"] += not trusted
+    expected = s.returning.pop(w.id)
+    w.heard, w.silent_ticks = max(w.heard, inventory.sent), 0
+    w.peers_known = max(inventory.peers, default=0)
+    outbox = s.outbox(w.id)
+    outbox.append(Ping(s.now, w.heard))
+    if gone := [peer for peer in inventory.peers if peer not in s.workers]:
+        outbox.append(PeersGone(gone))
+
+    found = {holdings.graph: holdings for holdings in inventory.holdings}
+    for g in s.graphs.values():
+        if g.failure is None and g.running:
+            holdings = found.pop(g.id, None)
+            _reconcile(s, w, g, expected.get(g.id, array("i")), holdings, trusted)
+    outbox += map(DropGraph, found)
+
+    if w.status == Status.DRAINING and inventory.status != Status.DRAINING:
+        outbox.append(Drain(w.grace))
+    membership.on_status_changed(s, w, StatusChanged(inventory.status))
+    membership.on_link_changed(s, w, LinkChanged(w.id, up=True))
+
+
+def _reconcile(
+    s: Cluster, w: Worker, g: Graph, tasks: "array[int]", found: Holdings | None, trusted: bool
+) -> None:
+    has = found or Holdings(g.id, [], [], [], False)
+    runs, here, coming = (dict.fromkeys(names) for names in (has.runs, has.here, has.coming))
+    copied, dropped = Copied(g.id, [], []), Dropped(g.id, [], [])
+    for task in dict.fromkeys(tasks):
+        name = g.assignment[task]
+        if not g.is_at(task, w.id):
+            continue  # released or handed back since the restart
+        if AHEAD <= g.state[task] <= ASSIGNED:
+            if trusted and name in runs:
+                s.counters["runs that outlived a restart"] += 1
+                del runs[name]
+            else:
+                repair.unassign(s, g, task)
+            continue
+        confirmed = g.is_confirmed_at(task, w.id)
+        if name not in here and (confirmed or name not in coming):
+            dropped.tasks.append(task)
+            dropped.assignments.append(name)
+        elif name in here and not confirmed:
+            copied.tasks.append(task)
+            copied.assignments.append(name)
+        here.pop(name, None)
+        coming.pop(name, None)
+    reports.on_copied(s, w, g, copied)
+    reports.on_dropped(s, w, g, dropped)
+    if here or coming:
+        s.counters["stray values released"] += len(here) + len(coming)
+        s.release(w.id, g, [*here, *coming])
+
+    stopping = g.repairs.stopping
+    for ticket in [ticket for ticket, worker in stopping.items() if worker == w.id]:
+        del stopping[ticket]
+    if runs or has.stopping:
+        s.counters["stray runs cancelled"] += len(runs)
+        stopping[ticket := s.next_ticket()] = w.id
+        s.outbox(w.id).append(Cancel(g.id, ticket, list(runs)))
+    if found:
+        g.load_on(w.id)  # so that it hears of the graph's end, and its death lifts the fence
+    rollback.reconsider_fence(s, g)
+
+
+def on_client_rejoined(s: Cluster, client: Client, rejoined: ClientRejoined) -> None:
+    """Let its graphs go on, and say again whatever it may be waiting for in vain."""
+    for g in s.graphs.values():
+        if g.client == client.id:
+            g.unattended = False
+            s.unblocked[g.id] = g
+            if g.admitted and not g.flags:
+                s.tell_client(client.id, Admitted(g.id))
+    for graph in rejoined.graphs:
+        record = s.detached.get(graph)
+        if graph in client.failures:
+            s.tell_client(client.id, client.failures[graph])
+        elif record is not None and record.failure is not None and record.user is client.user:
+            s.tell_client(client.id, record.failure)
+        elif graph not in s.graphs or s.graphs[graph].client != client.id:
+            s.tell_client(client.id, GraphFailed(graph, Ending.UNKNOWN))

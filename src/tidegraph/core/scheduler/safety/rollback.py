@@ -1,0 +1,76 @@
+"""Undoing what was made from a value that came out differently when it was recomputed.
+
+The graph is fenced in constant time, so that nothing wrong can be assigned or announced. Then the
+walk goes on in slices, and the fence stays until every cancelled run is known to have stopped.
+"""
+
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE
+from tidegraph.core.scheduler.safety import copies, imports, repair
+from tidegraph.core.scheduler.tuning import MAX_MISMATCHES
+from tidegraph.protocol.control import Cancel
+from tidegraph.protocol.jobs import Ending
+
+
+def on_changed_value(s: Cluster, g: Graph, task: int) -> None:
+    s.must_sync = True  # or writes made from the new value could be taken for those of the old
+    if task in g.lending.sealed:
+        s.fail(g, Ending.UNSTABLE, task)
+    elif g.is_shared(task):
+        s.counters["fingerprint mismatches"] += 1
+        count = g.attempts.mismatches[task] = g.attempts.mismatches.get(task, 0) + 1
+        if count > MAX_MISMATCHES:
+            s.fail(g, Ending.UNSTABLE, task)
+        # Undoing its readers may call for other released values, which may differ in turn. That
+        # ends because each is pinned the first time, and so is never recomputed without a fault.
+        copies.pin(g, task)
+        g.repairs.rollback += g.readers_of(task)
+        s.repairing[g.id] = g
+
+
+def walk(s: Cluster, g: Graph, budget: int) -> int:
+    """Undo some tasks, and go on to their readers. Returns the budget spent.
+
+    A task that has neither run nor been assigned ends the walk: nothing can have come of it.
+    Clearing the fingerprint marks a task as visited.
+    """
+    pending, lending = g.repairs.rollback, g.lending
+    cancelled: dict[int, list[int]] = {}
+    spent = 0
+    while pending and spent < budget and g.failure is None:
+        task = pending.pop()
+        state = g.state[task]
+        spent += 1
+        assigned = state in (ASSIGNED, AHEAD)
+        if not (assigned or g.fingerprint[task]):
+            continue
+        repair.unsave(s, g, task)
+        if assigned:
+            cancelled.setdefault(g.holder[task], []).append(g.assignment[task])
+            repair.unassign(s, g, task)
+        elif state >= DONE:
+            if state == DONE:
+                repair.forget(s, g, task)
+            repair.activate(s, g, task)
+        repair.reclaim_output(s, g, task)  # as an output it gets compared, and then released
+        if task in lending.sealed and g.fingerprint[task]:
+            # It must come out as before, or this graph must fail.
+            lending.doubted[task] = lending.doubted.get(task, g.fingerprint[task])
+        g.fingerprint[task] = 0
+        pending += g.readers_of(task)
+        s.counters["tasks rolled back"] += 1
+    for worker, assignments in cancelled.items():
+        if worker in s.workers:
+            ticket = s.next_ticket()
+            g.repairs.stopping[ticket] = worker
+            s.outbox(worker).append(Cancel(g.id, ticket, assignments))
+    reconsider_fence(s, g)
+    return spent
+
+
+def reconsider_fence(s: Cluster, g: Graph) -> None:
+    """If a rollback has just ended, resume everything that it held up."""
+    if not g.repairs.fenced:
+        s.changed[g.id] = s.unblocked[g.id] = g
+        imports.wake_watchers(s, g, list(g.lending.watchers))

@@ -1,0 +1,82 @@
+"""Values on shared storage.
+
+A worker writes some of its values into one file, a *pack*. A value that is saved and then lost is
+restored under its old assignment, so nothing that was made from it is in doubt. If the pack cannot
+be read, that is one more loss, and the task runs again.
+"""
+
+from array import array
+
+import numpy as np
+
+from tidegraph.core.scheduler.model import columns
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.columns import view
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
+from tidegraph.core.scheduler.safety import copies, finishing, imports, repair
+from tidegraph.core.scheduler.safety.moves import TO_DONE
+from tidegraph.core.scheduler.tuning import HOT_READERS, MAX_STRIKES
+from tidegraph.protocol.control import Save, Saved, Status
+from tidegraph.protocol.names import NO_WORKER, OUTPUT
+from tidegraph.protocol.scheduler_io import DeletePacks
+
+
+def save(s: Cluster, g: Graph, holder: Worker, tasks: list[int]) -> None:
+    if not g.copies.saved:
+        g.copies.saved = array("i", [0]) * len(g.state)
+    pack, names = s.next_ticket(), [g.assignment[task] for task in tasks]
+    g.copies.packs.add(pack)
+    g.copies.saving[pack] = holder.id, tasks, names
+    s.outbox(holder.id).append(Save(g.id, pack, names))
+
+
+def on_saved(s: Cluster, _: Worker, report: Saved) -> None:
+    g = s.graphs[report.graph]
+    tasks, names = g.copies.saving.pop(report.pack)[1:]
+    s.counters["packs saved" if report.ok else "packs not saved"] += 1
+    if report.ok:
+        index = columns.ints(tasks)
+        same = view(g.assignment).take(index) == columns.ints(names)
+        view(g.copies.saved)[index[same & (view(g.state).take(index) >= DONE)]] = report.pack
+
+
+def delete_packs(s: Cluster, g: Graph, wanted: set[int]) -> None:
+    """Delete all but these, and any that are being written or read."""
+    saved = view(g.copies.saved)
+    busy = {*g.copies.saving, *saved[view(g.state) == RESTORING].tolist()}
+    if doomed := sorted(g.copies.packs - wanted - busy):
+        g.copies.packs.difference_update(doomed)
+        tasks = saved.nonzero()[0]
+        saved[tasks[np.isin(saved.take(tasks), doomed)]] = 0
+        s.afterwards.append(DeletePacks(g.id, doomed))
+
+
+def on_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
+    s.counters["values restored"] += 1
+    g.state[task] = TO_DONE[g.state[task]]
+    g.holder[task], g.copies.backups[0][task] = w.id, NO_WORKER
+    g.tally.held_bytes += g.size[task]
+    if g.reader_count(task) >= HOT_READERS:
+        copies.mark_hot(s, g, task)
+    finishing.wake_readers(s, g, task)
+    if g.flags[task] & OUTPUT:
+        finishing.on_output(s, g, task)
+        imports.release_unclaimed(s, g, [task])
+    s.schedule_review(g, task)  # it may be pinned, or on a worker that has begun to drain
+    g.repairs.unneeded.append(task)  # or its readers may have done without it
+
+
+def on_not_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
+    """A busy store can time out, so a pack is given up only after several tries."""
+    tries = task, -g.copies.saved[task]
+    g.attempts.bounces[tries] = g.attempts.bounces.get(tries, 0) + (w.status == Status.ACTIVE)
+    if g.attempts.bounces[tries] < MAX_STRIKES:
+        copies.release_backups(s, g, task)
+        copies.expose(s, g, [task])
+        return
+    s.counters["values not restored"] += 1
+    repair.unsave(s, g, task)
+    if g.needed[task] > g.copies.kept[task]:
+        repair.activate(s, g, task)

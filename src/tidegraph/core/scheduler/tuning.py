@@ -1,0 +1,156 @@
+"""Every number that steers the scheduler, with its reason. Times are microseconds unless named.
+
+None of them can make an answer wrong. Those that the simulator varies are ``SchedulerSettings``.
+"""
+
+from typing import Final
+
+# Failure.
+
+TICKS_PER_LEASE: Final = 15
+SILENT_TICKS: Final = 3
+"""Unanswered pings before a worker's data is no longer relied on. Fewer happen on a busy host."""
+PATIENT_TICKS: Final = 10
+"""How long a graph may have no room, or no worker that can run it, before it is failed."""
+MAX_STRIKES: Final = 3
+"""Crashes before a task is blamed, and failed fetches before a living holder's copy is."""
+MAX_MISMATCHES: Final = 8
+"""A value is pinned and copied at its first mismatch, so each further one needs a double loss."""
+
+# What things cost.
+
+TASK_MICROS: Final = 20
+"""What a task costs its worker besides the user's function."""
+MESSAGE_MICROS: Final = 1000
+"""What a message is billed at. No block is made smaller than this just to share work out."""
+NETWORK_RATE: Final = 200
+"""Bytes a microsecond between machines, with encryption, taken on the low side."""
+ASSUMED_BYTES: Final = 64 << 20
+"""In pricing a move, that rate weighs as much as this many bytes of measured fetches."""
+SLOWEST_RATE: Final = 10
+"""A fetch that is slower than this met a fault, and says no more than that about the network."""
+LOCAL_RATE: Final = 2000
+"""The rate within a machine."""
+MOVE_COST: Final = 2
+"""Moving a task costs its inputs' transfer twice: the holder spends its link on it as well."""
+VALUE_BYTES: Final = 512
+"""What it costs to hold or move any value, besides its size."""
+BULKY_BYTES: Final = 32 << 10
+"""From this size, moving a value costs more than asking for it does."""
+QUICK_MICROS: Final = 500
+"""Choosing a worker for a task as quick as this costs more than it could save."""
+
+# Blocks.
+
+WINDOW_MICROS: Final = 40_000
+"""Work assigned ahead to each slot: enough to hide a round trip to a busy scheduler."""
+WINDOW_MICROS_PER_SLOT: Final = 1000
+"""In a large cluster the window grows, so that refills come no faster than 2,000 a second."""
+CLUSTER_RUNS: Final = 20_000
+"""Unfinished assignments in all. They bound how many reports can queue at the scheduler."""
+PROMPT_CLUSTER_RUNS: Final = 3000
+"""The same while small graphs come among large ones, since their reports wait in that queue."""
+RUNS_PER_SLOT: Final = range(32, 1025)
+"""A slot's part of those. Below this, messages dominate; above it, nothing more is gained."""
+BLOCK_MEMORY_SHARE: Final = 1 / 16
+"""Of a worker's memory, for one block's roots. Their readers may be unable to follow them."""
+UNMEASURED_ROOTS: Final = 4
+"""For each slot: tasks of kinds that have not been timed, in a block that starts from roots."""
+CHAIN_OVERRUN: Final = 12
+"""Tasks by which a block may pass its window, so that a large value is read where it is made."""
+CHAIN_MICROS: Final = 1_000_000
+"""Not in a block longer than this, beside which storing a value costs little."""
+MERGE_MICROS_PER_SPLIT: Final = 200
+"""The window for merges. Each group of them reads every split once, in a tenth of this time."""
+MERGE_MEMORY_SHARE: Final = 1 / 8
+"""Of a worker's memory, for the inputs of merges that are assigned past its usual window."""
+MEMORY_SECONDS: Final = 120.0
+"""How long a small graph, a death or a slow fetch is taken as a sign that more will come."""
+
+# Affinity and balance.
+
+HOT_READERS: Final = 8
+"""A value with this many readers will be wanted in many places, so it draws no task to itself."""
+SPREAD_BYTES: Final = 1 << 20
+"""A hot value this large is passed from copy to copy, or its holder's link would be the limit."""
+PLAN_BONUS: Final = 0.1
+"""The share of a task's time that may go on moving its inputs to where the plan wants it."""
+STREAMING_PEAK: Final = 64
+"""If a serial run holds no more values than this, each worker can afford to hold as many."""
+ROOT_BYTES_PER_SLOT: Final = 128 << 20
+"""Past this much held data, or a dozen roots' worth, roots may not run far ahead."""
+FAMILY: Final = 8
+"""The most roots that usually share a reader. It is the shortest stretch, and each slot's lead."""
+BALANCE_SECONDS: Final = 0.01
+"""Between looks for queues to even out. A task that will start within two is left alone."""
+STAND_ASIDE_SECONDS: Final = 2.0
+"""For so long, a worker that has handed tasks back is served after the others."""
+VICTIMS_TRIED: Final = 4
+"""Queues that a thief looks at. More would make each idle worker cost as much as the cluster."""
+
+# Links between workers.
+
+LINKS_PER_ROUND: Final = 3
+"""Peers that a worker tries, and is tried by. With no more machines than this, none is tried."""
+LINK_WEIGHT: Final = 0.25
+"""Of the latest try, in the share that fail. So one round can condemn a worker."""
+BAD_LINKS: Final = 0.5
+"""A worker is isolated once this share of the tries fail, to it or from it."""
+HOPELESS_LINKS: Final = 0.8
+"""At this share, which takes a second round, its large values may be made again elsewhere."""
+SOUND_LINKS: Final = 0.25
+"""It is used again below this share. Above it, any worker is tried again soon."""
+DOUBTED_LINK_TICKS: Final = 5
+"""Between such rounds: long enough for a try to time out, and be reported."""
+TRUSTED_LINK_TICKS: Final = 120
+"""Between other rounds. They find the faults that fetches of small values hide, by hedging."""
+ROUNDS_PER_TICK: Final = 256
+"""More would stall the scheduler when a whole cluster joins."""
+ISOLATED_SHARE: Final = 1 / 3
+"""The most workers to do without."""
+
+# Cuts.
+
+LOSS_INTERVAL: Final = 200
+"""Until deaths show otherwise, one is expected every so many ``checkpoint_seconds``."""
+WORKERS_PER_LOSS: Final = 100
+"""And it is expected to take one worker in this many."""
+CUT_SHARE: Final = 0.1
+"""The most of a graph's time that cuts may cost while nobody dies."""
+STORMY_CUT_SHARE: Final = 0.6
+"""The same when a worker dies every few seconds."""
+CUT_MEMORY_SHARE: Final = 0.25
+"""The most of the workers' memory for the newest cuts. Spilling starts at 0.6."""
+REPAIR_SHARE: Final = 0.15
+"""Splits are backed up once making good its deaths takes this much of a graph's time."""
+BACKUP_MEMORY_SHARE: Final = 1 / 32
+"""Of a worker's memory, for backups of its splits that are on their way. More holds up merges."""
+OLD_CUT_BYTES_PER_SLOT: Final = 32 << 20
+"""For older cuts, which matter only when a wave takes a value and all its backups."""
+WAVE_WORKERS: Final = 32
+"""With this many workers, a wave is sure to take some worker and its buddy: use two buddies."""
+BUDDIES: Final = 6
+"""Cuts go round this many buddies, so that no three deaths cost a worker its whole history."""
+LINEAGE_DEPTH: Final = 16
+"""A value that lies further than this from any that is safe is not cheap to remake."""
+
+# Sharing.
+
+HEAD_START_MICROS: Final = 200_000
+"""For each slot: what a newcomer may use before it takes turns. A small graph needs less."""
+COLD_START_MICROS: Final = 20_000_000
+"""How far a user may fall behind before being given more workers than their share calls for."""
+STARVED_SECONDS: Final = 10.0
+"""After so long without a slot, a user is given one. The promise is 30 s."""
+LOAN_SECONDS: Final = 30.0
+"""For so long, a slot that was freed for a user is kept for them, if they have work for it."""
+RESERVED_SHARE: Final = 0.1
+"""Of the slots: the most given out of turn, and the least kept from unstoppable tasks."""
+THRASHING_SECONDS: Final = 10
+"""Large graphs queue once deaths take a ``large_frontier`` of values as often as this."""
+STRAGGLER_SECONDS: Final = 4.0
+"""A run is no straggler before this, nor before four times the longest of its kind."""
+NEWCOMER_SECONDS: Final = 30.0
+"""For so long after it joins, a worker may be importing libraries and compiling kernels."""
+NEWCOMER_RUN_SECONDS: Final = 1.0
+"""A newcomer's run is a straggler after this, if it has also passed the longest of its kind."""

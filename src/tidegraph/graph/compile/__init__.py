@@ -1,0 +1,1 @@
+"""Turn a graph into the columns and recipes that a scheduler is sent."""

@@ -1,0 +1,93 @@
+"""Read a large array graph a layer at a time, unless one of its tasks must be rewritten."""
+
+import itertools
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from tidegraph.errors import GraphError
+from tidegraph.graph import writes
+from tidegraph.graph.answer import Answer, plan_answer
+from tidegraph.graph.compile.exchanges import BARRIER, is_exchange
+from tidegraph.graph.compile.grid_stores import as_one_store, calls_of, is_constant
+from tidegraph.graph.dask import adapter
+from tidegraph.graph.dask.calls import Call, Name, Wanted, find_calls
+from tidegraph.graph.dask.layers.chains import Chains, reachable
+from tidegraph.graph.dask.layers.layered_scan import Irregular, LayeredScan
+from tidegraph.graph.dask.layers.nodes import LayeredGraph
+from tidegraph.graph.dask.layers.selection import layered_source
+from tidegraph.graph.dask.scan import Scan
+from tidegraph.graph.dask.transposes import inline_transposes
+from tidegraph.graph.edges import Indexes
+from tidegraph.graph.writes.file_writes import FileWrites
+from tidegraph.graph.writes.zarr_arrays import GETTERS
+
+
+class Layered(NamedTuple):
+    source: adapter.Source
+    answer: Answer
+    chains: Chains
+    roots: list[int]
+    files: FileWrites | None
+    stores: Indexes
+    exchanges: list[Call]
+
+
+def read_layers(dsk: Any, keys: Any, finalize_locally: bool, is_special: Wanted) -> Layered | None:
+    """Of the calls that are special, only stores that are safe as they stand are accepted."""
+    if (source := layered_source(dsk)) is None:
+        return None
+    graph = source.graph
+    assert isinstance(graph, LayeredGraph)
+
+    def is_wanted(name: Name) -> bool:
+        return is_special(name) or is_exchange(name)
+
+    # A grid's tasks all make the same calls, so most refusals can come before the costly part.
+    samples = Scan({grid.cells[0]: grid[0] for grid in graph.grids if len(grid)})
+    sampled = np.arange(len(samples.keys))
+    if not writes.may_be_safe(find_calls(samples, sampled, is_wanted)):
+        return None
+    try:
+        scan = LayeredScan(graph)
+    except Irregular:
+        return None
+    finalizers = adapter.finalizers(source, keys) if finalize_locally else {}
+    wanted, answer = plan_answer(keys, finalizers)
+    try:
+        roots = scan.find(wanted)
+    except GraphError:  # Dask leaves some chunks of an empty array out, and then manages without
+        return None
+    needed = reachable(scan.edges, roots)
+
+    if inline_transposes(graph, scan):
+        return None
+
+    listed = needed[: graph.firsts[0]].nonzero()[0]
+    calls = find_calls(scan, listed, is_wanted)
+    exchanges = [call for call in calls if is_exchange(call.name)]
+    calls = [call for call in calls if not is_exchange(call.name)]
+    stores, loads = [np.array(scan.find([call.key for call in calls]), np.int64)], [listed]
+    for grid, (start, end) in zip(graph.grids, itertools.pairwise(graph.firsts), strict=True):
+        if not len(nodes := start + needed[start:end].nonzero()[0]):
+            continue
+        if getters := calls_of(grid, scan, GETTERS.__contains__):
+            alike = all(is_constant(getter.arguments.get("a")) for getter in getters)
+            loads.append(nodes[:1] if alike else nodes)
+        if own := calls_of(grid, scan, is_special):
+            whole = as_one_store(grid, own)
+            calls += [whole] if whole else find_calls(scan, nodes, is_special)
+            stores.append(nodes)
+    written = np.concatenate(stores)
+    files = None
+    if calls:
+        planned = np.union1d(np.concatenate(loads), scan.find([call.key for call in calls]))
+        if (files := writes.duties_if_safe(calls, scan, planned)) is None:
+            return None
+
+    # A barrier must be found as a task, and an annotation speaks of one step.
+    alone = [call.key for call in exchanges if call.name == BARRIER]
+    alone += [key for values in source.annotations.values() for key in values]
+    apart = [node for node in map(scan.position, alone) if node is not None]
+    chains = Chains(scan, needed, [*roots, *written.tolist()], apart)
+    return Layered(source, answer, chains, roots, files, written, exchanges)

@@ -1,0 +1,155 @@
+"""Write a graph's recipes, a chunk at a time, in task order."""
+
+import marshal
+from array import array
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any, Final, NamedTuple
+
+from tidegraph.errors import GraphError
+from tidegraph.graph.dask.scan import Scan
+from tidegraph.graph.edges import Indexes
+from tidegraph.graph.order.streaming import Mask
+from tidegraph.graph.recipes import blobs
+from tidegraph.graph.recipes import instructions as op
+from tidegraph.graph.recipes.literals import LiteralPool
+
+if TYPE_CHECKING:
+    from tidegraph.graph.dask.translate import Translator
+
+_MAX_RECIPE: Final = 2048
+_FIRST_CHUNK: Final = 512  # small, so that workers start soon
+_MAX_CHUNK: Final = 4096
+MAX_BLOB_BYTES: Final = 16 << 20  # a chunk ends early rather than gather more than this
+MARSHAL: Final = 2  # later formats spend time looking for repeated objects
+
+_STRINGS: Final = (str, bytes)
+_IDENTITY: Final = marshal.dumps((op.EXPRESSION, [op.VARIABLE, 0]), MARSHAL)
+
+
+class RecipeChunk(NamedTuple):
+    """Send the preamble if there is one, then the blobs, then the recipes."""
+
+    first: int  # the task of the first recipe
+    tasks: int
+    data: bytes  # the recipes, end to end; none is empty or longer than 2 kB
+    lengths: bytes  # int32 a recipe
+    blobs: list[tuple[int, bytes]]  # by id; a blob can be of any size
+    preamble: bytes | None  # in the first chunk only; at most about 64 kB
+
+
+def write_recipes(
+    writer: "RecipeWriter", scan: Scan, nodes: Indexes, private: Mask
+) -> Iterator[RecipeChunk]:
+    first, named, size = 0, 0, _FIRST_CHUNK
+    while first < len(nodes):
+        recipes = writer.write(nodes[first : first + size])
+        for at in private[nodes[first : first + len(recipes)]].nonzero()[0].tolist():
+            recipes[at] = bytes([recipes[at][0] | op.PRIVATE]) + recipes[at][1:]
+        preamble, new_blobs = writer.pool.flush()
+        while named < first + len(recipes):
+            block = nodes[named : named + blobs.NAMES_PER_BLOCK].tolist()
+            names = blobs.encode_names(list(map(scan.keys.__getitem__, block)))
+            new_blobs.append((blobs.names_blob_id(named), names))
+            named += len(block)
+        lengths = array("i", map(len, recipes)).tobytes()
+        yield RecipeChunk(first, len(recipes), b"".join(recipes), lengths, new_blobs, preamble)
+        first += len(recipes)
+        size = min(2 * size, _MAX_CHUNK)
+
+
+class RecipeWriter:
+    """``protected`` nodes run at most once. The value of a ``private`` one has a single reader."""
+
+    def __init__(self, scan: Scan, protected: set[int], private: Mask) -> None:
+        self.pool = LiteralPool()
+        self._scan = scan
+        self._protected = protected
+        self._private = private
+        self._wrapped = protected.union(scan.repeats)
+        self._references: dict[int, int] = {}  # of flat calls' functions, by their ids
+        self._translator: Translator | None = None
+
+    def write(self, nodes: Indexes) -> list[bytes]:
+        """Recipes for these nodes, or for the first few if they hold a lot of data."""
+        scan, references, dumps = self._scan, self._references, marshal.dumps
+        slots, wrapped = scan.slots, self._wrapped
+        starts, ends = scan.slot_bounds[nodes].tolist(), scan.slot_bounds[nodes + 1].tolist()
+        recipes: list[bytes] = []
+        node = -1
+        try:
+            for node, start, end in zip(nodes.tolist(), starts, ends, strict=True):
+                if start < end and node not in wrapped:
+                    call = slots[start:end]
+                    reference = references.get(id(call[0]))
+                    if reference is not None:
+                        call[0] = reference
+                        try:
+                            recipe = dumps(call, MARSHAL)
+                            if len(recipe) <= _MAX_RECIPE:
+                                recipes.append(recipe)
+                                continue
+                        except ValueError:  # a string of over 2 GB
+                            pass
+                recipes.append(self._write_slowly(node, slots[start:end]))
+                if self.pool.pending_bytes > MAX_BLOB_BYTES:
+                    break
+        except Exception as error:
+            raise self.unpicklable(node, error) from error
+        return recipes
+
+    def unpicklable(self, node: int, error: Exception) -> GraphError:
+        key = self._scan.keys[node]
+        return GraphError(f"task {key!r} cannot be pickled: {type(error).__name__}: {error}", key)
+
+    def _write_slowly(self, node: int, call: list[Any]) -> bytes:
+        scan = self._scan
+        if call:
+            function = call[0]
+            call[0] = self._references[id(function)] = self.pool.share(function)
+            recipe = b""
+            if any(type(part) in _STRINGS and len(part) > _MAX_RECIPE for part in call):
+                # The fast path would copy that string for each task, only to find it too long.
+                del self._references[id(function)]
+            else:
+                recipe = marshal.dumps(call, MARSHAL)
+            if not 0 < len(recipe) <= _MAX_RECIPE:  # its literals may be in many other tasks too
+                recipe = marshal.dumps((op.EXPRESSION, self._spell_out(node, call)), MARSHAL)
+        elif node in scan.imports:
+            return _IDENTITY
+        elif node in scan.literals:
+            recipe = marshal.dumps((op.EXPRESSION, self.pool.literal(scan.tasks[node])), MARSHAL)
+        else:
+            if self._translator is None:
+                from tidegraph.graph.dask.translate import Translator
+
+                self._translator = Translator(self.pool, scan.literal_objects())
+            expression = self._translator.translate(scan.tasks[node], scan.inlined)
+            # A Delayed may return a generator; a chunk, whose key is a tuple, never does.
+            # Its reader runs it, perhaps twice, so it must not come of a protected task.
+            if type(scan.keys[node]) is str and self._private[node] and node not in self._protected:
+                expression = [op.PASS_ON, expression]
+            recipe = marshal.dumps((op.EXPRESSION, expression), MARSHAL)
+        if node in scan.repeats:
+            recipe = marshal.dumps((op.REPEATING, (scan.repeats[node], recipe)), MARSHAL)
+        if node in self._protected:
+            recipe = marshal.dumps((op.PROTECTED, recipe), MARSHAL)
+        return self.fitted(recipe)
+
+    def fitted(self, recipe: bytes) -> bytes:
+        """The recipe, or a reference to it if it is too long to travel with its task."""
+        if len(recipe) > _MAX_RECIPE:
+            recipe = marshal.dumps((op.STORED, self.pool.store(recipe)), MARSHAL)
+        return recipe
+
+    def _spell_out(self, node: int, call: list[Any]) -> list[Any]:
+        """A flat call as an expression, in which literals can be shared."""
+        count = len(self._scan.repeats.get(node) or self._scan.edges.of(node))
+        arguments: list[Any] = [[op.VARIABLE, index] for index in range(count)]
+        for at in range(len(call) - 2, 0, -2):
+            place, literal = call[at : at + 2]
+            if place >= 0:
+                arguments.insert(place, self.pool.literal(literal))
+            else:
+                gathered = slice(~place, ~place + literal)
+                arguments[gathered] = [[op.LIST, *arguments[gathered]]]
+        return [op.CALL, [op.SHARED, call[0]], *arguments]

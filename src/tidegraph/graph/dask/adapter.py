@@ -1,0 +1,174 @@
+"""What Dask hands a scheduler, as a mapping with its annotations. Plain dicts need no Dask."""
+
+import sys
+from collections.abc import Hashable, Iterable, Mapping
+from typing import Any, Final, NamedTuple
+
+from tidegraph.errors import GraphError
+from tidegraph.graph.answer import flatten_keys
+from tidegraph.graph.dask.fusion import Fusion
+from tidegraph.graph.dask.scan import reads
+
+Annotations = Mapping[str, Mapping[Hashable, Any]]
+
+HONOURED: Final = frozenset({"retries", "at_most_once", "timeout", "resources", "priority"})
+
+
+class Source(NamedTuple):
+    graph: Mapping[Any, Any]
+    annotations: Annotations
+    is_expression: bool
+    fusion: Fusion = Fusion()
+    is_dataframe: bool = False
+    ignored: frozenset[str] = frozenset()  # annotations that were given, but have no effect
+
+    def replacing(self, replacements: Mapping[Hashable, Mapping[Hashable, Any]]) -> "Source":
+        """With some tasks each replaced by several, which inherit its annotations."""
+        graph = dict(self.graph)
+        annotations = {name: dict(values) for name, values in self.annotations.items()}
+        for key, tasks in replacements.items():
+            graph.update(tasks.items())
+            for values in annotations.values():
+                if key in values:
+                    values.update(dict.fromkeys(tasks, values[key]))
+        return self._replace(graph=graph, annotations=annotations)
+
+    def marking_once(self, keys: Iterable[Hashable]) -> "Source":
+        """With these tasks, too, to be run at most once."""
+        if not (added := dict.fromkeys(keys, True)):
+            return self
+        marks = {**self.annotations.get("at_most_once", {}), **added}
+        return self._replace(annotations={**self.annotations, "at_most_once": marks})
+
+
+def materialize(dsk: Any, keys: Any) -> Source:
+    """As in Dask distributed, annotations now in force apply to tasks without their own."""
+    source = _with_recorded_annotations(dsk, keys)
+    in_force = sys.modules["dask.base"].get_annotations() if "dask.base" in sys.modules else None
+    if not in_force:
+        return source
+    found: dict[str, dict[Hashable, Any]] = {}
+    annotate(found, in_force, source.graph)
+    for name, values in source.annotations.items():
+        found.setdefault(name, {}).update(values)
+    return source._replace(annotations=found, ignored=source.ignored | (set(in_force) - HONOURED))
+
+
+def _with_recorded_annotations(dsk: Any, keys: Any) -> Source:
+    if type(dsk) is dict:
+        return Source(dsk, {}, False)
+    is_expression = not isinstance(dsk, Mapping)
+    if is_expression and not hasattr(dsk, "__dask_graph__"):
+        raise GraphError(f"expected a mapping or a Dask expression, not {type(dsk).__name__}")
+
+    from dask.utils import ensure_dict
+
+    if not is_expression:
+        return Source(ensure_dict(dsk), _annotations([dsk]), False, ignored=_ignored([dsk]))
+    parts = layered_parts(dsk)
+    if parts is None:
+        graph, delayed = ensure_dict(dsk.__dask_graph__()), _delayed_within(dsk)
+        ignored = _ignored(item.dask for item in delayed)
+        return Source(graph, _delayed_annotations(delayed), True, Fusion(), True, ignored)
+    layered = list(map(layered_graph, parts))
+    if any(_honoured(layer.annotations) for part in layered for layer in part.layers.values()):
+        graph = _keeping_annotations(parts, keys)
+    else:
+        graph = dsk.__dask_graph__()
+    annotations, ignored = _annotations([graph]), _ignored(layered)
+    return Source(ensure_dict(graph), annotations, True, Fusion(layered), ignored=ignored)
+
+
+def _ignored(graphs: Iterable[Any]) -> frozenset[str]:
+    layers = (layer for graph in graphs for layer in getattr(graph, "layers", {}).values())
+    return frozenset(name for layer in layers for name in layer.annotations or ()) - HONOURED
+
+
+def _honoured(annotations: Mapping[str, Any] | None) -> frozenset[str]:
+    return HONOURED.intersection(annotations or ())
+
+
+def layered_parts(expression: Any) -> list[Any] | None:
+    """The collections in an expression, if all are made of layers, as dataframes are not."""
+    from dask._expr import HLGExpr, _ExprSequence, _HLGExprSequence
+
+    is_sequence = isinstance(expression, _HLGExprSequence | _ExprSequence)
+    parts = list(expression.operands) if is_sequence else [expression]
+    return parts if all(isinstance(part, HLGExpr) for part in parts) else None
+
+
+def layered_graph(part: Any) -> Any:
+    """Without building a finalizer's task, which costs time for every chunk."""
+    graph = part.operand("dsk")
+    return graph if hasattr(graph, "layers") else layered_graph(graph)
+
+
+def _keeping_annotations(parts: list[Any], keys: Any) -> Any:
+    """The parts' layers, fused only in the way that preserves annotations."""
+    from dask.blockwise import optimize_blockwise
+    from dask.highlevelgraph import HighLevelGraph
+
+    merged = HighLevelGraph.merge(*[part.hlg for part in parts])
+    # Dask would fuse layers with different needs, into tasks that need all of it at once.
+    needs = {name: (x.annotations or {}).get("resources") for name, x in merged.layers.items()}
+    apart = [
+        x for name, read in merged.dependencies.items() for x in read if needs.get(x) != needs[name]
+    ]
+    return optimize_blockwise(merged, keys=flatten_keys(keys) + apart)  # type: ignore[no-untyped-call]
+
+
+def _annotations(graphs: Iterable[Any]) -> dict[str, dict[Hashable, Any]]:
+    found: dict[str, dict[Hashable, Any]] = {}
+    for graph in graphs:
+        for layer in getattr(graph, "layers", {}).values():
+            annotate(found, layer.annotations, layer)
+    return found
+
+
+def annotate(found: dict[str, dict[Hashable, Any]], annotations: Any, keys: Iterable[Any]) -> None:
+    for name in _honoured(annotations):
+        value = annotations[name]
+        values = found.setdefault(name, {})
+        values.update({key: value(key) if callable(value) else value for key in keys})
+
+
+def _delayed_within(expression: Any) -> list[Any]:
+    """Dataframes record no annotations, but any ``Delayed`` that they are made from does."""
+    from dask.delayed import Delayed
+
+    parts = expression.walk() if hasattr(expression, "walk") else ()
+    return [item for part in parts for item in part.operands if isinstance(item, Delayed)]
+
+
+def _delayed_annotations(delayed: list[Any]) -> Annotations:
+    found = {}
+    for name, values in _annotations(item.dask for item in delayed).items():
+        renamed = {(item.key, 0): values[item.key] for item in delayed if item.key in values}
+        found[name] = values | renamed
+    return found
+
+
+def finalizers(source: Source, keys: Any) -> dict[Hashable, tuple[Any, list[Hashable]]]:
+    """The requested tasks that only join a collection's chunks, and the keys that they read.
+
+    On a worker, such a task would gather the whole result, copy it, and then send it again.
+    """
+    if not source.is_expression:
+        return {}
+    from dask._task_spec import Task, convert_legacy_task
+
+    found = {}
+    for key in flatten_keys(keys):
+        name = key[0] if type(key) is tuple and key else key
+        if isinstance(name, str) and name.startswith(("finalize-", "repartitiontofewer-")):
+            task = convert_legacy_task(key, source.graph.get(key), source.graph)
+            if type(task) is Task and _only_joins(name, task):
+                found[key] = task, reads(task)
+    return found
+
+
+def _only_joins(name: str, task: Any) -> bool:
+    if name.startswith(("finalize-hlgfinalizecompute-", "finalize-compositefinalizecompute-")):
+        return not task.has_subgraph()
+    function = task.func
+    return getattr(function, "__name__", "") == "_concat" and function.__module__.startswith("dask")

@@ -1,0 +1,117 @@
+"""Cull a scan and fuse its chains, as Dask's array optimiser does, but on the edges alone.
+
+A node that has one reader, and is all that this reader reads, becomes a *step* of its task. A task
+goes by the key of its last step.
+"""
+
+import copy
+from typing import Any
+
+import numpy as np
+from dask._task_spec import Task, convert_legacy_task
+from dask.array.optimization import GETTERS, _optimize_slices
+from numpy.typing import NDArray
+
+from tidegraph.graph.dask.layers.layered_scan import LayeredScan
+from tidegraph.graph.dask.scan import Scan
+from tidegraph.graph.edges import Edges, Indexes
+
+
+class Chains:
+    def __init__(
+        self, scan: LayeredScan, needed: NDArray[np.bool_], ends: list[int], apart: list[int]
+    ) -> None:
+        """The nodes in ``ends`` must each be a last step, and those in ``apart`` a whole task."""
+        self.scan = scan
+        edges = scan.edges
+        sole = np.bincount(edges.inputs[needed.repeat(edges.counts)], minlength=len(edges)) == 1
+        sole[ends] = False
+        sole[len(scan.graph) :] = False  # outside the graph
+        examples = _examples(scan)
+        free = np.array([not getattr(task, "block_fusion", False) for task in examples])[scan.kinds]
+        free[apart] = False
+        readers = (needed & free & (edges.counts == 1)).nonzero()[0]
+        sources = edges.inputs[edges.bounds[readers]]
+        linked = (sole & free)[sources]
+        readers, sources = readers[linked], sources[linked]
+
+        self._before = np.full(len(edges), -1, np.int32)  # the step before each, if it has one
+        self._before[readers] = sources
+        is_getter = np.array(list(map(_is_getter, examples)))[scan.kinds]
+        self.reslices = np.zeros(len(edges), bool)  # it slices the step before, itself a slice
+        self.reslices[readers] = is_getter[readers] & is_getter[sources]
+        self._is_task = needed.copy()
+        self._is_task[sources] = False
+        self.heads = _heads(self._before)  # each node's first step
+
+    def contracted(self) -> Scan:
+        """The scan with each chain's inputs given to its last step, for ordering."""
+        scan = self.scan
+        scan.edges.forget_readers()
+        tasks = self._is_task.nonzero()[0]
+        read = scan.edges.of_each(self.heads[tasks])
+        counts = np.zeros(len(self.heads), np.int32)
+        counts[tasks] = read.counts
+        contracted = copy.copy(scan)
+        contracted.edges = Edges.from_counts(counts, read.inputs)
+        return contracted
+
+    def steps(self, nodes: Indexes) -> list[list[int]]:
+        """The steps of each of these tasks, first to last."""
+        chains = []
+        for node, earlier in zip(nodes.tolist(), self._before[nodes].tolist(), strict=True):
+            chain = [node]
+            while earlier >= 0:
+                chain.append(earlier)
+                earlier = self._before.item(earlier)
+            chains.append(chain[::-1])
+        return chains
+
+    def slices_merged(self, steps: list[int]) -> Any:
+        """One of Dask's tasks for a run of slices, so that a load reads only what is kept."""
+        key = self.scan.keys[steps[-1]]
+        fused = Task.fuse(*map(self._as_task, steps), key=key)
+        return _optimize_slices({key: fused})[key]  # type: ignore[no-untyped-call]
+
+    def follows(self, earlier: int, step: int) -> bool:
+        """Whether Dask would see one step read the other, and not an alias or a literal too."""
+        return bool(self._as_task(step).dependencies == {self.scan.keys[earlier]})
+
+    def _as_task(self, node: int) -> Any:
+        scan = self.scan
+        task = convert_legacy_task(key := scan.keys[node], scan.tasks[node], scan.graph)
+        return task.substitute({}, key=key)
+
+
+def _heads(before: Indexes) -> Indexes:
+    heads = np.where(before < 0, np.arange(len(before), dtype=np.int32), before)
+    moving = (before >= 0).nonzero()[0]
+    while len(moving := moving[before[heads[moving]] >= 0]):
+        heads[moving] = heads[heads[moving]]  # each round halves every chain
+    return heads
+
+
+def _examples(scan: Scan) -> list[Any]:
+    """A task of each kind, or ``None``."""
+    nodes = np.full(scan.kind_count, -1)
+    nodes[scan.kinds] = np.arange(len(scan.kinds))
+    nodes[0] = -1
+    return [None if node < 0 else scan.tasks[node] for node in nodes.tolist()]
+
+
+def _is_getter(task: Any) -> bool:
+    function = task[0] if type(task) is tuple else getattr(task, "func", None)
+    return any(function is getter for getter in GETTERS)
+
+
+def reachable(edges: Edges, roots: list[int]) -> NDArray[np.bool_]:
+    reached = np.zeros(len(edges), bool)
+    places = np.empty(len(edges), np.int64)
+    fresh: Indexes = np.array(roots, np.int64)
+    while len(fresh):
+        places[fresh] = numbers = np.arange(len(fresh))
+        fresh = fresh[places[fresh] == numbers]  # once each
+        reached[fresh] = True
+        fresh = edges.of_each(fresh).inputs
+        fresh = fresh[~reached[fresh]]
+    return reached

@@ -1,0 +1,118 @@
+"""Number the nodes of a graph that has grids.
+
+First come the *listed* tasks, which Dask has already made, then each grid's cells, and last any
+keys that are outside the graph.
+"""
+
+from bisect import bisect_right
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
+from itertools import accumulate
+from typing import Any, Self
+
+import numpy as np
+
+from tidegraph.graph.dask.key_table import KeyTable, Objects
+from tidegraph.graph.dask.layers.grid import Cells, Grid
+from tidegraph.graph.edges import Indexes
+
+
+class Column:
+    """Acts as a list with an item for each node, but makes those of grids only when asked."""
+
+    def __init__(self, listed: list[Any], grids: Sequence[Cells | Grid]) -> None:
+        self._listed = listed
+        self._grids = grids
+        self._outside: list[Any] = []
+        self._firsts = list(accumulate(map(len, grids), initial=len(listed)))
+
+    def __len__(self) -> int:
+        return self._firsts[-1] + len(self._outside)
+
+    def __getitem__(self, node: int) -> Any:
+        if node < self._firsts[0]:
+            return self._listed[node]
+        if node >= self._firsts[-1]:
+            return self._outside[node - self._firsts[-1]]
+        grid = bisect_right(self._firsts, node) - 1
+        return self._grids[grid][int(node) - self._firsts[grid]]
+
+    def __setitem__(self, node: int, item: Any) -> None:
+        """Only for a key that is outside the graph."""
+        assert node >= self._firsts[-1]
+        self._outside[node - self._firsts[-1]] = item
+
+    def __iadd__(self, outside: Iterable[Any]) -> Self:
+        self._outside += outside
+        return self
+
+
+class LayeredGraph(Mapping[Any, Any]):
+    """The same mapping as Dask would have made, before its culling and low-level fusion."""
+
+    def __init__(self, listed: dict[Any, Any], grids: list[Grid]) -> None:
+        self.listed = listed
+        self.grids = grids
+        self.firsts = list(accumulate(map(len, grids), initial=len(listed)))  # and then the end
+        self.numbers = {grid.cells.name: number for number, grid in enumerate(grids)}
+
+    def __len__(self) -> int:
+        return self.firsts[-1]
+
+    def __iter__(self) -> Iterator[Any]:
+        yield from self.listed
+        for grid in self.grids:
+            yield from grid.cells
+
+    def __contains__(self, key: object) -> bool:
+        return key in self.listed or self.grid_node(key) is not None
+
+    def __getitem__(self, key: Any) -> Any:
+        if (node := self.grid_node(key)) is None:
+            return self.listed[key]
+        number = self.numbers[key[0]]
+        return self.grids[number][node - self.firsts[number]]
+
+    def grid_node(self, key: Any) -> int | None:
+        if not isinstance(key, tuple) or not key or (number := self.numbers.get(key[0])) is None:
+            return None
+        cell = self.grids[number].cells.cell_of(key)
+        return None if cell is None else self.firsts[number] + cell
+
+
+class LayeredIndex(KeyTable):
+    """Looks up the listed keys, and works out the others."""
+
+    def __init__(self, keys: list[Any], graph: LayeredGraph) -> None:
+        super().__init__(keys)
+        self._graph = graph
+
+    def get(self, key: Hashable) -> int | None:
+        node = self._graph.grid_node(key)
+        return super().get(key) if node is None else node
+
+    def find(self, keys: Objects) -> Indexes:
+        found = super().find(keys) if self._graph.listed else np.full(len(keys), -1)
+        if len(missed := (found < 0).nonzero()[0]):
+            sought = keys[missed].tolist()
+            if (nodes := self._find_in_one_grid(sought)) is None:
+                singly = map(self._graph.grid_node, sought)
+                nodes = np.array([-1 if node is None else node for node in singly])
+            found[missed] = nodes
+        return found
+
+    def _find_in_one_grid(self, keys: list[Any]) -> Indexes | None:
+        """Their nodes, if the keys are all plainly one grid's, as in most blocks of a reduction."""
+        graph = self._graph
+        if graph.grid_node(first := keys[0]) is None or len(first) < 2:
+            return None
+        if set(map(type, keys)) != {tuple} or set(map(len, keys)) != {len(first)}:
+            return None
+        names, *index = zip(*keys, strict=True)
+        if set(names) != {first[0]} or any(set(map(type, axis)) != {int} for axis in index):
+            return None
+        number = graph.numbers[first[0]]
+        try:
+            cells = np.ravel_multi_index(np.array(index), graph.grids[number].cells.shape)
+        except (TypeError, ValueError):  # a coordinate is out of range
+            return None
+        return np.asarray(graph.firsts[number] + cells)

@@ -1,0 +1,100 @@
+"""Decide whether a graph is read a layer at a time, and if so, fuse its layers as Dask would.
+
+This stands in for ``dask.array.optimize``, so it is used only with releases of Dask whose
+optimiser it has been compared with. Whatever it declines goes through that optimiser.
+"""
+
+import math
+import sys
+from collections.abc import Hashable
+from operator import itemgetter
+from typing import Any, Final
+
+import dask
+from dask.base import get_annotations
+from dask.blockwise import Blockwise, fuse_roots, optimize_blockwise
+from dask.core import flatten, keys_in_tasks
+from dask.highlevelgraph import MaterializedLayer
+
+from tidegraph.graph.dask import adapter, releases
+from tidegraph.graph.dask.fusion import Fusion
+from tidegraph.graph.dask.layers.grid import Grid, is_regular
+from tidegraph.graph.dask.layers.nodes import LayeredGraph
+
+_FEWEST_TASKS: Final = 1000  # before layers are fused
+_SMALLEST_SHARE: Final = 1 / 64  # of a graph; if less is needed, it is quicker for Dask to cull it
+
+
+def layered_source(expression: Any) -> adapter.Source | None:
+    """A source whose graph is a ``LayeredGraph``, or ``None``."""
+    if not releases.installed_is_known():
+        return None
+    if dask.config.get("optimization.fuse.active", None) is False:
+        return None
+    parts = adapter.layered_parts(expression)
+    arrays = sys.modules.get("dask.array.optimization")
+    if not parts or len(parts) > 1 or not arrays:
+        return None
+    if parts[0].low_level_optimizer is not arrays.optimize:
+        return None
+    given = adapter.layered_graph(parts[0])
+    if sum(map(_rough_size, given.layers.values())) < _FEWEST_TASKS:
+        return None
+    annotated = set(get_annotations())
+    annotated.update(name for layer in given.layers.values() for name in layer.annotations or ())
+    if annotated & (adapter.HONOURED - {"retries", "timeout"}):
+        return None
+
+    keys = list(flatten(parts[0].__dask_keys__()))  # type: ignore[no-untyped-call]
+    fused = optimize_blockwise(parts[0].hlg, keys=keys)  # type: ignore[no-untyped-call]
+    if not annotated & adapter.HONOURED:
+        fused = fuse_roots(fused, keys=keys)
+    marks: dict[str, dict[Hashable, Any]] = {}
+    listed: dict[Hashable, Any] = {}
+    grids = []
+    for layer in fused.layers.values():
+        own: Any = layer
+        if is_regular(layer):
+            grids.append(Grid(layer))
+            own = grids[-1].cells
+        elif isinstance(layer, Blockwise) and layer.output_blocks is None:
+            return None  # it may be vast, and Dask would cull it before making its tasks
+        else:
+            expected = len(listed) + len(layer)
+            listed.update(layer.mapping if type(layer) is MaterializedLayer else layer)
+            if len(listed) < expected:
+                return None  # which of two tasks with one key wins is up to Dask
+        adapter.annotate(marks, get_annotations() | (layer.annotations or {}), own)
+    graph = LayeredGraph(listed, grids)
+    if not _has_usual_keys(graph) or not _needs_at_least(graph, keys, len(graph) * _SMALLEST_SHARE):
+        return None
+    ignored = frozenset(annotated) - adapter.HONOURED
+    return adapter.Source(graph, marks, True, Fusion([given]), ignored=ignored)
+
+
+def _rough_size(layer: Any) -> int:
+    if isinstance(layer, Blockwise):  # whose own length takes a while to work out
+        return max(map(math.prod, layer.numblocks.values()), default=1)
+    return len(layer)
+
+
+def _has_usual_keys(graph: LayeredGraph) -> bool:
+    """Whether all are strings and tuples, and no grid shares its name with anything."""
+    if len(graph.numbers) < len(graph.grids) or not {str, tuple} >= set(map(type, graph.listed)):
+        return False
+    return graph.numbers.keys().isdisjoint(map(itemgetter(0), filter(None, graph.listed)))
+
+
+def _needs_at_least(graph: LayeredGraph, keys: list[Any], enough: float) -> bool:
+    pending, seen = list(keys), set(keys)
+    while pending and len(seen) < enough:
+        key = pending.pop()
+        if key in graph.listed:
+            reads = keys_in_tasks(graph, [graph.listed[key]])
+        elif key in graph:
+            reads = set(graph.grids[graph.numbers[key[0]]].reads_of(key))
+        else:
+            continue
+        pending += reads - seen
+        seen |= reads
+    return len(seen) >= enough

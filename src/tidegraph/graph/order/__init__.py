@@ -1,0 +1,1 @@
+"""Choose the order of a graph's tasks. ``numbering`` is the way in."""

@@ -1,0 +1,48 @@
+"""Where an analyst's own modules are found, and libraries' settings, for one graph and no other.
+
+A client sends ``pack_preamble(recipes_preamble, environment)`` as its graph's ``Preamble``.
+"""
+
+from typing import Final
+
+import msgspec
+
+from tidegraph.errors import PythonMismatch
+from tidegraph.graph.recipes.fencing import Fences
+from tidegraph.version import PYTHON
+
+MODULES_BLOB: Final = 1
+"""The id of the blob that holds shipped modules, as a zip file."""
+
+
+class Environment(msgspec.Struct, array_like=True, frozen=True):
+    paths: tuple[str, ...] = ()  # absolute folders or zip files, for workers that can see them
+    cwd: str = ""  # where tasks run, so that relative paths mean what they do to the client
+    modules: str = ""  # a digest of ``MODULES_BLOB``, if there is one; it is searched first
+    order: tuple[str, ...] = ()  # the client's whole search path, if ``paths`` are among it
+    settings: bytes = b""  # of Dask and other libraries, from ``settings.capture``
+    fences: Fences | None = None
+
+
+def pack_preamble(recipes_preamble: bytes, environment: Environment) -> bytes:
+    return for_this_python(msgspec.msgpack.encode((recipes_preamble, environment)))
+
+
+def unpack_preamble(data: bytes) -> tuple[bytes, Environment]:
+    """Raises ``PythonMismatch`` if the graph's code is not for this Python."""
+    data = checked_for_this_python(data, "the graph", "this worker")
+    return msgspec.msgpack.decode(data, type=tuple[bytes, Environment])
+
+
+def for_this_python(data: bytes) -> bytes:
+    """Label data that may hold bytecode, which would crash any other Python that ran it."""
+    return PYTHON.encode() + b"\n" + data
+
+
+def checked_for_this_python(labelled: bytes, what: str, reader: str) -> bytes:
+    label, _, data = labelled.partition(b"\n")
+    if (theirs := label.decode()) != PYTHON:
+        raise PythonMismatch(
+            f"{what} was made by {theirs}, and {reader} runs {PYTHON}; they must be the same"
+        )
+    return data

@@ -1,0 +1,59 @@
+"""A call whose function and arguments were each encoded when it was submitted.
+
+Futures' calls are compiled later, many at a time, and must not see what has changed meanwhile. Each
+run decodes its own copies, so an answer cannot depend on which calls shared a graph.
+"""
+
+import marshal
+from contextvars import ContextVar
+from typing import Any, Final
+
+from tidegraph.values import origins
+from tidegraph.values.codec import decode, recode
+
+_inputs: Final[ContextVar[list[Any]]] = ContextVar("inputs")
+
+
+def run(
+    function: bytes, imported: list[Any] | None, small: bytes, keywords: bytes, arguments: bytes
+) -> Any:
+    """``small`` lists the call's inputs, if it has any: each encoded, or None for the next import.
+
+    ``arguments`` is a tuple, or else a list of that and the keywords, if those are its own, and
+    perhaps the function too.
+    """
+    rest = iter(imported or ())
+    blobs = marshal.loads(small) if small else ()
+    inputs = [next(rest) if blob is None else decode(blob) for blob in blobs]
+    if origins.current is not None and origins.current.met:
+        origins.current.admit_undecoded(imported)
+        origins.current.join(inputs, recode)
+    token = _inputs.set(inputs)
+    try:
+        called: Any = function and decode(function)
+        named, given = keywords and decode(keywords), decode(arguments)
+    finally:
+        _inputs.reset(token)
+    if type(given) is list:
+        given, named, called = (*given, called)[:3]
+    return called(*given, **named or {})
+
+
+def input_at(index: int) -> Any:
+    """What a future among a call's arguments is unpickled as."""
+    return _inputs.get()[index]
+
+
+def same(value: Any) -> Any:
+    """The call behind scattered data."""
+    return value
+
+
+class Encoded:
+    """A literal that arrives decoded."""
+
+    def __init__(self, blob: bytes) -> None:
+        self._blob = blob
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return decode, (self._blob,)

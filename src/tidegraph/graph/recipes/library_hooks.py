@@ -1,0 +1,67 @@
+"""Wrap functions of other libraries, whether those are imported before Tidegraph or after it."""
+
+import functools
+import importlib.util
+import sys
+from collections.abc import Callable
+from importlib.machinery import ModuleSpec
+from types import ModuleType
+from typing import Any
+
+Hook = Callable[..., Any]  # given the original function, and then its arguments
+
+
+class Hooks:
+    """Once installed they stay, since callers keep references. They act only while ``active``."""
+
+    def __init__(self, hooks: dict[str, dict[str, Hook]], everywhere: bool = True) -> None:
+        """With ``everywhere``, every module is searched for the originals."""
+        self._everywhere = everywhere
+        self.active = False
+        self._waiting = hooks  # by module, and then by a name such as ``Class.method``
+        self._finding: set[str] = set()
+
+    def activate(self, wanted: bool) -> None:
+        self.active = wanted
+        if wanted and self not in sys.meta_path:
+            sys.meta_path.insert(0, self)
+            for name in self._waiting.keys() & sys.modules.keys():
+                self._install(sys.modules[name])
+
+    def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
+        """The import system's question. The answer is the usual one, with a last step added."""
+        if name not in self._waiting or name in self._finding:
+            return None
+        self._finding.add(name)
+        try:
+            spec = importlib.util.find_spec(name)
+        finally:
+            self._finding.remove(name)
+        if spec is not None and spec.loader is not None:
+            load = spec.loader.exec_module
+
+            def load_and_install(module: ModuleType) -> None:
+                load(module)
+                self._install(module)
+
+            spec.loader.exec_module = load_and_install  # type: ignore[method-assign]
+        return spec
+
+    def _install(self, module: ModuleType) -> None:
+        for name, hook in self._waiting.pop(module.__name__, {}).items():
+            holder, _, attribute = name.rpartition(".")
+            owner = getattr(module, holder, None) if holder else module
+            if (original := getattr(owner, attribute, None)) is None:
+                continue  # another version of the library
+            wrapper = self._wrap(original, hook)
+            # Whoever has said ``from library import function`` has the original.
+            for place in [owner, *list(sys.modules.values() if self._everywhere else ())]:
+                if getattr(place, "__dict__", {}).get(attribute) is original:
+                    setattr(place, attribute, wrapper)
+
+    def _wrap(self, original: Any, hook: Hook) -> Any:
+        @functools.wraps(original)
+        def wrapper(*args: Any, **kwargs: Any) -> Any:
+            return hook(original, *args, **kwargs) if self.active else original(*args, **kwargs)
+
+        return wrapper

@@ -1,0 +1,287 @@
+"""Encode the functions and literals in a graph, sending each large or repeated one once.
+
+A small object travels inside the recipe of the first task that uses it, since most are used by
+only one. At its second use it is put in the pool, as functions and large objects always are.
+Small things in the pool are packed into pages, so that one pull fetches many.
+"""
+
+import marshal
+import pickle
+import types
+from collections.abc import Callable, Sequence
+from typing import Any, Final, NamedTuple
+
+from xxhash import xxh3_128
+
+from tidegraph.graph.recipes import blobs, entangled
+from tidegraph.graph.recipes import instructions as op
+from tidegraph.graph.recipes.interpreter import has_state, load_copy, load_shared
+from tidegraph.values.arrays import is_plain
+from tidegraph.values.codec import SCALARS, Parts, ValuePickler, encode
+from tidegraph.values.origins import literal_place
+
+_SHORT_STRING: Final = 256
+_SHORT_SEQUENCE: Final = 32
+_INLINE_BYTES: Final = 1024
+_PAGED_BYTES: Final = 16 << 10  # anything larger is a blob of its own
+_PAGE_BYTES: Final = 48 << 10
+_MOST_STATES: Final = 1024
+_LARGE_STATE: Final = 64  # objects
+
+_SIMPLE: Final = SCALARS | {str, bytes, slice, tuple}
+_DEFINITIONS: Final = (types.FunctionType, type)
+_CODE: Final = frozenset({types.FunctionType, types.BuiltinFunctionType, type})
+
+
+class LiteralPool:
+    def __init__(self) -> None:
+        self.pending_bytes = 0
+        self.importable: dict[int, object] = {}  # by id: what cloudpickle has left to pickle
+        self._references: dict[int, int] = {}  # by id
+        self._met: dict[int, object] = {}  # by id, which holding the object keeps from reuse
+        self._by_content: dict[bytes, int] = {}
+        self._page: list[bytes] = []
+        self._page_id = 0
+        self._page_bytes = 0
+        self._blob_count = 0
+        self._preamble: bytes | None = None
+        self._blobs: list[tuple[int, bytes]] = []
+        self._noted: list[tuple[Any, list[Any]]] | None = None  # a call's, with their expressions
+        self._inner: list[Any] = []  # the literals of the calls that are fused into it
+        self.is_one_call = False  # whether those count as its own
+        self._states: dict[int, entangled.State] = {}  # by id
+        self._large_states: dict[int, entangled.State] = {}  # which are never forgotten
+        self._links: dict[tuple[int, ...], list[list[int]]] = {}  # among several of those
+        self._sizes: dict[int, int] = {}  # of what is too large for a page, by id
+        self._grouped: set[int] = set()
+        self._groups: dict[tuple[int, ...], int] = {}  # references, by their members' ids
+        self._allowance = entangled.Allowance()
+
+    def flush(self) -> tuple[bytes | None, list[tuple[int, bytes]]]:
+        """The preamble, the first time, and the blobs that are new."""
+        if self._page or not self._page_id:
+            self._turn_page()
+        flushed = self._preamble, self._blobs
+        self._preamble, self._blobs, self.pending_bytes = None, [], 0
+        return flushed
+
+    def literal(self, value: Any) -> Any:
+        """An expression for a value that is passed as it is."""
+        kind = type(value)
+        if kind in SCALARS or ((kind is str or kind is bytes) and len(value) <= _SHORT_STRING):
+            return value
+        if kind is slice:
+            parts = value.start, value.stop, value.step
+            if SCALARS.issuperset(map(type, parts)):
+                return [op.SLICE, *parts]
+        elif kind is tuple and len(value) <= _SHORT_SEQUENCE:
+            if SCALARS.issuperset(map(type, value)):
+                return value
+            if _SIMPLE.issuperset(map(type, value)):
+                items = list(map(self.literal, value))
+                return [op.TUPLE, *items] if list in map(type, items) else value
+        elif (kind is list or kind is dict) and not value:
+            empty = [op.LIST if kind is list else op.DICT]
+            if self._noted is not None:
+                self._noted.append((value, empty))
+            return empty
+        place, pickled = literal_place(value), self._pickled(value)
+        if self._noted is not None and id(value) not in self.importable:
+            self._noted.append((value, pickled))
+        return pickled if place is None else [op.PLACED, place, pickled]
+
+    def call(
+        self,
+        translate: Callable[[Any, Any], Any],
+        node: Any,
+        scope: Any,
+        given: Sequence[tuple[Any, list[Any]]] = (),
+    ) -> Any:
+        """The expression ``translate(node, scope)``, with its entangled literals kept together.
+
+        ``given`` are the literals that it reads by their keys, with their expressions in ``scope``.
+        """
+        if self.is_one_call:
+            return translate(node, scope)
+        outer = self._noted, self._inner
+        self._noted, self._inner = [], []
+        noted, inner = self._noted, self._inner
+        try:
+            body = translate(node, scope)
+            if inner and self._reach_in([value for value, _ in (*noted, *given)], inner):
+                self.is_one_call = True
+                noted.clear()
+                body = translate(node, scope)
+        finally:
+            (self._noted, self._inner), self.is_one_call = outer, False
+        if self._noted is not None:
+            self._inner += [value for value, _ in noted] + inner
+        if not (own := len(noted)) or own + len(given) < 2:
+            return body
+        noted += given
+        groups: list[Any] = []
+        for places in self._linked([value for value, _ in noted]):
+            if places[0] >= own:  # the values of other tasks, and nothing else
+                continue
+            members = {id(noted[place][0]): noted[place][0] for place in places}
+            if len(members) == 1:
+                groups.append([op.LIST, list(noted[places[0]][1])])
+            else:
+                groups.append([op.SHARED, self._group(members)])
+            indexes = {member: index for index, member in enumerate(members)}
+            for value, expression in map(noted.__getitem__, places):
+                expression[:] = op.MEMBER, len(groups) - 1, indexes[id(value)]
+        return [op.TOGETHER, groups, body] if groups else body
+
+    def routine(self, translate: Callable[[], Any]) -> tuple[int, list[Any]]:
+        """Store fused steps for many calls. Each must tell ``uses`` of the literals returned."""
+        start = len(self._inner)
+        return self.store(marshal.dumps(translate())), self._inner[start:]
+
+    def uses(self, literals: list[Any]) -> None:
+        self._inner += literals
+
+    def _reach_in(self, arguments: list[Any], inner: list[Any]) -> bool:
+        """Whether a fused task's arguments are entangled with the literals of its steps."""
+        count = len(arguments)
+        return any(map(self._state, arguments)) and any(
+            places[0] < count <= places[-1] for places in self._linked(arguments + inner)
+        )
+
+    def _linked(self, values: list[Any]) -> list[list[int]]:
+        states = list(map(self._state, values))
+        large = [place for place, state in enumerate(states) if len(state) > _LARGE_STATE]
+        if len(large) > 1:  # which many tasks may have, so they are compared only once
+            if (name := tuple(id(values[place]) for place in large)) not in self._links:
+                self._links[name] = entangled.groups_of([states[place] for place in large])
+            names = set().union(*(state for state in states if len(state) <= _LARGE_STATE))
+            for place in large:
+                states[place] = dict.fromkeys(x for x in names if x in states[place])
+            for number, group in enumerate(self._links[name]):
+                for member in group:
+                    states[large[member]]["group", number] = None
+        return entangled.groups_of(states)
+
+    def _state(self, value: Any) -> entangled.State:
+        if (state := self._states.get(key := id(value), self._large_states.get(key))) is None:
+            if len(self._states) > _MOST_STATES:
+                self._states.clear()
+            state = entangled.state_of(value)
+            is_large = len(state) > _LARGE_STATE or key in self._sizes
+            (self._large_states if is_large else self._states)[key] = state
+        return state
+
+    def _group(self, members: dict[int, Any]) -> int:
+        if (name := tuple(members)) not in self._groups:
+            for member in self._grouped.intersection(name):
+                self._allowance.repeat(self._sizes.get(member, 0))
+            self._grouped.update(name)
+            self._met.update(members)
+            encoded = encode(group := tuple(members.values()), None, _Pickler, (self, group, True))
+            self._groups[name] = self._put(encoded)
+        return self._groups[name]
+
+    def _pickled(self, value: Any) -> list[Any]:
+        reference = self._references.get(id(value))
+        if reference is not None:
+            return [op.SHARED, reference]
+        if id(value) in self._met or type(value) in _CODE:
+            return [op.SHARED, self.share(value)]
+        encoded = self._encode(value)
+        if len(encoded) <= _INLINE_BYTES:
+            return [op.PICKLED, encoded]
+        reference = self._references[id(value)] = self._put(encoded)
+        return [op.SHARED, reference]
+
+    def share(self, value: object) -> int:
+        """Put an object in the pool, unless it is there already, and return its reference."""
+        reference = self._references.get(id(value))
+        if reference is None:
+            encoded = self._encode(value)
+            known = len(self._by_content)
+            reference = self._put(encoded)
+            is_twin = len(self._by_content) == known
+            if is_twin and type(value) is types.FunctionType and has_state(value):
+                reference = self._put(pickle.dumps(_Twin(reference, known), 5))
+            self._references[id(value)] = reference
+        return reference
+
+    def store(self, data: bytes) -> int:
+        """Put some bytes in the pool."""
+        return self._put(encode(data))
+
+    def _encode(self, value: object) -> bytes | Parts:
+        self._met[id(value)] = value
+        encoded = encode(value, None, _Pickler, (self, value, isinstance(value, _DEFINITIONS)))
+        if len(encoded) > _PAGED_BYTES and not is_plain(value):  # an array is never repeated
+            self._sizes[id(value)] = len(encoded)
+        return encoded
+
+    def _put(self, encoded: bytes | Parts) -> int:
+        data = bytes(encoded)
+        # Dask copies a list each time it looks for keys in it, so identity misses some repeats.
+        digest = xxh3_128(data).digest()
+        if digest in self._by_content:
+            return self._by_content[digest]
+        self.pending_bytes += len(data)
+        if len(data) > _PAGED_BYTES:
+            self._blobs.append((blob_id := self._next_blob_id(), data))
+            reference = blob_id << op.PAGE_BITS | op.WHOLE
+        else:
+            if self._page_bytes > _PAGE_BYTES or len(self._page) == op.WHOLE:
+                self._turn_page()
+            reference = self._page_id << op.PAGE_BITS | len(self._page)
+            self._page.append(data)
+            self._page_bytes += len(data)
+        self._by_content[digest] = reference
+        return reference
+
+    def _turn_page(self) -> None:
+        page = marshal.dumps(self._page)
+        if self._page_id:
+            self._blobs.append((self._page_id, page))
+        else:
+            self._preamble = page
+        self._page, self._page_id, self._page_bytes = [], self._next_blob_id(), 0
+
+    def _next_blob_id(self) -> int:
+        self._blob_count += 1
+        return blobs.object_blob_id(self._blob_count)
+
+
+class _Twin(NamedTuple):
+    """Two closures with equal contents are sent once, but must not become one function."""
+
+    original: int
+    serial: int
+
+    def __reduce__(self) -> Any:
+        return load_copy, tuple(self)
+
+
+class _Pickler(ValuePickler):
+    """Sends apart the functions, classes and large arrays that small objects may have in common."""
+
+    redefines_classes = names_sentinels = True
+
+    def __init__(self, pool: LiteralPool, root: object, whole: bool, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self._pool = pool
+        self._root = root
+        # Functions and classes that are pickled by value may refer to each other in cycles, and
+        # have their globals in common only within one pickle.
+        self._whole = whole
+
+    def reducer_override(self, obj: Any) -> Any:
+        if isinstance(obj, _DEFINITIONS):
+            if not self._whole and entangled.travels_by_value(obj):
+                return load_shared, (self._pool.share(obj),)
+            if id(obj) in self._pool.importable:
+                return NotImplemented
+            reduced = super().reducer_override(obj)
+            if reduced is NotImplemented:
+                self._pool.importable[id(obj)] = obj
+            return reduced
+        elif obj is not self._root and is_plain(obj) and obj.nbytes > _PAGED_BYTES:
+            return load_shared, (self._pool.share(obj),)
+        return super().reducer_override(obj)

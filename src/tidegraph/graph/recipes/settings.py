@@ -1,0 +1,181 @@
+"""The libraries' process-wide settings, which a serial run's tasks share with their caller.
+
+The client captures them as it submits a graph, and an executor has them in force while it runs that
+graph's tasks. To carry another library's, add a way to read and a way to apply them to
+``LIBRARIES``. Nothing here imports a library: one that the client has not imported has no settings.
+"""
+
+import contextlib
+import contextvars
+import copy
+import os
+import sys
+from collections.abc import Callable, Iterator
+from typing import Any, Final, NamedTuple
+
+import cloudpickle
+
+Values = dict[str, Any]
+
+# These say where the client's own graphs run. A task that computes uses Dask's local schedulers.
+_CLIENTS_OWN: Final = frozenset({"scheduler", "get", "pool", "distributed", "scheduler-address"})
+_NUMPY_DEFAULTS: Final = {
+    "errors": {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"},
+    "call": None,
+    "buffer": 8192,  # elements; sums that cast their input round differently with another size
+}
+
+
+class Library(NamedTuple):
+    """Both functions are given the library's top-level module."""
+
+    read: Callable[[Any], Values]
+    applied: Callable[[Any, Values], contextlib.AbstractContextManager[Any]]
+    per_thread: bool = False  # otherwise its settings are the whole process's
+
+
+def capture(warn: Callable[[str], None]) -> bytes:
+    """The settings now in force, as a pickle of each library's ``Values`` by its name."""
+    found = {}
+    for name, library in LIBRARIES.items():
+        if _is_imported(module := sys.modules.get(name)) and (values := library.read(module)):
+            found[name] = values
+    try:
+        return bytes(cloudpickle.dumps(found))
+    except Exception:
+        for name, values in found.items():
+            for setting, value in list(values.items()):
+                try:
+                    cloudpickle.dumps(value)
+                except Exception as error:
+                    del values[setting]
+                    warn(f"tasks will not see {name}'s setting {setting!r}: {error}")
+        return bytes(cloudpickle.dumps(found))
+
+
+def _is_imported(module: Any) -> bool:
+    """Another thread may be halfway through importing it."""
+    return module is not None and not getattr(module.__spec__, "_initializing", False)
+
+
+def _read_dask(dask: Any) -> Values:
+    values = {k: v for k, v in dict(dask.config.config).items() if k not in _CLIENTS_OWN}
+    if values.get("temporary-directory") is None:  # a worker may have been given one
+        values.pop("temporary-directory", None)
+    return values
+
+
+def _read_zarr(zarr: Any) -> Values:
+    return dict(zarr.config.config) if hasattr(zarr, "config") else {}  # Zarr 2 has none
+
+
+@contextlib.contextmanager
+def _config_applied(library: Any, values: Values) -> Iterator[None]:
+    """For Dask and Zarr, which keep nested dictionaries that imports add defaults to."""
+
+    def install(sections: Values) -> None:
+        config.update(sections)
+        for defaults in library.config.defaults:
+            _fill_in(config, defaults)
+
+    config = library.config.config
+    before = {name: config[name] for name in values if name in config}
+    install(values)
+    try:
+        yield
+    finally:
+        for name in values:
+            config.pop(name, None)
+        install(before)
+
+
+def _fill_in(config: Values, defaults: Values) -> None:
+    for name, default in defaults.items():
+        if name not in config:
+            config[name] = copy.deepcopy(default)
+        elif isinstance(default, dict) and isinstance(config[name], dict):
+            _fill_in(config[name], default)
+
+
+def _read_numpy(numpy: Any) -> Values:
+    now = {"errors": numpy.geterr(), "call": numpy.geterrcall(), "buffer": numpy.getbufsize()}
+    changed = {name: value for name, value in now.items() if value != _NUMPY_DEFAULTS[name]}
+    # Numpy keeps these in a context variable, so an empty context shows its defaults.
+    if (printing := numpy.get_printoptions()) != contextvars.Context().run(numpy.get_printoptions):
+        changed["printing"] = printing
+    return changed
+
+
+@contextlib.contextmanager
+def _numpy_applied(numpy: Any, values: Values) -> Iterator[None]:
+    errors = numpy.errstate(call=values.get("call"), **values.get("errors", {}))
+    with errors, numpy.printoptions(**values.get("printing", {})):
+        numpy.setbufsize(values.get("buffer", numpy.getbufsize()))  # ``errstate`` restores it
+        yield
+
+
+def _read_pandas(pandas: Any) -> Values:
+    """Its public interface can neither list the options nor read a deprecated one silently."""
+    registry = pandas._config.config
+    changed = {}
+    for name, option in registry._registered_options.items():
+        value = registry._global_config
+        for part in name.split("."):
+            value = value[part]
+        if value is not option.defval and value != option.defval:
+            changed[name] = value
+    return changed
+
+
+def _pandas_applied(pandas: Any, values: Values) -> Any:
+    return pandas.option_context(*[part for pair in values.items() for part in pair])
+
+
+def _read_xarray(xarray: Any) -> Values:
+    return dict(xarray.core.options.OPTIONS)
+
+
+def _xarray_applied(xarray: Any, values: Values) -> Any:
+    now = xarray.get_options()
+    return xarray.set_options(**{k: v for k, v in values.items() if now.get(k, v) != v})
+
+
+def _read_decimal(decimal: Any) -> Values:
+    context, default = decimal.getcontext(), decimal.DefaultContext
+    now = {name: getattr(context, name) for name in ("prec", "rounding", "Emin", "Emax", "clamp")}
+    changed = {name: value for name, value in now.items() if value != getattr(default, name)}
+    if context.traps != default.traps:
+        changed["traps"] = dict(context.traps)
+    return changed
+
+
+def _decimal_applied(decimal: Any, values: Values) -> Any:
+    return decimal.localcontext(**values)
+
+
+def _read_time(_: Any) -> Values:
+    return {"zone": os.environ["TZ"]} if "TZ" in os.environ else {}
+
+
+@contextlib.contextmanager
+def _time_applied(time: Any, values: Values) -> Iterator[None]:
+    before, os.environ["TZ"] = os.environ.get("TZ"), values["zone"]
+    time.tzset()
+    try:
+        yield
+    finally:
+        os.environ.pop("TZ", None)
+        if before is not None:
+            os.environ["TZ"] = before
+        time.tzset()
+
+
+LIBRARIES: Final = {
+    "dask": Library(_read_dask, _config_applied),
+    "zarr": Library(_read_zarr, _config_applied),
+    "numpy": Library(_read_numpy, _numpy_applied, per_thread=True),
+    "pandas": Library(_read_pandas, _pandas_applied),
+    "xarray": Library(_read_xarray, _xarray_applied),
+    "decimal": Library(_read_decimal, _decimal_applied, per_thread=True),
+    "time": Library(_read_time, _time_applied),
+}

@@ -1,0 +1,56 @@
+"""The tasks of one exchange, whatever it carries."""
+
+from collections.abc import Callable, Iterable
+from typing import Any, Final
+
+from dask._task_spec import List, Task, TaskRef
+
+from tidegraph.graph.exchange.pieces import barrier, take
+
+Layer = dict[Any, Any]
+
+PIECES_PER_TASK: Final = 4
+"""Up to this many pieces for each of an exchange's tasks, an array's pieces stay tasks.
+
+Those need no barrier, and a reader of a few outputs computes only the inputs that they need.
+"""
+
+
+class Barrier(Task):
+    """Dask must not fuse it with a lone split or merge, or the compiler could not find it."""
+
+    __slots__ = ()
+
+    @property
+    def block_fusion(self) -> bool:
+        return True
+
+
+def is_many_to_many(pieces: int, splits: int, merges: int) -> bool:
+    return pieces > PIECES_PER_TASK * (splits + merges)
+
+
+def add_exchange(
+    layer: Layer,
+    label: str,
+    token: str,
+    number: int,
+    cut: Callable[..., Any],
+    inputs: Iterable[tuple[Any, tuple[Any, ...]]],
+    join: Callable[..., Any],
+    outputs: Iterable[tuple[Any, int, tuple[Any, ...]]],
+) -> None:
+    """Add an operation's exchange of this ``number``.
+
+    Each input is a key, and the further arguments of ``cut``. Each output is a key, the part that
+    it takes, and the further arguments of ``join``.
+    """
+    name, splits = f"{label}-split-{token}", []
+    for place, (source, arguments) in enumerate(inputs):
+        key = name, number, place
+        layer[key] = Task(key, cut, TaskRef(source), *arguments)
+        splits.append(TaskRef(key))
+    gate = f"{label}-barrier-{token}", number
+    layer[gate] = Barrier(gate, barrier, List(*splits))
+    for output, part, arguments in outputs:
+        layer[output] = Task(output, join, Task(None, take, TaskRef(gate), part), *arguments)

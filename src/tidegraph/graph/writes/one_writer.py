@@ -1,0 +1,204 @@
+"""Give one writer to each target that cannot have several: a file, a handle, an array in memory.
+
+For a file that can be opened by its path, the stores are replaced by these tasks::
+
+    stage     one for each chunk, in parallel: saves it as a piece in the staging folder
+    assemble  copies the skeleton to a name of its own, and writes the pieces in, one at a time
+    commit    renames that onto the file, at most once, on the scheduler's grant
+    tidy      discards the staging folder
+
+All but the commit can be repeated, and none waits in a slot. Any other target is written by the
+client (``client_side``), from pieces if the workers can reach its disk.
+"""
+
+import os
+import shutil
+import tempfile
+from collections import defaultdict
+from collections.abc import Hashable
+from typing import Any, NamedTuple
+
+from tidegraph.graph.dask.adapter import Source
+from tidegraph.graph.dask.calls import Call, Computed, name_of
+from tidegraph.graph.dask.editing import after, renamed
+from tidegraph.graph.dask.scan import Scan
+from tidegraph.graph.dask.task_spec import DataNode, GraphNode, List, Task, TaskRef
+from tidegraph.graph.dask.unfusing import Unfuser
+from tidegraph.graph.writes import file_targets, pieces, skeletons, staging
+from tidegraph.graph.writes.client_side import ClientTasks
+from tidegraph.graph.writes.file_calls import CLOSE, PARAMETERS, is_selected, uses_target
+from tidegraph.graph.writes.file_targets import Opener, is_in_memory
+from tidegraph.graph.writes.file_writes import FileWrites
+
+
+class _Use(NamedTuple):
+    """A call that is now a whole task."""
+
+    origin: Hashable  # the task that it was part of
+    task: Any
+    arguments: dict[str, Any]  # as the task holds them
+    known: dict[str, Any]  # their values, or ``Computed``
+
+
+def plan(
+    source: Source, scan: Scan, calls: list[Call], wanted: list[Hashable]
+) -> tuple[Source, list[Hashable], FileWrites]:
+    """The graph for the cluster, what to ask of it, and the client's part."""
+    planner = _Planner(scan, calls)
+    source = source.replacing(planner.replacements).marking_once(planner.commits)
+    if planner.for_client:
+        tasks = ClientTasks(source.graph, planner.for_client, wanted, planner.writes.stopping)
+        planner.writes.client_tasks = tasks
+        source = source._replace(graph={**source.graph, **tasks.inputs})
+        wanted = list(tasks.inputs)
+    return source, wanted, planner.writes
+
+
+class _Planner:
+    def __init__(self, scan: Scan, calls: list[Call]) -> None:
+        self.writes = FileWrites()
+        self.replacements: dict[Hashable, dict[Hashable, Any]] = {}
+        self.commits: list[Hashable] = []
+        self.for_client: list[Hashable] = []
+        self._scan = scan
+        self._folders: dict[str, str] = {}  # of pieces for the client, by their parent
+
+        unfuser = Unfuser(lambda function: uses_target(name_of(function)))
+        closes: list[_Use] = []
+        by_target: dict[int, list[_Use]] = defaultdict(list)
+        for origin, whole in {call.key: call.task for call in calls}.items():
+            self.replacements[origin] = tasks = unfuser.split(origin, whole)
+            for task in list(tasks.values()):
+                if isinstance(task, Task) and (name := name_of(task.func)) in PARAMETERS:
+                    use = self._read(origin, task, PARAMETERS[name])
+                    if is_selected(name, use.known):
+                        (closes if name == CLOSE else by_target[id(use.known["out"])]).append(use)
+        by_path: dict[str | None, list[list[_Use]]] = defaultdict(list)
+        for uses in by_target.values():
+            by_path[file_targets.skeleton_path(uses[0].known["out"])].append(uses)
+        for uses in by_path.pop(None, []):
+            self._write_here(uses, file_targets.open_path(uses[0].known["out"]))
+        for path, groups in by_path.items():
+            self._write_file(str(path), groups)
+        for use in closes:
+            self._close_here(use)
+
+    def _read(self, origin: Hashable, task: Any, parameters: tuple[str, ...]) -> _Use:
+        arguments = dict(zip(parameters, task.args, strict=False)) | task.kwargs
+        return _Use(origin, task, arguments, {k: self._value(v) for k, v in arguments.items()})
+
+    def _value(self, item: Any) -> Any:
+        if isinstance(item, DataNode):
+            return item.value
+        if isinstance(item, TaskRef):
+            node = self._scan.position(item.key)
+            return self._scan.tasks[node] if node in self._scan.literals else Computed(item.key)
+        return Computed() if isinstance(item, GraphNode) else item
+
+    def _add(self, use: _Use, key: Hashable, function: Any, /, *args: Any, **named: Any) -> TaskRef:
+        self.replacements[use.origin][key] = Task(key, function, *args, **named)
+        return TaskRef(key)  # type: ignore[arg-type]
+
+    def _close_here(self, use: _Use) -> None:
+        """xarray ends a delayed write by closing the file, which only the client has open."""
+        path = file_targets.store_path(use.known["store"])
+        in_place = any(claim.path == path for claim in self.writes.in_place)
+        if path is not None and not in_place and _hand_over(path):
+            self._add(use, use.task.key, after, None, use.arguments["writes"])
+        else:
+            self.for_client.append(use.task.key)
+
+    def _write_file(self, path: str, groups: list[list[_Use]]) -> None:
+        targets = [uses[0].known["out"] for uses in groups]
+        self.writes.targets[path] = targets
+        claim = skeletons.Claim(path)
+        read_back = any(use.known.get("return_stored", True) for uses in groups for use in uses)
+        movable = _hand_over(path) and not read_back
+        openers = [file_targets.opener(target, path) if movable else None for target in targets]
+        if None in openers:
+            self.writes.in_place.append(claim)
+            for uses in groups:
+                self._write_here(uses, path)
+            return
+
+        self.writes.withdrawn.append(claim)
+        staged = [List(*[self._stage(use, claim.folder) for use in uses]) for uses in groups]
+        first, label = groups[0][0], claim.folder[-16:]
+        where = claim.folder, claim.skeleton
+        made = self._add(first, f"assemble-{label}", _assemble, *where, path, openers, *staged)
+        committed = self._add(first, f"commit-{label}", staging.commit, made, path)
+        tidied = self._add(first, f"tidy-{label}", _tidy, *where, committed)
+        self.commits.append(committed.key)
+        for uses in groups:
+            for use in uses:
+                self._add(use, use.task.key, after, None, tidied)
+
+    def _stage(self, use: _Use, folder: str) -> TaskRef:
+        parts = map(use.arguments.get, ("x", "index", "region"))
+        return self._add(use, renamed("stage", use.task.key), _stage, folder, *parts)
+
+    def _write_here(self, uses: list[_Use], path: str | None) -> None:
+        target = uses[0].known["out"]
+        folder = None
+        if path is not None and os.access(os.path.dirname(path), os.W_OK):
+            folder = self._folder_in(os.path.dirname(path))
+        elif path is not None or not is_in_memory(target):
+            folder = self._folder_in(tempfile.gettempdir())
+        for use in uses:
+            arguments = dict(use.arguments)
+            self.for_client.append(use.task.key)
+            # Made on a worker, a target or a lock would reach the client as a copy.
+            for part in map(use.known.get, ("out", "lock")):
+                if isinstance(part, Computed):
+                    self.for_client.append(self._maker_of(part.key))
+            if "x" in arguments:
+                sent = self._add(
+                    use, renamed("stage", use.task.key), pieces.send, folder, arguments["x"]
+                )
+                arguments["x"] = Task(None, pieces.receive, folder, sent)
+                self._add(use, use.task.key, use.task.func, **arguments)
+
+    def _maker_of(self, key: Hashable) -> Hashable:
+        node = self._scan.position(key)
+        return key if node is None else self._scan.keys[node]
+
+    def _folder_in(self, parent: str) -> str:
+        if parent not in self._folders:
+            self._folders[parent] = staging.folder_beside(os.path.join(parent, "chunks"))
+            self.writes.folders.append(self._folders[parent])
+        return self._folders[parent]
+
+
+def _hand_over(path: str) -> bool:
+    """Close the client's handles on a file, and tell whether a worker may then replace it."""
+    skeletons.await_writers(path)
+    with skeletons.flushing(path):
+        file_targets.close_handles(path)
+    in_use = staging.is_open_to_write(path) or staging.has_other_names(path)
+    return os.path.exists(path) and staging.is_replaceable(path) and not in_use
+
+
+def _stage(folder: str, chunk: Any, index: Any, region: Any) -> str:
+    return pieces.save(folder, (chunk, index, region))
+
+
+def _assemble(
+    folder: str, skeleton: str, path: str, openers: list[Opener], *staged: list[str]
+) -> str:
+    from dask.array.core import load_store_chunk
+
+    own = staging.temporary(folder, os.path.splitext(path)[1])
+    shutil.copyfile(skeleton, own)
+    for open_target, names in zip(openers, staged, strict=True):
+        with open_target(own) as target:
+            for name in names:
+                chunk, index, region = pieces.load(folder, name)
+                load_store_chunk(chunk, target, index, region, False, False, False)
+    staging.finish(own, like=skeleton)
+    return own
+
+
+def _tidy(folder: str, skeleton: str, _: None) -> None:
+    if os.path.exists(skeleton):
+        os.unlink(os.path.realpath(skeleton))  # it may be a link out of the folder
+    staging.discard(folder)

@@ -1,0 +1,118 @@
+"""Where connections wait until they have shown credentials. Every port has one."""
+
+import asyncio
+import logging
+import socket
+from collections.abc import Awaitable, Callable
+from typing import Final
+
+from tidegraph.net.auth import handshake
+from tidegraph.net.failures import Rejected
+from tidegraph.net.sockets import tune
+
+logger = logging.getLogger(__name__)
+
+MAX_STRANGERS: Final = 1024
+_ACCEPTS_PER_TURN = 32
+HANDSHAKES_PER_TURN: Final = 8  # with TLS, the steps of each take about 3 ms in all
+
+
+class Acceptor:
+    """Accepts connections, and calls ``admit`` with each one that speaks.
+
+    ``admit`` owns the socket. It returns once it trusts the other end or has hung up, and must
+    hang up if it is cancelled.
+
+    Strangers are bounded in time and in number. At the limit the oldest is dropped, not the
+    newest, so idle connections cannot shut out a real one, which needs only two round trips.
+    """
+
+    def __init__(
+        self,
+        sock: socket.socket,
+        admit: Callable[[socket.socket], Awaitable[None]],
+        timeout: float = handshake.TIMEOUT,
+        max_strangers: int = MAX_STRANGERS,
+    ) -> None:
+        self._sock = sock
+        self._admit = admit
+        self._timeout = timeout
+        self._max_strangers = max_strangers
+        self._strangers: dict[asyncio.Task[None], None] = {}  # oldest first
+        self._turnstile = asyncio.Semaphore(HANDSHAKES_PER_TURN)
+        self._loop = asyncio.get_running_loop()
+        sock.setblocking(False)
+        self._watch()
+
+    @property
+    def strangers(self) -> int:
+        return len(self._strangers)
+
+    def close(self) -> None:
+        """Stop listening. Connections that were handed over stay open."""
+        if self._sock.fileno() >= 0:
+            self._loop.remove_reader(self._sock.fileno())
+            self._sock.close()
+        while self._strangers:
+            self._drop_oldest()
+
+    def _watch(self) -> None:
+        if self._sock.fileno() >= 0:
+            self._loop.add_reader(self._sock.fileno(), self._accept)
+
+    def _accept(self) -> None:
+        for _ in range(_ACCEPTS_PER_TURN):
+            try:
+                sock, origin = self._sock.accept()
+            except (BlockingIOError, ConnectionAbortedError):
+                return
+            except OSError as error:
+                self._back_off(error)
+                return
+            if len(self._strangers) >= self._max_strangers:
+                self._drop_oldest()
+            self._greet(sock, origin[0])
+
+    def _back_off(self, error: OSError) -> None:
+        """Out of descriptors, most likely: free some, and do not spin meanwhile."""
+        logger.warning("cannot accept a connection: %s", error)
+        for _ in range(min(len(self._strangers), _ACCEPTS_PER_TURN)):
+            self._drop_oldest()
+        self._loop.remove_reader(self._sock.fileno())
+        self._loop.call_later(0.05, self._watch)
+
+    def _drop_oldest(self) -> None:
+        task = next(iter(self._strangers))
+        del self._strangers[task]
+        # By then the task has started, so it is the one to close its socket.
+        self._loop.call_soon(task.cancel)
+
+    def _greet(self, sock: socket.socket, origin: str) -> None:
+        task = self._loop.create_task(self._receive(sock, origin))
+        self._strangers[task] = None
+        task.add_done_callback(lambda task: self._strangers.pop(task, None))
+
+    async def _receive(self, sock: socket.socket, origin: str) -> None:
+        try:
+            async with asyncio.timeout(self._timeout):
+                await self._wait_in_line(sock)
+                await self._admit(sock)
+        except OSError as error:
+            level = logging.INFO if isinstance(error, Rejected) else logging.DEBUG
+            logger.log(level, "refused a connection from %s: %r", origin, error)
+
+    async def _wait_in_line(self, sock: socket.socket) -> None:
+        """Wait until the stranger has spoken, then for a turn that is not already busy."""
+        spoke = asyncio.Event()
+        try:
+            tune(sock)
+            self._loop.add_reader(sock.fileno(), spoke.set)
+            try:
+                await spoke.wait()
+            finally:
+                self._loop.remove_reader(sock.fileno())
+            async with self._turnstile:
+                await asyncio.sleep(0)
+        except BaseException:
+            sock.close()
+            raise

@@ -1,0 +1,1 @@
+"""Who may connect: credentials, certificates, the cluster file, and the handshake."""

@@ -1,0 +1,154 @@
+"""The cluster file: where the scheduler is, and one principal's credentials."""
+
+import contextlib
+import os
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+from typing import Self
+
+import msgspec
+
+from tidegraph.net.auth.credentials import ADMIN, Credential, Principal, Role
+from tidegraph.net.auth.handshake import Door, Identity, Ticket
+from tidegraph.net.auth.tls import Certificate, dialing_context, listening_context
+from tidegraph.net.failures import ClusterFileError
+from tidegraph.net.sockets import split_address
+
+
+class Certificates(msgspec.Struct, frozen=True):
+    scheduler: Certificate
+    workers: Certificate
+
+
+class ClusterFile(msgspec.Struct, frozen=True):
+    address: str
+    credential: Credential
+    tls: Certificates | None = None  # None if no link is encrypted
+    epoch: int = 0  # of the scheduler that wrote it, so that the next one takes a later epoch
+
+    def __post_init__(self) -> None:
+        split_address(self.address)
+
+    @classmethod
+    def read(cls, path: str | os.PathLike[str]) -> Self:
+        try:
+            return msgspec.json.decode(Path(path).read_bytes(), type=cls)
+        except OSError as error:
+            raise ClusterFileError(f"cannot read cluster file {path}: {error.strerror}") from error
+        except msgspec.DecodeError as error:
+            raise ClusterFileError(f"{path} is not a cluster file: {error}") from None
+
+    def write(self, path: str | os.PathLike[str]) -> None:
+        """A file with the same credentials is updated in place, which keeps it hidden from tasks.
+
+        A new file under the old name would not be: see ``runtime.confinement.mounts``.
+        """
+        with contextlib.suppress(OSError):
+            status = os.stat(path)
+            private = status.st_uid == os.geteuid() and not status.st_mode & 0o077
+            if private and self.read(path).credential == self.credential:
+                self._overwrite(path)
+                return
+        write_private(Path(path), self)
+
+    def _overwrite(self, path: str | os.PathLike[str]) -> None:
+        with open(path, "r+b") as file:
+            size = os.fstat(file.fileno()).st_size
+            file.write(_as_json(self).ljust(size))  # in one write, with no cutting
+            file.flush()
+            os.fsync(file.fileno())
+
+    def redirect_issued(self, cluster_file: Path, old_address: str) -> list[str]:
+        """Put a new address in the files that were issued with the old one. Gives what failed."""
+        failures = []
+        listing = issued_list(cluster_file)
+        for path in set(listing.read_bytes().splitlines() if listing.exists() else ()):
+            try:
+                issued = self.read(os.fsdecode(path))
+                current = self.issue(issued.credential.principal)
+                if (issued.address, issued.credential) == (old_address, current.credential):
+                    current._overwrite(os.fsdecode(path))
+            except OSError as error:
+                failures.append(str(error))
+        return failures
+
+    def issue(self, principal: Principal) -> "ClusterFile":
+        """The file for a worker or an analyst, with no more secrets than that role needs."""
+        if self.credential.principal != ADMIN:
+            raise ClusterFileError("only the scheduler's own cluster file can issue credentials")
+        tls = self.tls
+        if tls is not None:
+            listens = principal.role is Role.WORKER
+            tls = Certificates(
+                tls.scheduler.public(), tls.workers if listens else tls.workers.public()
+            )
+        return ClusterFile(self.address, self.credential.issue(principal), tls)
+
+    def scheduler_ticket(self) -> Ticket:
+        context = dialing_context(self.tls.scheduler) if self.tls else None
+        return Ticket(self.credential.principal, self.credential.key, context)
+
+    def worker_ticket(self) -> Ticket:
+        """For dialing any worker's port."""
+        context = dialing_context(self.tls.workers) if self.tls else None
+        return Ticket(self.credential.principal, self.credential.peer_key, context)
+
+    def worker_door(
+        self,
+        identity: Callable[[], Identity],
+        is_welcome: Callable[[Principal], bool] = lambda principal: True,
+    ) -> Door:
+        """For a worker's own port. ``identity`` gives its current epoch and incarnation.
+
+        When that changes, the worker must close the connections that it accepted before.
+        """
+        if self.credential.principal.role is Role.ANALYST:
+            raise ClusterFileError("an analyst's cluster file cannot be used to run a worker")
+        context = listening_context(self.tls.workers) if self.tls else None
+        key_of = self.credential.peer_key_of
+        return Door(lambda who: key_of(who) if is_welcome(who) else None, identity, context)
+
+
+def private_folder(cluster_file: Path) -> Path:
+    """Where a scheduler keeps its other files. Tasks cannot see into it, whatever is put there."""
+    return cluster_file.with_name(f"{cluster_file.name}.private")
+
+
+def make_private_folder(cluster_file: Path) -> None:
+    folder = private_folder(cluster_file)
+    with contextlib.suppress(FileExistsError):
+        folder.mkdir(0o700, parents=True)
+        for name in ("users", "https"):  # which release 0.1 kept beside the cluster file
+            with contextlib.suppress(FileNotFoundError):
+                cluster_file.with_name(f"{cluster_file.name}.{name}").rename(folder / name)
+
+
+def issued_list(cluster_file: Path) -> Path:
+    """Says where the files issued from this one were written, so that they are hidden too."""
+    return private_folder(cluster_file) / "issued"
+
+
+def workers_file(cluster_file: Path) -> Path:
+    """A worker's file that the scheduler keeps up to date, for ``up`` and for Slurm's jobs."""
+    return private_folder(cluster_file) / "worker.json"
+
+
+def _as_json(content: object) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(content)) + b"\n"
+
+
+def write_private(path: Path, content: object, *, make_folder: bool = True) -> None:
+    """Write JSON that only the owner can read, and that nobody ever sees half of."""
+    if make_folder:
+        path.parent.mkdir(parents=True, exist_ok=True)
+    descriptor, draft = tempfile.mkstemp(prefix=f".{path.name}.", dir=path.parent)
+    try:
+        with open(descriptor, "wb") as file:
+            file.write(_as_json(content))
+            file.flush()
+            os.fsync(descriptor)
+        os.replace(draft, path)
+    except BaseException:
+        os.unlink(draft)
+        raise

@@ -1,0 +1,109 @@
+"""The analysts who may use a cluster.
+
+The list is a file in the scheduler's private folder. It holds no secrets, and can be changed
+whether or not the scheduler is running: a running one notices within a second.
+"""
+
+import contextlib
+import fcntl
+import math
+import os
+import re
+import secrets
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+
+from tidegraph.net.auth.clusterfile import (
+    ClusterFile,
+    issued_list,
+    make_private_folder,
+    private_folder,
+    write_private,
+)
+from tidegraph.net.auth.credentials import NAME_BYTES, Principal, Role
+from tidegraph.net.failures import ClusterFileError
+
+_NAME = re.compile(rf"\w[\w.@-]{{0,{NAME_BYTES - 1}}}", re.ASCII)
+
+
+class User(msgspec.Struct, frozen=True):
+    name: str
+    serial: int
+    weight: float
+    slots: int = 0  # the most that they may fill, or 0 for no cap
+    memory: int = 0  # likewise, the most bytes that their graphs may hold
+
+    @property
+    def principal(self) -> Principal:
+        return Principal(Role.ANALYST, self.name, self.serial)
+
+
+def users_path(cluster_file: Path) -> Path:
+    return private_folder(cluster_file) / "users"
+
+
+def list_users(cluster_file: Path) -> list[User]:
+    path = users_path(cluster_file)
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=list[User])
+    except FileNotFoundError:
+        return []
+    except msgspec.DecodeError as error:
+        raise ClusterFileError(f"{path} is not a list of users: {error}") from None
+
+
+def add_user(cluster_file: Path, name: str, weight: float = 1.0) -> ClusterFile:
+    """Admit an analyst, and return the cluster file to give them.
+
+    For a name that is already listed this sets the weight and returns the same credential.
+    """
+    if not _NAME.fullmatch(name):
+        raise ValueError(f"a user name is up to {NAME_BYTES} letters, digits and ._@-: {name!r}")
+    if not 0 < weight < math.inf:
+        raise ValueError(f"a weight must be a positive number, not {weight}")
+    cluster = ClusterFile.read(cluster_file)
+    with _editing(cluster_file) as users:
+        listed = users.get(name) or User(name, secrets.randbits(48), weight)
+        users[name] = msgspec.structs.replace(listed, weight=weight)
+        return cluster.issue(users[name].principal)
+
+
+def cap_user(cluster_file: Path, name: str, slots: int | None, memory: int | None) -> User:
+    """Set an analyst's caps. 0 lifts one, and ``None`` leaves it as it is."""
+    caps = {cap: n for cap, n in (("slots", slots), ("memory", memory)) if n is not None}
+    if not all(0 <= n < 1 << 62 for n in caps.values()):
+        raise ValueError("a cap must be a positive number, or 0 for none")
+    with _editing(cluster_file) as users:
+        if name not in users:
+            raise ValueError(f"there is no user named {name!r}")
+        users[name] = msgspec.structs.replace(users[name], **caps)
+        return users[name]
+
+
+def revoke_user(cluster_file: Path, name: str) -> None:
+    """End an analyst's sessions and graphs, and refuse their credential for ever."""
+    with _editing(cluster_file) as users:
+        if users.pop(name, None) is None:
+            raise ValueError(f"there is no user named {name!r}")
+
+
+def write_issued(issued: ClusterFile, path: Path, cluster_file: Path) -> None:
+    """Write an analyst's or a worker's file, and have the workers hide it from their tasks."""
+    with _editing(cluster_file):  # after which the scheduler tells every worker to look again
+        issued.write(path)
+        with issued_list(cluster_file).open("ab") as listing:
+            listing.write(bytes(path.resolve()) + b"\n")
+
+
+@contextlib.contextmanager
+def _editing(cluster_file: Path) -> Iterator[dict[str, User]]:
+    make_private_folder(cluster_file)
+    # Without the lock, an addition could overwrite a revocation made at the same moment.
+    path = users_path(cluster_file)
+    with open(os.open(f"{path}.lock", os.O_WRONLY | os.O_CREAT, 0o600), "wb") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        users = {user.name: user for user in list_users(cluster_file)}
+        yield users
+        write_private(path, list(users.values()))

@@ -1,0 +1,401 @@
+"""The end of a stream that dials the scheduler, for workers and clients alike.
+
+A dialer keeps a session going for as long as the scheduler will have it, and then starts
+another. It reads the cluster file before every attempt, in case the scheduler has moved.
+
+A session can outlive a scheduler that keeps its state. It then carries on over a new stream, and
+what was in flight on the old one is lost. A scheduler of an earlier epoch is never spoken to again.
+
+Silence is ambiguous: the link may be dead, or the scheduler frozen. So a silent link is kept
+while a new one is dialed, and whichever answers first wins. A dead link is replaced well within
+the lease, and a frozen scheduler wakes to find every connection as it was.
+"""
+
+import asyncio
+import contextlib
+import logging
+import os
+import random
+import secrets
+from collections.abc import AsyncIterator, Callable, Sequence
+from typing import Any, Final, Generic, Protocol, TypeVar
+
+import msgspec
+
+from tidegraph.net.auth import handshake
+from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.net.connections import dial
+from tidegraph.net.failures import HandshakeError, HandshakeTimeout, ProtocolError, Rejected
+from tidegraph.net.sockets import is_retransmitting
+from tidegraph.net.stream.frames import Link, Payload
+from tidegraph.net.stream.reliable import (
+    Beat,
+    End,
+    Open,
+    Stream,
+    decode,
+    decode_signal,
+    send_signal,
+)
+from tidegraph.protocol.names import Record
+from tidegraph.protocol.wire import (
+    Hello,
+    Mark,
+    SchedulerToClient,
+    SchedulerToWorker,
+    Welcome,
+)
+
+logger = logging.getLogger(__name__)
+
+WINDOW: Final = 4 << 20
+"""The unacknowledged bytes past which a bulk sender should wait for ``writable``."""
+
+OUTAGE_TIMEOUT: Final = 600.0
+
+_TICKS_PER_LEASE = 15
+_QUIET_TICKS = 4
+_HASTY_ATTEMPTS = 4  # attempts with short timeouts, so that several fit within a lease
+_CONNECT_TIMEOUT = 2.5
+_FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 0.5
+_REFUSED_SECONDS = 3.0
+
+_M = TypeVar("_M")
+
+
+class Handler(Protocol[_M]):
+    """A dialer's owner. Everything is called on the dialer's event loop."""
+
+    def hello(self) -> Hello:
+        """Describe this process. Called afresh for each attempt."""
+
+    def joined(self, welcome: Welcome) -> None:
+        """A session has begun, with its link up."""
+
+    def rejoined(self, welcome: Welcome) -> None:
+        """A later scheduler has resumed the session. Messages may have been lost, either way."""
+
+    def received(self, messages: list[_M]) -> None:
+        """The next messages of the session."""
+
+    def link_changed(self, up: bool) -> None:
+        """The link broke, or was resumed with nothing lost."""
+
+    def ended(self, reason: str) -> None:
+        """The session is over and its unsent messages are gone. A new one is being dialed."""
+
+    def dial_failed(self, error: OSError) -> None:
+        """An attempt failed, and another follows. After ``Rejected`` it will fail as well."""
+
+
+class Dialer(Generic[_M]):
+    """Make one with ``worker_dialer`` or ``client_dialer``, and use it only on its loop."""
+
+    def __init__(
+        self,
+        cluster_file: str | os.PathLike[str],
+        handler: Handler[_M],
+        incoming: Any,
+        *,
+        outage_timeout: float | None,
+    ) -> None:
+        self.cluster: ClusterFile | None = None  # as read for the latest successful attempt
+        self.welcome: Welcome | None = None  # None between sessions
+        self.mark: Mark | None = None  # for the handler to set; it outlasts a session
+        self._path = os.path.abspath(cluster_file)
+        self._handler = handler
+        self._decoder: msgspec.msgpack.Decoder[list[_M]] = msgspec.msgpack.Decoder(list[incoming])
+        self._outage_timeout = outage_timeout
+        self._newest: tuple[bytes, int] = b"", 0  # our key, and the latest epoch that took it
+        self._token = secrets.token_bytes(16)
+        self._stream = Stream()
+        self._link_lost = asyncio.Event()
+        self._progress = asyncio.Event()  # the backlog has shrunk, or the session has ended
+        self._closing = False
+        self._loop = asyncio.get_running_loop()
+        self._task = self._loop.create_task(self._run())
+
+    @property
+    def connected(self) -> bool:
+        return self._stream.link is not None
+
+    @property
+    def backlog(self) -> int:
+        """Bytes sent that the scheduler has not acknowledged."""
+        return self._stream.backlog
+
+    def send(self, messages: Sequence[Record]) -> None:
+        """Send one frame, now or when the link is back. Between sessions it is dropped."""
+        if self.welcome is not None:
+            self._stream.send(messages)
+
+    async def writable(self) -> None:
+        """Wait until the backlog is below ``WINDOW``, as it also is when the session ends."""
+        await self._until(lambda: self._stream.backlog < WINDOW)
+
+    async def flush(self) -> None:
+        """Wait until the scheduler has everything sent so far, or the session ends."""
+        self._stream.beat()
+        await self._until(lambda: not self._stream.backlog)
+
+    def restart(self, reason: str) -> None:
+        """End the session from this side, and join as new."""
+        self._hang_up(reason)
+        self._end(reason)
+
+    def retire(self) -> None:
+        """Begin no further session. The present one, if any, carries on."""
+        self._closing = True
+
+    async def close(self, timeout: float = 2.0) -> None:
+        """Flush for up to ``timeout`` seconds, say goodbye, and stop. ``ended`` is not called."""
+        self.retire()
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self.flush(), timeout)
+        self._task.cancel()
+        self._hang_up("closed")
+        self._end("closed")
+        await asyncio.wait([self._task])
+
+    async def _until(self, done: Callable[[], bool]) -> None:
+        while not done():
+            self._progress.clear()
+            await self._progress.wait()
+
+    # Getting a link.
+
+    async def _run(self) -> None:
+        while not (self._closing and self.welcome is None):
+            await self._connect()
+            began = self._loop.time()
+            await self._watch()
+            if self._loop.time() - began < _LONGEST_PAUSE:
+                await asyncio.sleep(_FIRST_PAUSE)  # do not spin on a link that always breaks
+
+    async def _watch(self) -> None:
+        """Return when the link is lost or silent. Ticks are counted, so our own stall is one."""
+        quiet = 0
+        while (link := self._stream.link) is not None and quiet < _QUIET_TICKS:
+            assert self.welcome is not None
+            link.heard = False
+            stream = self._stream
+            received, acked, waiting = stream.received, stream.acked, stream.backlog
+            self._link_lost.clear()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(self.welcome.lease / _TICKS_PER_LEASE):
+                    await self._link_lost.wait()
+            quiet = 0 if link.heard else quiet + 1
+            # Hearing something proves little: a scheduler that waits for the rest of a frame keeps
+            # speaking, even if that rest is lost. Only the stream's own progress does.
+            if stream.received == received or (waiting and stream.acked == acked):
+                self._stream.beat()
+
+    async def _connect(self) -> None:
+        """Return when there is a link that has been heard from, new or old."""
+        attempts, pause = 0, _FIRST_PAUSE
+        began = contact = self._loop.time()
+        while not self._link_answers() and not (self._closing and self.welcome is None):
+            timeout = handshake.TIMEOUT
+            if self.welcome is not None and attempts < _HASTY_ATTEMPTS:
+                timeout = min(timeout, max(1.0, self.welcome.lease / 5))
+            try:
+                cluster = ClusterFile.read(self._path)
+                async with self._until_moved_from(cluster.address):
+                    await self._attempt(cluster, timeout)
+            except OSError as error:
+                if self._link_answers():
+                    return
+                if self._scheduler_may_be_frozen(error):
+                    contact = self._loop.time()
+                self._consider_giving_up(error, began, contact)
+                self._handler.dial_failed(error)
+                await asyncio.sleep(pause * random.uniform(0.5, 1.0))
+                attempts += isinstance(error, HandshakeTimeout)
+                pause = min(2 * pause, _LONGEST_PAUSE)
+
+    def _link_answers(self) -> bool:
+        return self._stream.link is not None and self._stream.link.heard
+
+    def _scheduler_may_be_frozen(self, error: OSError) -> bool:
+        """Whether its machine still holds a connection for us, though its process is silent."""
+        if isinstance(error, HandshakeTimeout):
+            return True
+        link = self._stream.link
+        if link is None or not isinstance(error, TimeoutError):
+            return False
+        sock = link.transport.get_extra_info("socket")  # its queue of connections may be full
+        return sock is not None and not is_retransmitting(sock)
+
+    def _consider_giving_up(self, error: OSError, began: float, contact: float) -> None:
+        if self.welcome is None or self._outage_timeout is None:
+            return
+        patience, absent = self.welcome.lease, self._loop.time() - contact
+        if self.welcome.state_dir and not isinstance(error, Rejected):
+            patience, absent = self._outage_timeout, self._loop.time() - began
+        elif isinstance(error, ConnectionRefusedError | Rejected):
+            patience = min(patience, _REFUSED_SECONDS)
+        if absent >= patience:
+            self._end(f"the scheduler is gone: {error}")
+
+    @contextlib.asynccontextmanager
+    async def _until_moved_from(self, address: str) -> AsyncIterator[None]:
+        """A frozen scheduler lets an attempt hang, while its successor's lease is running out."""
+
+        async def watch(limit: asyncio.Timeout) -> None:
+            while self.welcome is not None and self.welcome.state_dir:
+                await asyncio.sleep(self.welcome.lease / _TICKS_PER_LEASE)
+                with contextlib.suppress(OSError):
+                    if ClusterFile.read(self._path).address != address:
+                        limit.reschedule(self._loop.time())
+                        return
+
+        async with asyncio.timeout(None) as limit:
+            watching = self._loop.create_task(watch(limit))
+            try:
+                yield
+            finally:
+                watching.cancel()
+
+    async def _attempt(self, cluster: ClusterFile, timeout: float) -> None:
+        def make_link(identity: handshake.Identity) -> Link:
+            key, epoch = self._newest
+            if key == cluster.credential.key and identity.epoch < epoch:
+                raise HandshakeError(f"the scheduler at {cluster.address} has been superseded")
+            return Link(self._on_frames, self._on_lost)
+
+        link = await dial(
+            cluster.address,
+            cluster.scheduler_ticket(),
+            make_link,
+            timeout=timeout,
+            connect_timeout=_CONNECT_TIMEOUT,
+        )
+        try:
+            if not self._link_answers():
+                if self._stream.link is not None:
+                    self._stream.link.close()
+                    self._on_lost(self._stream.link)
+                await self._open(link, cluster, timeout)
+        finally:
+            if link.open and link is not self._stream.link:
+                link.close()
+
+    async def _open(self, link: Link, cluster: ClusterFile, timeout: float) -> None:
+        """Ask to begin or resume the session. Frames may follow the reply in the same read."""
+        outcome: asyncio.Future[OSError | None] = self._loop.create_future()
+        token = self._token
+
+        def settle(error: OSError | None) -> None:
+            if not outcome.done():
+                outcome.set_result(error)
+
+        def on_reply(number: int, ack: int, payloads: list[Payload]) -> None:
+            reply = decode_signal(payloads[0])
+            if outcome.done() or token != self._token:
+                # We closed, timed out or restarted, and the task has yet to wake and hang up.
+                link.close()
+                settle(None)
+            elif isinstance(reply, Welcome):
+                if self.welcome is not None and reply.epoch != self.welcome.epoch:
+                    self._stream = Stream()
+                self._newest = cluster.credential.key, reply.epoch
+                self._stream.resume(link, ack)
+                link.on_frames, link.on_lost = self._on_frames, self._on_lost
+                self.cluster = cluster
+                settle(None)
+                self._welcomed(reply)
+            elif isinstance(reply, End):
+                link.close()
+                settle(Rejected(reply.reason) if reply.final else None)
+                self._end(reply.reason)
+            else:
+                raise ProtocolError("no welcome")
+
+        link.on_frames = on_reply
+        link.on_lost = lambda _: settle(HandshakeError("the connection closed before a welcome"))
+        epoch = self.welcome.epoch if self.welcome else 0
+        request = Open(token, epoch, self._handler.hello(), self.mark)
+        send_signal(link, request, self._stream.received)
+        timer = self._loop.call_later(timeout, settle, HandshakeTimeout("no welcome"))
+        try:
+            if (error := await outcome) is not None:
+                raise error
+        finally:
+            timer.cancel()
+
+    # Having one.
+
+    def _welcomed(self, welcome: Welcome) -> None:
+        if self.welcome is None:
+            self.welcome = welcome
+            self._handler.joined(welcome)
+        elif welcome.epoch != self.welcome.epoch:
+            self.welcome = welcome
+            self._progress.set()
+            self._handler.rejoined(welcome)
+        else:
+            self._stream.beat()  # for whoever is waiting for a flush
+            self._progress.set()
+            self._handler.link_changed(True)
+
+    def _on_frames(self, number: int, ack: int, payloads: list[Payload]) -> None:
+        stream = self._stream
+        fresh = stream.arrived(number, ack, payloads)
+        self._progress.set()
+        if not number and payloads[0]:
+            match decode_signal(payloads[0]):
+                case Beat() as beat:
+                    stream.check(beat)
+                case End(reason):
+                    self._end(reason)
+        for payload in fresh:
+            if stream is not self._stream:
+                return  # an earlier one ended the session
+            try:
+                self._handler.received(decode(self._decoder, payload))
+            except Exception as error:
+                # Part of the frame is lost, so the stream can no longer keep its promise.
+                logger.exception("a frame from the scheduler could not be handled")
+                self.restart(f"a message from the scheduler could not be handled: {error!r}")
+
+    def _on_lost(self, link: Link) -> None:
+        if link is self._stream.link:
+            self._stream.link = None
+            self._link_lost.set()
+            self._handler.link_changed(False)
+
+    def _hang_up(self, reason: str) -> None:
+        if (link := self._stream.link) is not None:
+            self._stream.signal(End(reason))
+            self._stream.link = None
+            link.close(linger=1.0)
+
+    def _end(self, reason: str) -> None:
+        if self._stream.link is not None:
+            self._stream.link.close()
+        had_session = self.welcome is not None
+        self.welcome, self._stream, self._token = None, Stream(), secrets.token_bytes(16)
+        self._link_lost.set()
+        self._progress.set()
+        if had_session and not self._closing:
+            self._handler.ended(reason)
+
+
+def worker_dialer(
+    cluster_file: str | os.PathLike[str], handler: Handler[SchedulerToWorker]
+) -> Dialer[SchedulerToWorker]:
+    """Start dialing as a worker, which waits for ever: only a scheduler ends an incarnation."""
+    return Dialer(cluster_file, handler, SchedulerToWorker, outage_timeout=None)
+
+
+def client_dialer(
+    cluster_file: str | os.PathLike[str],
+    handler: Handler[SchedulerToClient],
+    outage_timeout: float = OUTAGE_TIMEOUT,
+) -> Dialer[SchedulerToClient]:
+    """Start dialing as a client, which gives up a session once the scheduler is clearly gone.
+
+    That is after 3 s of refused connections, or a lease with no answer from its machine. If it
+    keeps its state, a successor is awaited for ``outage_timeout`` seconds instead.
+    """
+    return Dialer(cluster_file, handler, SchedulerToClient, outage_timeout=outage_timeout)

@@ -1,0 +1,189 @@
+"""Serve a worker's values to whoever has authenticated on its port.
+
+A reply goes out a piece at a time and only as fast as the peer reads, so a connection costs a
+megabyte or two whatever was asked for, and the event loop is never away for long.
+"""
+
+import asyncio
+import os
+from collections.abc import Mapping
+from typing import Final, Protocol
+
+import msgspec
+
+from tidegraph.net.transfer.frames import (
+    FrameReader,
+    Header,
+    Kind,
+    Request,
+    Shared,
+    TransferError,
+    frame,
+    header,
+)
+from tidegraph.protocol.control import Slice
+from tidegraph.protocol.wire import MISSING, PIECE_BYTES
+from tidegraph.values.segments import LARGE, Segment, Stored
+
+_END: Final = header(Kind.END)
+_VALUES_PER_READ: Final = 4096
+_WATCH_SECONDS: Final = 0.25
+_DISK_PATIENCE: Final = 30.0  # after this a stuck disk is allowed to look like a dead holder
+_READER_PATIENCE: Final = 60.0
+
+_decode_request: Final = msgspec.msgpack.Decoder(Request).decode
+
+
+class Holdings(Protocol):
+    """What one incarnation has to offer."""
+
+    epoch: int
+    worker: int
+    machine: str  # empty if it does not share memory
+    bytes_sent: int
+
+    @property
+    def memory(self) -> Mapping[int, Stored]: ...
+
+    def readable(self, values: list[int], reader: str) -> list[int]:
+        """Those of the values that this analyst may have."""
+
+    async def read(self, values: list[int], offset: int) -> list[tuple[int, memoryview]]:
+        """The size and bytes of the first few values, from memory or disk, for one piece.
+
+        Only a value that is answered alone can be cut short, and ``offset`` continues it.
+        """
+
+    async def read_bundle(self, bundle: Slice, offset: int) -> list[tuple[int, memoryview]]:
+        """Likewise for one bundle."""
+
+
+class Holder(Protocol):
+    @property
+    def holdings(self) -> Holdings | None:
+        """Nothing between one incarnation and the next."""
+
+
+class TransferServer(FrameReader):
+    """One authenticated connection. ``reader`` names an analyst, or is empty for full access."""
+
+    def __init__(self, holder: Holder, reader: str = "") -> None:
+        super().__init__()
+        self._holder = holder
+        self._reader = reader
+        self._transport: asyncio.Transport
+        self._replying: asyncio.Task[None] | None = None
+        self._writable = asyncio.Event()
+        self._writable.set()
+        self._quiet = 0.0
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = self.take_over(transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        if self._replying is not None:
+            self._replying.cancel()
+
+    def pause_writing(self) -> None:
+        self._writable.clear()
+
+    def resume_writing(self) -> None:
+        self._writable.set()
+
+    def hang_up(self) -> None:
+        self._transport.abort()
+
+    def fail(self, error: TransferError) -> None:
+        self.hang_up()
+
+    def frame_received(self, head: Header, payload: memoryview) -> None:
+        if head.kind != Kind.REQUEST or self._replying is not None:
+            raise TransferError("only one request may be open at a time")
+        request = _decode_request(payload)
+        holdings = self._holder.holdings
+        if holdings is None or (request.epoch, request.worker) != (holdings.epoch, holdings.worker):
+            self._write(header(Kind.WRONG_HOLDER))
+            return
+        values, bundle = request.values, request.slice
+        if self._reader:
+            values, bundle = holdings.readable(values, self._reader), None
+        share = request.machine == holdings.machine != ""
+        # A bundle's name is the requester's own, and may be that of another bundle here.
+        at_once, later = (b"", values) if bundle else _answer_at_once(holdings, values, share)
+        if later or not self._writable.is_set():
+            self._write(at_once)
+            self._replying = asyncio.ensure_future(self._reply(holdings, later, bundle))
+            self._watch(self._replying)
+        else:
+            self._write(at_once + _END)
+
+    def _write(self, data: bytes | memoryview) -> None:
+        if data and not self._transport.is_closing():
+            self._transport.write(data)
+
+    async def _reply(self, holdings: Holdings, values: list[int], bundle: Slice | None) -> None:
+        index = offset = 0
+        try:
+            await self._writable.wait()
+            while index < len(values):
+                asked = values[index : index + _VALUES_PER_READ]
+                small = {}
+                if bundle is None:
+                    parts = await holdings.read(asked, offset)
+                else:
+                    parts = await holdings.read_bundle(bundle, offset)
+                for value, (size, data) in zip(asked, parts, strict=False):
+                    if size >= LARGE:
+                        self._write(header(Kind.PIECE, data, value, size, offset))
+                        self._write(data)
+                    elif size != MISSING:
+                        small[value] = data
+                    holdings.bytes_sent += len(data)
+                    offset += len(data)
+                    if offset >= size:
+                        index, offset = index + 1, 0
+                if small:
+                    self._write(frame(Kind.SMALL, small))
+                self._quiet = 0
+                if index < len(values):
+                    await asyncio.sleep(0)
+                    await self._writable.wait()
+        except (OSError, MemoryError):
+            self._transport.abort()
+        self._replying = None
+        self._write(_END)
+
+    def _watch(self, replying: asyncio.Task[None]) -> None:
+        if self._replying is not replying or replying.done():
+            return
+        if self._quiet > _READER_PATIENCE:
+            self._transport.abort()
+            return
+        if 0 < self._quiet < _DISK_PATIENCE and self._writable.is_set():
+            self._write(header(Kind.WAIT))
+        self._quiet += _WATCH_SECONDS
+        asyncio.get_running_loop().call_later(_WATCH_SECONDS, self._watch, replying)
+
+
+def _answer_at_once(holdings: Holdings, values: list[int], share: bool) -> tuple[bytes, list[int]]:
+    """Frames for what is small or can be shared, and the values that are left."""
+    small: dict[int, bytes | bytearray] = {}
+    shared, later = [], []
+    memory, room = holdings.memory, PIECE_BYTES
+    for value in values:
+        stored = memory.get(value)
+        if isinstance(stored, Segment):
+            if share:
+                shared.append((value, stored.fd, stored.size))
+            else:
+                later.append(value)
+        elif stored is not None and room > 0 and len(stored) < LARGE:
+            small[value] = stored
+            room -= len(stored)
+        else:
+            later.append(value)
+    holdings.bytes_sent += PIECE_BYTES - room
+    frames = frame(Kind.SMALL, small) if small else b""
+    if shared:
+        frames += frame(Kind.SHARED, Shared(os.getpid(), shared))
+    return frames, later

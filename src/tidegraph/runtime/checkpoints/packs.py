@@ -1,0 +1,129 @@
+"""A pack: one file with some values of one graph. Everything here that takes a path can block.
+
+The values come first, end to end. Then comes an index, and last the index's length and checksum.
+The index names the pack, and has each value's assignment, size and checksum. So a file that was
+damaged, cut short or put in another's place yields nothing, or only what is still right.
+"""
+
+import contextlib
+import itertools
+import os
+import struct
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Final, NamedTuple
+
+import msgspec
+from xxhash import xxh3_64, xxh3_64_intdigest
+
+from tidegraph.protocol.wire import PIECE_BYTES
+
+_FOOTER: Final = struct.Struct("<QQ")
+_LONGEST_INDEX: Final = 256 << 20
+
+Progress = Callable[[], None]
+"""Called between one operation on the file and the next. It raises ``OSError`` to give up."""
+
+
+def graph_folder(root: Path, epoch: int, graph: int) -> Path:
+    return root / f"{epoch}-{graph}"
+
+
+class PackName(NamedTuple):
+    epoch: int
+    graph: int
+    pack: int
+
+    def path(self, root: Path) -> Path:
+        return graph_folder(root, self.epoch, self.graph) / f"{self.pack}.pack"
+
+    def unfinished_path(self, root: Path) -> Path:
+        return self.path(root).with_suffix(".part")
+
+
+class Entry(NamedTuple):
+    start: int
+    size: int
+    checksum: int
+
+
+class _Index(msgspec.Struct, array_like=True):
+    name: PackName
+    assignments: list[int]
+    sizes: list[int]
+    checksums: list[int]
+
+
+def write(
+    root: Path,
+    name: PackName,
+    assignments: list[int],
+    pieces_of: Callable[[int], Iterable[memoryview]],
+    progress: Progress,
+) -> int:
+    """Write the whole pack and give its size, or raise ``OSError`` and leave nothing.
+
+    This makes no folder, so a writer that is too late for its graph fails.
+    """
+    index, unfinished = _Index(name, assignments, [], []), name.unfinished_path(root)
+    try:
+        with open(unfinished, "xb", buffering=PIECE_BYTES // 4) as file:
+            for assignment in assignments:
+                checksum, size = xxh3_64(), 0
+                for piece in pieces_of(assignment):
+                    progress()
+                    checksum.update(piece)
+                    size += file.write(piece)
+                index.sizes.append(size)
+                index.checksums.append(checksum.intdigest())
+            encoded = msgspec.msgpack.encode(index)
+            file.write(encoded + _FOOTER.pack(len(encoded), xxh3_64_intdigest(encoded)))
+            file.flush()
+            os.fsync(file.fileno())
+        progress()
+        unfinished.rename(name.path(root))
+    except OSError:
+        with contextlib.suppress(OSError):
+            unfinished.unlink()
+        raise
+    return sum(index.sizes)
+
+
+def find(root: Path, name: PackName, wanted: list[int]) -> dict[int, Entry]:
+    """Where those of the wanted values are that the pack has. Raises ``OSError`` if it is bad."""
+    with name.path(root).open("rb") as file:
+        end = file.seek(-_FOOTER.size, os.SEEK_END)
+        length, checksum = _FOOTER.unpack(file.read(_FOOTER.size).ljust(_FOOTER.size))
+        if length > min(end, _LONGEST_INDEX):
+            raise OSError(f"{file.name} is damaged")
+        file.seek(end - length)
+        encoded = file.read(length)
+    try:
+        if xxh3_64_intdigest(encoded) != checksum:
+            raise msgspec.DecodeError
+        index = msgspec.msgpack.decode(encoded, type=_Index)
+    except msgspec.DecodeError:
+        raise OSError(f"{file.name} is damaged") from None
+    if index.name != name:
+        raise OSError(f"{file.name} is another pack")
+    starts, chosen = itertools.accumulate(index.sizes, initial=0), set(wanted)
+    rows = zip(index.assignments, starts, index.sizes, index.checksums, strict=False)
+    return {assignment: Entry(*entry) for assignment, *entry in rows if assignment in chosen}
+
+
+def read(
+    root: Path, name: PackName, rooms: dict[int, tuple[Entry, memoryview]], progress: Progress
+) -> list[int]:
+    """Fill each room with its value, and give the assignments of those that are intact."""
+    intact = []
+    with name.path(root).open("rb") as file:
+        for assignment, (entry, room) in rooms.items():
+            checksum = xxh3_64()
+            file.seek(entry.start)
+            for offset in range(0, entry.size, PIECE_BYTES):
+                progress()
+                piece = room[offset : offset + PIECE_BYTES]
+                checksum.update(piece[: file.readinto(piece)])
+            if checksum.intdigest() == entry.checksum:
+                intact.append(assignment)
+    return intact

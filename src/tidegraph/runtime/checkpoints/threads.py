@@ -1,0 +1,47 @@
+"""Threads for calls that may never return."""
+
+import asyncio
+import threading
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+
+
+class DaemonPool:
+    """Like ``ThreadPoolExecutor``, whose threads would keep the process from exiting.
+
+    Calls start in order. A thread ends when it finds nothing to do, so there is nothing to close.
+    """
+
+    def __init__(self, threads: int, name: str) -> None:
+        self._spare = threads
+        self._name = name
+        self._queue: deque[tuple[Future[Any], Callable[[], Any]]] = deque()
+        self._lock = threading.Lock()
+
+    def run(self, call: Callable[[], T]) -> asyncio.Future[T]:
+        """Cancelling the result drops the call, unless it has started."""
+        future: Future[T] = Future()
+        with self._lock:
+            self._queue = deque(job for job in self._queue if not job[0].cancelled())
+            self._queue.append((future, call))
+            if self._spare:
+                threading.Thread(target=self._work, name=self._name, daemon=True).start()
+                self._spare -= 1
+        return asyncio.wrap_future(future)
+
+    def _work(self) -> None:
+        while True:
+            with self._lock:
+                if not self._queue:
+                    self._spare += 1
+                    return
+                future, call = self._queue.popleft()
+            if future.set_running_or_notify_cancel():
+                try:
+                    future.set_result(call())
+                except Exception as error:
+                    future.set_exception(error.with_traceback(None))  # its frames hold values

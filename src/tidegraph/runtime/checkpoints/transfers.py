@@ -1,0 +1,104 @@
+"""A worker's writes to shared storage, and its reads from it. None is waited for for ever."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Final, TypeVar
+
+from tidegraph.runtime.checkpoints import packs
+from tidegraph.runtime.checkpoints.packs import PackName, Progress
+from tidegraph.runtime.checkpoints.threads import DaemonPool
+from tidegraph.values.segments import SegmentPool, Stored
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+_WRITERS: Final = 2
+_READERS: Final = 4
+
+
+class _Lane:
+    """Threads for one direction. A call fails once none of them has got anywhere for a while."""
+
+    def __init__(self, threads: int, name: str, patience: float) -> None:
+        self._pool = DaemonPool(threads, name)
+        self._patience = patience
+        self._steps = 0
+
+    async def run(self, call: Callable[[Progress], T]) -> T:
+        abandoned = False
+
+        def progress() -> None:
+            if abandoned:
+                raise TimeoutError("nobody is waiting any more")
+            self._steps += 1
+
+        future, seen = self._pool.run(lambda: call(progress)), self._steps
+        try:
+            while not (await asyncio.wait([future], timeout=self._patience))[0]:
+                if seen == self._steps:
+                    raise TimeoutError(f"no progress for {self._patience:g} s")
+                seen = self._steps
+            return future.result()
+        finally:
+            abandoned = True
+            future.cancel()
+
+
+class PackTransfers:
+    def __init__(self, root: Path, epoch: int, pool: SegmentPool, patience: float) -> None:
+        self.bytes_saved = 0
+        self.bytes_restored = 0
+        self._root = root
+        self._epoch = epoch
+        self._pool = pool
+        self._writers = _Lane(_WRITERS, "tidegraph-save", patience)
+        self._readers = _Lane(_READERS, "tidegraph-restore", patience)
+        self._warn_at = 0.0
+
+    async def save(
+        self,
+        graph: int,
+        pack: int,
+        values: list[int],
+        pieces_of: Callable[[int], Iterable[memoryview]],
+    ) -> bool:
+        """Values are looked up one at a time, so a write that hangs keeps only one in memory."""
+        name = PackName(self._epoch, graph, pack)
+        try:
+            size = await self._writers.run(
+                lambda progress: packs.write(self._root, name, values, pieces_of, progress)
+            )
+        except OSError as error:
+            self._warn("Cannot write a checkpoint: %s", error)
+            return False
+        self.bytes_saved += size
+        return True
+
+    async def restore(self, graph: int, pack: int, values: list[int]) -> dict[int, Stored]:
+        """Those of the values that are intact. Raises ``OSError`` if the pack cannot be read."""
+        name = PackName(self._epoch, graph, pack)
+        try:
+            entries = await self._readers.run(lambda _: packs.find(self._root, name, values))
+            made = {value: self._pool.allocate(value, x.size) for value, x in entries.items()}
+            rooms = {value: (entries[value], room) for value, (_, room) in made.items()}
+            intact = await self._readers.run(
+                lambda progress: packs.read(self._root, name, rooms, progress)
+            )
+        except OSError as error:
+            self._warn("Cannot read a checkpoint: %s", error)
+            raise
+        if len(intact) < len(values):
+            self._warn("Values are damaged in the checkpoint %s", name.path(self._root))
+        for value in intact:
+            self._pool.seal(value, made[value][0])
+            self.bytes_restored += entries[value].size
+        return {value: made[value][0] for value in intact}
+
+    def _warn(self, message: str, detail: object) -> None:
+        if time.monotonic() >= self._warn_at:
+            self._warn_at = time.monotonic() + 60
+            logger.warning(message, str(detail))

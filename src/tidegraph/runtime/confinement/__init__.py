@@ -1,0 +1,124 @@
+"""Keep an executor's tasks away from the cluster's secrets, and from every other process.
+
+A new executor calls :func:`confine` once, before it has threads or user code. It cannot be
+undone, and subprocesses inherit it. It needs no privileges, and has three parts:
+
+* ``mounts`` hides some paths and makes others read-only. All other files are as they were.
+* ``landlock`` cuts the executor off from other processes' memory, descriptors and signals.
+  Where there can be no mounts, it protects the paths too.
+* ``privileges`` takes away the means of getting round those two.
+
+Machines differ in which they allow, so a worker finds out with :func:`probe`. Its executors must
+then manage all that it found, or they do not start.
+"""
+
+import os
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+import msgspec
+
+from tidegraph.runtime.confinement import landlock, mounts, privileges
+
+
+class Policy(msgspec.Struct, frozen=True):
+    """What to apply. The default applies nothing."""
+
+    mounts: bool = False
+    landlock: int = 0  # the version of its interface
+    filter_calls: bool = False
+    hidden: tuple[str, ...] = ()
+    read_only: tuple[str, ...] = ()
+    lists: tuple[str, ...] = ()  # files that name more files to hide, one a line
+    needed: tuple[str, ...] = ()  # folders that tasks must be able to work in
+
+    @property
+    def protects_paths(self) -> bool:
+        return self.mounts or self.landlock >= landlock.PATHS_FROM
+
+    def can_protect(self, path: str) -> bool:
+        """Whether the needed folders would still be of use."""
+        return self.can_protect_real(Path(os.path.realpath(path)))
+
+    def can_protect_real(self, real: Path) -> bool:
+        """The same for a path with no links in it, which is not touched."""
+        return not any(
+            Path(need).is_relative_to(real)
+            or (not self.mounts and real.is_relative_to(need) and os.access(need, os.W_OK))
+            for need in self.needed
+        )
+
+
+def confine(policy: Policy) -> None:
+    """Apply the policy to this process, or raise ``OSError``."""
+    if not (policy.mounts or policy.landlock or policy.filter_calls):
+        return
+    if len(os.listdir("/proc/self/task")) > 1:
+        raise OSError("a process that already has threads cannot be confined")
+    listed = [path for file in policy.lists for path in _files_named_in(file)]
+    hidden = _outermost([*policy.hidden, *filter(policy.can_protect, listed)])
+    read_only = _outermost(policy.read_only)
+    if policy.mounts:
+        mounts.enter(hidden, read_only)
+        hidden = read_only = []
+    privileges.drop()
+    if policy.landlock:
+        landlock.enter(policy.landlock, hidden, read_only)
+    if policy.filter_calls:
+        privileges.filter_calls()
+
+
+def probe() -> tuple[Policy, list[str]]:
+    """The most that this machine allows, with no paths yet, and what that leaves tasks able to do.
+
+    This forks, so call it before there are threads.
+    """
+    version = landlock.version()
+    sample = Policy(mounts=True, hidden=("/dev/zero",), read_only=("/etc",))
+    no_mounts = _failure_of(lambda: confine(sample))
+    no_filter = _failure_of(lambda: confine(Policy(filter_calls=True)))
+    gaps = []
+    if no_mounts and version < landlock.PATHS_FROM:
+        gaps.append(f"reach the credentials and logs (no mount namespace: {no_mounts})")
+    if not version:
+        gaps.append("reach other processes (no Landlock, or Linux is older than 5.19)")
+    elif version < landlock.SCOPES_FROM:
+        gaps.append("signal other processes (Linux is older than 6.12)")
+    if no_filter:
+        gaps.append(f"lower other processes' limits (no seccomp: {no_filter})")
+    return Policy(not no_mounts, version, not no_filter), gaps
+
+
+def _outermost(paths: Iterable[str]) -> list[Path]:
+    """Those that do not exist, or are already out of our reach, are passed over."""
+    kept: list[Path] = []
+    for path in sorted({Path(os.path.realpath(path)) for path in paths if os.path.exists(path)}):
+        if not kept or not path.is_relative_to(kept[-1]):
+            kept.append(path)
+    return kept
+
+
+def _files_named_in(file: str) -> list[str]:
+    try:
+        lines = Path(file).read_bytes().splitlines()
+    except (FileNotFoundError, PermissionError):  # then what it names is out of reach too
+        return []
+    return [os.fsdecode(line) for line in lines if os.path.isfile(line)]
+
+
+def _failure_of(attempt: Callable[[], None]) -> str:
+    """Why it fails in a child process, or nothing if it works."""
+    reader, writer = os.pipe()
+    if (child := os.fork()) == 0:
+        try:
+            attempt()
+            os._exit(0)
+        except OSError as error:
+            os.write(writer, str(error).encode())
+        finally:
+            os._exit(1)
+    os.close(writer)
+    with open(reader) as pipe:
+        reason = pipe.read()
+    status = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+    return reason or (f"trying it ended with status {status}" if status else "")

@@ -1,0 +1,66 @@
+"""The clean process from which executors are forked: ``python -c 'main()' SOCKET``.
+
+It is a new Python rather than a fork of the worker, so it has never held credentials or anyone's
+data. It runs no user code, and has one thread.
+"""
+
+import ctypes
+import gc
+import os
+import signal
+import socket
+import sys
+import time
+from typing import Final, NoReturn
+
+import msgspec
+
+from tidegraph.runtime.executor import libraries
+from tidegraph.runtime.executor import main as executor
+from tidegraph.runtime.executor.messages import Descriptors, Start
+
+SET_PARENT_DEATH_SIGNAL: Final = 1
+_MOST_REQUEST_BYTES: Final = 1 << 17
+
+
+def preload(names: frozenset[str]) -> None:
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # an import may run a program
+    libraries.preload(names)
+    if names and len(os.listdir("/proc/self/task")) > 1:  # one might hold a lock as we fork
+        os._exit(1)
+    gc.freeze()  # or each executor's first collection would copy every page that they share
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+
+
+def main() -> NoReturn:
+    serve(socket.socket(fileno=int(sys.argv.pop())))
+
+
+def serve(requests: socket.socket) -> NoReturn:
+    ctypes.CDLL(None).prctl(SET_PARENT_DEATH_SIGNAL, signal.SIGKILL)
+    executor.outlive_workers_signals()
+    loaded: frozenset[str] = frozenset()
+    preload(loaded)
+    while True:
+        request, fds, _, _ = socket.recv_fds(
+            requests, _MOST_REQUEST_BYTES, len(Descriptors._fields)
+        )
+        if not request:
+            os._exit(0)
+        start, wanted = msgspec.msgpack.decode(request, type=tuple[Start, frozenset[str]])
+        if wanted != loaded:
+            preload(loaded := wanted)
+        # Forking twice makes the executor an orphan, which the worker then adopts as its child.
+        if not os.fork():
+            try:
+                requests.close()
+                signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+                intermediate = os.getpid()
+                if not os.fork():
+                    while os.getppid() == intermediate:  # a task's parent is always the worker
+                        time.sleep(0.0001)
+                    executor.run(start, Descriptors(*fds))
+            finally:
+                os._exit(0)
+        for fd in fds:
+            os.close(fd)

@@ -1,0 +1,80 @@
+"""The libraries that the fork server may import, so that its executors need not."""
+
+import contextlib
+import gc
+import importlib
+import os
+import random
+import sys
+from collections.abc import Collection
+from typing import Any, Final
+
+PRELOADABLE: Final = (
+    "numpy",
+    "numpy.random",
+    "pandas",
+    "dask",
+    "dask.array",
+    "dask.bag",
+    "dask.dataframe",
+    "xarray",
+    "zarr",
+    "scipy.sparse",
+    "scipy.stats",
+    "numba",
+    "numbagg",
+    "flox",
+    "pint",
+)
+"""A fixed list, so that no user can choose code for another's executor to run."""
+
+XARRAY_IMPORTS: Final = ("numba", "numbagg", "flox")
+"""What xarray imports only when it first reduces something."""
+
+preloaded: Final[set[str]] = set()
+"""Every module that preloading brought in. A client's own modules may take their places."""
+
+_ARROW_ALLOCATOR: Final = "JE_ARROW_MALLOC_CONF"  # pandas imports Arrow, which would start a thread
+
+_generators: Final[list[Any]] = []
+
+
+def imported() -> list[str]:
+    return [name for name in PRELOADABLE if name in sys.modules]
+
+
+def expected(modules: set[str]) -> frozenset[str]:
+    """What tasks will probably import, if their client has these modules."""
+    later = XARRAY_IMPORTS if "xarray" in modules else ()
+    return frozenset(PRELOADABLE).intersection([*modules, *later])
+
+
+def preload(names: Collection[str]) -> None:
+    before = set(sys.modules)
+    ours = _ARROW_ALLOCATOR not in os.environ
+    os.environ.setdefault(_ARROW_ALLOCATOR, "background_thread:false")
+    for name in PRELOADABLE:
+        if name in names:
+            with contextlib.suppress(Exception):  # a task that needs it will get the error
+                importlib.import_module(name)
+    if "numbagg" in sys.modules:
+        with contextlib.suppress(Exception):  # what numba does before its first kernel
+            sys.modules["numba.core.registry"].cpu_target.target_context.refresh()
+    if ours:
+        del os.environ[_ARROW_ALLOCATOR]
+    preloaded.update(sys.modules.keys() - before)
+    kinds: tuple[type, ...] = (random.Random,)
+    if numpy_random := sys.modules.get("numpy.random"):
+        kinds += (numpy_random.BitGenerator,)
+    _generators.extend(found for found in gc.get_objects() if issubclass(type(found), kinds))
+
+
+def reseed() -> None:
+    """After a fork. Otherwise every executor would draw the same "random" numbers."""
+    for generator in _generators:
+        if isinstance(generator, random.Random):
+            generator.seed()
+        else:
+            generator.state = type(generator)().state
+    if process := sys.modules.get("multiprocessing.process"):
+        process.current_process().authkey = os.urandom(32)

@@ -1,0 +1,75 @@
+"""Keep the running graph's library settings in force, and no other graph's.
+
+Only a change of settings costs anything: it undoes the old and applies the new. Some libraries'
+settings come with every graph, and importing xarray only to configure it would cost more than most
+graphs do. So if such a library is not yet loaded, it gets its settings at the end of its import.
+"""
+
+import contextlib
+import importlib
+import pickle
+import sys
+import warnings
+from collections.abc import Sequence
+from importlib.machinery import ModuleSpec
+from types import ModuleType
+from typing import Any
+
+from tidegraph.graph.recipes.settings import LIBRARIES, Values
+
+
+class Settings:
+    def __init__(self) -> None:
+        self._in_force: tuple[bytes, object] | None = None
+        self._awaiting_import: dict[str, Values] = {}
+        self._refusing: dict[str, ModuleType] = {}  # imported, but would not take their settings
+        self._undo = contextlib.ExitStack()
+        sys.meta_path.insert(0, self)
+
+    def switch(self, captured: bytes, modules: object) -> None:
+        """Call this after switching ``modules``, which may hold the analyst's copy of a library.
+
+        If it raises, it will try again for the graph's next task.
+        """
+        if (captured, modules) == self._in_force:
+            return
+        self._in_force, self._awaiting_import = None, {}
+        while self._refusing:  # Python forgot them, but cannot import them a second time
+            sys.modules.setdefault(*self._refusing.popitem())
+        with warnings.catch_warnings(action="ignore"):
+            self._undo.close()
+        for name, values in (pickle.loads(captured) if captured else {}).items():
+            # A task might import the library in a thread of its own, too late for this one.
+            if name in sys.modules or LIBRARIES[name].per_thread:
+                self._apply(name, importlib.import_module(name), values)
+            else:
+                self._awaiting_import[name] = values
+        self._in_force = captured, modules
+
+    def find_spec(
+        self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
+    ) -> ModuleSpec | None:
+        """As an import hook: find a library in the usual way, and have its loader report back."""
+        if name not in self._awaiting_import:
+            return None
+        later = sys.meta_path[sys.meta_path.index(self) + 1 :]
+        spec = next(filter(None, (finder.find_spec(name, path, target) for finder in later)), None)
+        if spec is not None and spec.loader is not None:
+            loader: Any = spec.loader
+            execute = loader.exec_module
+
+            def execute_and_apply(module: ModuleType) -> None:
+                execute(module)
+                if module.__name__ == name and name in self._awaiting_import:
+                    try:
+                        self._apply(name, module, self._awaiting_import[name])
+                    except Exception:
+                        self._in_force, self._refusing[name] = None, module
+                        raise
+
+            loader.exec_module = execute_and_apply
+        return spec
+
+    def _apply(self, name: str, module: ModuleType, values: Values) -> None:
+        with warnings.catch_warnings(action="ignore"):  # the client was told of any deprecation
+            self._undo.enter_context(LIBRARIES[name].applied(module, values))

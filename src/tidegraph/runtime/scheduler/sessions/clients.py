@@ -1,0 +1,215 @@
+"""One client's session: submissions go to the core, and their user data to the spools."""
+
+import logging
+from collections.abc import Callable
+from typing import Any, get_args
+
+import msgspec
+
+from tidegraph.net.auth.credentials import Principal
+from tidegraph.net.failures import ProtocolError
+from tidegraph.net.stream.frames import Payload
+from tidegraph.net.stream.reliable import decode
+from tidegraph.protocol.jobs import (
+    Attach,
+    ClientMessage,
+    Close,
+    Find,
+    Forget,
+    JobMessage,
+    Locate,
+    Retire,
+    Structure,
+    Submit,
+)
+from tidegraph.protocol.names import graph_id, split_graph_id
+from tidegraph.protocol.scheduler_io import ClientLeft, ClientRejoined, FromClient, RecipesSpooled
+from tidegraph.protocol.wire import (
+    BlobPiece,
+    ClientToScheduler,
+    Description,
+    Preamble,
+    PullBlob,
+    Query,
+    RecipeChunk,
+    Rejoin,
+    RelayPull,
+    Replayed,
+    Synced,
+    Welcome,
+)
+from tidegraph.runtime.scheduler.inbox import MESSAGE_COST
+from tidegraph.runtime.scheduler.sessions import queries
+from tidegraph.runtime.scheduler.sessions.context import Context
+from tidegraph.runtime.scheduler.sessions.outbox import Delivery, Party
+from tidegraph.runtime.scheduler.state.ledger import GraphEntry, Heard
+from tidegraph.runtime.scheduler.storage.disk import MEMORY_BYTES
+from tidegraph.runtime.scheduler.storage.graphs import GraphData
+
+logger = logging.getLogger(__name__)
+
+_decoder: "msgspec.msgpack.Decoder[list[Any]]" = msgspec.msgpack.Decoder(list[ClientToScheduler])
+_REPLAYED = frozenset(get_args(Replayed))
+_BYTES_PER_COST = 256  # so that a full chunk of structure is a batch by itself
+_SUBMIT_COST = 20
+_MOST_BACKLOG = 512 << 20
+
+
+class ClientSession(Party):
+    def __init__(
+        self,
+        context: Context,
+        principal: Principal,
+        welcome: Welcome,
+        remove: Callable[[int], None],
+    ) -> None:
+        super().__init__(context.outbox, principal, welcome)
+        self._context = context
+        self._remove = remove
+        self.user = welcome.user
+        self.absent = 0.0  # seconds without a link, not counting the scheduler's own stalls
+        known = context.core.clients.get(self.id)
+        self._last_graph = max(graph_id(self.id, 0), known.last_graph if known else 0)
+        self._heard = welcome.heard
+        self._confirming = False
+
+    # From the client.
+
+    def received(self, payloads: list[Payload]) -> None:
+        for payload in payloads:
+            if not self.over:
+                self._read(payload)
+        self._confirm_soon()
+
+    def _read(self, payload: Payload) -> None:
+        if self.stream.backlog > _MOST_BACKLOG:
+            raise ProtocolError("it keeps asking, and does not read the answers")
+        for message in decode(_decoder, payload):
+            self._context.received[type(message)] += 1
+            if type(message) in _REPLAYED:
+                self._heard += 1
+                self._context.inbox.note(Heard(self.id, self._heard))
+            match message:
+                case Submit():
+                    self._submit(message)
+                case Description():
+                    self._describe(message)
+                case Structure():
+                    size = len(message.input_counts) + len(message.inputs)
+                    self._tell_core(message, MESSAGE_COST + size // _BYTES_PER_COST)
+                case Preamble() | RecipeChunk() | BlobPiece():
+                    self._spool(message)
+                case Close() | Locate() | Retire():
+                    self._tell_core(message)
+                case Find() | Forget():
+                    self._tell_core(message, MESSAGE_COST + len(message.tasks))
+                case Attach():
+                    self._attach(message)
+                case Rejoin():
+                    self._rejoin(message)
+                case PullBlob():
+                    self.pull(message)
+                case RelayPull():
+                    self._context.relay.pull(self, message)
+                case Query():
+                    queries.ask(self._context, self, message)
+
+    def _tell_core(self, message: ClientMessage, cost: int = MESSAGE_COST) -> None:
+        self._context.inbox.post(FromClient(self.id, [message]), cost)
+
+    def _submit(self, submit: Submit) -> None:
+        if not self._last_graph < submit.graph < graph_id(self.id + 1, 0):
+            raise ProtocolError("a graph's id is not this client's next")
+        self._last_graph = submit.graph
+        entry = GraphEntry(submit.graph, submit.tasks, self.principal, self.user)
+        self._delivery_of(self._context.graphs.create(entry))
+        self._context.inbox.note(entry)
+        self._tell_core(submit, _SUBMIT_COST)
+
+    def _describe(self, description: Description) -> None:
+        if split_graph_id(description.graph)[0] != self.id:
+            raise ProtocolError("a description of another client's graph")
+        data = self._context.graphs.get(description.graph)
+        if data is not None and data.description is None:
+            data.add(description)
+            self._context.inbox.note(description)
+            self._context.inbox.post(lambda: self._context.jobs.begin(data))
+
+    def _attach(self, attach: Attach) -> None:
+        data = self._context.graphs.get(attach.graph)
+        if data is not None and data.user == self.user:
+            self._delivery_of(data).rewind()
+        self._tell_core(attach)
+
+    def _spool(self, message: Preamble | RecipeChunk | BlobPiece) -> None:
+        if split_graph_id(message.graph)[0] != self.id:
+            raise ProtocolError("data for another client's graph")
+        data = self._context.graphs.get(message.graph)
+        if data is None or data.broken:
+            return  # it has ended, and the client has yet to hear
+        data.add(message)
+        self._context.inbox.note(message)
+        if isinstance(message, RecipeChunk):
+            self._context.inbox.post(RecipesSpooled(data.id, len(data.recipes)))
+        elif isinstance(message, BlobPiece) and message.key_names:
+            self._context.save_names(data.id, message.blob, message.data)
+        disk, link = self._context.disk, self.stream.link
+        if data.size > MEMORY_BYTES and disk.is_behind() and link is not None:
+            link.hold()
+            disk.when_caught_up(link.release)
+        if self._context.state.is_behind() and link is not None:
+            link.hold()
+            self._context.state.once_synced(link.release)
+
+    def _confirm_soon(self) -> None:
+        """Tell the client, when it is so, that it need not keep what it has sent so far."""
+        if self._confirming or self._heard == self.synced.heard or not self.welcome.state_dir:
+            return
+        self._confirming, heard, state = True, self._heard, self._context.state
+
+        def confirm() -> None:
+            self._confirming, self.synced = False, Synced(state.mark, heard)
+            self.send([self.synced])
+            self._confirm_soon()
+
+        self._context.inbox.post(lambda: state.once_synced(confirm))
+
+    def _rejoin(self, rejoin: Rejoin) -> None:
+        for graph in rejoin.graphs:
+            g, data = self._context.core.graphs.get(graph), self._context.graphs.get(graph)
+            if g is not None and data is not None and g.client == self.id:
+                self._delivery_of(data)  # so that it hears what the tasks print
+        self._context.inbox.post(ClientRejoined(self.id, rejoin.graphs))
+
+    def link_changed(self, up: bool) -> None:
+        self.absent = 0.0
+        self.room_made()
+
+    def ended(self, reason: str) -> None:
+        fields = {"client": self.id, "user": self.user, "reason": reason}
+        logger.info("client %d of %s is gone: %s", self.id, self.user, reason, extra=fields)
+        self.room_made()
+        self._remove(self.id)
+        self._context.inbox.post(ClientLeft(self.id))
+        self._context.inbox.post(lambda: self._context.client_left(self.id))
+
+    # From the core.
+
+    def forward(self, messages: list[JobMessage]) -> None:
+        by_graph: dict[int, list[JobMessage]] = {}
+        if synced := self.news_of(self._context.state.mark):
+            self.send(synced)
+        for message in messages:
+            by_graph.setdefault(message.graph, []).append(message)
+        for graph, news in by_graph.items():
+            data = self._context.graphs.get(graph)
+            if data is not None and data.user == self.user:
+                self._delivery_of(data).announce(news)
+            else:
+                self.send(news)
+
+    def _delivery_of(self, data: GraphData) -> Delivery:
+        deliveries = self._context.outbox.deliveries
+        if data.id not in deliveries or deliveries[data.id].client is not self:
+            deliveries[data.id] = Delivery(self, data.uploads)
+        return deliveries[data.id]

@@ -1,0 +1,37 @@
+"""The parts of a scheduler that its sessions use."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+
+from tidegraph.core.scheduler import SchedulerCore
+from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.protocol.wire import StatusReport
+from tidegraph.runtime.scheduler.inbox import Inbox
+from tidegraph.runtime.scheduler.jobs.registry import Jobs
+from tidegraph.runtime.scheduler.sessions.outbox import Outbox, Party
+from tidegraph.runtime.scheduler.sessions.relay import Relay
+from tidegraph.runtime.scheduler.state.writer import NoState
+from tidegraph.runtime.scheduler.storage.disk import Disk
+from tidegraph.runtime.scheduler.storage.graphs import Graphs
+
+
+@dataclass(slots=True)
+class Context:
+    cluster: ClusterFile
+    origin: int
+    core: SchedulerCore  # only to read: changes go through the inbox
+    inbox: Inbox
+    state: NoState
+    outbox: Outbox
+    disk: Disk
+    graphs: Graphs
+    jobs: Jobs
+    relay: Relay
+    workers: Mapping[int, Party]
+    status: Callable[[], StatusReport]
+    save_names: Callable[[int, int, bytes], None]  # a piece of a graph's keys, for the event log
+    client_left: Callable[[int], None]  # called once the core has heard
+    received: defaultdict[type, int] = field(default_factory=lambda: defaultdict(int))
+    worker_counters: Counter[str] = field(default_factory=Counter)
+    preloaded: list[str] = field(default_factory=list)  # the longest list that a worker has sent

@@ -1,0 +1,46 @@
+"""Orders for one worker that wait for the disk, so that the event loop need not.
+
+Recipes are usually in the page cache. When the kernel has let them go, their ``Assign`` waits here
+while a thread brings them back, and so does every later order, to keep its place.
+"""
+
+import asyncio
+from collections.abc import Callable
+
+from tidegraph.protocol.control import Assign
+from tidegraph.protocol.names import Record
+from tidegraph.runtime.scheduler.storage.graphs import GraphData, Graphs
+
+
+class DiskWait:
+    def __init__(self, graphs: Graphs) -> None:
+        self.taken: asyncio.Task[None] | None = None  # for as long as anything waits
+        self._graphs = graphs
+        self._waiting: list[tuple[Record, GraphData | None]] = []
+
+    def add(self, messages: list[Record]) -> None:
+        self._waiting += [(message, None) for message in messages]
+
+    def add_cold(
+        self, assign: Assign, data: GraphData, send: Callable[[list[Record]], None]
+    ) -> None:
+        self._waiting.append((assign, data))
+        self.taken = self.taken or asyncio.create_task(self._send_all(send))
+
+    async def _send_all(self, send: Callable[[list[Record]], None]) -> None:
+        while self._waiting:
+            waiting, self._waiting = self._waiting, []
+            outgoing: list[Record] = []
+            for message, data in waiting:
+                if data is not None:
+                    assert isinstance(message, Assign)
+                    try:
+                        await data.recipes.warm(message.tasks)
+                        outgoing += data.recipes.messages(message.first, message.tasks, wait=True)
+                    except OSError as error:
+                        self._graphs.spool_failed(data.id, error)
+                        continue
+                outgoing.append(message)
+            if outgoing:
+                send(outgoing)
+        self.taken = None

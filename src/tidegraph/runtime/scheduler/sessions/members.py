@@ -1,0 +1,229 @@
+"""Who may connect, and who is connected."""
+
+import itertools
+import logging
+import socket
+import time
+from collections import Counter
+
+import psutil
+
+from tidegraph.net.auth.credentials import ADMIN, WORKER, Principal, Role
+from tidegraph.net.auth.users import User, list_users, users_path
+from tidegraph.net.failures import Rejected
+from tidegraph.net.sockets import is_loopback, split_address
+from tidegraph.net.stream.reliable import Open
+from tidegraph.net.stream.sessions import Sessions
+from tidegraph.protocol.control import Peer
+from tidegraph.protocol.scheduler_io import CancelRequested, ClientJoined, UserChanged, WorkerJoined
+from tidegraph.protocol.wire import ClientHello, Roster, Welcome, WorkerHello, WorkerVersions
+from tidegraph.runtime.scheduler.config import SchedulerConfig
+from tidegraph.runtime.scheduler.sessions.clients import ClientSession
+from tidegraph.runtime.scheduler.sessions.context import Context
+from tidegraph.runtime.scheduler.sessions.outbox import Party
+from tidegraph.runtime.scheduler.sessions.probe import Pace
+from tidegraph.runtime.scheduler.sessions.workers import WorkerSession, check_worker
+from tidegraph.runtime.scheduler.state.ledger import ClientEntry, Ledger, WorkerEntry
+from tidegraph.version import environment_of
+
+logger = logging.getLogger(__name__)
+
+_JOIN_COST = 100
+_LONGEST_USER = 256
+_REDIAL_SECONDS = 1.5
+
+_Versions = tuple[tuple[str, str], ...]
+
+
+class Members:
+    def __init__(
+        self, config: SchedulerConfig, context: Context, workers: dict[int, WorkerSession]
+    ) -> None:
+        self.workers = workers
+        self.clients: dict[int, ClientSession] = {}
+        self._config = config
+        self._context = context
+        self._worker_ids = itertools.count(1)
+        self._client_ids = itertools.count(1)
+        self._versions: Counter[_Versions] = Counter()  # living workers that run each set
+        self._users: dict[Principal, User] = {}  # the analysts who are not revoked
+        self._users_stamp: tuple[int, int] | None = None
+        self._warned = False
+        self._probing = Pace()
+
+    def key_of(self, principal: Principal) -> bytes | None:
+        if principal.role is Role.ANALYST:
+            self._reread_users()  # so that a credential works from the moment it is issued
+        if principal in (ADMIN, WORKER) or principal in self._users:
+            return self._context.cluster.credential.issue(principal).key
+        return None
+
+    def begin(self, principal: Principal, request: Open) -> Party:
+        if isinstance(request.hello, WorkerHello):
+            return self._add_worker(principal, request.token, request.hello)
+        return self._add_client(principal, request.token, request.hello)
+
+    def restore(self, ledger: Ledger, sessions: Sessions, claimed_at: float) -> None:
+        """Expect back everyone whom a predecessor knew. It granted no lease after the claim."""
+        self._worker_ids = itertools.count(len(self._context.core.responsive))
+        self._client_ids = itertools.count(ledger.last_client + 1)
+        for worker in ledger.workers.values():
+            local = _was_here(worker.hello)
+            doubt = min(_REDIAL_SECONDS, self._config.settings.lease)
+            until = time.monotonic() + doubt if local else claimed_at + self._config.settings.lease
+            sessions.restore(worker.token, self._worker_session(worker, until))
+        for client in ledger.clients.values():
+            sessions.restore(client.token, self._client_session(client))
+        self._reread_users(restored=True)
+
+    def _remove_worker(self, number: int) -> None:
+        worker = self.workers.pop(number)
+        self._context.worker_counters.subtract(
+            {name: n for name, n in worker.counters.items() if not name.startswith("bytes_")}
+        )
+        self._versions -= Counter([_versions_of(worker.hello)])
+
+    def _remove_client(self, number: int) -> None:
+        del self.clients[number]
+
+    def unconfined(self) -> dict[str, list[int]]:
+        by_gap: dict[str, list[int]] = {}
+        for worker in self.workers.values():
+            for gap in worker.gaps:
+                by_gap.setdefault(gap, []).append(worker.id)
+        return by_gap
+
+    def tick(self, seconds: float) -> None:
+        """Time passes only in ticks, so a stall of the scheduler's counts against nobody."""
+        self._reread_users()
+        for client in list(self.clients.values()):
+            if client.stream.link is None:
+                client.absent += seconds
+                if client.absent > client.welcome.lease:
+                    client.end("its connection broke, and it did not come back in time")
+
+    def _add_worker(self, principal: Principal, token: bytes, hello: WorkerHello) -> WorkerSession:
+        check_worker(principal, hello)
+        entry = WorkerEntry(next(self._worker_ids), token, principal, hello)
+        worker = self._worker_session(entry)
+        self._context.inbox.note(entry)
+        peer = Peer(worker.id, hello.address, hello.host)
+        environment = environment_of(hello.versions)
+        joined = WorkerJoined(
+            peer, hello.slots, hello.memory_limit, hello.sent, environment, hello.resources
+        )
+        self._context.inbox.post(joined, _JOIN_COST)
+        logger.info(
+            "worker %d joined from %s", worker.id, hello.address, extra={"worker": worker.id}
+        )
+        return worker
+
+    def _worker_session(self, entry: WorkerEntry, doubt_until: float = 0.0) -> WorkerSession:
+        welcome, hello = self._welcome(entry.id, ""), entry.hello
+        worker = self.workers[entry.id] = WorkerSession(
+            self._context,
+            entry.principal,
+            welcome,
+            hello,
+            self._probing,
+            self._remove_worker,
+            doubt_until,
+        )
+        if self._users:
+            self._send_roster(worker)
+
+        versions = _versions_of(hello)
+        if versions not in self._versions:
+            for client in self.clients.values():
+                client.send([WorkerVersions(hello.versions)])
+        self._versions[versions] += 1
+        return worker
+
+    def _add_client(self, principal: Principal, token: bytes, hello: ClientHello) -> ClientSession:
+        if principal.role is Role.WORKER:
+            raise Rejected("a worker's credentials cannot be used as a client's")
+        if principal.role is Role.ADMIN:
+            name = hello.user[:_LONGEST_USER]
+            user = next((x for x in self._users.values() if x.name == name), User(name, 0, 1.0))
+        elif principal in self._users:
+            user = self._users[principal]
+        else:
+            raise Rejected("the credentials have been revoked")
+        entry = ClientEntry(next(self._client_ids), token, principal, user.name)
+        self._context.inbox.note(entry)
+        analyst = principal.role is Role.ANALYST
+        self._context.inbox.post(
+            ClientJoined(entry.id, user.name, user.weight, user.slots, user.memory, analyst)
+        )
+        return self._client_session(entry)
+
+    def _client_session(self, entry: ClientEntry) -> ClientSession:
+        welcome = self._welcome(entry.id, entry.user, entry.heard)
+        client = ClientSession(self._context, entry.principal, welcome, self._remove_client)
+        self.clients[client.id] = client
+        if self._versions:
+            client.send([WorkerVersions(dict(versions)) for versions in self._versions])
+        return client
+
+    def _send_roster(self, worker: WorkerSession) -> None:
+        worker.send([Roster([principal.id for principal in self._users])])
+        if worker.principal == ADMIN and self._users and not self._warned:
+            self._warned = True
+            logger.warning(
+                "worker %d has the administrator's cluster file, which it does not need; "
+                "`tidegraph worker-file` writes one with fewer powers",
+                worker.id,
+            )
+
+    def _welcome(self, number: int, user: str, heard: int = 0) -> Welcome:
+        lease = float(self._config.settings.lease)
+        file, shipped = self._config.cluster_file, self._config.log.ship_to
+        private = str(file.absolute()), str(shipped.absolute()) if shipped else ""
+        folders = self._context.graphs.folders
+        packs = str(folders.root) if folders else ""
+        epoch, preloaded = self._context.cluster.epoch, self._context.preloaded
+        state = str(self._config.state_dir.absolute()) if self._config.state_dir else ""
+        logs, origin = self._config.log_dir, self._context.origin
+        return Welcome(
+            epoch, number, lease, logs, user, *private, packs, preloaded, origin, state, heard
+        )
+
+    def _reread_users(self, restored: bool = False) -> None:
+        cluster_file = self._config.cluster_file
+        path = users_path(cluster_file)
+        try:
+            status = path.stat() if path.exists() else None
+            stamp = (status.st_ino, status.st_mtime_ns) if status else None
+            if stamp == self._users_stamp and not restored:
+                return
+            users = {user.principal: user for user in list_users(cluster_file)}
+        except OSError as error:
+            logger.warning("keeping the old list of users: %s", error)
+            return
+        known = {client.principal for client in self.clients.values()}
+        known.update(data.owner for data in self._context.graphs)
+        revoked = {who for who in known if who.role is Role.ANALYST} - users.keys()
+        for user in users.values():
+            if user != self._users.get(user.principal):
+                self._context.inbox.post(
+                    UserChanged(user.name, user.weight, user.slots, user.memory)
+                )
+        self._users_stamp, self._users = stamp, users
+        for worker in self.workers.values():
+            self._send_roster(worker)
+        for client in list(self.clients.values()):
+            if client.principal in revoked:
+                client.end("its credentials were revoked")
+        for data in self._context.graphs:
+            if data.owner in revoked:
+                self._context.inbox.post(CancelRequested(data.id))
+
+
+def _was_here(hello: WorkerHello) -> bool:
+    """Then a refusal is proof enough. Elsewhere a firewall may refuse for a living worker."""
+    gone = hello.host == socket.gethostname() and not psutil.pid_exists(hello.pid)
+    return gone or is_loopback(split_address(hello.address)[0])
+
+
+def _versions_of(hello: WorkerHello) -> _Versions:
+    return tuple(sorted(hello.versions.items()))

@@ -1,0 +1,172 @@
+"""Bulk data on its way out: pieces of blobs, and each graph's uploads.
+
+It stays in the spools until the recipient has acknowledged what went before, so a slow reader
+costs little memory and holds up nobody. Recipients are served in rotation, for a few
+milliseconds of each turn of the event loop.
+"""
+
+import asyncio
+import time
+from collections import defaultdict, deque
+from collections.abc import Callable, Coroutine, Sequence
+from typing import Final
+
+import msgspec
+
+from tidegraph.net.auth.credentials import Principal
+from tidegraph.net.failures import ProtocolError
+from tidegraph.net.stream.sessions import Session
+from tidegraph.protocol.jobs import JobMessage
+from tidegraph.protocol.names import Record
+from tidegraph.protocol.wire import Mark, PullBlob, Synced, Welcome
+from tidegraph.runtime.scheduler.storage.graphs import Graphs
+from tidegraph.runtime.scheduler.storage.spools import UploadSpool
+
+WINDOW: Final = 1 << 20
+"""A session with this many bytes unacknowledged is sent no more bulk data for now."""
+
+_TURN_SECONDS = 0.005
+_AT_ONCE_BYTES = 32 << 10  # uploads this small skip the rotation
+_UPLOAD_BYTES = 256 << 10
+_MOST_PULLS = 1 << 16
+
+
+class Party(Session):
+    """A worker's or a client's session, with what is waiting to be sent to it."""
+
+    def __init__(self, outbox: "Outbox", principal: Principal, welcome: Welcome) -> None:
+        super().__init__(principal, welcome)
+        self._outbox = outbox
+        self.id = welcome.id
+        self.synced = Synced(None, welcome.heard)  # the last that it was sent
+        self._pulls: deque[PullBlob] = deque()
+        self._deliveries: dict[Delivery, None] = {}  # those with something to send, in rotation
+        self.errands: set[asyncio.Task[None]] = set()  # slow answers, which end with the session
+
+    def start(self, errand: Coroutine[None, None, None]) -> None:
+        task = asyncio.create_task(errand)
+        self.errands.add(task)
+        task.add_done_callback(self.errands.discard)
+
+    def send(self, messages: Sequence[Record | msgspec.Raw]) -> None:
+        if not self.over:
+            sent = self._outbox.sent
+            for message in messages:
+                sent[type(message)] += 1
+            self.stream.send(messages)
+
+    def news_of(self, mark: Mark | None) -> list[Synced]:
+        """Send this ahead of whatever cannot be undone, to make the other end a witness."""
+        if mark is self.synced.mark:
+            return []
+        self.synced = Synced(mark, self.synced.heard)
+        return [self.synced]
+
+    def pull(self, pull: PullBlob) -> None:
+        if len(self._pulls) >= _MOST_PULLS:
+            raise ProtocolError("too many pulls are outstanding")
+        self._pulls.append(pull)
+        self.room_made()
+
+    def deliver(self, delivery: "Delivery") -> None:
+        self._deliveries[delivery] = None
+        self.room_made()
+
+    def room_made(self) -> None:
+        if self.over:
+            self._pulls.clear()
+            self._deliveries.clear()
+            for errand in self.errands:
+                errand.cancel()
+        elif self._pulls or self._deliveries:
+            if self.stream.backlog < WINDOW:
+                self._outbox.join(self)
+            else:
+                self.wants_room = True
+
+    def send_some(self) -> None:
+        if self._pulls:
+            self.send([self._outbox.graphs.piece(self._pulls.popleft(), self.principal)])
+        if self._deliveries:
+            delivery = next(iter(self._deliveries))
+            del self._deliveries[delivery]
+            if not delivery.send_some():
+                self._deliveries[delivery] = None
+        self.room_made()
+
+
+class Delivery:
+    """One graph's uploads going to one client, ahead of the announcements that refer to them."""
+
+    def __init__(self, client: Party, uploads: UploadSpool) -> None:
+        self.client = client
+        self._uploads = uploads
+        self._sent = 0
+        self._held: list[JobMessage] = []
+
+    def rewind(self) -> None:
+        self._sent = 0
+
+    def uploads_grew(self) -> None:
+        """Send many uploads while the graph still runs. A few can wait for the announcement."""
+        if self._uploads.bytes_from(self._sent) >= _UPLOAD_BYTES:
+            self.client.deliver(self)
+
+    def announce(self, messages: list[JobMessage]) -> None:
+        self._held += messages
+        if self._uploads.bytes_from(self._sent) > _AT_ONCE_BYTES or not self.send_some():
+            self.client.deliver(self)
+
+    def send_some(self) -> bool:
+        """Send one frame, and say whether that was everything."""
+        messages: list[Record | msgspec.Raw] = []
+        if self._sent < len(self._uploads):
+            try:
+                messages += self._uploads.read(self._sent, _UPLOAD_BYTES)
+            except OSError as error:
+                self.client.end(f"the scheduler cannot read results back from its disk: {error}")
+                return True
+            self._sent += len(messages)
+        done = self._sent == len(self._uploads)
+        if done:
+            messages += self._held
+            self._held = []
+        if messages:
+            self.client.send(messages)
+        return done
+
+
+class Outbox:
+    """Serves the sessions that have bulk data to send and room for it, in rotation."""
+
+    def __init__(self, graphs: Graphs) -> None:
+        self.graphs = graphs
+        self.deliveries: dict[int, Delivery] = {}  # by graph, to the client that hears of it now
+        self.sent: defaultdict[type, int] = defaultdict(int)
+        self._waiting: dict[Party, None] = {}
+        self.behind: Callable[[], bool] = lambda: False  # while true, nobody is served
+        self._due = False
+        self._loop = asyncio.get_running_loop()
+
+    def join(self, party: Party) -> None:
+        self._waiting[party] = None
+        self._schedule()
+
+    def _schedule(self) -> None:
+        if self._waiting and not self._due:
+            self._due = True
+            self._loop.call_soon(self._serve)
+
+    def _serve(self) -> None:
+        if self.behind():
+            self._loop.call_later(0.001, self._serve)
+            return
+        deadline = time.monotonic() + _TURN_SECONDS
+        try:
+            while self._waiting and time.monotonic() < deadline:
+                party = next(iter(self._waiting))
+                del self._waiting[party]
+                party.send_some()
+        finally:
+            self._due = False
+            self._schedule()

@@ -1,0 +1,272 @@
+"""One worker's session: its reports go to the core, and its assignments get their recipes."""
+
+import asyncio
+import logging
+import math
+from collections.abc import Callable
+from typing import Any, get_args
+
+import msgspec
+
+from tidegraph.net.auth.credentials import Principal, Role
+from tidegraph.net.auth.handshake import Identity
+from tidegraph.net.failures import ProtocolError, Rejected
+from tidegraph.net.sockets import split_address
+from tidegraph.net.stream.frames import Payload
+from tidegraph.net.stream.reliable import decode
+from tidegraph.protocol.control import (
+    Assign,
+    DropGraph,
+    Finished,
+    Grant,
+    Replicate,
+    SchedulerMessage,
+    TaskReport,
+    Unreachable,
+    WorkerMessage,
+)
+from tidegraph.protocol.names import Record, client_of
+from tidegraph.protocol.resources import checked_resources
+from tidegraph.protocol.scheduler_io import FromWorker, LinkChanged, WorkerExited
+from tidegraph.protocol.wire import (
+    Activity,
+    ClientEnded,
+    Preloaded,
+    Printed,
+    Profiled,
+    PullBlob,
+    RelayPiece,
+    RelayPull,
+    RelayRefused,
+    Unconfined,
+    Uploaded,
+    Welcome,
+    WorkerCounters,
+    WorkerHello,
+    WorkerToScheduler,
+)
+from tidegraph.runtime.scheduler.inbox import MESSAGE_COST
+from tidegraph.runtime.scheduler.sessions.context import Context
+from tidegraph.runtime.scheduler.sessions.disk_wait import DiskWait
+from tidegraph.runtime.scheduler.sessions.outbox import WINDOW, Party
+from tidegraph.runtime.scheduler.sessions.probe import Pace, Probe
+
+logger = logging.getLogger(__name__)
+
+_decoder: "msgspec.msgpack.Decoder[list[Any]]" = msgspec.msgpack.Decoder(list[WorkerToScheduler])
+_FOR_CORE = frozenset(get_args(WorkerMessage))
+_MOST_SLOTS = 4096
+_JOINED_COST = 256  # frames become one stimulus until it costs this much
+
+
+def check_worker(principal: Principal, hello: WorkerHello) -> None:
+    if principal.role is Role.ANALYST:
+        raise Rejected("an analyst's credentials cannot be used to join as a worker")
+    if not (0 < hello.slots <= _MOST_SLOTS and 0 < hello.memory_limit < 1 << 62):
+        raise Rejected(f"a worker needs 1 to {_MOST_SLOTS} slots, and a memory limit")
+    if not math.isfinite(hello.sent) or len(hello.address + hello.host + hello.label) > 1000:
+        raise Rejected("a malformed hello")
+    try:
+        split_address(hello.address)
+        checked_resources(hello.resources)
+    except ValueError as error:
+        raise Rejected(str(error)) from None
+
+
+def _tasks_in(report: WorkerMessage) -> int:
+    if isinstance(report, Unreachable):
+        return sum(len(returned.tasks) for returned in report.returned)
+    return len(report.tasks) if isinstance(report, TaskReport) else 0
+
+
+class WorkerSession(Party):
+    def __init__(
+        self,
+        context: Context,
+        principal: Principal,
+        welcome: Welcome,
+        hello: WorkerHello,
+        pace: Pace,
+        remove: Callable[[int], None],
+        doubt_until: float = 0.0,
+    ) -> None:
+        super().__init__(context.outbox, principal, welcome)
+        self._context = context
+        self._remove = remove
+        self.hello = hello
+        self.gaps: list[str] = []  # in its tasks' confinement
+        self.counters: dict[str, int] = {}
+        self._dismissed = False
+        self._served: set[int] = set()  # the clients that it may have executors for
+        if doubt_until:
+            self._served.update(context.core.clients, (client_of(g.id) for g in context.graphs))
+        self._postponed: list[SchedulerMessage] = []
+        ticket, identity = context.cluster.worker_ticket(), Identity(welcome.origin, welcome.id)
+        self._probe = Probe(
+            hello.address, ticket, identity, lambda: self.stream.link is not None, pace, doubt_until
+        )
+        self._looking: asyncio.Task[None] | None = None
+        self._disk_wait = DiskWait(context.graphs)
+
+    # From the worker.
+
+    def received(self, payloads: list[Payload]) -> None:
+        """Consecutive ``Finished`` reports on a graph become the one that it might have sent.
+
+        That is cheaper to log and to check, and frees their parts while they are still in cache.
+        """
+        inbox, counts = self._context.inbox, self._context.received
+        reports: list[WorkerMessage] = []
+        joined: Finished | None = None  # the last of the reports, if it is one
+        cost = 0
+        for payload in payloads:
+            for message in decode(_decoder, payload):
+                kind = type(message)
+                counts[kind] += 1
+                if kind is Finished:
+                    cost += len(message.tasks)
+                    if joined is not None and joined.graph == message.graph:
+                        joined.tasks += message.tasks
+                        joined.assignments += message.assignments
+                        joined.sizes += message.sizes
+                        joined.fingerprints += message.fingerprints
+                        joined.micros += message.micros
+                        continue
+                    joined = message
+                elif kind in _FOR_CORE:
+                    cost += _tasks_in(message)
+                    joined = None
+                else:
+                    self._handle(message)
+                    continue
+                reports.append(message)
+                cost += MESSAGE_COST
+            if cost >= _JOINED_COST:
+                inbox.post(FromWorker(self.id, reports), cost)
+                reports, joined, cost = [], None, 0
+        if reports:
+            inbox.post(FromWorker(self.id, reports), cost)
+
+    def _handle(self, message: Record) -> None:
+        match message:
+            case Uploaded():
+                self._keep(message)
+            case Unconfined():
+                self.gaps = message.gaps
+            case Preloaded():
+                self._context.preloaded = max(self._context.preloaded, message.libraries, key=len)
+            case Activity() | Profiled():
+                self._context.jobs.heard(self.id, message)
+            case Printed():
+                self._context.jobs.heard(self.id, message)
+                delivery = self._context.outbox.deliveries.get(message.graph)
+                wanted = message.stream != "worker"
+                if wanted and delivery and delivery.client.stream.backlog < WINDOW:
+                    delivery.client.send([message])
+            case WorkerCounters():
+                self._context.worker_counters.subtract(self.counters)
+                self._context.worker_counters.update(message.counters)
+                self.counters = message.counters
+            case PullBlob():
+                self.pull(message)
+            case RelayPull():
+                self._context.relay.pull(self, message)
+            case RelayPiece() | RelayRefused():
+                self._context.relay.answered(self.id, message)
+
+    def _keep(self, upload: Uploaded) -> None:
+        if len(upload.assignments) != len(upload.values):
+            raise ProtocolError("an upload's columns differ in length")
+        if (data := self._context.graphs.get(upload.graph)) is None:
+            return
+        data.add(upload)
+        self._context.inbox.note(upload)
+        if delivery := self._context.outbox.deliveries.get(data.id):
+            delivery.uploads_grew()
+
+    def link_changed(self, up: bool) -> None:
+        self._context.inbox.post(LinkChanged(self.id, up))
+        if up:
+            self.room_made()
+        else:
+            self._context.relay.holder_lost(self.id)
+
+    def ended(self, reason: str) -> None:
+        address, fields = self.hello.address, {"worker": self.id, "reason": reason}
+        logger.info("worker %d at %s is gone: %s", self.id, address, reason, extra=fields)
+        self._probe.close()
+        self._stop_looking()
+        self._postponed.clear()
+        self.room_made()
+        self._context.relay.holder_lost(self.id)
+        self._remove(self.id)
+        if not self._dismissed:
+            self._context.inbox.post(WorkerExited(self.id))
+
+    # From the core.
+
+    def postpone(self, messages: list[SchedulerMessage]) -> None:
+        """Let these wait for the next ``forward``, which saves a system call."""
+        self._postponed += messages
+
+    def forward(self, messages: list[SchedulerMessage]) -> None:
+        graphs = self._context.graphs
+        if self._postponed:
+            messages, self._postponed = self._postponed + messages, []
+        outgoing: list[Record] = []
+        for message in messages:
+            if type(message) is Assign or type(message) is Replicate:
+                data = graphs.get(message.graph)
+                assert data is not None, "the core used a graph after ForgetGraph"
+                if self.id not in data.briefed:
+                    data.briefed.add(self.id)
+                    self._served.add(client_of(data.id))
+                    outgoing.append(data.preamble)
+                if type(message) is Assign:
+                    try:
+                        outgoing += data.recipes.messages(message.first, message.tasks)
+                    except BlockingIOError:
+                        self._disk_wait.add(outgoing)
+                        self._disk_wait.add_cold(message, data, self.send)
+                        outgoing = []
+                        continue
+                    except OSError as error:
+                        graphs.spool_failed(data.id, error)
+                        continue
+            elif type(message) is DropGraph and (data := graphs.get(message.graph)) is not None:
+                data.briefed.discard(self.id)
+            elif type(message) is Grant:
+                outgoing += self.news_of(self._context.state.mark)
+            outgoing.append(message)
+        self._send_in_turn(outgoing)
+
+    def client_ended(self, client: int) -> None:
+        if client in self._served:
+            self._served.remove(client)
+            self._send_in_turn([ClientEnded(client)])
+
+    def _send_in_turn(self, outgoing: list[Record]) -> None:
+        if self._disk_wait.taken:
+            self._disk_wait.add(outgoing)
+        elif outgoing:
+            self.send(outgoing)
+
+    def dismiss(self, reason: str) -> None:
+        self._dismissed = True
+        self.end(reason)
+
+    def probe(self) -> None:
+        if self.stream.link is None:
+            self._stop_looking()
+            self._looking = asyncio.create_task(self._look())
+
+    async def _look(self) -> None:
+        gone = await self._probe.has_exited()
+        self._looking = None
+        if gone and self.stream.link is None:
+            self.end("its process has exited")
+
+    def _stop_looking(self) -> None:
+        if self._looking is not None:
+            self._looking.cancel()
+            self._looking = None

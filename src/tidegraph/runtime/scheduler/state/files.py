@@ -1,0 +1,181 @@
+"""The files of a state, and its version.
+
+::
+
+    about.json          whose state this is, and its version. Without it there is no state
+    snapshot-7          the core and the ledger as they were when ``log-7`` began
+    log-7, log-8        a ``Header``, and then each step's user data, ledger entries and stimuli
+    user-data-<graph>-<epoch>   what the logs that have gone had of a graph's user data
+
+Logs and user data are sequences of the event log's checksummed frames. User data goes to the log
+first so that a small graph costs no file, and one sync covers everything.
+"""
+
+import contextlib
+import dis
+import functools
+import hashlib
+import os
+import sys
+from collections import Counter
+from collections.abc import Container, Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Final
+
+import msgspec
+
+from tidegraph.eventlog import frames
+from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.runtime.scheduler.state.folder import StateError, sync_path
+from tidegraph.runtime.scheduler.state.ledger import GraphEntry, Ledger
+from tidegraph.version import VERSION
+
+STATE_VERSION: Final = 1
+"""Raise it when anything that is saved changes its meaning. New and renamed fields are noticed."""
+
+ABOUT: Final = "about.json"
+
+# A step's frame has its time. The others have one of these instead.
+HEADER: Final = -1.0
+ENTRIES: Final = -2.0
+USER_DATA: Final = -3.0  # the frame's mark is the graph
+
+_SAVED_MODULES: Final = (
+    "tidegraph.core.scheduler.model.",
+    "tidegraph.protocol.jobs",
+    Ledger.__module__,
+)
+
+
+class About(msgspec.Struct):
+    version: int
+    fields: str  # a digest of the names of all that a snapshot holds
+    release: str
+    cluster: str
+
+    @classmethod
+    def of(cls, cluster: ClusterFile) -> "About":
+        name = hashlib.blake2b(cluster.credential.key, digest_size=8, person=b"state").hexdigest()
+        return cls(STATE_VERSION, _digest_of_fields(), VERSION, name)
+
+
+class Header(msgspec.Struct):
+    epoch: int
+    follows: int  # the length of the log before this one
+
+
+@dataclass
+class LogFile:
+    number: int
+    length: int = 0  # up to the end of its last whole step
+    user_data: Counter[int] = field(default_factory=Counter)  # bytes, by graph
+
+
+def log_path(state: Path, number: int) -> Path:
+    return state / f"log-{number}"
+
+
+def snapshot_path(state: Path, number: int) -> Path:
+    return state / f"snapshot-{number}"
+
+
+def user_data_path(state: Path, graph: int, epoch: int) -> Path:
+    return state / f"user-data-{graph}-{epoch}"
+
+
+def numbers(state: Path, kind: str) -> list[int]:
+    found = (name.removeprefix(f"{kind}-") for name in os.listdir(state))
+    return sorted(int(number) for number in found if number.isdigit())
+
+
+def read_about(state: Path, ours: About) -> About | None:
+    """Raises ``StateError`` if this release cannot read the state."""
+    try:
+        about = msgspec.json.decode((state / ABOUT).read_bytes(), type=About)
+    except FileNotFoundError:
+        return None
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise unreadable(state, f"its version cannot be read ({error})", "") from None
+    if (about.version, about.fields) != (ours.version, ours.fields):
+        theirs, own = (f"{x.version} ({x.fields})" for x in (about, ours))
+        raise unreadable(state, f"it has version {theirs}, and not {own}", about.release)
+    return about
+
+
+def unreadable(state: Path, why: str, release: str) -> StateError:
+    which = f"the release that wrote it ({release})" if release else "the release that wrote it"
+    return StateError(
+        f"cannot resume the state in {state.parent}: {why}. "
+        f"Run {which} until its graphs are done, or delete {state} to give them up"
+    )
+
+
+def read_frames(path: Path, length: int) -> Iterator[frames.Frame]:
+    """Exactly the first ``length`` bytes of a file, or else ``LogError``."""
+    reader = iter(frames.FrameReader(path))
+    while length > 0:
+        if (frame := next(reader, None)) is None:
+            raise frames.LogError(f"{path} is too short")
+        length -= frame.size
+        yield frame
+
+
+def logged_user_data(
+    state: Path, logs: list[LogFile], graphs: Container[int]
+) -> Iterator[frames.Frame]:
+    for log in logs:
+        if any(graph in graphs for graph in log.user_data):
+            for frame in read_frames(log_path(state, log.number), log.length):
+                if frame.time == USER_DATA and frame.mark in graphs:
+                    yield frame
+
+
+def file_user_data(state: Path, logs: list[LogFile], ledger: Ledger, epoch: int) -> None:
+    """Copy the living graphs' data from these logs to files of their own, and sync those."""
+    ends = {g.id: g.filed.get(epoch, 0) for g in ledger.graphs.values() if g.whole}
+    touched = set()
+    for frame in logged_user_data(state, logs, ends):
+        touched.add(path := user_data_path(state, frame.mark, epoch))
+        with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+            file.seek(ends[frame.mark])  # over whatever a failed snapshot left
+            ends[frame.mark] += file.write(frames.encode(*frame))
+    for path in touched:
+        sync_path(path)
+
+
+def once_filed(graph: GraphEntry, logs: list[LogFile], epoch: int) -> GraphEntry:
+    """A graph's entry as it will be after ``file_user_data``."""
+    if not (graph.whole and (added := sum(log.user_data[graph.id] for log in logs))):
+        return graph
+    filed = graph.filed | {epoch: graph.filed.get(epoch, 0) + added}
+    return msgspec.structs.replace(graph, filed=filed)
+
+
+def remove_unneeded(state: Path, snapshot: int, graphs: Container[int]) -> None:
+    for name in os.listdir(state):
+        match name.split("-"):
+            case ["log" | "snapshot", number] if int(number) < snapshot:
+                pass
+            case ["user", "data", graph, _] if int(graph) not in graphs:
+                pass
+            case _:
+                continue
+        with contextlib.suppress(OSError):
+            (state / name).unlink()
+
+
+@functools.cache
+def _digest_of_fields() -> str:
+    """Unpickling does not notice that a class has gained an attribute, until it is used."""
+    names = set()
+    for module in [
+        module for name, module in sys.modules.items() if name.startswith(_SAVED_MODULES)
+    ]:
+        for kind in vars(module).values():
+            if isinstance(kind, type) and kind.__module__ == module.__name__:
+                code = getattr(kind.__init__, "__code__", None)  # type: ignore[misc]
+                steps = dis.get_instructions(code) if code else ()
+                fields = sorted({step.argval for step in steps if step.opname == "STORE_ATTR"})
+                names.add(f"{kind.__name__} {fields} {getattr(kind, '__struct_fields__', ())}")
+    return hashlib.blake2b("\n".join(sorted(names)).encode(), digest_size=4).hexdigest()

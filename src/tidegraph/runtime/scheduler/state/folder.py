@@ -1,0 +1,144 @@
+"""The state folder, and who may write to it.
+
+::
+
+    lock                held by the scheduler that is running
+    epoch-<epoch>/      the state: see ``files``
+    set-aside/          the last state that could not be resumed, for an operator to look at
+
+The lock is only a courtesy, since a frozen process keeps it and a network file system may ignore
+it. What counts is that a scheduler *claims* the state, by renaming it after its own epoch, before
+it reads anything. From then on every path that its predecessor knows leads nowhere. A step is
+durable only if the path was still there after the sync, so the successor has read all such steps.
+"""
+
+import contextlib
+import errno
+import fcntl
+import itertools
+import os
+import re
+import shutil
+import threading
+from pathlib import Path
+from typing import Final
+
+PULSE_SECONDS: Final = 0.25
+
+_CLAIM: Final = re.compile(r"epoch-(\d+)")
+_PULSE: Final = "pulse"
+
+
+class StateError(OSError):
+    """The state folder cannot be used."""
+
+
+class Superseded(StateError):
+    """Another scheduler has taken over."""
+
+
+class StateFolder:
+    def __init__(self, root: Path) -> None:
+        root.mkdir(0o700, parents=True, exist_ok=True)
+        if root.stat().st_uid not in (0, os.getuid()):
+            raise StateError(f"{root} belongs to another user, who could change the state")
+        self.root = root.absolute()
+        self.path = self.root  # of the state, once it has been claimed
+        self._lock: int | None = None
+        self._closed = threading.Event()
+
+    def close(self) -> None:
+        self._closed.set()
+        self.unlock()
+
+    def try_lock(self) -> bool:
+        if self._lock is None:
+            self._lock = os.open(self.root / "lock", os.O_WRONLY | os.O_CREAT, 0o600)
+        try:
+            fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            self.unlock()
+            return False
+        except OSError:
+            pass  # this file system has no locks
+        return True
+
+    def unlock(self) -> None:
+        if self._lock is not None:
+            os.close(self._lock)
+            self._lock = None
+
+    def break_lock(self) -> None:
+        """Leave a frozen scheduler holding the lock of a file that has no name."""
+        (self.root / "lock").unlink(missing_ok=True)
+
+    def latest(self) -> tuple[int, Path] | None:
+        """The state, and the epoch that last claimed it."""
+        return max(self._claims(), default=None)
+
+    def pulse(self) -> bytes:
+        """Something that keeps changing for as long as a scheduler has the state and is awake."""
+        with contextlib.suppress(OSError):
+            if latest := self.latest():
+                return (latest[1] / _PULSE).read_bytes()
+        return b""
+
+    def claim(self, epoch: int) -> None:
+        self.path = self.root / f"epoch-{epoch}"
+        latest = self.latest()
+        if latest is None:
+            self.path.mkdir(0o700)
+        elif latest[0] < epoch:
+            latest[1].rename(self.path)  # of several who try, only one can succeed
+        if self.latest() != (epoch, self.path) or (latest and latest[0] >= epoch):
+            raise Superseded(f"another scheduler is starting on {self.root}")
+        for _, rival in self._claims():
+            if rival != self.path:
+                shutil.rmtree(rival)
+        sync_path(self.root)
+        threading.Thread(target=self._beat, name="state-pulse", daemon=True).start()
+
+    def check(self) -> None:
+        try:
+            os.close(os.open(self.path, os.O_RDONLY))  # over NFS, ``stat`` may use a cache
+        except OSError as error:
+            if error.errno in (errno.EMFILE, errno.ENFILE) and os.path.isdir(self.path):
+                return
+            reason = f"another scheduler has taken over {self.root}, or it is gone: {error}"
+            raise Superseded(reason) from None
+
+    def set_aside(self) -> Path:
+        """Empty the state, and say where its files have gone."""
+        self.check()
+        aside = self.root / "set-aside"
+        shutil.rmtree(aside, ignore_errors=True)
+        aside.mkdir(0o700)
+        for file in sorted(self.path.iterdir()):  # ``about.json`` first
+            file.rename(aside / file.name)
+        sync_path(self.path)
+        return aside
+
+    def _claims(self) -> list[tuple[int, Path]]:
+        found = filter(None, map(_CLAIM.fullmatch, os.listdir(self.root)))
+        return [(int(name[1]), self.root / name[0]) for name in found]
+
+    def _beat(self) -> None:
+        for count in itertools.count():
+            with contextlib.suppress(OSError):
+                overwrite(self.path / _PULSE, f"{self.path.name} {count:20}\n".encode())
+            if self._closed.wait(PULSE_SECONDS):
+                return
+
+
+def overwrite(path: Path, data: bytes) -> None:
+    """In place, which needs no more room on the disk after the first time."""
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+        file.write(data)
+
+
+def sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

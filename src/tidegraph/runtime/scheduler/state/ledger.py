@@ -1,0 +1,86 @@
+"""What the driver must remember beside the core: who each session is, and whose each graph.
+
+The driver posts *notes* to the inbox, and each is logged with the step that it precedes. So the
+ledger, the graphs' data and the core always describe the same moment.
+"""
+
+import msgspec
+
+from tidegraph.core.scheduler import SchedulerCore, views
+from tidegraph.net.auth.credentials import Principal
+from tidegraph.protocol.wire import (
+    BlobPiece,
+    Description,
+    Preamble,
+    RecipeChunk,
+    Uploaded,
+    WorkerHello,
+)
+
+UserData = Description | Preamble | RecipeChunk | BlobPiece | Uploaded
+
+
+class _Entry(msgspec.Struct, array_like=True, tag=True):
+    pass
+
+
+class WorkerEntry(_Entry):
+    id: int
+    token: bytes  # by which its dialer names the session
+    principal: Principal
+    hello: WorkerHello
+
+
+class ClientEntry(_Entry):
+    id: int
+    token: bytes
+    principal: Principal
+    user: str
+    heard: int = 0
+
+
+class GraphEntry(_Entry):
+    id: int
+    tasks: int
+    owner: Principal
+    user: str
+    whole: bool = True  # all its data is in the state folder
+    filed: dict[int, int] = {}  # the length of its file from each epoch
+
+
+class Heard(_Entry):
+    """So many of a client's messages have taken effect. After a restart it repeats the rest."""
+
+    client: int
+    count: int
+
+
+Entry = WorkerEntry | ClientEntry | GraphEntry | Heard
+Note = Entry | UserData
+
+
+class Ledger(msgspec.Struct):
+    origin: int  # the epoch in which this state began
+    steps: dict[int, int] = {}  # how many it has from each epoch
+    last_client: int = 0
+    workers: dict[int, WorkerEntry] = {}
+    clients: dict[int, ClientEntry] = {}
+    graphs: dict[int, GraphEntry] = {}
+
+    def enter(self, entry: Entry) -> None:
+        match entry:
+            case Heard() if entry.client in self.clients:
+                self.clients[entry.client].heard = entry.count
+            case GraphEntry():
+                self.graphs[entry.id] = entry
+            case WorkerEntry():
+                self.workers[entry.id] = entry
+            case ClientEntry():
+                self.clients[entry.id] = entry
+                self.last_client = entry.id
+
+    def prune(self, core: SchedulerCore) -> None:
+        """Forget whatever the core has."""
+        self.workers = {n: entry for n, entry in self.workers.items() if n in core.workers}
+        self.clients = {n: entry for n, entry in self.clients.items() if n in core.clients}
+        self.graphs = {n: g for n, g in self.graphs.items() if views.owner(core, n) is not None}

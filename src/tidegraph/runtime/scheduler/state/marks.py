@@ -1,0 +1,50 @@
+"""Evidence that a state folder is an old copy.
+
+An old copy looks just like one whose last steps went with the power, but it may lack steps that
+could not be undone. So each time that such a step is durable, a *mark* is left outside the folder:
+beside the cluster file, and with the workers and clients that hear of the step. They show it to the
+next scheduler. Marks are signed, or any analyst could have the state thrown away.
+"""
+
+import contextlib
+import hmac
+from pathlib import Path
+
+import msgspec
+
+from tidegraph.net.auth.clusterfile import ClusterFile, private_folder
+from tidegraph.protocol.wire import Mark
+from tidegraph.runtime.scheduler.state.folder import overwrite
+from tidegraph.runtime.scheduler.state.ledger import Ledger
+
+_FILE_BYTES = 128
+
+
+class Marks:
+    def __init__(self, cluster_file: Path, cluster: ClusterFile) -> None:
+        self._file = private_folder(cluster_file) / "mark"
+        self._key = cluster.credential.key
+
+    def sign(self, epoch: int, steps: int) -> Mark:
+        proof = hmac.digest(self._key, f"mark {epoch} {steps}".encode(), "sha256")
+        return Mark(epoch, steps, proof[:16])
+
+    def outdates(self, mark: Mark | None, ledger: Ledger) -> bool:
+        """Whether this mark is of a step that the state should have, and lacks."""
+        return (
+            mark is not None
+            and mark.epoch >= ledger.origin
+            and mark.steps > ledger.steps.get(mark.epoch, -1)
+            and hmac.compare_digest(mark.proof, self.sign(mark.epoch, mark.steps).proof)
+        )
+
+    def leave(self, mark: Mark) -> None:
+        """It need not be synced: a mark that is lost or torn is only less evidence."""
+        with contextlib.suppress(OSError):
+            overwrite(self._file, msgspec.json.encode(mark).ljust(_FILE_BYTES))
+
+    def last_left(self) -> Mark | None:
+        try:
+            return msgspec.json.decode(self._file.read_bytes(), type=Mark)
+        except (OSError, msgspec.DecodeError):
+            return None

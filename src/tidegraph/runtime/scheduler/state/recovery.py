@@ -1,0 +1,155 @@
+"""Read a state back: load its snapshot, replay its logs, and check that it is the current one."""
+
+import contextlib
+import logging
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Final
+
+import msgspec
+
+from tidegraph.core.scheduler import SchedulerCore
+from tidegraph.eventlog import snapshots
+from tidegraph.eventlog.frames import Frame, FrameReader, LogError
+from tidegraph.eventlog.writer import digest
+from tidegraph.protocol.scheduler_io import SchedulerStimulus
+from tidegraph.protocol.wire import Mark
+from tidegraph.runtime.scheduler.state import files
+from tidegraph.runtime.scheduler.state.files import About, LogFile
+from tidegraph.runtime.scheduler.state.folder import StateFolder, sync_path
+from tidegraph.runtime.scheduler.state.ledger import Entry, Ledger, UserData
+from tidegraph.runtime.scheduler.state.marks import Marks
+
+logger = logging.getLogger(__name__)
+
+_STIMULI: Final[msgspec.msgpack.Decoder[Any]] = msgspec.msgpack.Decoder(list[SchedulerStimulus])
+_ENTRIES: Final[msgspec.msgpack.Decoder[Any]] = msgspec.msgpack.Decoder(list[Entry])
+_USER_DATA: Final[msgspec.msgpack.Decoder[Any]] = msgspec.msgpack.Decoder(UserData)
+
+
+@dataclass
+class Recovered:
+    path: Path
+    core: SchedulerCore
+    ledger: Ledger
+    logs: list[LogFile] = field(default_factory=list)  # since the snapshot
+
+    def user_data(self) -> Iterator[UserData]:
+        """Each graph's, in order. One whose file is damaged is no longer ``whole`` afterwards."""
+        graphs = self.ledger.graphs
+        for graph in graphs.values():
+            try:
+                for epoch, length in graph.filed.items() if graph.whole else ():
+                    path = files.user_data_path(self.path, graph.id, epoch)
+                    for frame in files.read_frames(path, length):
+                        yield _USER_DATA.decode(frame.payload)
+            except (LogError, OSError) as error:
+                logger.error("the saved data of graph %d is damaged: %s", graph.id, error)
+                graph.whole = False
+        whole = {graph.id for graph in graphs.values() if graph.whole}
+        for frame in files.logged_user_data(self.path, self.logs, whole):
+            yield _USER_DATA.decode(frame.payload)
+
+
+def claim_and_recover(
+    folder: StateFolder, epoch: int, ours: About, marks: Marks, evidence: Mark | None
+) -> Recovered | None:
+    """Gives nothing if the state is to begin afresh. Raises ``StateError`` if it is unreadable."""
+    if latest := folder.latest():
+        files.read_about(latest[1], ours)  # so that a refusal changes nothing
+    folder.claim(epoch)
+    if (about := files.read_about(folder.path, ours)) is None:
+        for leftover in folder.path.iterdir():
+            leftover.unlink()
+        return None
+    try:
+        if about.cluster != ours.cluster:
+            raise LogError("it belongs to another cluster file")
+        state = _load(folder.path, about)
+        if any(marks.outdates(mark, state.ledger) for mark in (evidence, marks.last_left())):
+            raise LogError("it is an old copy, or has lost steps that were synced")
+    except LogError as error:
+        folder.check()
+        give_up(folder, str(error))
+        return None
+    return state
+
+
+def give_up(folder: StateFolder, why: str) -> None:
+    logger.error(
+        "cannot resume the state in %s, so its graphs are lost: %s. Its files are now in %s",
+        folder.root,
+        why,
+        folder.set_aside(),
+    )
+
+
+def _load(path: Path, about: About) -> Recovered:
+    saved = files.numbers(path, "snapshot")
+    if not saved or not snapshots.is_complete(files.snapshot_path(path, saved[-1])):
+        raise LogError("its snapshot is missing or cut short")
+    core, ledger = snapshots.load(files.snapshot_path(path, saved[-1]))
+    state = Recovered(path, core, msgspec.msgpack.decode(ledger, type=Ledger))
+    number = saved[-1]
+    while _replay(state, number, about):
+        number += 1
+    if not state.logs:
+        raise LogError("its log is missing")
+    # These began after steps that were lost, so nothing in them can have been durable.
+    for later in files.numbers(path, "log"):
+        if later >= number:
+            files.log_path(path, later).unlink()
+    for log in state.logs:  # what a killed process wrote may be only in the page cache
+        sync_path(files.log_path(path, log.number))
+    sync_path(path)
+    state.ledger.prune(core)
+    return state
+
+
+def _replay(state: Recovered, number: int, about: About) -> bool:
+    """Replay one log, if it carries on from the one before."""
+    frames = _intact_frames(files.log_path(state.path, number))
+    if (header := _header(first := next(frames, None))) is None or first is None:
+        return False
+    if state.logs and header.follows != state.logs[-1].length:
+        return False
+    following = _header(next(_intact_frames(files.log_path(state.path, number + 1)), None))
+    log = LogFile(number, first.size)
+    state.logs.append(log)
+    ledger = state.ledger
+    step: list[Frame] = []
+    for frame in frames:
+        if following and log.length >= following.follows:
+            break  # a frozen scheduler wrote the rest, after its successor had read the log
+        step.append(frame)
+        if frame.time < 0:
+            continue
+        try:
+            for part in step:
+                log.length += part.size
+                if part.time == files.USER_DATA:
+                    log.user_data[part.mark] += part.size
+                elif part.time == files.ENTRIES:
+                    for entry in _ENTRIES.decode(part.payload):
+                        ledger.enter(entry)
+            if digest(state.core.step(frame.time, _STIMULI.decode(frame.payload))) != frame.mark:
+                raise ValueError("a step now decides differently")
+        except Exception as error:
+            why = f"it was not stopped cleanly, and its log does not replay ({error!r})"
+            raise files.unreadable(state.path, why, about.release) from error
+        ledger.steps[header.epoch] = ledger.steps.get(header.epoch, 0) + 1
+        step.clear()
+    return True
+
+
+def _header(frame: Frame | None) -> files.Header | None:
+    if frame is None or frame.time != files.HEADER:
+        return None
+    return msgspec.msgpack.decode(frame.payload, type=files.Header)
+
+
+def _intact_frames(path: Path) -> Iterator[Frame]:
+    """Unsynced pages reach the disk in any order, so the first bad frame is simply the end."""
+    with contextlib.suppress(LogError, FileNotFoundError):
+        yield from FrameReader(path)

@@ -1,0 +1,459 @@
+"""Log each step, sync in the background, and hold back whatever must wait for that.
+
+A step is written before it is acted on, so a killed process loses none. A thread syncs the log
+many times a second, so a power cut loses few. Snapshots keep the log short.
+
+If the disk fails or fills, durability *lapses*: the state is deleted, so that it cannot later pass
+for current, and work goes on without it until a new one can be begun.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+import os
+import time
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Final, TypeVar
+
+import msgspec
+
+from tidegraph.core.scheduler import SchedulerCore
+from tidegraph.eventlog import frames, huge_pages, snapshots
+from tidegraph.net.auth.clusterfile import ClusterFile, write_private
+from tidegraph.net.failures import ClusterFileError
+from tidegraph.protocol.wire import Mark
+from tidegraph.runtime.checkpoints.threads import DaemonPool
+from tidegraph.runtime.scheduler.state import files
+from tidegraph.runtime.scheduler.state.files import LogFile
+from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder, Superseded, sync_path
+from tidegraph.runtime.scheduler.state.ledger import Entry, GraphEntry, Ledger, Note
+from tidegraph.runtime.scheduler.state.marks import Marks
+from tidegraph.runtime.scheduler.state.recovery import Recovered
+
+logger = logging.getLogger(__name__)
+
+_SYNC_SECONDS: Final = 0.05  # between syncs that nothing waits for
+_CHECK_SECONDS: Final = 0.5  # for which it is trusted that no successor has come
+_MOST_UNSYNCED: Final = 64 << 20
+_REPLAY_SECONDS: Final = 6.0  # a snapshot is due when the log would take this long to replay
+_LOG_BYTES: Final = 256 << 20  # or is this long, and longer than a snapshot
+_SNAPSHOT_SECONDS: Final = 300.0  # or this old, since it has the data of graphs that have ended
+_RETRY_SECONDS: Final = 5.0
+
+_encode: Final = msgspec.msgpack.Encoder().encode
+_T = TypeVar("_T")
+
+Action = Callable[[], None]
+
+
+class NoState:
+    """For a scheduler that keeps no state, and so never waits for it."""
+
+    mark: Mark | None = None  # of the last step that something waited for
+    problem = ""
+
+    def append(self, notes: list[Note], now: float, digest: int, stimuli: bytes) -> None:
+        """Log a step that the core has just taken."""
+
+    def hold(self) -> None:
+        """Make whatever is passed to ``in_turn`` from now on wait for the steps so far."""
+
+    def in_turn(self, action: Action) -> None:
+        action()
+
+    def once_synced(self, action: Action) -> None:
+        """Do this when the steps so far are durable, with no hurry, and holding up nothing."""
+        action()
+
+    def may_step(self) -> bool:
+        """False while the disk is too far behind, and once a successor has come."""
+        return True
+
+    def is_superseded(self) -> bool:
+        """Ask before changing any shared file. If so, the scheduler is being stopped."""
+        return False
+
+    def is_behind(self) -> bool:
+        return False
+
+    def why_unsaved(self, graph: int) -> str:
+        return ""
+
+    def is_outdated_by(self, mark: Mark | None) -> bool:
+        return False
+
+    def tick(self) -> None:
+        pass
+
+    def close(self) -> None:
+        pass
+
+
+class StateWriter(NoState):
+    """``wake`` is called when ``may_step`` may have changed, and ``fail`` to stop the scheduler."""
+
+    def __init__(
+        self,
+        folder: StateFolder,
+        cluster_file: Path,
+        cluster: ClusterFile,
+        core: SchedulerCore,
+        recovered: Recovered | None,
+        wake: Action,
+        fail: Callable[[Exception], None],
+    ) -> None:
+        self.ledger = recovered.ledger if recovered else Ledger(cluster.epoch)
+        self._folder = folder
+        self._cluster_file = cluster_file
+        self._cluster = cluster
+        self._epoch = cluster.epoch
+        self._core = core
+        self._wake = wake
+        self._fail = fail
+        self._marks = Marks(cluster_file, cluster)
+        self._loop = asyncio.get_running_loop()
+        self._disk = DaemonPool(1, "state-sync")  # one thread, which keeps the order
+        self._slow = DaemonPool(1, "state-snapshot")  # work that must not hold up the syncs
+        self._closed = False
+
+        self._logs = recovered.logs if recovered else []  # since the last snapshot
+        self._number = self._logs[-1].number if self._logs else 0
+        self._file: int | None = None  # of the last of those; none while durability has lapsed
+        self._resumable = recovered is not None
+        self._snapshot: asyncio.Task[None] | None = None
+        self._snapshot_at = self._retry_at = 0.0
+        self._replay_seconds = 0.0
+        self._step_began = time.monotonic()
+
+        self._steps = self._synced = self.ledger.steps[self._epoch] = 0
+        self._unsynced_bytes = 0
+        self._syncing = False
+        # When the oldest step was taken, of those that are being synced and of those after.
+        self._syncing_from = self._unsynced_from = math.inf
+        self._timer: asyncio.TimerHandle | None = None
+        self._checked_at = 0.0
+        self._awaited = 0  # the last step that was asked to be held for
+        self._held: deque[tuple[int, Action]] = deque()
+        self._unhurried: deque[tuple[int, Action]] = deque()
+        self._stalled = False
+
+    async def begin(self) -> None:
+        """A resumed state needs no snapshot before work goes on, and gets one at the first tick."""
+        if self._resumable:
+            self._next_log()
+        else:
+            await self.take_snapshot()
+
+    def close(self) -> None:
+        self._closed = True
+        if self._snapshot is not None:
+            self._snapshot.cancel()
+        self._close_log()
+
+    # Steps.
+
+    def may_step(self) -> bool:
+        self._step_began = now = time.monotonic()
+        # Workers take a ping to mean that the steps of two ticks ago are durable. Besides, pings
+        # that were held back would go unanswered, and a stall counts against nobody.
+        self._stalled = now > min(self._syncing_from, self._unsynced_from) + self._core.tick_seconds
+        if self._stalled:
+            self._sync()
+        return not (self._stalled or self.is_superseded())
+
+    def is_superseded(self) -> bool:
+        try:
+            if time.monotonic() > self._checked_at + _CHECK_SECONDS:
+                self._check()
+        except Superseded as error:
+            self._fail(error)
+            return True
+        return False
+
+    def append(self, notes: list[Note], now: float, digest: int, stimuli: bytes) -> None:
+        self.ledger.steps[self._epoch] = self._steps = self._steps + 1
+        self._replay_seconds += time.monotonic() - self._step_began
+        data = frames.encode(now, digest, stimuli)
+        if notes:
+            data = b"".join([*self._take_notes(notes), data])
+        self._write(data)
+        self._unsynced_from = min(self._unsynced_from, self._step_began)
+        if self._timer is None and not self._syncing:
+            self._timer = self._loop.call_later(_SYNC_SECONDS, self._sync)
+
+    def _take_notes(self, notes: list[Note]) -> list[bytes]:
+        parts, entries = [], []
+        for note in notes:
+            if isinstance(note, Entry):
+                if isinstance(note, GraphEntry):
+                    note.whole = self._file is not None
+                entries.append(note)
+            elif self._file is not None:
+                parts.append(frames.encode(files.USER_DATA, note.graph, _encode(note)))
+                self._logs[-1].user_data[note.graph] += len(parts[-1])
+        if entries:
+            parts.append(frames.encode(files.ENTRIES, 0, _encode(entries)))
+        for entry in entries:
+            self.ledger.enter(entry)
+        return parts
+
+    def _write(self, data: bytes) -> None:
+        if self._file is None:
+            return
+        self._logs[-1].length += len(data)
+        self._unsynced_bytes += len(data)
+        try:
+            while (size := os.write(self._file, data)) < len(data):
+                data = data[size:]
+        except OSError as error:
+            self._lapse(error)
+
+    # Waiting for the disk.
+
+    def hold(self) -> None:
+        self._awaited = self._steps
+        self._held.append((self._steps, _nothing))
+        self._sync()
+
+    def in_turn(self, action: Action) -> None:
+        if self._held:
+            self._held.append((self._awaited, action))
+        else:
+            action()
+
+    def once_synced(self, action: Action) -> None:
+        if self._synced == self._steps:
+            action()
+        else:
+            self._unhurried.append((self._steps, action))
+
+    def is_behind(self) -> bool:
+        return self._unsynced_bytes > _MOST_UNSYNCED
+
+    def why_unsaved(self, graph: int) -> str:
+        entry = self.ledger.graphs.get(graph)
+        if self._resumable and (entry is None or entry.whole):
+            return ""
+        return self.problem or f"it came while {self._folder.root} could not be written"
+
+    def is_outdated_by(self, mark: Mark | None) -> bool:
+        return self._marks.outdates(mark, self.ledger)
+
+    def _sync(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+        if self._syncing or self._closed:
+            return
+        self._syncing, self._syncing_from, self._unsynced_from = True, self._unsynced_from, math.inf
+        file, steps, size = self._file, self._steps, self._unsynced_bytes
+        mark = self._marks.sign(self._epoch, self._awaited) if self._held else self.mark
+
+        def sync() -> None:
+            if file is not None:
+                os.fdatasync(file)
+            self._check()
+            if mark is not None and mark != self.mark:
+                self._marks.leave(mark)
+
+        def synced(_: None) -> None:
+            if file is None or self._file is not None:  # or else wait for the state's deletion
+                self.mark, self._synced = mark, steps
+                self._unsynced_bytes -= size
+                self._release()
+
+        def finished(_: object) -> None:
+            self._syncing, self._syncing_from = False, math.inf
+            if self._held or self.is_behind():
+                self._sync()
+            elif self._synced < self._steps:
+                self._timer = self._loop.call_later(_SYNC_SECONDS, self._sync)
+            if self._stalled:
+                self._wake()
+
+        self._on_disk(sync, synced).add_done_callback(finished)
+
+    def _release(self) -> None:
+        marked = self.mark.steps if self.mark else -1
+        while self._held and self._held[0][0] <= marked:
+            self._held.popleft()[1]()
+        while self._unhurried and self._unhurried[0][0] <= self._synced:
+            self._unhurried.popleft()[1]()
+
+    def _on_disk(
+        self, work: Callable[[], _T], then: Callable[[_T], None] = lambda _: None
+    ) -> asyncio.Future[_T]:
+        """Have the thread do some work, and deal with its failure."""
+
+        def done(future: asyncio.Future[_T]) -> None:
+            error = None if future.cancelled() else future.exception()
+            if self._closed or future.cancelled():
+                return
+            try:
+                if isinstance(error, OSError) and not isinstance(error, StateError):
+                    self._lapse(error)
+                else:
+                    then(future.result())
+            except Exception as fatal:
+                self._closed = True
+                self._fail(fatal)
+
+        future = self._disk.run(work)
+        future.add_done_callback(done)
+        return future
+
+    def _check(self) -> None:
+        """A successor may have been given another folder, so look at the cluster file too."""
+        began = time.monotonic()
+        self._folder.check()
+        with contextlib.suppress(ClusterFileError):
+            if (epoch := ClusterFile.read(self._cluster_file).epoch) > self._epoch:
+                raise Superseded(f"the scheduler of epoch {epoch} has taken over")
+        self._checked_at = began
+
+    # Snapshots, and lapses.
+
+    def tick(self) -> None:
+        now = time.monotonic()
+        if self._snapshot is not None or self._closed or now < self._retry_at or self._stalled:
+            return
+        if (
+            not self._resumable
+            or len(self._logs) > 1
+            or self._replay_seconds > _REPLAY_SECONDS
+            or self._logs[-1].length > max(_LOG_BYTES, self._core.footprint)
+            or (self._replay_seconds and now > self._snapshot_at + _SNAPSHOT_SECONDS)
+        ):
+            self._snapshot = self._loop.create_task(self._save())
+
+    async def take_snapshot(self) -> None:
+        if self._snapshot is not None:
+            await asyncio.wait([self._snapshot])
+        self._snapshot = self._loop.create_task(self._save())
+        await asyncio.wait([self._snapshot])
+
+    async def _save(self) -> None:
+        try:
+            if self._core.footprint >= huge_pages.HEAVY_BYTES:
+                await self._slow.run(huge_pages.merge)
+            self._check()
+            self.ledger.prune(self._core)
+            self._next_log()
+            if self._file is not None:
+                await self._write_snapshot()
+        except Superseded as error:
+            self._fail(error)
+        except OSError as error:
+            self._retry_at = time.monotonic() + _RETRY_SECONDS
+            if not self._resumable:
+                self._lapse(error)
+            elif not self.problem:  # the log still has everything
+                self.problem = f"cannot write a snapshot in {self._folder.root}: {error}"
+                logger.warning("%s", self.problem)
+        finally:
+            self._snapshot = None
+
+    async def _write_snapshot(self) -> None:
+        state, number, epoch, logs = self._folder.path, self._number, self._epoch, self._logs[:-1]
+        self._snapshot_at, self._replay_seconds = time.monotonic(), 0.0
+        graphs = {n: files.once_filed(g, logs, epoch) for n, g in self.ledger.graphs.items()}
+        ledger = _encode(msgspec.structs.replace(self.ledger, graphs=graphs))
+        draft = state / "snapshot.draft"
+        draft.unlink(missing_ok=True)  # a predecessor's child may still be writing to it
+        child = snapshots.start(
+            (self._core, ledger),
+            draft,
+            lambda: files.file_user_data(state, logs, self.ledger, epoch),
+        )
+
+        def finish() -> None:
+            try:
+                snapshots.wait(child)
+                sync_path(draft)
+            except OSError:
+                draft.unlink(missing_ok=True)
+                raise
+
+        def publish() -> None:
+            sync_path(state)
+            draft.rename(files.snapshot_path(state, number))
+            if not (state / files.ABOUT).exists():
+                write_private(state / files.ABOUT, files.About.of(self._cluster), make_folder=False)
+            sync_path(state)
+
+        def published(_: None) -> None:
+            if self._file is None:
+                return
+            if self.problem:
+                logger.info("keeping the state in %s as usual again", self._folder.root)
+            self._resumable, self.problem = True, ""
+            del self._logs[: len(logs)]
+            for graph in graphs.values():
+                self.ledger.graphs[graph.id].filed = graph.filed
+
+        await self._slow.run(finish)
+        if self._file is not None:
+            await asyncio.wait([self._on_disk(publish, published)])
+            await self._slow.run(lambda: files.remove_unneeded(state, number, graphs))
+
+    def _next_log(self) -> None:
+        header = files.Header(self._epoch, self._logs[-1].length if self._logs else 0)
+        state, earlier = self._folder.path, self._file
+        try:
+            file = frames.create(files.log_path(state, self._number + 1))
+        except OSError as error:
+            if earlier is not None:
+                raise  # that one will do for now
+            self._lapse(error)
+            return
+        if earlier is not None:
+            self._on_disk(lambda: os.fdatasync(earlier))
+        self._close_log()
+        self._file, self._number = file, self._number + 1
+        self._logs.append(LogFile(self._number))
+        self._write(frames.encode(files.HEADER, 0, _encode(header)))
+        if self._file is not None:
+            self._on_disk(lambda: os.fdatasync(file))
+            self._on_disk(lambda: sync_path(state))
+
+    def _close_log(self) -> None:
+        if (file := self._file) is not None:
+            self._file = None
+            self._disk.run(lambda: _close(file))  # after any sync that is using it
+
+    def _lapse(self, error: OSError) -> None:
+        problem = f"cannot write to {self._folder.root}: {error}"
+        if self._resumable or not self.problem:
+            logger.error("%s. Work goes on, but no graph would survive a restart", problem)
+        self.problem, self._resumable, self._logs = problem, False, []
+        self._retry_at = time.monotonic() + _RETRY_SECONDS
+        self._close_log()
+        for graph in self.ledger.graphs.values():
+            graph.whole = False
+        self._on_disk(partial(self._delete_state, self._number))
+        self.hold()  # the step that could not be written must not be acted on before that
+
+    def _delete_state(self, last_log: int) -> None:
+        state = self._folder.path
+        self._folder.check()
+        try:
+            with contextlib.suppress(FileNotFoundError):
+                (state / files.ABOUT).unlink()
+                sync_path(state)
+            files.remove_unneeded(state, last_log + 1, ())
+        except OSError as error:
+            reason = f"cannot write to {self._folder.root}, nor even mark it as out of date"
+            raise StateError(f"{reason}: {error}") from None
+
+
+def _nothing() -> None:
+    pass
+
+
+def _close(file: int) -> None:
+    with contextlib.suppress(OSError):
+        os.close(file)

@@ -1,0 +1,132 @@
+"""The user data of every graph that the core still needs, and who may see it."""
+
+import functools
+import logging
+from collections import Counter
+from collections.abc import Callable, Iterator
+from typing import Final
+
+from tidegraph.eventlog.keys import name_in
+from tidegraph.graph.recipes.blobs import names_blob_id
+from tidegraph.net.auth.credentials import Principal
+from tidegraph.net.failures import ProtocolError
+from tidegraph.protocol.names import client_of
+from tidegraph.protocol.scheduler_io import SpoolFailed
+from tidegraph.protocol.wire import (
+    ITEM_BYTES,
+    BlobPiece,
+    Description,
+    Preamble,
+    PullBlob,
+    RecipeChunk,
+    Uploaded,
+)
+from tidegraph.runtime.checkpoints.folders import Folders
+from tidegraph.runtime.scheduler.state.ledger import GraphEntry, UserData
+from tidegraph.runtime.scheduler.storage.disk import Disk, Spool
+from tidegraph.runtime.scheduler.storage.spools import (
+    BlobSpool,
+    RecipeSpool,
+    UploadSpool,
+    missing_piece,
+)
+
+logger = logging.getLogger(__name__)
+
+LONGEST_KEY: Final = 1000
+
+
+class GraphData:
+    def __init__(self, entry: GraphEntry, spool: Callable[[], Spool]) -> None:
+        self.id = entry.id
+        self.owner = entry.owner
+        self.user = entry.user
+        self.preamble = Preamble(self.id, b"", self.owner.id)
+        self.description: Description | None = None
+        self.briefed: set[int] = set()  # workers that have the preamble
+        self.recipes = RecipeSpool(spool(), entry.tasks)
+        self.blobs = BlobSpool(spool())
+        self.key_blobs: list[int] = []
+        self.uploads = UploadSpool(spool())
+        self.broken = False  # a spool has failed, and the core has been told
+
+    @property
+    def size(self) -> int:
+        return self.recipes.spool.size + self.blobs.spool.size + self.uploads.spool.size
+
+    def add(self, message: UserData) -> None:
+        if isinstance(message, Uploaded):
+            self.uploads.add(message)
+        elif isinstance(message, RecipeChunk):
+            self.recipes.add(message)
+        elif isinstance(message, BlobPiece):
+            if self.blobs.add(message) and message.key_names:
+                self.key_blobs.append(message.blob)
+        elif isinstance(message, Description):
+            self.description = message
+        elif len(self.recipes) or len(message.data) > ITEM_BYTES:
+            raise ProtocolError("a preamble is too late or too large")
+        else:
+            self.preamble = Preamble(self.id, message.data, self.owner.id)
+
+    def names_block(self, blob: int) -> bytes:
+        """Nothing if it has not arrived. One that is larger than a piece is cut short."""
+        try:
+            return self.blobs.piece(PullBlob(self.id, blob, 0)).data
+        except OSError:
+            return b""
+
+    def key(self, task: int) -> str:
+        """As Python writes it."""
+        return repr(name_in(self.names_block(names_blob_id(task)), task))[:LONGEST_KEY]
+
+
+class Graphs:
+    def __init__(
+        self, disk: Disk, post: Callable[[SpoolFailed], None], folders: Folders | None = None
+    ) -> None:
+        self.folders = folders
+        self._disk = disk
+        self._post = post
+        self._graphs: dict[int, GraphData] = {}
+        self._by_client: Counter[int] = Counter()
+        self.get = self._graphs.get
+
+    def __iter__(self) -> Iterator[GraphData]:
+        return iter(list(self._graphs.values()))
+
+    def create(self, entry: GraphEntry) -> GraphData:
+        failed = functools.partial(self.spool_failed, entry.id)
+        data = GraphData(entry, lambda: Spool(self._disk, failed))
+        self._graphs[data.id] = data
+        self._by_client[client_of(data.id)] += 1
+        if self.folders is not None:
+            self.folders.expect(data.id)
+        return data
+
+    def forget(self, graph: int) -> None:
+        """Its files close once the last delivery from them is over."""
+        if self._graphs.pop(graph, None) is not None:
+            self._by_client -= Counter([client_of(graph)])
+
+    def has_any_of(self, client: int) -> bool:
+        return client in self._by_client
+
+    def visible(self, graph: int, principal: Principal) -> GraphData | None:
+        """Another analyst's graph looks like one that does not exist."""
+        data = self._graphs.get(graph)
+        return data if data is not None and principal.may_read(data.owner.id) else None
+
+    def piece(self, pull: PullBlob, principal: Principal) -> BlobPiece:
+        if (data := self.visible(pull.graph, principal)) is not None:
+            try:
+                return data.blobs.piece(pull)
+            except OSError as error:
+                self.spool_failed(data.id, error)
+        return missing_piece(pull)
+
+    def spool_failed(self, graph: int, error: OSError) -> None:
+        if (data := self._graphs.get(graph)) is not None and not data.broken:
+            data.broken = True
+            logger.error("the spool of graph %d failed: %s", data.id, error)
+            self._post(SpoolFailed(data.id))

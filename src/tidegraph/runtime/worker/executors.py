@@ -1,0 +1,360 @@
+"""A worker's executors, each of which serves one client and is never used for another.
+
+What a task changes in its process (a library's options, the environment, the executor's own
+code) therefore reaches only tasks of the same client, as it would in a serial run.
+
+A slot holds one executor at a time. To run another client's batch it swaps that for an idle one
+from the pool, which all slots share. The worker's core knows nothing of this.
+"""
+
+import asyncio
+import functools
+import os
+from collections.abc import Callable, Coroutine, Iterable
+from pathlib import Path
+from typing import Any, Final, Protocol
+
+import msgspec
+
+from tidegraph.protocol.names import Record, client_of
+from tidegraph.protocol.wire import Printed
+from tidegraph.runtime.confinement import Policy
+from tidegraph.runtime.executor.journal import Journal, clock
+from tidegraph.runtime.executor.messages import (
+    Attached,
+    Batch,
+    Blob,
+    CloseGraph,
+    FromExecutor,
+    Granted,
+    Imported,
+    OpenGraph,
+    Raised,
+    Rest,
+    Start,
+    WantBlob,
+    WantKernel,
+    WantSegment,
+    pack,
+)
+from tidegraph.runtime.executor.printing import Allowance
+from tidegraph.runtime.worker.child import Child
+from tidegraph.runtime.worker.forking import ForkServer
+from tidegraph.runtime.worker.graphs import Blobs
+from tidegraph.runtime.worker.handover import Handover
+from tidegraph.runtime.worker.kernels import Kernels
+from tidegraph.runtime.worker.memory import inherited_bytes, private_bytes
+from tidegraph.values.segments import Segment, SegmentPool, Stored
+
+NO_CLIENT: Final = -1
+"""The client of an executor that has run nothing yet."""
+
+MOST_IDLE: Final = 64
+"""Each costs the worker six descriptors, of which it may have only a thousand."""
+
+PRELOAD_FROM: Final = 1_000_000_000
+"""With a lower memory limit, a worker cannot spare the room for preloaded libraries."""
+
+_MOST_OUTPUT: Final = 2000
+_REST_SECONDS: Final = 0.25
+_STALE_SECONDS: Final = 2.0
+_MEASURE_SECONDS: Final = 2.0  # for a busy executor, since the worker stands still meanwhile
+_MEASURE_BELOW: Final = 512 << 20  # in a larger process it takes too long, and changes little
+
+_decode: Final = msgspec.msgpack.Decoder(FromExecutor).decode
+
+
+class Holder(Protocol):
+    """Whoever has an executor at the moment: a slot, or the pool."""
+
+    def batch_ended(self, error: Raised | None) -> None: ...
+
+    def executor_gone(self, executor: "Executor", status: int) -> None: ...
+
+
+class Executor:
+    """One process and its journal, which no other executor ever sees."""
+
+    def __init__(self, pool: "ExecutorPool", holder: Holder) -> None:
+        self.client = NO_CLIENT
+        self.graph = 0  # of its latest batch
+        self.holder = holder
+        self.retired = False  # its client has ended, and so will it once it is idle
+        self.started_at = self.worked_at = self.measured_at = clock()
+        self.resting = True
+        self.awaits_blob = False
+        self.handover = Handover(pool.segments)
+        self._pool = pool
+        self._graphs: set[int] = set()
+        self._allowance = Allowance()
+        self._encoder = msgspec.msgpack.Encoder(enc_hook=self.handover.pin)
+        self.libraries = pool.server.libraries
+        self._inherited: int | None = None
+        self.journal = Journal.create()
+        try:
+            fork = functools.partial(pool.server.fork, pool.start)
+            self.child = Child(self.journal.fd, fork, self._received, self._wrote, self._gone)
+        except OSError:
+            os.close(self.journal.fd)
+            raise
+
+    @property
+    def has_graphs(self) -> bool:
+        return bool(self._graphs)
+
+    def send(self, message: Record) -> None:
+        self.child.send(pack(self._encoder, message))
+
+    def send_batch(self, batch: Batch) -> None:
+        self.graph = batch.graph
+        packed = pack(self._encoder, batch)
+        self._send_with(packed, self.handover.begin_batch(self.client, batch.spares))
+
+    def open_graph(self, graph: int, preamble: bytes) -> None:
+        if graph not in self._graphs:
+            assert client_of(graph) == self.client
+            self._graphs.add(graph)
+            self.send(OpenGraph(graph, preamble))
+
+    def close_graph(self, graph: int) -> None:
+        if graph in self._graphs:
+            self._graphs.remove(graph)
+            self.send(CloseGraph(graph))
+
+    def end_batch(self) -> None:
+        self.handover.end_batch()
+        self.worked_at, self.resting = clock(), False
+
+    def rest_if_due(self, now: float) -> None:
+        if not self.resting and now - self.worked_at > _REST_SECONDS:
+            self.resting = True
+            self.send(Rest())
+
+    def private_bytes(self) -> int:
+        if not self.child.pid:
+            return 0
+        resident = private_bytes(self.child.pid)
+        if self._inherited is None:  # not before the fork, for which the server may import a lot
+            self._inherited = min(resident, self._pool.server.private_bytes())
+        return max(resident - self._inherited, 0)
+
+    def measure(self) -> None:
+        """See how much it still shares with the fork server and with other executors."""
+        self.measured_at = clock()
+        if not self.child.pid:
+            return
+        small = private_bytes(self.child.pid) < _MEASURE_BELOW
+        self._inherited = inherited_bytes(self.child.pid) if small else 0
+
+    def _send_with(self, packed: bytearray, descriptors: dict[int, int]) -> None:
+        if descriptors:
+            packed[:0] = pack(self._encoder, Attached(list(descriptors)))
+        self.child.send(packed, descriptors.values())
+
+    def _received(self, data: bytes) -> None:
+        if self._pool.closed:
+            return
+        try:
+            message = _decode(data) if data else None
+        except msgspec.DecodeError:  # a task has written to a descriptor that is not its own
+            self.child.kill()
+            return
+        if message is None or isinstance(message, Raised):
+            self.holder.batch_ended(message)
+        elif isinstance(message, Imported):
+            self._pool.server.note_imports(message.libraries)
+        elif isinstance(message, WantSegment):
+            granted = pack(self._encoder, Granted())
+            self._send_with(granted, self.handover.more(self.client, message.segment))
+        elif isinstance(message, WantBlob):
+            if client_of(message.graph) == self.client:
+                self.awaits_blob = True
+                self._pool.blobs.get(message.graph, message.blob, self._give)
+            else:
+                self._give("that graph is another client's")
+        elif isinstance(message, WantKernel):
+            if self._pool.server.libraries:
+                self.awaits_blob = True
+                self._pool.kernels.get(message.description, self._give)
+            else:
+                self._give("a client that is alone is quicker to compile for itself")
+        elif client_of(message.graph) == self.client:
+            self._pool.printed(message)
+
+    def _wrote(self, data: bytes) -> None:
+        """A library or a subprocess has written to descriptor 1 or 2, or Python has crashed."""
+        if self.graph and self._allowance.take():
+            text = data[:_MOST_OUTPUT].decode(errors="replace")
+            self._pool.printed(Printed(self.graph, -1, "worker", text))
+
+    def _give(self, blob: Stored | str) -> None:
+        self.awaits_blob = False
+        if isinstance(blob, str):
+            self.send(Blob(None, blob))
+        elif not self.child.dying:
+            packed = pack(self._encoder, Blob(blob))  # type: ignore[arg-type]  # see ``pin``
+            shared = self.handover.input(self.client, blob.fd) if isinstance(blob, Segment) else {}
+            self._send_with(packed, shared)
+
+    def _gone(self, status: int) -> None:
+        self.holder.executor_gone(self, status)
+        self._pool.forget(self)
+        self.handover.end_batch()
+        os.close(self.journal.fd)
+        # The rest waits for the garbage collector, but the journal's mapping holds a descriptor.
+        del self.journal
+
+
+class ExecutorPool:
+    """Starts one incarnation's executors, and holds those that no slot is using."""
+
+    def __init__(
+        self,
+        segments: SegmentPool,
+        blobs: Blobs,
+        printed: Callable[[Printed], None],
+        memory_limit: int,
+        policy: Policy,
+        popular: Iterable[str] = (),
+        spill_dir: Path | None = None,
+    ) -> None:
+        self.start = Start(segments.epoch, policy)
+        self.segments = segments
+        self.blobs = blobs
+        self.printed = printed
+        self.server = ForkServer(memory_limit >= PRELOAD_FROM, popular)
+        self.kernels = Kernels(spill_dir, policy)
+        self.closed = False
+        self._living: set[Executor] = set()
+        self._idle: list[Executor] = []  # in the order in which they were put back
+        self._emptied = asyncio.Event()
+
+    def take(self, client: int, holder: Holder) -> Executor:
+        """An executor that has served this client or nobody. Raises ``OSError`` if none starts."""
+        if (executor := self._take_idle(client)) is None:
+            if client != NO_CLIENT:
+                self.server.expect(client, any(other.has_graphs for other in self._living))
+            executor = self._take_idle(NO_CLIENT)
+        if (
+            executor
+            and executor.client == NO_CLIENT
+            and executor.libraries != self.server.libraries
+        ):
+            executor.child.kill()  # a new one has more imported
+            executor = None
+        if executor is None:
+            executor = Executor(self, self)
+            self._living.add(executor)
+        executor.client, executor.holder = client, holder
+        return executor
+
+    def put_back(self, executor: Executor) -> None:
+        executor.holder = self
+        if executor.retired:
+            executor.child.kill()
+        else:
+            self._idle.append(executor)
+            if len(self._idle) > MOST_IDLE:
+                self._evict()
+
+    def drop_graph(self, graph: int) -> None:
+        for executor in self._living:
+            executor.close_graph(graph)
+
+    def pids_of(self, graph: int) -> list[int]:
+        """Of the executors whose latest batch was this graph's."""
+        return [e.child.pid for e in self._living if e.graph == graph and not e.child.dying]
+
+    def retire(self, client: int) -> None:
+        """The client has ended, and so have all its graphs."""
+        for executor in self._living:
+            if executor.client == client:
+                executor.retired = True
+        while idle := self._take_idle(client):
+            idle.child.kill()
+
+    def retire_all(self) -> None:
+        """There is more to hide from tasks than there was when these executors were confined."""
+        for executor in self._living:
+            executor.retired = True
+        while self._idle:
+            self._idle.pop().child.kill()
+
+    @property
+    def resting(self) -> bool:
+        return all(executor.resting for executor in self._idle)
+
+    def tick(self, now: float) -> None:
+        if "numbagg" in self.server.libraries:
+            self.kernels.compile_ahead()
+        for executor in self._idle:
+            executor.child.check()
+            executor.rest_if_due(now)
+        changed = [e for e in self._living if e.measured_at < e.worked_at]
+        due = now - _MEASURE_SECONDS
+        if changed := [e for e in changed if e.holder is self or e.resting or e.measured_at < due]:
+            min(changed, key=lambda executor: executor.measured_at).measure()
+
+    def shrink_to(self, budget: int, room: int = 0) -> int:
+        """End idle executors until the rest fit in this many bytes, and say what they take.
+
+        Those with a graph open may fill ``room``, if that is more. They are only waiting for their
+        turn, and one that is ended may spend every turn on compiling the same functions again.
+        """
+        sizes = {executor: executor.private_bytes() for executor in self._idle}
+        total = sum(sizes.values())
+        waiting = sum(size for executor, size in sizes.items() if executor.has_graphs)
+        if budget < waiting <= room:
+            for executor in [executor for executor in self._idle if not executor.has_graphs]:
+                self._evict(executor)
+            return waiting
+        while self._idle and total > budget:
+            largest = max(self._idle, key=sizes.__getitem__)
+            total -= sizes[self._evict(largest if 2 * sizes[largest] > budget else None)]
+        return total
+
+    def close(self) -> Coroutine[Any, Any, object]:
+        """Kill every executor, the slots' too. The result can be awaited, until they have gone."""
+        self.closed = True
+        for executor in self._living:
+            executor.child.kill()
+        if not self._living:
+            self._emptied.set()
+        self.server.close()
+        self.kernels.close()
+        return self._wait_closed()
+
+    async def _wait_closed(self) -> None:
+        await self._emptied.wait()
+        await self.server.wait_closed()
+
+    def forget(self, executor: Executor) -> None:
+        self._living.remove(executor)
+        if self.closed and not self._living:
+            self._emptied.set()
+
+    def batch_ended(self, error: Raised | None) -> None:
+        """An idle executor has no batch, whatever it says."""
+
+    def executor_gone(self, executor: Executor, status: int) -> None:
+        if executor in self._idle:
+            self._idle.remove(executor)
+
+    def _take_idle(self, client: int) -> Executor | None:
+        for executor in reversed(self._idle):
+            if executor.client == client and not executor.child.dying:
+                self._idle.remove(executor)
+                return executor
+        return None
+
+    def _evict(self, victim: Executor | None = None) -> Executor:
+        """By default, end one whose client has gone quiet, or else the one that ran last.
+
+        Busy clients take turns, so the one that has waited longest is the next to be needed.
+        """
+        if victim is None:
+            stale = clock() - self._idle[0].worked_at > _STALE_SECONDS
+            victim = self._idle[0 if stale else -1]
+        self._idle.remove(victim)
+        victim.child.kill()
+        return victim

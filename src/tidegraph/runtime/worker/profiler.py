@@ -1,0 +1,83 @@
+"""Sample executors' stacks with py-spy, which reads their memory and does not pause them.
+
+The worker runs it, since a confined executor may not look into any process. An executor serves
+one client, so its stacks hold nobody else's code.
+"""
+
+import asyncio
+import os
+import shutil
+import subprocess
+import sys
+import sysconfig
+from collections import Counter
+from typing import Final
+
+from tidegraph.protocol.wire import Profiled
+
+_SECONDS: Final = 5
+_PATIENCE: Final = 20.0
+_MOST_EXECUTORS: Final = 2
+_MOST_BYTES: Final = 4 << 20
+_MOST_STACKS: Final = 300
+_MOST_CHARACTERS: Final = 8000  # of a stack
+_BATCH_FRAME: Final = "_run (tidegraph/runtime/executor/runner.py"
+_OWN_FILES: Final = " (tidegraph/"
+_OWN_WORK: Final = "(Tidegraph reads inputs and stores results)"
+
+
+async def profile(graph: int, pids: list[int]) -> Profiled:
+    stacks: Counter[str] = Counter()
+    error = ""
+    recordings = [_record_same_process(pid) for pid in pids[:_MOST_EXECUTORS]]
+    for recording in await asyncio.gather(*recordings, return_exceptions=True):
+        if isinstance(recording, BaseException):
+            error = f"py-spy failed: {recording}"
+            continue
+        for line in recording.splitlines():
+            stack, _, count = line.rpartition(" ")
+            if count.isdecimal() and _BATCH_FRAME in stack:
+                stacks[_of_task(stack)] += min(int(count[:9]), _MOST_BYTES)
+    return Profiled(graph, dict(stacks.most_common(_MOST_STACKS)), error)
+
+
+def _of_task(stack: str) -> str:
+    frames = stack[stack.index(_BATCH_FRAME) :].split(";")
+    return ";".join([f for f in frames if _OWN_FILES not in f])[:_MOST_CHARACTERS] or _OWN_WORK
+
+
+async def _record_same_process(pid: int) -> str:
+    """Nothing if it ends meanwhile, since its id may then have gone to another's executor."""
+    try:
+        process = os.open(f"/proc/{pid}", os.O_RDONLY)  # which goes on meaning this one
+        try:
+            stacks = await asyncio.to_thread(_record, pid)
+            os.stat("stat", dir_fd=process)
+        finally:
+            os.close(process)
+    except (FileNotFoundError, ProcessLookupError):
+        return ""
+    return stacks
+
+
+def _program() -> str:
+    """Only from folders that tasks cannot write to, which is not true of all of ``PATH``."""
+    folders = sysconfig.get_path("scripts"), f"{sys.base_prefix}/bin", "~/.local/bin"
+    if found := shutil.which("py-spy", path=os.pathsep.join(map(os.path.expanduser, folders))):
+        return found
+    raise OSError(f"it is not installed in {' or '.join(folders)}")
+
+
+def _record(pid: int) -> str:
+    """Collapsed stacks. They go to a file with no name, which no task can open."""
+    program = _program()
+    with open(os.memfd_create("stacks"), "rb") as output:
+        command = [program, "record", "--nonblocking", "--idle", "--format=raw", f"--pid={pid}"]
+        command += [f"--duration={_SECONDS}", f"--output=/proc/self/fd/{output.fileno()}"]
+        ended = subprocess.run(
+            command, capture_output=True, env={}, pass_fds=[output.fileno()], timeout=_PATIENCE
+        )
+        # Its exit status may be lost, since the worker reaps any child that it does not know.
+        if not (stacks := output.read(_MOST_BYTES)) and ended.stderr:
+            raise OSError(ended.stderr.decode(errors="replace").strip().partition("\n")[0])
+        return stacks.decode(errors="replace")

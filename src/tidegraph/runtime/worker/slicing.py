@@ -1,0 +1,104 @@
+"""Cut bundles out of the splits that this worker holds, in memory or on disk.
+
+A bundle is never put together here. Each piece of it is read from the splits when it is asked for,
+so serving one takes a megabyte however large it is, and nothing is remembered of the requester.
+"""
+
+import asyncio
+from typing import TYPE_CHECKING, Final
+
+from tidegraph.protocol.control import Slice
+from tidegraph.protocol.wire import MISSING, PIECE_BYTES
+from tidegraph.runtime.worker.store import Store
+from tidegraph.values.headers import BUNDLE_HEADER, NOT_PIECES, PIECES_HEADER, TOO_LARGE, refusal
+from tidegraph.values.segments import Stored, prefault
+
+if TYPE_CHECKING:
+    from tidegraph.values.pieces import Catalog
+
+_CATALOG_SECONDS: Final = 5.0  # one that is not used for so long is dropped, within as long again
+_SPLITS_PER_TURN: Final = 256  # of the event loop
+_MISSING: Final = MISSING, memoryview(b"")
+
+
+class Slicer:
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        # Values never change, so none of these can be out of date.
+        self._catalogs: dict[tuple[bytes, bytes], asyncio.Task[Catalog | None]] = {}
+        self._used: set[tuple[bytes, bytes]] = set()
+        self._aged_at = 0.0
+
+    def tick(self, now: float) -> None:
+        if now > self._aged_at + _CATALOG_SECONDS:
+            self._catalogs = {k: v for k, v in self._catalogs.items() if k in self._used}
+            self._used, self._aged_at = set(), now
+
+    async def read(self, wanted: Slice, offset: int) -> tuple[int, memoryview]:
+        """A bundle's size, and a piece of it. It is ``MISSING`` if one of its splits is."""
+        if not wanted.splits:
+            return BUNDLE_HEADER.size, memoryview(refusal(NOT_PIECES))
+        if len(wanted.splits) % 8 or len(wanted.splits) != 2 * len(wanted.places):
+            return _MISSING  # a peer's nonsense
+        key = wanted.splits, wanted.places
+        making = self._catalogs.get(key) or asyncio.create_task(self._make_catalog(wanted))
+        self._catalogs[key] = making
+        self._used.add(key)
+        if (catalog := await asyncio.shield(making)) is None:
+            self._catalogs.pop(key, None)
+            return _MISSING
+        layout = catalog.layout(wanted.first, wanted.stop)
+        if layout.size > max(wanted.most, BUNDLE_HEADER.size):
+            return BUNDLE_HEADER.size, memoryview(refusal(TOO_LARGE, layout.size))
+        if not 0 <= offset < layout.size:
+            return _MISSING
+        room = memoryview(bytearray(min(layout.size - offset, PIECE_BYTES)))
+        head = layout.head[offset : offset + len(room)]
+        room[: len(head)] = head
+        ranges = layout.ranges(offset, offset + len(room))
+        return (layout.size, room) if await self._store.read_ranges(ranges, room) else _MISSING
+
+    async def fetch(self, name: int, wanted: Slice) -> dict[int, Stored]:
+        """Like ``Fetcher.fetch``, for a bundle of our own splits."""
+        size, piece = await self.read(wanted, 0)
+        if size == MISSING:
+            return {}
+        stored, room = self._store.pool.allocate(name, size)
+        prefault(room[: len(piece)])
+        room[: len(piece)] = piece
+        for offset in range(len(piece), size, PIECE_BYTES):
+            await asyncio.sleep(0)
+            size, piece = await self.read(wanted, offset)
+            if size == MISSING:
+                return {}
+            prefault(room[offset : offset + len(piece)])
+            room[offset : offset + len(piece)] = piece
+        self._store.pool.seal(name, stored)
+        return {name: stored}
+
+    async def _make_catalog(self, wanted: Slice) -> "Catalog | None":
+        from tidegraph.values import pieces  # only a worker that holds splits pays for numpy
+
+        indexes = []
+        for count, split in enumerate(memoryview(wanted.splits).cast("q"), 1):
+            if (size := self._store.size_of(split)) == MISSING:
+                return None
+            if (head := await self._start_of(split, min(size, PIECES_HEADER.size))) is None:
+                return None
+            if (head := await self._start_of(split, pieces.index_size(head, size))) is None:
+                return None
+            indexes.append(pieces.read_index(head, size))
+            if not count % _SPLITS_PER_TURN:
+                await asyncio.sleep(0)
+        return pieces.Catalog(wanted.splits, wanted.places, indexes)
+
+    async def _start_of(self, value: int, length: int) -> memoryview | None:
+        room = memoryview(bytearray(length))
+        return room if await self._store.read_ranges([(value, 0, 0, length)], room) else None
+
+
+def size_claimed(stored: Stored) -> int:
+    """A bundle's size, which is more than its length if it was too large to be sent."""
+    if len(stored) == BUNDLE_HEADER.size:
+        return int(BUNDLE_HEADER.unpack(stored)[1])  # type: ignore[arg-type]
+    return len(stored)

@@ -1,0 +1,1 @@
+"""Checks on each core: its answers, its instructions, its deadlines and its internal state."""

@@ -1,0 +1,253 @@
+"""Judges each of a worker's instructions by its store, its executors and the orders it has had.
+
+This is the worker's side of ``witness``: what it tells the scheduler must be true, and must stay
+true until it takes it back. Nothing here reads the core's state.
+"""
+
+from itertools import islice
+
+from tidegraph.protocol import control
+from tidegraph.protocol import worker_io as io
+from tidegraph.protocol.names import ALONE, AT_MOST_ONCE, SIDE_EFFECTS
+from tidegraph.sim.model.nodes import WorkerNode
+from tidegraph.sim.model.timeline import NEVER, Violation, check
+
+Executor = tuple[int, int]  # a slot and a generation
+
+
+class Conduct:
+    def __init__(self, worker: WorkerNode) -> None:
+        self.inputs: dict[int, list[int]] = {}  # of each run
+        self.exit_at = NEVER  # the end of a drain's grace, by the worker's clock
+        self.spills: set[int] = set()  # under way
+        self.last_spill = 0
+        self._worker = worker
+        self._lease = -NEVER
+        self._cancelled: dict[int, list[int]] = {}  # runs, by ticket
+        self._draining = False  # and it has said so
+        self._fetches: dict[int, io.Fetch] = {}
+        self._failed_peers: set[int] = set()
+        self._silent_peers: set[int] = set()  # as the scheduler has said
+        self._batches: dict[int, list[int]] = {}  # the latest of each slot
+        self._swollen: set[int] = set()  # slots whose executor has been seen to use memory
+        self._overran: set[int] = set()  # runs
+        self._preempted: set[int] = set()
+        self._fragile: set[int] = set()  # runs with side effects
+        self._longest_hold = 0.0
+        self.report_by = NEVER  # for the reports that are being held back, by the worker's clock
+        self._killed: list[int] = []  # slots, in this step
+        self._stopped: set[Executor] = set()  # all that it has ever asked to have killed
+        self._measured: set[Executor] = set()  # all that have been seen to use memory
+        self._raised: set[int] = set()  # runs
+        self._interrupted: dict[int, io.ExecutorDied] = {}  # by run
+        self._solitary: set[int] = set()  # runs that need a batch of their own
+        self._ungranted: set[int] = set()
+        self._spare: set[int] = set()  # copies that it may drop for want of memory
+        self._promised: set[int] = set()  # values that it has confirmed, and not taken back
+        self._confirming: set[int] = set()  # likewise, in this step
+        self._owed_drops: set[int] = set()  # inner values that it has reported only as finished
+        self._damaged: set[int] = set()  # spill files that it knows are useless
+        self._suspect: set[int] = set()  # likewise, from this step
+        self._upgraded: set[int] = set()  # spare until some time in this step
+
+    def note_order(self, order: control.SchedulerMessage) -> None:
+        if type(order) is control.Cancel:
+            self._cancelled[order.ticket] = order.assignments
+        if type(order) is control.Assign:
+            inputs = iter(order.inputs)
+            self._longest_hold = max(self._longest_hold, order.hold)
+            for name, flags in enumerate(order.flags, order.first):
+                self.inputs[name] = list(islice(inputs, order.input_counts[name - order.first]))
+                if flags & (ALONE | AT_MOST_ONCE):
+                    self._solitary.add(name)
+                if flags & SIDE_EFFECTS:
+                    self._fragile.add(name)
+                if flags & AT_MOST_ONCE:
+                    self._ungranted.add(name)
+        elif type(order) is control.Ping:
+            self._lease = max(self._lease, order.heard + self._worker.lease)
+        elif type(order) is control.PeersSilent:
+            self._silent_peers.update(order.workers)
+        elif type(order) is control.Drain:
+            self._note_drain(order.grace)
+        elif type(order) is control.Preempt:
+            self._preempted.add(order.assignment)
+        elif type(order) is control.Grant:
+            self._ungranted.discard(order.assignment)
+        elif type(order) is control.Release or type(order) is control.Cancel:
+            self._promised.difference_update(order.assignments)
+        elif type(order) is control.Replicate:
+            if order.surplus:
+                self._spare.update(order.assignments)
+            else:
+                self._upgraded.update(self._spare.intersection(order.assignments))
+                self._spare.difference_update(order.assignments)
+
+    def note_event(self, event: io.WorkerStimulus) -> None:
+        if type(event) is io.Fetched or type(event) is io.FetchFailed:
+            fetch = self._fetches[event.fetch]
+            if type(event) is not io.Fetched or (
+                len(event.values) < len(fetch.values) and not event.size
+            ):
+                self._failed_peers.add(fetch.peer.worker)
+        elif type(event) is io.Spilled:
+            self.spills.discard(event.spill)
+        elif type(event) is io.SpillDamaged:
+            self._suspect.update(event.values)
+        elif type(event) is io.MemorySampled:
+            self._swollen.update(slot for slot, size in enumerate(event.executors) if size)
+            sampled = zip(enumerate(event.generations), event.executors, strict=True)
+            self._measured.update(executor for executor, size in sampled if size)
+        elif type(event) is io.Executed and event.raised:
+            self._raised.add(event.raised)
+        elif type(event) is io.Overran:
+            self._overran.add(event.assignment)
+        elif type(event) is io.ExecutorDied:
+            self._swollen.discard(event.slot)
+            self._interrupted[event.culprit] = event
+        elif type(event) is io.DrainRequested:
+            self._note_drain(event.grace)
+
+    def has_overrun(self, run: int) -> bool:
+        return run in self._overran
+
+    def _note_drain(self, grace: float) -> None:
+        self.exit_at = min(self.exit_at, self._worker.clock() + grace)
+
+    def judge(self, instruction: io.WorkerInstruction) -> None:
+        if type(instruction) is io.Report:
+            for report in instruction.messages:
+                self._judge_report(report)
+            self._judge_holding(instruction)
+            check(not self._owed_drops, "passed on, and not reported so:", self._owed_drops)
+        elif type(instruction) is io.Execute:
+            names = instruction.assignments
+            alone = len(names) == 1 or self._solitary.isdisjoint(names)
+            check(alone, "a run that needs a batch of its own has company:", instruction)
+            check(self._ungranted.isdisjoint(names), "a run without its grant:", instruction)
+            check(not self._draining, "a draining worker starts more:", instruction)
+            self._batches[instruction.slot] = names
+        elif type(instruction) is io.Fetch:
+            peer = instruction.peer.worker
+            needless = instruction.relay and peer not in self._failed_peers
+            check(not needless, "the relay is used before the direct path fails:", instruction)
+            check(peer not in self._worker.peers_gone, "a fetch from the dead:", instruction)
+            self._fetches[instruction.fetch] = instruction
+        elif type(instruction) is io.ExtendLease:
+            check(instruction.until <= self._lease, "a lease that was not given:", instruction)
+        elif type(instruction) is io.KillExecutor:
+            self._killed.append(instruction.slot)
+            self._stopped.add((instruction.slot, instruction.generation))
+        elif type(instruction) is io.Exit:
+            ledger = self._worker.ledger
+            holding = ledger.runs or self._promised & ledger.values.keys()
+            early = holding and self._worker.clock() < self.exit_at
+            check(not early, "a worker exits within its grace, and loses", holding)
+        elif type(instruction) is io.Delete:
+            for name in self._promised.intersection(instruction.assignments):
+                check(name not in self._worker.ledger.values, "deleted without a word:", name)
+        elif type(instruction) is io.Spill:
+            self._damaged.difference_update(instruction.values)
+            self._suspect.difference_update(instruction.values)  # it is written again at once
+            self.spills.add(instruction.spill)
+            self.last_spill = instruction.spill
+        elif type(instruction) is io.Evict:
+            spoilt = self._damaged.intersection(instruction.values)
+            check(not spoilt, "evicted, though its file is known to be damaged:", spoilt)
+
+    def _judge_holding(self, batch: io.Report) -> None:
+        """A report is held back only briefly, and never if losing it could repeat a side effect."""
+        if not batch.held:
+            self.report_by = NEVER
+            return
+        self.report_by = min(self.report_by, self._worker.clock() + self._longest_hold)
+        for report in batch.messages:
+            if type(report) is control.Finished:
+                routine = all(report.sizes) and self._fragile.isdisjoint(report.assignments)
+            else:
+                routine = type(report) is control.Copied
+            check(routine, "an urgent report is held back:", report)
+
+    def _judge_report(self, report: control.WorkerMessage) -> None:
+        worker = self._worker
+        if type(report) is control.Finished:
+            job = worker.scheduler.jobs[report.graph]
+            for task, name, size, fingerprint in zip(
+                report.tasks, report.assignments, report.sizes, report.fingerprints, strict=True
+            ):
+                if (
+                    job.fingerprints.get(name) != (task, fingerprint)
+                    or size != job.plan.sizes[task]
+                ):
+                    raise Violation(f"run {name} did not end as reported: {report}")
+        if type(report) is control.Finished or type(report) is control.Copied:
+            passed_on = worker.scheduler.jobs[report.graph].passed_on
+            for name in report.assignments:
+                if name in passed_on and type(report) is control.Finished:
+                    self._owed_drops.add(name)
+                elif name not in worker.store.memory and name not in worker.store.disk:
+                    raise Violation(f"value {name} is confirmed, but not in the store")
+            self._confirming.update(report.assignments)
+        elif type(report) is control.Dropped:
+            for name in self._promised.intersection(report.assignments):
+                spoilt = name in worker.store.disk and worker.store.disk[name] is None
+                excused = spoilt or name in self._spare or name in self._upgraded
+                check(excused, "a sound copy that the scheduler counts on was dropped:", name)
+            self._owed_drops.difference_update(report.assignments)
+            self._promised.difference_update(report.assignments)
+            self._confirming.difference_update(report.assignments)
+        elif type(report) is control.Failed:
+            for name in report.assignments:
+                check(self._has_cause(name, report), "a run did not fail as reported:", report)
+        elif type(report) is control.Unreachable:
+            innocent = {*report.peers} - self._failed_peers - self._silent_peers - worker.peers_gone
+            check(not innocent, "peers are accused, and have never failed:", innocent)
+        elif type(report) is control.Stopped:
+            names = self._cancelled.pop(report.ticket, ())
+            batches = [executor.batch for executor in worker.executors if executor.batch]
+            left = [x for b in batches for x in b.order.assignments[b.next : b.allowed]]
+            check(set(left).isdisjoint(names), "said to have stopped, but executing:", report)
+        elif type(report) is control.Inventory:
+            stored = worker.store.memory.keys() | worker.store.disk.keys()
+            here = {name for holdings in report.holdings for name in holdings.here}
+            check(here <= stored, "listed, but not in the store:", here - stored)
+            check(self._promised & worker.ledger.values.keys() <= here, "a value is not listed")
+        elif type(report) is control.Pong:
+            check(report.sent <= worker.clock(), "a pong from the future:", report)
+        elif type(report) is control.StatusChanged:
+            check(not self._draining, "a drain is called off:", report)
+            self._draining = report.status == control.Status.DRAINING
+
+    def _has_cause(self, run: int, report: control.Failed) -> bool:
+        """A wrong reason is seldom seen in a graph's ending, since most failed runs are retried."""
+        if report.failure == control.Failure.TOO_BIG:
+            return report.amount > self._worker.memory_limit
+        if report.failure == control.Failure.RAISED:
+            return run in self._raised
+        if (death := self._interrupted.get(run)) is None:
+            return False
+        executor = death.slot, death.generation
+        if executor not in self._stopped:
+            return report.failure == control.Failure.CRASHED and report.amount == death.status
+        if report.failure == control.Failure.TIMED_OUT:
+            return run in self._overran
+        return report.failure == control.Failure.OUT_OF_MEMORY and executor in self._measured
+
+    def end_step(self) -> None:
+        """The order of events within a step cannot be seen from outside, so they count from now."""
+        store, runs = self._worker.store, self._worker.ledger.runs
+        while self._killed and self._worker.alive:
+            slot = self._killed.pop()
+            batch = self._batches.get(slot, ())
+            wanted = all(name in runs for name in batch) and self._overran.isdisjoint(batch)
+            wanted &= self._preempted.isdisjoint(batch) or not self._fragile.isdisjoint(batch)
+            check(not wanted or slot in self._swollen, "an executor is killed for nothing:", slot)
+        if self._confirming:
+            self._promised.update(
+                x for x in self._confirming if x in store.memory or x in store.disk
+            )
+            self._confirming.clear()
+        if self._suspect:
+            self._damaged.update(x for x in self._suspect if x in store.disk and not store.disk[x])
+            self._suspect.clear()
+        self._upgraded.clear()

@@ -1,0 +1,100 @@
+"""Promise 2: an error has a true cause."""
+
+from typing import Final
+
+from tidegraph.protocol.control import Status
+from tidegraph.protocol.jobs import Ending, GraphFailed
+from tidegraph.sim.checks.judged import JudgedScheduler
+from tidegraph.sim.model.plans import Job, Plan
+from tidegraph.sim.model.timeline import check
+
+_CRASHES_FORGIVEN: Final = 2
+_MISMATCHES_FORGIVEN: Final = 8
+
+
+def check_failure(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) -> None:
+    check(_is_justified(scheduler, job, failure), "an unjustified failure of", job.plan, failure)
+
+
+def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) -> bool:
+    world, plan, task = scheduler.world, job.plan, failure.task
+    retries = 0 if task in plan.at_most_once else plan.task_retries.get(task, plan.retries)
+    forgiven = 0 if task in plan.at_most_once else max(retries, _CRASHES_FORGIVEN)
+    lossy = world.lossy or scheduler.losses() > 0
+    failures = job.raised[task] + job.overran[task]
+    match failure.ending:
+        case Ending.TIMED_OUT:
+            return job.overran[task] > 0 and failures > retries
+        case Ending.RAISED:
+            exception = job.uploads.get(failure.assignment)
+            return failures > retries and bool(exception and exception.task == task)
+        case Ending.CRASHED:
+            return job.crashed[task] > 0 and job.interrupted[task] > forgiven
+        case Ending.OUT_OF_MEMORY:
+            greedy = task in plan.appetite or any(j.plan.leaks for j in world.jobs.values())
+            return greedy and job.interrupted[task] > forgiven
+        case Ending.TOO_BIG:
+            versions = scheduler.witness.histories[job.graph].versions
+            suited = [w for w in scheduler.members() if versions in (None, w.machine.versions)]
+            limits = [worker.memory_limit for worker in suited]
+            return _input_bytes(plan, task) >= failure.amount > max(limits, default=0)
+        case Ending.WRONG_PYTHON:
+            witness = scheduler.witness
+            able = [w for w in scheduler.members() if witness.is_accepting(w.id)]
+            pythons = {
+                dict(w.machine.versions)["python"] for w in able if witness.is_answering(w.id)
+            }
+            return plan.versions["python"] not in pythons
+        case Ending.OVER_CAP:
+            witness = scheduler.witness
+            user = witness.user(witness.histories[job.graph])
+            graphs = [h for h in witness.histories.values() if h.job is job or not h.job.removed]
+            held = witness.bytes_of([h for h in graphs if witness.user(h) == user], living=False)
+            return 0 < world.conditions.memory_cap < held
+        case Ending.NOT_REPEATABLE:
+            only_restarts = not world.lossy and scheduler.losses() == scheduler.lost_suffixes
+            return task in job.granted and lossy and (_may_differ(plan, task) or not only_restarts)
+        case Ending.UNSTABLE:
+            made = {name: mark for name, (x, mark) in job.fingerprints.items() if x == task}
+            changes = min(len(set(made.values())) - 1, scheduler.losses())
+            beyond_mending = changes > _MISMATCHES_FORGIVEN or _changed_once_lent(job, made)
+            return lossy and _may_differ(plan, task) and beyond_mending
+        case Ending.NO_SPACE:
+            budget = world.conditions.scheduler.memory_budget
+            witness = scheduler.witness
+            statuses = {witness.statuses.get(w, Status.ACTIVE) for w in scheduler.ledgers}
+            full = world.disk_filled and Status.FULL in statuses and Status.ACTIVE not in statuses
+            refused = failure.amount > budget and not witness.histories[job.graph].admitted
+            return job.spool_failed or full or refused
+        case Ending.CANCELLED:
+            return job.cancelled or (job.closed and job.spooled < len(plan.inputs))
+        case Ending.SOURCE_LOST:
+            source = world.jobs[plan.imports[task][0].name]
+            lost = source.removed and (source.failure is not None or job.orphan)
+            return lost or plan.trespassing
+    return False
+
+
+def _input_bytes(plan: Plan, task: int) -> int:
+    return plan.sizes[task] if task in plan.imports else plan.input_bytes(task)
+
+
+def _changed_once_lent(job: Job, made: dict[int, int]) -> bool:
+    """Whether one of these values was lent, and a later run made a different one."""
+    return any(
+        name > lent and mark != made[lent]
+        for lent in job.lent & made.keys()
+        for name, mark in made.items()
+    )
+
+
+def _may_differ(plan: Plan, task: int) -> bool:
+    pending, visited = [task], {task}
+    while pending:
+        x = pending.pop()
+        if x in plan.random or (x in plan.imports and _may_differ(*plan.imports[x])):
+            return True
+        fresh = [y for y in plan.inputs[x] if y not in visited]
+        visited.update(fresh)
+        pending += fresh
+    return task in plan.unstable

@@ -1,0 +1,584 @@
+"""Judges each of the scheduler's orders by what it had been told when it gave it.
+
+The answer alone shows too little. A scheduler that names a holder which never confirmed its copy,
+or throws away the last copy of a value that is still needed, usually gets away with it: a task is
+handed back, something is recomputed, and the answer is right. So every order must have grounds
+in the messages that came before it. Nothing here reads the core's state.
+"""
+
+from array import array
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from itertools import filterfalse
+from typing import Final
+
+from tidegraph.core.scheduler.model.graph import BYTES_PER_EDGE, BYTES_PER_TASK
+from tidegraph.protocol import control, jobs
+from tidegraph.protocol.names import (
+    ALONE,
+    AT_MOST_ONCE,
+    INLINE_BYTES,
+    NO_WORKER,
+    NONE_SIZE,
+    split_graph_id,
+)
+from tidegraph.sim.checks.oracle import Oracle
+from tidegraph.sim.model.nodes import SchedulerNode
+from tidegraph.sim.model.plans import Job, Plan
+from tidegraph.sim.model.timeline import NEVER, Violation, check
+
+_OWN_FAULTS: Final = (control.Failure.RAISED, control.Failure.TIMED_OUT)
+_MOST_CRASHES: Final = 3
+_MOST_UNANSWERED: Final = 5
+_FAILED_TRIES: Final = 3  # of links, to a worker or from it, before it may be isolated
+_PASSED_TRIES: Final = 12  # in a row, after which it may no longer be
+_LAST_PING: Final = 16  # unanswered, besides the one that greets a new worker
+_FEWEST_UNANSWERED: Final = 3  # pings, before a worker's tasks may be run elsewhere
+_FEWEST_COMPLAINTS: Final = 3  # before a holder's copy may be written off
+
+
+class History:
+    """What the scheduler has said and heard about one graph's tasks."""
+
+    def __init__(self, job: Job) -> None:
+        plan = job.plan
+        self.job = job
+        self.assignments: dict[int, list[int]] = {}  # of each task, oldest first
+        self.fingerprints: dict[int, int] = {}  # of the tasks that have ever finished
+        self.unread = Counter(x for inputs in plan.inputs for x in inputs)  # by readers yet to end
+        self.changed = False  # some value has come out differently, so anything may be undone
+        self.granted: set[int] = set()
+        self.raised: Counter[int] = Counter()
+        self.crashed: Counter[int] = Counter()
+        self.outputs_left = len(plan.outputs)
+        self.completed_at = NEVER  # when each output had been made at least once
+        self.unreported: dict[int, int] = {}  # each kept output's latest value, until then
+        self.admitted = False
+        self.directories: dict[tuple[int, int], control.Directory] = {}  # by worker and barrier
+        self.importers: list[History] = []
+        self.versions: tuple[tuple[str, str], ...] | None = None  # of the workers that it keeps to
+        self.preempted: set[int] = set()
+        self._read = self.unread.copy()
+
+    def needs_no_holder(self, task: int) -> bool:
+        """Whether its result is None, or an output small enough for the scheduler to keep."""
+        plan = self.job.plan
+        size = plan.sizes[task]
+        return size == NONE_SIZE or (
+            size <= INLINE_BYTES and task not in self._read and not plan.persist
+        )
+
+    def is_shared(self, task: int) -> bool:
+        return self._read[task] + (task in self.job.plan.outputs and not self.job.plan.persist) > 1
+
+    def may_lose_values(self) -> bool:
+        """Remaking one could not repeat a side effect, or change what another graph has read."""
+        plan = self.job.plan
+        written = plan.writes.intersection(self.fingerprints)
+        fragile = plan.at_most_once or plan.persist or plan.imports
+        return not fragile and all(map(self.needs_no_holder, written))
+
+    def is_needed(self, task: int) -> bool:
+        job = self.job
+        if self.unread[task] or task in job.plan.at_most_once:
+            needed = True
+        elif job.retired or job.closed:
+            needed = any(other.awaits_import(job.plan, task) for other in self.importers)
+        else:
+            needed = task in job.plan.outputs
+        return needed and not self.needs_no_holder(task)
+
+    def awaits_import(self, source: Plan, output: int) -> bool:
+        plan = self.job.plan
+        return not self.job.removed and any(
+            task not in self.fingerprints if task in plan.outputs else self.unread[task]
+            for task, imported in plan.imports.items()
+            if imported == (source, output)
+        )
+
+
+class Witness:
+    def __init__(self, scheduler: SchedulerNode, oracle: Oracle) -> None:
+        self.histories: dict[int, History] = {}
+        self.runs: dict[int, tuple[History, int, int]] = {}  # by assignment: its task and worker
+        self.copies: dict[int, set[int]] = {}  # who has confirmed each value, dead or alive
+        self.accused: Counter[int] = Counter()  # reports that each holder was unreachable
+        self.unlinked: set[int] = set()
+        self.statuses: dict[int, control.Status] = {}
+        self.leases: dict[int, float] = {}  # the end of the latest, by the worker's own clock
+        self.heard: dict[int, float] = {}  # each worker's clock, when it was last heard from
+        self.returning: set[int] = set()  # workers not heard from since a restart
+        self.unattended: set[int] = set()  # graphs from before it, until their clients rejoin
+        self._returned: set[int] = set()  # in this step
+        self.irrevocable = ""  # something in this step that a restart could not undo
+        self.pongs: Counter[int] = Counter()  # by worker
+        self.orders: Counter[int] = Counter()  # for copies of each value
+        self.write_offs = 0  # values remade because their holders were silent or isolated
+        self._written_off: set[int] = set()
+        self._occupied: dict[tuple[str, int], int] = {}  # by user and worker, before this step
+        self._packs: dict[int, tuple[list[int], bool]] = {}  # their values, and if they are saved
+        self._unanswered: Counter[int] = Counter()  # pings to each worker since its last pong
+        self._tries: defaultdict[tuple[int, str], list[bool]] = defaultdict(list)  # of links
+        self._admitted: list[History] = []  # in this step
+        self._scheduler = scheduler
+        self._oracle = oracle
+        self._tickets: dict[int, int] = {}  # of the runs that were cancelled
+        self._dropped: set[int] = set()
+        self._released: dict[int, set[int]] = {}  # confirmed copies, in this step
+
+    def holders(self, name: int) -> set[int]:
+        return self.copies.get(name, set()) & self._scheduler.ledgers.keys()
+
+    def is_saved(self, name: int, pack: int) -> bool:
+        names, saved = self._packs[pack]
+        return saved and name in names and not self._scheduler.storage.was_deleted(pack)
+
+    def is_accepting(self, worker: int) -> bool:
+        return not self.statuses.get(worker) and worker not in self.unlinked
+
+    def may_be_isolated(self, worker: int) -> bool:
+        """Whether it has failed enough tries of its links, and not passed enough since."""
+        return any(
+            tries.count(False) >= _FAILED_TRIES and not all(tries[-_PASSED_TRIES:])
+            for tries in (self._tries[worker, "from"], self._tries[worker, "to"])
+        )
+
+    def is_answering(self, worker: int) -> bool:
+        return self._unanswered[worker] <= 1 and worker not in self.unlinked
+
+    def user(self, history: History) -> str:
+        return self._scheduler.clients[split_graph_id(history.job.graph)[0]].user
+
+    def runs_of(self, user: str, worker: int) -> int:
+        graphs = self._scheduler.ledgers[worker].runs.values()
+        return sum([self.user(self.histories[graph]) == user for graph in graphs])
+
+    def slots_of(self, user: str, workers: Iterable[int]) -> int:
+        """How many of these workers' slots a user's runs could fill."""
+        machines = self._scheduler.workers
+        return sum([min(self.runs_of(user, x), machines[x].machine.slots) for x in workers])
+
+    def bytes_of(self, histories: Iterable[History], living: bool) -> int:
+        """What these graphs hold, counting each value once; if ``living``, not on the dead."""
+        return sum(
+            history.job.plan.sizes[task]
+            for history in histories
+            for task, names in history.assignments.items()
+            if any(map(self.holders if living else self.copies.get, names))
+        )
+
+    # What the scheduler hears. Each report comes here before it goes into its worker's ledger.
+
+    def note_submission(self, job: Job) -> None:
+        history = self.histories[job.graph] = History(job)
+        for source in job.plan.sources():
+            if lender := self.histories.get(self._scheduler.world.jobs[source.name].graph):
+                lender.importers.append(history)
+
+    def note_status(self, worker: int, status: control.Status) -> None:
+        if self.statuses.get(worker) != control.Status.DRAINING:
+            self.statuses[worker] = status
+
+    def note_report(self, worker: int, report: control.WorkerMessage) -> None:
+        ledger = self._scheduler.ledgers[worker]
+        match report:
+            case control.Finished():
+                for name, fingerprint in zip(report.assignments, report.fingerprints, strict=True):
+                    if name in ledger.runs:
+                        self._note_result(name, fingerprint)
+            case control.Failed(graph, failure=failure) if failure != control.Failure.TOO_BIG:
+                history = self.histories[graph]
+                counts = history.raised if failure in _OWN_FAULTS else history.crashed
+                counts.update(_current_tasks(report, ledger.runs))
+            case control.Returned(graph):
+                self.histories[graph].granted.difference_update(_current_tasks(report, ledger.runs))
+            case control.Copied():
+                for name in filter(ledger.values.__contains__, report.assignments):
+                    self.copies[name].add(worker)
+            case control.Dropped():
+                for name in filter(ledger.values.__contains__, report.assignments):
+                    self.copies[name].discard(worker)
+                    self._dropped.add(name)
+            case control.Unreachable(peers, returned):
+                self.accused.update(peers)
+                for part in returned:
+                    self.note_report(worker, part)
+            case control.Saved(_, pack, ok):
+                self._packs[pack] = self._packs[pack][0], ok
+            case control.Inventory():
+                self._note_inventory(worker, report)
+            case control.Pong(sent=sent):
+                self.heard[worker] = sent
+                self.pongs[worker] += 1
+                self._unanswered[worker] = 0
+                for peer, reached in report.links_tried.items():
+                    self._tries[worker, "from"].append(reached)
+                    self._tries[peer, "to"].append(reached)
+            case control.StatusChanged(status):
+                self.note_status(worker, status)
+
+    def note_restart(self) -> None:
+        self.returning, self.irrevocable = set(self._scheduler.ledgers), "a restart"
+        sessions = self._scheduler.sessions
+        self.unattended = {x for x in self.histories if split_graph_id(x)[0] in sessions}
+        self.unlinked |= self.returning
+        self._unanswered.clear()
+
+    def note_client_heard_of(self, client: int) -> None:
+        """It has rejoined, or left."""
+        self.unattended = {x for x in self.unattended if split_graph_id(x)[0] != client}
+
+    def _note_inventory(self, worker: int, inventory: control.Inventory) -> None:
+        ledger, whole = self._scheduler.ledgers[worker], inventory.since <= self.heard[worker]
+        self._scheduler.world.lossy |= not whole
+        # Nobody could tell it of the graphs that ended while it was away.
+        ledger.runs = {x: g for x, g in ledger.runs.items() if not self.histories[g].job.removed}
+        for report in inventory.reports if whole else ():
+            if not ledger.is_stale(report):
+                self.note_report(worker, report)
+                ledger.note_report(report)
+        runs = {name for x in inventory.holdings for name in x.runs if whole}
+        ledger.runs = {name: graph for name, graph in ledger.runs.items() if name in runs}
+        here = {name for x in inventory.holdings for name in x.here}
+        for name in ledger.values:
+            if name in here:
+                self.copies[name].add(worker)
+            else:
+                self.copies[name].discard(worker)
+                self._dropped.add(name)
+        listed = here.union(*(x.coming for x in inventory.holdings))
+        ledger.values = {name: graph for name, graph in ledger.values.items() if name in listed}
+        self.heard[worker] = inventory.sent
+        self.pongs[worker] += 1
+        self._unanswered[worker] = -1  # it is greeted with a ping
+        self.note_status(worker, inventory.status)
+        self.returning.remove(worker)
+        self.unlinked.discard(worker)
+        self._returned.add(worker)
+
+    def _note_result(self, name: int, fingerprint: int) -> None:
+        history, task, worker = self.runs[name]
+        plan = history.job.plan
+        self.copies[name] = {worker}
+        if task in history.fingerprints:
+            if history.fingerprints[task] != fingerprint and not history.changed:
+                history.changed, self.irrevocable = True, "a changed value"
+        else:
+            for x in plan.inputs[task]:
+                history.unread[x] -= 1
+                if x in plan.exchanges and not history.unread[x]:
+                    history.unread.subtract(plan.inputs[x])
+            if task in plan.outputs:
+                history.outputs_left -= 1
+                if not history.outputs_left:
+                    history.completed_at = self._scheduler.timeline.now
+        history.fingerprints[task] = fingerprint
+        if task in plan.outputs and (plan.persist or plan.keep_seconds):
+            history.unreported[task] = name
+            if not history.outputs_left:
+                history.job.lent.update(history.unreported.values())
+                history.unreported.clear()
+
+    # What it says. Each order comes here before it goes into its worker's ledger.
+
+    def judge_order(self, worker: int, order: control.SchedulerMessage) -> None:
+        check(worker not in self.returning, "an order for a worker that has not returned:", order)
+        if type(order) is control.Assign:
+            check(not self.returning, "work is given out before every worker has returned:", order)
+            self._judge_assign(worker, order)
+        elif type(order) is control.Release:
+            for name in order.assignments:
+                if worker in self.copies.get(name, ()):
+                    self.copies[name].remove(worker)
+                    self._released.setdefault(name, set()).add(worker)
+        elif type(order) is control.Ping:
+            self._unanswered[worker] += 1
+            patient = self._unanswered[worker] <= _LAST_PING + (not self.pongs[worker])
+            check(patient, "a silent worker has outlived its lease:", worker)
+            self.leases[worker] = order.heard + self._scheduler.world.conditions.scheduler.lease
+        elif type(order) is control.Replicate:
+            for task, name, holder, size in zip(
+                order.tasks, order.assignments, order.holders, order.sizes, strict=True
+            ):
+                self.orders[name] += 1
+                history, made_by, _ = self.runs[name]
+                right = task == made_by and size == history.job.plan.sizes[task]
+                check(right, "a copy is misdescribed:", order)
+                if holder < 0:
+                    check(self.is_saved(name, -holder), "a value is not in its pack:", order)
+                elif holder != worker and holder not in self._released.get(name, ()):
+                    self._check_holder(name, holder)
+        elif type(order) is control.Save:
+            self._packs[order.pack] = order.assignments, False
+            for name in order.assignments:
+                if worker not in self._released.get(name, ()):
+                    self._check_holder(name, worker)
+        elif type(order) is control.Cancel:
+            known = self._scheduler.ledgers[worker].runs.keys() & order.assignments
+            if worker in self._returned and not known:
+                return  # they are strays
+            if self._is_suspect(worker) and all(map(self._may_speculate, order.assignments)):
+                self._judge_supersession(worker, order)
+            else:
+                changed = self.histories[order.graph].changed
+                check(changed, "a rollback, but nothing changed:", order)
+                self._tickets.update(dict.fromkeys(order.assignments, order.ticket))
+        elif type(order) is control.PeersSilent:
+            # This step's ping to each may be yet to come.
+            missed = [self._unanswered[x] for x in order.workers if x not in self.unlinked]
+            quiet = all(count >= _FEWEST_UNANSWERED for count in missed)
+            check(quiet, "a worker that answers is said to be silent:", order)
+        elif type(order) is control.Preempt:
+            self._judge_preemption(order)
+        elif type(order) is control.Grant:
+            history, task, _ = self.runs[order.assignment]
+            if order.assignment in self._scheduler.ledgers[worker].runs:
+                history.granted.add(task)
+
+    def _judge_supersession(self, worker: int, order: control.Cancel) -> None:
+        history = self.histories[order.graph]
+        history.job.superseded.update(order.assignments)
+        tasks = {self.runs[name][1] for name in order.assignments}
+        staying = self._scheduler.ledgers[worker].runs.keys() - set(order.assignments)
+        for name in () if history.changed else staying:
+            owner, reader, _ = self.runs[name]
+            orphaned = owner is history and tasks.intersection(history.job.plan.inputs[reader])
+            check(not orphaned, "a run is superseded, but its reader stays:", name)
+
+    def _judge_preemption(self, order: control.Preempt) -> None:
+        """It is for another user, or else it is a straggler's one further chance."""
+        history, task, _ = self.runs[order.assignment]
+        plan = history.job.plan
+        check(task not in plan.writes | plan.at_most_once, "a side effect is cut off:", order)
+        users = {self.user(other) for other in self.histories.values() if not other.job.removed}
+        straggler = self._may_speculate(order.assignment) and task not in history.preempted
+        check(straggler or len(users) > 1, "a run is preempted for nobody:", order)
+        history.preempted.add(task)
+
+    def _is_suspect(self, worker: int) -> bool:
+        return self._unanswered[worker] > _FEWEST_UNANSWERED
+
+    def _may_speculate(self, name: int) -> bool:
+        """Its graph allows it, it is no known write, and no task of its kind has returned None."""
+        history, task, _ = self.runs[name]
+        plan = history.job.plan
+        kin = [x for x in history.fingerprints if plan.groups[x] == plan.groups[task]]
+        harmless = kin and all(plan.sizes[x] != NONE_SIZE for x in kin)
+        return bool(plan.speculate and harmless) and task not in plan.writes | plan.at_most_once
+
+    def _judge_assign(self, worker: int, assign: control.Assign) -> None:
+        check(self.is_accepting(worker), "work for a worker that cannot take it:", worker)
+        check(self._unanswered[worker] <= _MOST_UNANSWERED, "work for a silent worker:", worker)
+        history = self.histories[assign.graph]
+        plan = history.job.plan
+        check(not (plan.malformed or plan.trespassing), "a graph should have been refused:", plan)
+        awaited = assign.graph in self.unattended and not plan.keep_seconds
+        check(not awaited, "a graph goes on before its client has rejoined:", plan)
+        self._judge_choice_of_worker(worker, history)
+        history.directories.update(((worker, d.barrier), d) for d in assign.directories)
+        check(plan.exchanges.keys().isdisjoint(assign.tasks), "a barrier is assigned:", assign)
+        parts = iter(assign.parts)
+        edges = zip(assign.inputs, assign.holders, assign.sizes, strict=True)
+        rows = zip(assign.tasks, assign.flags, assign.input_counts, strict=True)
+        for name, (task, flags, count) in enumerate(rows, assign.first):
+            earlier = history.assignments.setdefault(task, [])
+            if earlier:
+                self._judge_repeat(history, task, earlier[-1])
+            if task in plan.writes and task in history.fingerprints and not history.changed:
+                self.irrevocable = "a repeated write"
+            special = AT_MOST_ONCE * (task in history.job.plan.at_most_once)
+            if flags & (AT_MOST_ONCE | ALONE) != special + ALONE * (task in history.crashed):
+                raise Violation(f"task {task} has the wrong flags in {assign}")
+            inputs = self._inputs(history, task)
+            if count != len(inputs):
+                raise Violation(f"task {task} has the wrong number of inputs in {assign}")
+            for owner, x in inputs:
+                if owner is history and x in plan.exchanges:
+                    check(next(parts) == plan.exchanges[x][task], "the wrong part in", assign)
+                    self._judge_directory(worker, history, x, next(edges)[0])
+                else:
+                    self._judge_input(worker, owner, x, *next(edges), lent=owner is not history)
+            earlier.append(name)
+            self.runs[name] = history, task, worker
+
+    def _judge_choice_of_worker(self, worker: int, history: History) -> None:
+        machine, plan = self._scheduler.workers[worker].machine, history.job.plan
+        python = dict(machine.versions).get("python")
+        check(plan.versions.get("python", python) == python, "the wrong Python for", plan)
+        check(history.versions in (None, machine.versions), "two environments are mixed in", plan)
+        history.versions = machine.versions
+        if self._scheduler.world.conditions.slot_cap:
+            user = self.user(history)
+            self._occupied.setdefault((user, worker), self.slots_of(user, [worker]))
+
+    def _judge_directory(self, worker: int, history: History, barrier: int, name: int) -> None:
+        """A merge is given each split just as if that were an input of its own."""
+        directory, plan = history.directories.get((worker, barrier)), history.job.plan
+        if directory is None or directory.assignment != name:
+            raise Violation(f"worker {worker} has not been sent directory {name}")
+        listed = sorted(array("i", b"".join(directory.places)))
+        whole = listed == list(range(len(plan.inputs[barrier])))
+        check(whole, "a directory does not list each split once:", name)
+        for holder, names, places in zip(
+            directory.holders, directory.splits, directory.places, strict=True
+        ):
+            for split, place in zip(array("q", names), array("i", places), strict=True):
+                task = plan.inputs[barrier][place]
+                check(split in self.copies, "a directory lists an unfinished split:", split)
+                self._judge_input(worker, history, task, split, holder, plan.sizes[task], False)
+
+    def _inputs(self, history: History, task: int) -> list[tuple[History, int]]:
+        plan = history.job.plan
+        if not plan.imports:
+            return [(history, x) for x in plan.inputs[task]]
+        found = []
+        for x in [task] if task in plan.imports else plan.inputs[task]:
+            # An import that is an output is copied by a run of its own, which its readers read.
+            if x in plan.imports and (x == task or x not in plan.outputs):
+                source, output = plan.imports[x]
+                graph = self._scheduler.world.jobs[source.name].graph
+                found.append((self.histories[graph], output))
+            else:
+                found.append((history, x))
+        return found
+
+    def _judge_repeat(self, history: History, task: int, last: int) -> None:
+        plan, ledger = history.job.plan, self._scheduler.ledgers.get(self.runs[last][2])
+        retries = plan.task_retries.get(task, plan.retries)
+        # Remaking a value begins with whichever of its ancestors have been released.
+        remade = {x for x in self._written_off if x == last or self._calls_for(x, history, task)}
+        self.write_offs += len(remade)
+        self._written_off -= remade
+        if ledger is not None and last in ledger.runs:
+            fault = "is still assigned"
+        elif ledger is not None and self._tickets.get(last) in ledger.tickets:
+            fault = "is not known to have stopped"
+        elif task in history.granted:
+            fault = "is at_most_once, and was allowed to start"
+        elif history.raised[task] > retries:
+            fault = "has no retries left"
+        elif history.crashed[task] >= max(_MOST_CRASHES, retries + 1):
+            fault = "has crashed too often"
+        elif last in self.copies and history.needs_no_holder(task) and not history.changed:
+            fault = "has a result that no death can lose"
+        else:
+            return
+        raise Violation(f"{plan} task {task} was assigned again, but {fault}")
+
+    def _calls_for(self, name: int, history: History, ancestor: int) -> bool:
+        """Whether this value is still needed, and was made from that task's."""
+        owner, task, _ = self.runs[name]
+        if owner is not history or not history.is_needed(task):
+            return False
+        behind, inputs = {task}, history.job.plan.inputs
+        for x in range(task, ancestor, -1):
+            if x in behind:
+                behind.update(inputs[x])
+        return ancestor in behind
+
+    def _judge_input(
+        self, worker: int, owner: History, task: int, name: int, holder: int, size: int, lent: bool
+    ) -> None:
+        job = owner.job
+        if name != owner.assignments[task][-1]:
+            raise Violation(f"value {name} is not the latest of {job.plan} task {task}")
+        if name not in self.copies:
+            if lent or holder != worker or self.runs[name][2] != worker:
+                raise Violation(f"worker {worker} is to read value {name}, which it is not making")
+            if task in owner.fingerprints and not owner.changed and owner.is_shared(task):
+                raise Violation(f"value {name} is to be read before it has been compared")
+            return
+        if size != job.plan.sizes[task] or (holder == NO_WORKER) != (size == NONE_SIZE):
+            raise Violation(f"value {name} is misdescribed: {size} bytes on worker {holder}")
+        if holder != NO_WORKER:
+            self._check_holder(name, holder)
+            if holder in self.unlinked:
+                raise Violation(
+                    f"value {name} is to be had from worker {holder}, whose link is down"
+                )
+        if lent:
+            job.lent.add(name)
+            self._oracle.check_loan(job.results[name])
+
+    def _check_holder(self, name: int, holder: int) -> None:
+        if holder not in self.copies.get(name, ()) or holder not in self._scheduler.ledgers:
+            raise Violation(
+                f"worker {holder} is named for value {name}, which it has not confirmed"
+            )
+
+    def judge_announcement(self, outputs: jobs.Outputs) -> None:
+        names, holders = memoryview(outputs.assignments).cast("q"), memoryview(outputs.holders)
+        for name, holder in zip(names, holders.cast("i"), strict=True):
+            if holder != NO_WORKER and holder not in self._released.get(name, ()):
+                self._check_holder(name, holder)
+
+    def note_admission(self, graph: int, restarted: bool) -> None:
+        if self.histories[graph].admitted:
+            check(restarted, "a graph is admitted twice:", graph)
+        else:
+            self._admitted.append(self.histories[graph])
+
+    def judge_step(self, synced: bool) -> None:
+        check(synced or not self.irrevocable, "acted on before it is on disk:", self.irrevocable)
+        self.irrevocable = ""
+        self._returned.clear()
+        if self._admitted:
+            self._judge_admissions()
+        if self._released:
+            self._judge_releases()
+        if self._occupied:
+            self._judge_occupation()
+
+    def note_dismissal(self) -> None:
+        """A graph may move to another environment once the last worker of its own has gone."""
+        left = {worker.machine.versions for worker in self._scheduler.members()}
+        for history in self.histories.values():
+            if history.versions not in left:
+                history.versions = None
+
+    def _judge_occupation(self) -> None:
+        """Workers that have come back with their runs may put a user over the cap, but no more."""
+        occupied, self._occupied = self._occupied, {}
+        cap = self._scheduler.world.conditions.slot_cap
+        for (user, worker), before in occupied.items():
+            able = filter(self.is_answering, filter(self.is_accepting, self._scheduler.ledgers))
+            working = filterfalse(self.may_be_isolated, able)
+            if self.slots_of(user, [worker]) > before:
+                check(self.slots_of(user, working) <= cap, "more slots than the cap for", user)
+
+    def _judge_admissions(self) -> None:
+        """A large graph may break the memory budget only if waiting would free nothing."""
+        newcomers, self._admitted = self._admitted, []
+        inside = [h for h in self.histories.values() if h.admitted and not h.job.removed]
+        for history in newcomers:
+            history.admitted = True
+        if not all(history.job.plan.is_small for history in newcomers):
+            plans = [h.job.plan for h in inside + newcomers if not h.job.removed]
+            size = sum([len(p.inputs) * BYTES_PER_TASK + p.edges * BYTES_PER_EDGE for p in plans])
+            fits = size <= self._scheduler.world.conditions.scheduler.memory_budget
+            will_end = any(h.outputs_left and not h.job.plan.imports for h in inside)
+            check(fits or not will_end, "admitted beyond the memory budget:", plans)
+
+    def _judge_releases(self) -> None:
+        """The last copy of a value that is still needed may go only if it is spoilt or suspect."""
+        released, self._released = self._released, {}
+        for name, workers in released.items():
+            history, task, _ = self.runs[name]
+            remote = all(self._is_suspect(x) or self.may_be_isolated(x) for x in workers)
+            if (
+                remote
+                and not self.holders(name)
+                and self._may_speculate(name)
+                and history.may_lose_values()
+            ):
+                self._written_off.add(name)
+            elif history.is_needed(task) and not self.holders(name):
+                complaints = max([self.accused[worker] for worker in workers])
+                suspect = name in self._dropped or complaints >= _FEWEST_COMPLAINTS
+                excused = suspect or history.changed or history.job.removed
+                check(excused, "the last copy of a value was released while it is needed:", name)
+
+
+def _current_tasks(report: control.TaskReport, runs: dict[int, int]) -> Iterator[int]:
+    rows = zip(report.tasks, report.assignments, strict=True)
+    return (task for task, name in rows if name in runs)

@@ -1,0 +1,1 @@
+"""A running cluster: the modelled drivers and clients, with every check attached."""

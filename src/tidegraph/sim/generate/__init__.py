@@ -1,0 +1,1 @@
+"""Workloads and faults, drawn from a seed."""

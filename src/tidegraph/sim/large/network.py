@@ -1,0 +1,67 @@
+"""Machines, and fetches between them."""
+
+from collections.abc import Callable
+
+from tidegraph.sim.large.world import Pipe, Values, World, size_of
+
+Outcome = Callable[[Values | None, bool], None]  # what arrived, and whether it timed out
+
+# A real worker also asks the relay for small values, if it cannot connect at once.
+_HEDGED_BYTES, _HEDGE_SECONDS = 32 << 10, 0.05
+
+
+class Machine:
+    def __init__(self, world: World, badly_linked: bool = False) -> None:
+        self.world = world
+        self.badly_linked = badly_linked
+        self.alive = True
+        self.silent = False  # gone without closing its connections
+        self.values: Values = {}  # in memory or on disk
+        self.evicted: set[int] = set()
+        self.peers: set[Machine] = set()  # that it has fetched from
+        self.inward, self.outward = Pipe(world.scenario.link_rate), Pipe(world.scenario.link_rate)
+        self.disk = Pipe(world.scenario.disk_rate)
+
+    def read(self, names: list[int]) -> tuple[Values, float]:
+        """Those of the values that it has, and when they are ready to send."""
+        found = {name: self.values[name] for name in names if name in self.values}
+        if self.evicted and (spilled := self.evicted.intersection(found)):
+            return found, self.disk.carry(self.world.now, sum(found[x][1] for x in spilled))
+        return found, self.world.now
+
+    def fetch(
+        self,
+        holder: "Machine",
+        names: list[int],
+        relay: bool,
+        patience: float,
+        then: Outcome,
+        bundle: tuple[Values, float] | None = None,
+    ) -> None:
+        """A ``bundle`` has been read already, and is sent instead of values."""
+        world, scenario, now = self.world, self.world.scenario, self.world.now
+        values, ready = bundle or holder.read(names)
+        size, delay = size_of(values), 2 * scenario.latency
+        if not relay and (self.badly_linked or holder.badly_linked):
+            if size <= _HEDGED_BYTES and not bundle:
+                world.at(now + _HEDGE_SECONDS, self.fetch, holder, names, True, patience, then)
+            else:
+                world.at(now + patience, then, None, True)
+            return
+        end = max(ready, holder.outward.carry(now, size), self.inward.carry(now, size))
+        if relay:
+            end, delay = max(end, world.relay.carry(now, size)), 2 * delay
+        elif holder not in self.peers:
+            delay += scenario.handshake
+        self.peers.add(holder)
+        world.at(end + delay, self._arrive, holder, values, relay, patience, then)
+
+    def _arrive(
+        self, holder: "Machine", values: Values, relay: bool, patience: float, then: Outcome
+    ) -> None:
+        if holder.alive:
+            then(values, False)
+            self.world.totals["fetches"] += 1
+            self.world.totals["relayed"] += relay
+        else:
+            self.world.at(self.world.now + patience * holder.silent, then, None, holder.silent)

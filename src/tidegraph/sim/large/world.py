@@ -1,0 +1,84 @@
+"""What the simulated processes share: the scenario, the clock, and the running totals."""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+from heapq import heappop, heappush
+from itertools import count
+from typing import Any
+
+Value = tuple[int, int]  # its content, which is a hash, and its size
+Values = dict[int, Value]  # by assignment
+
+
+@dataclass(frozen=True)
+class Scenario:
+    """Times are in seconds, sizes in bytes, and rates in bytes a second."""
+
+    shape: str = "stencil"  # or several, joined by "+", which users take in turn
+    tasks: int = 1_000_000  # of all users together
+    users: int = 1
+    width: int = 4  # tasks in a layer, for each worker
+    seconds: float = 0.1  # of a task
+    jitter: float = 0.05  # either way, as a share of that
+    size: int = 32  # of a value
+    partial_size: int = 32  # of a reduction's value
+    seed: int = 0
+    start: float = 2.0  # when graphs are submitted; the workers join at 0
+
+    workers: int = 1000
+    slots: int = 1
+    memory: int = 2 << 30
+    latency: float = 2e-4  # one way
+    handshake: float = 3e-3  # on the first fetch from a peer
+    link_rate: float = 1.25e9  # of a machine, each way
+    disk_rate: float = 5e8
+    storage_rate: float = 0.0  # of shared storage in all; 0 if there is none
+    badly_linked: float = 0.0  # the share of machines that only the scheduler can reach
+
+    fault: str = "kill"  # or "silence", or "drain"
+    waves: tuple[tuple[float, float], ...] = ()  # shares: (of the calm ideal time, of workers)
+    gap: float = 0.0  # between single faults; 0 for none
+    replace_after: float = math.inf
+    imports: float = 0.0  # before the first task of each of a replacement's executors
+    give_up: float = 6.0  # after this many times the calm ideal, and a minute
+
+
+class Pipe:
+    """A link or a disk. Transfers share it by taking turns, in the order that they began."""
+
+    def __init__(self, rate: float) -> None:
+        self._rate = rate
+        self._free_at = 0.0
+
+    def carry(self, now: float, size: int) -> float:
+        """When a transfer that begins now will end."""
+        self._free_at = max(self._free_at, now) + size / self._rate
+        return self._free_at
+
+
+class World:
+    def __init__(self, scenario: Scenario) -> None:
+        self.scenario = scenario
+        self.now = 0.0
+        self.totals: defaultdict[str, float] = defaultdict(float)
+        self.held = self.peak_held = 0  # bytes on all workers, in memory or on disk
+        self.unanswered = scenario.users
+        self.relay = Pipe(scenario.link_rate)
+        self.storage = Pipe(scenario.storage_rate)
+        self._events: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
+        self._order = count()
+
+    def at(self, time: float, action: Callable[..., None], *arguments: Any) -> None:
+        heappush(self._events, (time, next(self._order), action, arguments))
+
+    def run(self, until: float) -> None:
+        events = self._events
+        while self.unanswered and events and events[0][0] <= until:
+            self.now, _, action, arguments = heappop(events)
+            action(*arguments)
+
+
+def size_of(values: Values) -> int:
+    return sum([size for _, size in values.values()])

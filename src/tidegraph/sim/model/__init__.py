@@ -1,0 +1,1 @@
+"""What a simulated cluster is made of: time, graphs, processes, disks and the network."""

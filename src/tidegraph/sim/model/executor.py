@@ -1,0 +1,283 @@
+"""One slot's executors, generation after generation, and the modelled tasks that they run."""
+
+from collections.abc import Callable, Sequence
+from typing import Any, Final, Protocol
+
+from tidegraph.protocol import worker_io as io
+from tidegraph.protocol.names import NONE_SIZE
+from tidegraph.sim.model import bundles
+from tidegraph.sim.model.environment import Environment
+from tidegraph.sim.model.plans import Datum, Job
+from tidegraph.sim.model.store import Store
+from tidegraph.sim.model.timeline import NEVER, Violation, check
+
+_INSTANT: Final = 2e-4  # a run this short takes its time after it has happened, saving an event
+_BATCH_SECONDS: Final = 0.005
+_HARVEST_SECONDS: Final = 0.01
+_PASSING_SECONDS: Final = 1.0
+_PASSED_ON: Final = 0.8
+_EXCEPTION_BYTES: Final = 100
+_FINGERPRINT_MASK: Final = (1 << 64) - 1
+_SEGFAULT, _KILLED = -11, -9
+
+
+class Host(Protocol):
+    """What an executor needs of its worker."""
+
+    name: str
+    world: Environment
+    store: Store
+    executors: "list[Executor]"
+    alive: bool
+    dismissed: bool
+    lease_until: float
+
+    def clock(self) -> float: ...
+    def post(self, stimulus: object) -> None: ...
+    def after(self, seconds: float, action: Callable[..., Any], /, *args: Any) -> None: ...
+    def sample_soon(self) -> None: ...
+    def job(self, graph: int) -> Job: ...
+    def members(self) -> "Sequence[Host]": ...
+
+
+class Batch:
+    def __init__(self, order: io.Execute, job: Job, values: dict[int, Datum], began: float) -> None:
+        self.order = order
+        self.job = job
+        self.began = began
+        self.values = values  # its inputs, and what it has made
+        self.next = 0  # the run in progress, or about to start
+        self.allowed = len(order.tasks)  # runs from here on have been reported as skipped
+        self.claimed = 0  # runs before this must start, since inner values wait for them
+        self.running = False
+        self.seconds = 0.0
+        self.news = io.Executed(order.slot, order.generation, [], [], [], [], [])
+
+
+class Executor:
+    def __init__(self, worker: Host, slot: int) -> None:
+        self.slot = slot
+        self.generation = 0
+        self.batch: Batch | None = None
+        self.idle_since = worker.world.timeline.now
+        self.leaked = 0
+        self._worker = worker
+        self._world = worker.world
+        self._dead = False
+
+    def running(self) -> tuple[Job, int] | None:
+        """The job and task of the run in progress."""
+        batch = self.batch
+        return (batch.job, batch.order.tasks[batch.next]) if batch and batch.running else None
+
+    def memory(self) -> int:
+        run = self.running()
+        return self.leaked + (run[0].plan.appetite.get(run[1], 0) if run else 0)
+
+    def execute(self, order: io.Execute) -> None:
+        if order.generation != self.generation or self._dead:
+            return
+        check(self.batch is None, "a second batch for a busy slot:", order)
+        store, made, values = self._worker.store, {0}, {}
+        check(store.recipes.issuperset(order.assignments), "a run without its recipe:", order)
+        for task, name, inputs in zip(order.tasks, order.assignments, order.inputs, strict=True):
+            for x in inputs:
+                if x in order.gathers:
+                    held = store.get(order.gathers[x], "merge")
+                    values[x] = bundles.gather(task, list(held.values()))
+                elif x not in made:
+                    if x not in store.memory:
+                        raise Violation(f"input {x} is not in memory for {order}")
+                    values[x] = store.memory[x]
+            made.add(name)
+        job, now = self._worker.job(order.graph), self._world.timeline.now
+        self.batch = batch = Batch(order, job, values, now)
+        hand_off = self._world.turn()
+        self._worker.after(hand_off, self._work, batch, hand_off)
+
+    def finish(self) -> None:
+        """End the run in progress now."""
+        assert self.batch is not None
+        self._resume(self.batch, self.batch.next)
+
+    def kill(self, status: int = _KILLED, crash: bool = False) -> None:
+        """End this generation. A ``crash`` is a death that the core did not ask for."""
+        if self._dead:
+            return
+        batch, culprit = self.batch, 0
+        if batch is not None:
+            if batch.running:
+                culprit, task = batch.order.assignments[batch.next], batch.order.tasks[batch.next]
+                batch.job.interrupted[task] += 1
+                batch.job.crashed[task] += crash
+            if batch.news.assignments:
+                self._report(batch, [], 0)
+        self._dead, self.batch, self.leaked = True, None, 0
+        self._worker.after(10 * self._world.turn(), self._replace, culprit, status)
+
+    def _replace(self, culprit: int, status: int) -> None:
+        self._worker.post(io.ExecutorDied(self.slot, self.generation, culprit, status))
+        self.generation += 1
+        self._dead = False
+        self.idle_since = self._world.timeline.now
+
+    def _work(self, batch: Batch, hand_off: float = 0.0) -> None:
+        if batch is not self.batch:
+            return
+        worker, world, job = self._worker, self._world, batch.job
+        plan, tasks, starts = job.plan, batch.order.tasks, job.starts
+        leased = worker.clock() < worker.lease_until
+        owed = 0.0
+        while leased and batch.next < (
+            batch.allowed if batch.seconds < _BATCH_SECONDS else batch.claimed
+        ):
+            task = tasks[batch.next]
+            if worker.dismissed:
+                raise Violation(f"{worker.name} started {plan} task {task} after its lease ended")
+            if starts[task] and task in plan.at_most_once:
+                raise Violation(f"{plan} task {task} is at_most_once, and started twice")
+            if starts[task]:
+                if batch.order.assignments[batch.next] not in job.superseded:
+                    self._check_alone(job, task)
+                world.tempt("rerun", worker)
+            starts[task] += 1
+            seconds = plan.seconds[task]
+            if task in plan.timeouts:
+                seconds = self._keep_time(batch, task)
+            world.starts += 1
+            # Only a batch that starts a run earns its hand-off, or empty ones could go on for ever.
+            world.work += seconds + hand_off
+            hand_off = 0.0
+            batch.running = True
+            if seconds > _INSTANT:
+                self._take_time(batch, task, owed + seconds)
+                break
+            owed += seconds
+            if not self._complete(batch):
+                break
+        else:
+            worker.after(owed, self._end, batch, 0)
+        if world.starts >= world.alarm_at:
+            world.sound_alarm()
+
+    def _keep_time(self, batch: Batch, task: int) -> float:
+        """How long a run with a timeout takes. One that overruns may end just as it is stopped."""
+        job, order, worker = batch.job, batch.order, self._worker
+        timeout = job.plan.timeouts[task]
+        check(order.timeouts and order.timeouts[batch.next] == timeout, "no timeout in", order)
+        if job.overran[task] >= job.plan.overruns.get(task, 0):
+            return job.plan.seconds[task]
+        job.overran[task] += 1
+        overran = io.Overran(self.slot, self.generation, order.assignments[batch.next])
+        worker.after(timeout, worker.post, overran)
+        return timeout + self._world.rng.choice((self._world.turn(), 5.0, 5.0))
+
+    def _check_alone(self, job: Job, task: int) -> None:
+        """A task is repeated only once its old run has stopped, or its worker is declared dead.
+
+        The exception is a run without side effects on a silent worker, which the witness judges.
+        """
+        for worker in self._worker.members():
+            for other in worker.executors if worker.alive else ():
+                if (batch := other.batch) and other.running() == (job, task):
+                    allowed = batch.order.assignments[batch.next] in job.superseded
+                    check(allowed, f"{job.plan} task {task} started while it runs on", worker.name)
+
+    def _take_time(self, batch: Batch, task: int, seconds: float) -> None:
+        worker = self._worker
+        if seconds != NEVER:
+            worker.after(seconds, self._resume, batch, batch.next)
+        if seconds > _HARVEST_SECONDS and len(batch.order.tasks) > 1:
+            worker.after(_HARVEST_SECONDS, self._harvest, batch)
+        if task in batch.job.plan.appetite:
+            self._worker.sample_soon()
+
+    def _resume(self, batch: Batch, index: int) -> None:
+        if batch is self.batch and batch.running and batch.next == index and self._complete(batch):
+            self._work(batch)
+
+    def _complete(self, batch: Batch) -> bool:
+        """End the run in progress. Returns whether the batch may go on."""
+        job, order, index, values = batch.job, batch.order, batch.next, batch.values
+        plan, task, name = job.plan, order.tasks[index], order.assignments[index]
+        if task in plan.crashes and job.crashed[task] < plan.crashes[task]:
+            self.kill(_SEGFAULT, crash=True)
+            return False
+        batch.running = False
+        batch.next += 1
+        if task in plan.leaks or task in plan.appetite:
+            self.leaked += plan.leaks.get(task, 0)
+            self._worker.sample_soon()
+        if task in plan.raises and job.raised[task] < plan.raises[task]:
+            job.raised[task] += 1
+            values[name] = Datum(plan, task, 0, [], 0, _EXCEPTION_BYTES)
+            self._end(batch, name)
+            return False
+
+        inputs = [values[x] for x in order.inputs[index] if x and values[x].size != NONE_SIZE]
+        choice = self._world.rng.getrandbits(48) + 1 if task in plan.random else 0
+        if task in plan.imports:
+            content = inputs[0].content if inputs else 0
+        else:
+            content = plan.content(task, choice, [value.content for value in inputs])
+        size = plan.sizes[task]
+        values[name] = datum = Datum(plan, task, choice, inputs, content, size)
+        if task in plan.outputs:
+            job.results[name] = datum
+        # A write that was under way when its worker was declared dead cannot be fenced.
+        if task in plan.writes and not self._worker.dismissed:
+            job.written[task] = datum
+
+        if size == NONE_SIZE:
+            content = 0
+        elif task in plan.unstable:
+            content = self._world.rng.getrandbits(64)
+        job.fingerprints[name] = task, content & _FINGERPRINT_MASK
+        seconds = plan.seconds[task]
+        batch.seconds += seconds
+        news = batch.news
+        news.assignments.append(name)
+        news.sizes.append(size)
+        reader = order.inner.get(name, batch.allowed)
+        if reader < batch.allowed and size != NONE_SIZE and self._chooses_to_pass_on():
+            check(name in order.inputs[reader], "an inner value goes to the wrong run:", order)
+            batch.claimed = max(batch.claimed, reader + 1)
+            news.passed_on.append(name)
+            job.passed_on.add(name)
+        news.fingerprints.append(content & _FINGERPRINT_MASK)
+        news.micros.append(1000 if seconds == NEVER else int(seconds * 1e6))
+        return True
+
+    def _chooses_to_pass_on(self) -> bool:
+        """The real one may store an inner value after all, for reasons that are not modelled."""
+        return not self._world.conditions.jitter or self._world.rng.random() < _PASSED_ON
+
+    def _harvest(self, batch: Batch) -> None:
+        if batch is self.batch and batch.running:
+            order, keep = batch.order, max(batch.next + 1, batch.claimed)
+            if self._world.timeline.now < batch.began + _PASSING_SECONDS:
+                for position, name in enumerate(order.assignments):
+                    if position < keep:
+                        keep = min(max(keep, order.inner.get(name, 0) + 1), batch.allowed)
+            skipped, batch.allowed = order.assignments[keep : batch.allowed], keep
+            if keep > batch.next + 1 and keep > batch.claimed:
+                self._worker.after(_PASSING_SECONDS, self._harvest, batch)
+            if skipped or batch.news.assignments:
+                self._report(batch, skipped, 0)
+
+    def _end(self, batch: Batch, raised: int) -> None:
+        if batch is self.batch:
+            self.batch = None
+            self.idle_since = self._world.timeline.now
+            self._report(batch, batch.order.assignments[batch.next : batch.allowed], raised)
+
+    def _report(self, batch: Batch, skipped: list[int], raised: int) -> None:
+        news, memory = batch.news, self._worker.store.memory
+        batch.news = io.Executed(news.slot, news.generation, [], [], [], [], [])
+        news.skipped, news.raised = skipped, raised
+        for name in news.assignments:
+            if name not in news.passed_on:
+                memory[name] = batch.values[name]
+        if raised:
+            memory[raised] = batch.values[raised]
+        self._worker.post(news)

@@ -1,0 +1,1 @@
+"""Scripted races, from the files in the repository's ``scenarios/`` folder."""

@@ -1,0 +1,15 @@
+"""A result that Dask's scripts take for a future, and that must therefore never reach a task."""
+
+from typing import Any, Final
+
+AMBIGUOUS: Final = (
+    "client.compute gives a tuple of results, where Dask distributed gives futures: "
+    "pass its result(), or get futures from client.submit(function) or client.map"
+)
+
+
+class Computed(tuple[Any, ...]):
+    """What ``Client.compute`` returns for one argument."""
+
+    def result(self, timeout: float | None = None) -> Any:
+        return self[0]

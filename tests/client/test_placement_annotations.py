@@ -1,0 +1,150 @@
+"""The annotations ``resources`` and ``priority``, on a real cluster."""
+
+import fcntl
+import os
+import subprocess
+import sys
+import time
+
+import dask
+import dask.array as da
+import numpy as np
+import pytest
+
+from tests.support.tasks import Gate
+from tests.support.waiting import eventually
+from tidegraph import Client, GraphError, LocalCluster, UnmetResourcesWarning, wait
+
+
+@pytest.fixture(scope="module")
+def mixed():
+    """A worker with nothing, one with two GPUs, and one with a licence. Each has three slots."""
+    with LocalCluster(1, slots=3) as cluster:
+        (gpu,) = cluster.add_workers(resources={"GPU": 2})
+        (licensed,) = cluster.add_workers(resources={"licence": 1})
+        yield cluster, gpu, licensed
+
+
+def stamp(block, column):
+    block = block.copy()
+    block[:, column] = os.getppid()
+    return block
+
+
+@pytest.mark.parametrize("chunks", [4, 1200])
+def test_each_step_runs_where_its_needs_are_met(mixed, chunks):
+    cluster, gpu, licensed = mixed
+    with Client(cluster) as client:
+        x = client.persist(da.zeros((chunks, 2), chunks=(1, 2)))
+        with dask.annotate(resources={"GPU": 1}):
+            x = x.map_blocks(stamp, 0, dtype=float)
+        with dask.annotate(resources={"licence": 1}):
+            x = x.map_blocks(stamp, 1, dtype=float)
+        assert ((x + 0).compute() == [gpu, licensed]).all()
+
+
+def test_needs_in_force_apply_to_imports_readers_and_exchanges(mixed):
+    cluster, gpu, _ = mixed
+    with Client(cluster) as client:
+        x = client.persist(da.zeros((40, 40), chunks=(1, 40)))
+        y = x.rechunk((40, 1)).map_blocks(stamp, 0, dtype=float)
+        with dask.annotate(resources={"GPU": 1}):
+            assert (dask.compute(y, x)[0] == gpu).all()
+
+
+def test_no_more_run_at_once_than_a_worker_has_room_for(mixed):
+    def span(_):
+        began = time.monotonic()
+        time.sleep(0.05)
+        return os.getppid(), began, time.monotonic()
+
+    cluster, gpu, _ = mixed
+    with Client(cluster) as client:
+        spans = client.gather(client.map(span, range(12), resources={"GPU": 1}))
+    assert {worker for worker, _, _ in spans} == {gpu}
+    assert max(sum(a <= began < b for _, a, b in spans) for _, began, _ in spans) <= 2
+
+
+def test_a_cancelled_task_keeps_its_resources_until_it_has_stopped(mixed, tmp_path):
+    def use_licence(seconds):
+        with (tmp_path / "licence").open("w") as licence:
+            fcntl.flock(licence, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            (tmp_path / "taken").touch()
+            time.sleep(seconds)
+
+    with Client(mixed[0]) as client:
+        client.gather(client.map(time.sleep, [0.1] * 30))  # so that every slot has an executor
+        for _ in range(3):
+            first = client.submit(use_licence, 600, resources={"licence": 1})
+            eventually((tmp_path / "taken").exists)
+            second = client.submit(use_licence, 0, resources={"licence": 1})
+            first.cancel()
+            second.result()
+            (tmp_path / "taken").unlink()
+
+
+def test_a_need_that_nobody_meets_is_said_and_waits_for_a_worker(mixed):
+    cluster = mixed[0]
+    tidegraph = [sys.executable, "-m", "tidegraph"]
+    file = f"--cluster-file={cluster.cluster_file}"
+    with Client(cluster) as client:
+        doomed, future = client.map(abs, [-1, -2], resources={"GPU": 3, "tape": 0.5})
+        with dask.annotate(resources={"tape": 1}):
+            job = client.submit(dask.delayed(abs)(-3))
+        doomed.cancel()
+        for handle, words in [(future, r"GPU=3,tape=0\.5"), (job, "tape=1")]:
+            with pytest.warns(UnmetResourcesWarning, match=f"need {words}, which no") as caught:
+                while not caught.list:
+                    with pytest.raises(TimeoutError):
+                        handle.result(0.2)
+        assert "tape=1" in subprocess.check_output([*tidegraph, "status", file], text=True)
+
+        with subprocess.Popen([*tidegraph, "worker", file, "--resources=GPU=3 tape=1"]) as worker:
+            try:
+                assert (future.result(60), job.result(60)) == (2, 3)
+            finally:
+                worker.terminate()
+
+
+def test_absurd_needs_are_refused(client):
+    with pytest.raises(ValueError, match="names with amounts"):
+        client.submit(abs, 1, resources={"GPU": -1})
+    with dask.annotate(resources={"GPU": float("nan")}), pytest.raises(GraphError, match="amounts"):
+        dask.delayed(abs)(1).compute()
+
+
+def started(*_):
+    began = time.monotonic()
+    time.sleep(0.06)
+    return began
+
+
+def test_higher_priorities_start_first_on_every_worker(client):
+    groups = {}
+    for priority in (-1, 0, 5):
+        with dask.annotate(**{"priority": priority} if priority else {}):
+            groups[priority] = [dask.delayed(started)(priority, i) for i in range(12)]
+    low, usual, high = dask.delayed(lambda *lists: lists)(*groups.values()).compute()
+    assert np.median(high) < min(usual) and np.median(usual) < min(low)
+
+
+def test_an_urgent_task_hurries_its_inputs():
+    plain = [dask.delayed(started)(i) for i in range(4)]
+    with dask.annotate(priority=1):
+        urgent = dask.delayed(started)(plain[2])
+    with Client(n_workers=1):
+        *others, last = dask.compute(*plain, urgent)
+    assert others.pop(2) < last < min(others)
+
+
+def test_a_higher_priority_goes_first_among_futures(client, tmp_path):
+    gate = Gate(tmp_path)
+    blockers = client.map(gate, range(2))
+    eventually(lambda: len(client.status().cluster.running) == 2)
+    low = client.map(started, range(16))
+    with dask.annotate(priority=1):
+        high = client.map(started, range(8))
+    eventually(lambda: len(client.status().cluster.graphs) == 3)
+    gate.open()
+    wait(blockers)
+    assert max(client.gather(high)) < np.median(client.gather(low))

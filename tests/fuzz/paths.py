@@ -1,0 +1,45 @@
+"""The ways through Tidegraph that programs are sent. To test another, add an entry to ``PATHS``."""
+
+import contextlib
+import importlib
+from collections.abc import Iterable
+from typing import Any, NamedTuple
+
+from tests.fuzz.templates import FAMILIES
+from tidegraph import Client, LocalCluster
+
+
+class Path(NamedTuple):
+    cluster: dict[str, Any]  # options of ``LocalCluster``
+    constants: dict[str, Any]  # in the client: thresholds that small programs would never reach
+    families: Iterable[str] = FAMILIES.keys()  # those that it makes a difference to
+
+
+PATHS = {
+    "shared-memory": Path({}, {}),
+    "sockets": Path({"share_memory": False}, {}),
+    "small-exchanges": Path(
+        {"share_memory": False}, {"graph.rewrites.layer.PIECES_PER_TASK": 0}, ["array", "xarray"]
+    ),
+    "layers": Path(
+        {}, {"graph.dask.layers.selection._FEWEST_TASKS": 0}, ["array", "xarray", "mixed"]
+    ),
+}
+
+_open = contextlib.ExitStack()
+
+
+def enter(name: str) -> None:
+    """Make this path Dask's scheduler, in a process that is used for nothing else."""
+    path = PATHS[name]
+    for constant, value in path.constants.items():
+        module, _, attribute = f"tidegraph.{constant}".rpartition(".")
+        variables = vars(importlib.import_module(module))
+        assert attribute in variables, f"there is no {constant}"
+        variables[attribute] = value
+    cluster = _open.enter_context(LocalCluster(2, **path.cluster))
+    _open.enter_context(Client(cluster, progress=False))
+
+
+def leave() -> None:
+    _open.close()

@@ -1,0 +1,143 @@
+"""Tasks that need resources, on the core alone, with workers that finish at random and die.
+
+Some values come out differently each time, so a death can fence one graph while the other goes on.
+"""
+
+import random
+from array import array
+
+import pytest
+from msgspec.structs import replace
+
+from tests.scheduler.stepping import joined
+from tidegraph.core.scheduler import SchedulerCore, views
+from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.protocol import control
+from tidegraph.protocol import scheduler_io as io
+from tidegraph.protocol.jobs import Ending
+from tidegraph.protocol.names import graph_id
+from tidegraph.sim.checks.audit_scheduler import audit_scheduler
+from tidegraph.sim.model.ledger import Ledger
+
+NEEDS = [{"GPU": 1.0}, {"GPU": 0.5, "licence": 1.0}]
+EQUIPPED = {"GPU": 2.0, "licence": 1.0}
+
+
+class Play:
+    def __init__(self, seed):
+        self.draw, self.now, self.wake_at = random.Random(seed), 0.0, 0.0
+        self.core = SchedulerCore(io.SchedulerSettings(lease=1500.0, checkpoint_seconds=0.0))
+        self.ledgers, self.offers, self.runs, self.needs = {}, {}, {}, {}
+        self.stops = []  # answers to cancellations, which are slow to come
+        self.step(io.ClientJoined(1, "analyst"))
+
+    def join(self, resources, **traits):
+        worker = len(self.offers) + 1
+        self.ledgers[worker], self.offers[worker] = Ledger(), resources
+        self.step(replace(joined(worker), slots=4, resources=resources, **traits))
+
+    def submit(self, job):
+        draw, graph, tasks = self.draw, graph_id(1, job), {}
+        for number in range(40):
+            tasks[f"t{number}"] = (max, 0, *draw.sample(list(tasks), min(number, number % 3)))
+        compiled = compile_graph(tasks, list(tasks))
+        needy = {task: draw.randrange(2) for task in draw.sample(range(compiled.tasks), 20)}
+        self.needs.update({(graph, task): NEEDS[index] for task, index in needy.items()})
+        pairs = array("i", [x for pair in needy.items() for x in pair]).tobytes()
+        submit = replace(compiled.submit(graph), needs=NEEDS, needy=pairs)
+        request = io.FromClient(1, [submit, *compiled.structure(graph)])
+        self.step(request, io.RecipesSpooled(graph, compiled.tasks))
+        return graph
+
+    def step(self, *stimuli):
+        self.now += 0.02
+        for order in self.core.step(self.now, stimuli):
+            if isinstance(order, io.WakeAt):
+                self.wake_at = order.time
+            for message in order.messages if isinstance(order, io.ToWorker) else ():
+                self.ledgers[order.worker].note_order(message)
+                if isinstance(message, control.Assign):
+                    rows = enumerate(message.tasks, message.first)
+                    self.runs.update({name: (message.graph, task) for name, task in rows})
+                elif isinstance(message, control.Cancel):
+                    stopped = control.Stopped(message.graph, message.ticket)
+                    self.stops.append(io.FromWorker(order.worker, [stopped]))
+        audit_scheduler(self.core, self.ledgers, self.wake_at)
+        for worker, ledger in self.ledgers.items():
+            needs = [self.needs.get(self.runs[name], {}) for name in ledger.runs]
+            for name in EQUIPPED:
+                assert sum(need.get(name, 0) for need in needs) <= self.offers[worker].get(name, 0)
+
+    def finish_one(self):
+        if self.stops and self.draw.random() < 0.2:
+            if (stop := self.stops.pop(0)).worker in self.ledgers:
+                self.ledgers[stop.worker].note_report(stop.messages[0])
+            return self.step(stop)
+        worker = self.draw.choice(list(self.ledgers))
+        if not (runs := self.ledgers[worker].runs):
+            return self.step()
+        graph, task = self.runs[name := min(runs)]
+        mark, micros = 1 if task % 3 else 2 * name + 1, self.draw.choice((9, 9999))
+        report = control.Finished(graph, [task], [name], [5000], [mark], [micros])
+        self.ledgers[worker].note_report(report)
+        return self.step(io.FromWorker(worker, [report]))
+
+    def replace_one(self):
+        worker = self.draw.choice(list(self.ledgers))
+        del self.ledgers[worker]
+        self.step(io.WorkerExited(worker))
+        self.join(self.offers[worker])
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_no_worker_has_more_than_it_can_run_and_every_task_ends(seed):
+    play = Play(seed)
+    for resources in ({}, {"GPU": 1.0}, {}, EQUIPPED):
+        play.join(resources)
+    graphs = [play.submit(1), play.submit(2)]
+    for turn in range(1500):
+        if turn in (20, 45, 70, 95):
+            play.replace_one()
+        play.finish_one()
+        if all(views.progress(play.core, graph).state == "done" for graph in graphs):
+            return
+    pytest.fail("it never ended")
+
+
+@pytest.mark.parametrize("libraries", [{}, {"cupy": "13"}], ids=["alike", "another environment"])
+@pytest.mark.parametrize("first", [{}, {"GPU": 1.0}], ids=["none", "some"])
+def test_a_need_that_nobody_can_meet_is_shown_until_somebody_can(first, libraries):
+    play = Play(0)
+    play.join(first)
+    graph = play.submit(1)
+    for _ in range(100):
+        play.finish_one()
+    assert views.progress(play.core, graph).unmet_needs in (
+        [[NEEDS[1]]] if first else [NEEDS, NEEDS[::-1], NEEDS[:1], NEEDS[1:]]
+    )
+    play.join(EQUIPPED, environment=libraries)
+    play.now += play.core.tick_seconds * bool(libraries)
+    for _ in range(300):
+        play.finish_one()
+    assert views.progress(play.core, graph).state == "done"
+
+
+@pytest.mark.parametrize("large", [None, {}, EQUIPPED], ids=["nobody", "unequipped", "equipped"])
+def test_a_task_that_is_too_big_for_every_worker_that_could_run_it_is_an_error(large):
+    play = Play(0)
+    play.join(EQUIPPED, memory_limit=1 << 20)
+    g = play.core.graphs[play.submit(1)]
+    ledger = play.ledgers[1]
+    while not (needy := [name for name in ledger.runs if play.runs[name] in play.needs]):
+        play.finish_one()
+    if large is not None:
+        play.join(large)
+    task = play.runs[needy[0]][1]
+    refusal = control.Failed(g.id, [task], needy[:1], control.Failure.TOO_BIG, 2 << 20)
+    ledger.note_report(refusal)
+    play.step(io.FromWorker(1, [refusal]))
+    for _ in range(2):
+        for _ in range(200):
+            play.finish_one()
+        play.now += play.core.tick_seconds
+    assert g.collecting if large else (g.failure.ending, g.failure.task) == (Ending.TOO_BIG, task)

@@ -1,0 +1,48 @@
+"""A segment holds the same bytes, and no more memory, whether or not it has huge pages."""
+
+import os
+import random
+
+import pytest
+
+from tidegraph.values import segments
+
+HUGE = 2 << 20
+SIZES = [HUGE - 65, HUGE - 64, HUGE - 63, 3 * HUGE - 64, 3 * HUGE + 5]
+
+
+@pytest.fixture(params=["granted", "refused"])
+def pool(request, monkeypatch):
+    monkeypatch.setattr(segments, "_huge_pages", segments._HugePages())
+    monkeypatch.setattr(segments, "_HUGE_STRIDE", 2 * HUGE)
+    if request.param == "refused":
+        monkeypatch.setattr(segments, "_COLLAPSE", 9999)  # as unknown as it is to an old kernel
+    pool = segments.SegmentPool(1, 1 << 30, 10, lambda fds: list(map(os.close, fds)), lambda _: 1)
+    yield pool
+    pool.close()
+
+
+def check(fd, data):
+    assert segments.read_segment(os.getpid(), fd, 1, 7, len(data)) == data
+    assert 512 * os.fstat(fd).st_blocks < len(data) + 8192
+
+
+def test_a_spare_is_filled_with_values_of_any_size(pool):
+    ((fd, _),) = spares = pool.lend(1, 1)
+    for size in SIZES + SIZES[::-1]:
+        data = b"\x01" + random.randbytes(size - 1)
+        segments.fill_segment(fd, 1, 7, size, [data[:99], data[99:]])
+        check(fd, data)
+    pool.discard(spares)
+
+
+@pytest.mark.parametrize("piece", [HUGE // 2, HUGE - 64, 700_001, 5 * HUGE])
+@pytest.mark.parametrize("size", SIZES)
+def test_a_value_arrives_in_pieces(pool, size, piece):
+    data = random.randbytes(size).replace(b"\0", b"\1")
+    segment, room = pool.allocate(7, size)
+    for start in range(0, size, piece):
+        segments.prefault(room[start : start + piece])
+        room[start : start + piece] = data[start : start + piece]
+    pool.seal(7, segment)
+    check(segment.fd, data)

@@ -1,0 +1,189 @@
+"""A large value with one reader stays in its executor, and nobody can tell."""
+
+import os
+import sys
+import time
+import weakref
+
+import numpy as np
+import pytest
+
+from tests.support.loops import on_loop, until
+from tests.worker.rig import Bench
+from tidegraph import Client, LocalCluster, TaskError
+from tidegraph.protocol.worker_io import Execute
+from tidegraph.runtime.executor.passing import exclusive_bytes
+from tidegraph.runtime.worker.slot import Slot
+from tidegraph.values import decode, encode
+from tidegraph.values.segments import LARGE
+
+ITEMS = 1 << 17
+ROOM = 4 * 8 * ITEMS
+KEPT = np.zeros(ITEMS)
+
+
+def pair_of_views():
+    whole = np.zeros(ITEMS)
+    return {"a": whole[::2], "b": [whole[1::2], 3, ("x", None)]}
+
+
+def read_only():
+    array = np.zeros(ITEMS)
+    array.flags.writeable = False
+    return array
+
+
+def weakly_cached():
+    array = np.zeros(ITEMS)
+    weakly_cached.cache = weakref.ref(array)
+    return array
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda: np.zeros(ITEMS),
+        lambda: np.zeros(ITEMS)[5:].T,
+        pair_of_views,
+        lambda: decode(bytearray(bytes(encode(pair_of_views())))),
+    ],
+)
+def test_what_nothing_else_can_reach_may_go_as_it_is(make):
+    box = [make()]
+    assert exclusive_bytes(box) >= 8 * ITEMS
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda: KEPT,
+        lambda: KEPT[1:],
+        lambda: {"new": np.zeros(ITEMS), "old": [KEPT.reshape(2, -1)]},
+        lambda: np.frombuffer(KEPT.data),
+        lambda: np.frombuffer(bytes(8 * ITEMS)),
+        lambda: np.ma.zeros(ITEMS),
+        lambda: np.full(ITEMS, None),
+        lambda: [np.zeros(ITEMS), object()],
+        lambda: [np.zeros(ITEMS) for _ in range(300)],
+        read_only,
+        weakly_cached,
+    ],
+)
+def test_anything_else_may_not(make):
+    box = [make()]
+    assert not exclusive_bytes(box)
+
+
+async def start(bench, dsk, inner):
+    """Run all of a graph in one batch. ``inner`` gives the reader of each inner value."""
+    bench.slot = Slot(0, bench.store, bench.executors, bench._post, ROOM)
+    bench.slot.extend_lease(float("inf"))
+    await bench.call(lambda: np.ones(1).size)  # or starting up could take all of PASSING_SECONDS
+    bench.news.clear()
+    graph, keys = bench.load(dsk), list(dsk)
+    columns = [[of[key] for key in keys] for of in (graph.tasks, graph.names, graph.inputs)]
+    readers = {graph.names[key]: keys.index(reader) for key, reader in inner.items()}
+    order = Execute(0, 0, graph.id, *columns, inner=readers, bulky=True)
+    bench.slot.execute(order, graph.recipes, graph.preamble)
+    return graph
+
+
+@on_loop
+@pytest.mark.parametrize(
+    ("size", "passed"), [(LARGE - 512, False), (LARGE, True), (ROOM, True), (ROOM + 1, False)]
+)
+async def test_only_a_large_value_that_fits_is_passed_on(size, passed):
+    async with Bench() as bench:
+        graph = await start(bench, {"x": (np.ones, size, "u1"), "y": (len, "x")}, {"x": "y"})
+        await bench.settled(2)
+        name = graph.names["x"]
+        assert bench.reported("passed_on") == [name] * passed
+        assert (name in bench.store.memory) != passed
+        assert not passed or bench.value(graph, "y") == size
+
+
+@on_loop
+async def test_a_reader_cannot_change_what_its_maker_has_kept():
+    def lend():
+        sys.kept = np.zeros(ITEMS)
+        return sys.kept[1:]
+
+    def spoil(array):
+        array += 1
+        return float(array.min()), float(sys.kept.max())
+
+    async with Bench() as bench:
+        graph = await start(bench, {"x": (lend,), "y": (spoil, "x")}, {"x": "y"})
+        await bench.settled(2)
+        assert bench.reported("passed_on") == [graph.names["x"]]
+        assert bench.value(graph, "y") == (1, 0)
+
+
+@on_loop
+async def test_a_slow_run_in_between_costs_no_value_and_frees_the_runs_after_the_reader():
+    def slow():
+        time.sleep(1.3)
+        return np.ones(ITEMS)
+
+    dsk = {"a": (np.ones, ITEMS), "b": (slow,), "sum": (np.dot, "a", "b"), "later": (int,)}
+    async with Bench() as bench:
+        graph = await start(bench, dsk, {"a": "sum", "b": "sum"})
+        await bench.settled(4)
+        assert bench.reported("skipped")[:1] == [graph.names["later"]]
+        assert graph.names["b"] in bench.store.memory  # it took too long to be risked
+        assert bench.reported("passed_on") == [graph.names["a"]]
+        assert bench.value(graph, "sum") == ITEMS
+
+
+@on_loop
+async def test_a_crash_is_blamed_on_the_reader():
+    async with Bench() as bench:
+        graph = await start(
+            bench, {"x": (np.ones, ITEMS), "y": (lambda _: os._exit(3), "x")}, {"x": "y"}
+        )
+        await until(bench.deaths)
+        assert bench.reported("assignments") == [graph.names["x"]]
+        assert bench.deaths()[0].culprit == graph.names["y"]
+
+
+@pytest.fixture(scope="module")
+def client():
+    with LocalCluster(1) as cluster, Client(cluster) as client:
+        yield client
+
+
+def chain(folder, last):
+    """Once the first results have shown that the graph's values are large, the rest are inner."""
+
+    def step(number, array):
+        with open(folder / "starts", "a") as log:
+            print(number, file=log)
+        array += 1
+        return array
+
+    dsk = {("x", 0): (np.zeros, ITEMS)}
+    dsk |= {("x", i): (step, i, ("x", i - 1)) for i in range(1, 12)}
+    return dsk | {"last": (last, ("x", 11))}
+
+
+def test_without_a_fault_every_task_runs_once(client, tmp_path):
+    assert client.get(chain(tmp_path, np.max), "last") == 11
+    assert (tmp_path / "starts").read_text().split() == [str(i) for i in range(1, 12)]
+
+
+@pytest.mark.parametrize("fail", [lambda: 1 / 0, lambda: os._exit(3)], ids=["raises", "crashes"])
+def test_a_retry_never_sees_what_the_first_try_did_to_its_input(client, tmp_path, fail):
+    def spoil(array):
+        array += 100
+        if not (tmp_path / "tried").exists():
+            (tmp_path / "tried").touch()
+            fail()
+        return array.max()
+
+    assert client.get(chain(tmp_path, spoil), "last", retries=1) == 111
+
+
+def test_a_timeout_names_the_reader(client, tmp_path):
+    with pytest.raises(TaskError) as raised:
+        client.get(chain(tmp_path, lambda _: time.sleep(60)), "last", timeout=3)
+    assert raised.value.key == "last"
