@@ -2,7 +2,7 @@
 
 Each bug goes into a temporary copy of the package, so production code has no hooks. Every copy
 gets the soak's own seeds, from 0 up, or down if the bug needs a restart.
-A failure counts only if that seed passes without the bug.
+A failure counts only if that seed passes without the bug. A run that times out has shown nothing.
 
 The seeds that caught a bug before are in ``catches.toml``, and are tried first. They only save
 time: when none of them works any more, the search starts from 0. ``--record`` adds the new ones.
@@ -11,7 +11,6 @@ time: when none of them works any more, the search starts from 0. ``--record`` a
 import argparse
 import json
 import os
-import subprocess
 import sys
 import tempfile
 import time
@@ -20,7 +19,7 @@ from collections.abc import Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from pathlib import Path
 
-from seeding import PACKAGE, Bug, catalogue, copy_package
+from seeding import PACKAGE, Bug, NoVerdictError, catalogue, copy_package, output_of
 
 SEEDS_PER_PROCESS = 200
 COMPLAINT_WIDTH = 100
@@ -35,12 +34,16 @@ class Hunt:
     def __init__(self, bugs: list[Bug], folder: Path, options: list[str]) -> None:
         self.bugs = bugs
         self.catches: dict[Bug, Catch] = {}
+        self.undecided: dict[Bug, str] = {}  # why a bug has no verdict; it is never in ``catches``
         self.unsound: set[int] = set()  # seeds that fail with no bug seeded
         self._folder = folder
         self._options = options
         sound = copy_package(PACKAGE, folder / "sound")
         for bug in bugs:
-            bug.plant(sound, folder / bug.name)
+            try:
+                bug.plant(sound, folder / bug.name)
+            except NoVerdictError as error:
+                self.undecided[bug] = str(error)
 
     def retry(self, earlier: dict[str, list[int]], jobs: int) -> None:
         """Try on each bug the seeds that have caught it before."""
@@ -62,7 +65,7 @@ class Hunt:
         self._run(ranges, jobs)
 
     def _run(self, planned: Iterator[Search], jobs: int) -> None:
-        searches = (search for search in planned if search[0] not in self.catches)
+        searches = (s for s in planned if s[0] not in self.catches and s[0] not in self.undecided)
         running: dict[Future[Catch | None], Bug] = {}
         with ThreadPoolExecutor(jobs) as pool:
             while True:
@@ -71,10 +74,18 @@ class Hunt:
                 if not running:
                     return
                 for future in wait(running, return_when=FIRST_COMPLETED).done:
-                    bug = running.pop(future)
-                    if catch := future.result():
-                        self.catches[bug] = min(catch, self.catches.get(bug, catch))
-                        print(f"caught {bug.name}: {catch[0]}", file=sys.stderr)
+                    self._note(running.pop(future), future)
+
+    def _note(self, bug: Bug, search: Future[Catch | None]) -> None:
+        try:
+            catch = search.result()
+        except NoVerdictError as error:
+            self.undecided[bug] = str(error)
+            self.catches.pop(bug, None)
+            return
+        if catch and bug not in self.undecided:
+            self.catches[bug] = min(catch, self.catches.get(bug, catch))
+            print(f"caught {bug.name}: {catch[0]}", file=sys.stderr)
 
     def _search(self, bug: Bug, first: int, stop: int) -> Catch | None:
         sign = -1 if bug.seeds == "negative" else 1
@@ -87,10 +98,9 @@ class Hunt:
         return None
 
     def _try(self, copy: str, first: int, stop: int, sign: int) -> Catch | None:
-        script = Path(__file__).with_name("try_seeds.py")
-        command = [sys.executable, script, self._folder / copy, first, stop, *self._options]
-        command += ["--negative"] * (sign < 0)
-        output = subprocess.check_output(list(map(str, command)))
+        script, folder = Path(__file__).with_name("try_seeds.py"), self._folder / copy
+        options = self._options + ["--negative"] * (sign < 0)
+        output = output_of(folder, script, folder, first, stop, *options)
         return tuple(json.loads(output)) if output else None
 
 
@@ -130,7 +140,7 @@ def main() -> int:
         record(hunt.catches, earlier)
     for bug in bugs:
         seed, complaint = hunt.catches.get(bug, ("-", f"NOT CAUGHT: {bug.story}"))
-        print(f"{bug.name:<38}{seed:>6}  {complaint[:COMPLAINT_WIDTH]}")
+        print(f"{bug.name:<38}{seed:>6}  {hunt.undecided.get(bug, complaint[:COMPLAINT_WIDTH])}")
     print(f"{len(hunt.catches)} of {len(bugs)} caught in {time.monotonic() - started:.0f} s")
     if hunt.unsound:
         print(f"These seeds fail with no bug seeded: {sorted(hunt.unsound)}")

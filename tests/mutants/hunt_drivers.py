@@ -1,51 +1,62 @@
 """Show that the tests catch every bug in ``driver_bugs.toml``.
 
 The simulator runs only the cores. Each of these bugs goes into a temporary copy of the package, on
-which pytest then runs. A failure counts only if that test passes without the bug.
+which pytest then runs. A failure counts only if that test passes without the bug. A test that runs
+out of time has shown nothing.
 """
 
 import argparse
 import os
 import re
-import subprocess
 import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from seeding import PACKAGE, Bug, copy_package, driver_catalogue
+from seeding import (
+    PACKAGE,
+    Bug,
+    NoVerdictError,
+    copy_package,
+    crashed,
+    driver_catalogue,
+    run_python,
+)
 
-REPOSITORY = Path(__file__).parents[2]
 VIRTUAL_CLUSTER = "tests/drivers/test_seeded_cluster.py"
+TEST_SECONDS = 60
 
 
 def first_failure(tests: str, copy: Path) -> str | None:
     """The id of the first of these tests to fail when ``tidegraph`` is imported from ``copy``."""
-    with tempfile.TemporaryDirectory(dir=copy.parent) as scratch:
-        options = ["-xq", "--tb=no", "--timeout=60", "-pno:cacheprovider", f"--basetemp={scratch}"]
-        ran = subprocess.run(
-            [sys.executable, "-m", "pytest", *options, tests],
-            cwd=REPOSITORY,
-            env=os.environ | {"PYTHONPATH": str(copy), "COLUMNS": "1000"},
-            capture_output=True,
-            text=True,
-        )
+    options = ["-xq", "--tb=no", "-pno:cacheprovider"]
+    # Where CI is set, pytest explains a failed comparison in full: minutes, for a few megabytes.
+    options += ["--assert=plain"]
+    # This method ends the process. The other raises inside the test, which passes for a failure.
+    options += [f"--timeout={TEST_SECONDS}", "--timeout-method=thread"]
+    with tempfile.TemporaryDirectory(dir=copy.parent, ignore_cleanup_errors=True) as scratch:
+        ran = run_python(copy, "-m", "pytest", *options, f"--basetemp={scratch}", tests)
     if ran.returncode == 0:
         return None
+    if "+ Timeout +" in ran.stdout:
+        raise NoVerdictError(f"TIMED OUT: {copy.name}, in {tests}")
     if failed := re.search(r"^FAILED (.+?)( - .*)?$", ran.stdout, re.MULTILINE):
         return failed[1]
-    raise RuntimeError(f"pytest could not run {tests} on {copy.name}:\n{ran.stdout}{ran.stderr}")
+    raise crashed(copy, ran)
 
 
 def hunt(bug: Bug, folder: Path) -> tuple[bool, str]:
     """Whether it was caught, and by which test or else why not."""
-    bug.plant(folder / "sound" / "tidegraph", folder / bug.name)
-    test = first_failure(bug.tests or VIRTUAL_CLUSTER, folder / bug.name)
-    if test is None:
-        return False, f"NOT CAUGHT: {bug.story}"
-    if first_failure(test, folder / "sound"):
-        return False, f"FAILS WITH NO BUG SEEDED: {test}"
+    try:
+        bug.plant(folder / "sound" / "tidegraph", folder / bug.name)
+        test = first_failure(bug.tests or VIRTUAL_CLUSTER, folder / bug.name)
+        if test is None:
+            return False, f"NOT CAUGHT: {bug.story}"
+        if first_failure(test, folder / "sound"):
+            return False, f"FAILS WITH NO BUG SEEDED: {test}"
+    except NoVerdictError as error:
+        return False, str(error)
     return True, test.partition("::")[2]
 
 

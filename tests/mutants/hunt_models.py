@@ -5,13 +5,12 @@ That the model passes without the bug is for `make model-check` to show.
 
 import argparse
 import os
-import subprocess
 import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from seeding import PACKAGE, Bug, catalogue
+from seeding import PACKAGE, Bug, NoVerdictError, catalogue, output_of
 
 COMPLAINT_WIDTH = 100
 
@@ -30,8 +29,16 @@ def catch(bug: Bug) -> str:
     """How many states it took, and the complaint. Empty if there was none."""
     with tempfile.TemporaryDirectory(prefix="tidegraph-mutants-") as folder:
         bug.plant(PACKAGE, Path(folder))
-        command = [sys.executable, "-c", _EXPLORE, folder, bug.model]
-        return subprocess.check_output(command, env=os.environ | {"PYTHONPATH": folder}, text=True)
+        return output_of(Path(folder), "-c", _EXPLORE, folder, bug.model)
+
+
+def hunt(bug: Bug) -> tuple[bool, str]:
+    """Whether it was caught, and with which complaint or else why not."""
+    try:
+        found = catch(bug)
+    except NoVerdictError as error:
+        return False, str(error)
+    return bool(found), found.rstrip()[:COMPLAINT_WIDTH] or f"NOT CAUGHT: {bug.story}"
 
 
 def main() -> int:
@@ -44,9 +51,8 @@ def main() -> int:
         parser.error(f"no such bugs with models: {sorted(unknown)}")
     caught = 0
     with ThreadPoolExecutor(arguments.jobs) as pool:
-        for bug, found in zip(bugs, pool.map(catch, bugs), strict=True):
-            caught += bool(found)
-            verdict = found.rstrip()[:COMPLAINT_WIDTH] or f"NOT CAUGHT: {bug.story}"
+        for bug, (found, verdict) in zip(bugs, pool.map(hunt, bugs), strict=True):
+            caught += found
             print(f"{bug.name:<38}{bug.model:<22}{verdict}", flush=True)
     print(f"{caught} of {len(bugs)} caught")
     return int(caught < len(bugs))

@@ -1,15 +1,26 @@
-"""The catalogue of bugs, and how one is put into a copy of the package."""
+"""The catalogue of bugs, and how one is put into a copy of the package and run."""
 
+import os
 import shutil
+import signal
+import subprocess
+import sys
 import tomllib
 from dataclasses import dataclass
 from importlib.resources import files
 from pathlib import Path
 
 PACKAGE = Path(str(files("tidegraph")))
+REPOSITORY = Path(__file__).parents[2]
+# For one process. Single tests and seeds have shorter limits of their own.
+PROCESS_SECONDS = 1800
 
 
-class StalePatchError(Exception):
+class NoVerdictError(Exception):
+    """A bug was not planted, or its run timed out or crashed. That is never a catch."""
+
+
+class StalePatchError(NoVerdictError):
     """The code has moved on, and the bug must be carried along."""
 
 
@@ -33,11 +44,15 @@ class Bug:
         """The files that this bug changes, with the bug in them."""
         changed: dict[str, str] = {}
         for edit in self.edits:
-            text = changed.get(edit.file) or (package / edit.file).read_text()
-            if (count := text.count(edit.old)) != 1:
-                raise StalePatchError(f"{self.name}: {edit.file} has {count} of {edit.old!r}")
-            changed[edit.file] = text.replace(edit.old, edit.new)
-            compile(changed[edit.file], f"{self.name}: {edit.file}", "exec")
+            where = f"NOT PLANTED: {self.name}: {edit.file}"
+            try:
+                text = changed.get(edit.file) or (package / edit.file).read_text()
+                if (count := text.count(edit.old)) != 1:
+                    raise StalePatchError(f"{where} has {count} of {edit.old!r}")
+                changed[edit.file] = text.replace(edit.old, edit.new)
+                compile(changed[edit.file], edit.file, "exec")
+            except (FileNotFoundError, SyntaxError) as error:
+                raise StalePatchError(f"{where}: {error}") from error
         return changed
 
     def plant(self, package: Path, folder: Path) -> None:
@@ -50,6 +65,38 @@ class Bug:
 def copy_package(package: Path, folder: Path) -> Path:
     skip = shutil.ignore_patterns("__pycache__")
     return Path(shutil.copytree(package, folder / "tidegraph", ignore=skip))
+
+
+def run_python(copy: Path, *arguments: object) -> subprocess.CompletedProcess[str]:
+    """Run Python with ``tidegraph`` imported from ``copy``."""
+    try:
+        ran = subprocess.run(
+            [sys.executable, *map(str, arguments)],
+            cwd=REPOSITORY,
+            env=os.environ | {"PYTHONPATH": str(copy), "COLUMNS": "1000"},
+            capture_output=True,
+            text=True,
+            errors="replace",
+            timeout=PROCESS_SECONDS,
+        )
+    except subprocess.TimeoutExpired:
+        raise NoVerdictError(f"TIMED OUT: {copy.name} ran for {PROCESS_SECONDS} s") from None
+    if ran.returncode == -signal.SIGVTALRM:
+        raise NoVerdictError(f"TIMED OUT: {copy.name} used up its processor time")
+    return ran
+
+
+def output_of(copy: Path, *arguments: object) -> str:
+    """What a program printed, if it ran to its end."""
+    ran = run_python(copy, *arguments)
+    if ran.returncode:
+        raise crashed(copy, ran)
+    return ran.stdout
+
+
+def crashed(copy: Path, ran: subprocess.CompletedProcess[str]) -> NoVerdictError:
+    last = (ran.stdout + ran.stderr).splitlines()[-20:]
+    return NoVerdictError("\n    ".join([f"CRASHED: {copy.name}, with {ran.returncode}", *last]))
 
 
 def catalogue() -> list[Bug]:

@@ -7,12 +7,9 @@ import json
 import signal
 import sys
 
-# A seeded bug can spin inside one step, where virtual time sees nothing.
+# A seeded bug can spin inside one step, where virtual time sees nothing. The timer's signal
+# has no handler, so it ends the process and cannot pass for the simulator's own complaint.
 CPU_SECONDS_PER_SEED = 120
-
-
-def give_up(*_: object) -> None:
-    raise TimeoutError(f"the run took {CPU_SECONDS_PER_SEED} s of CPU")
 
 
 def main(folder: str, first: str, stop: str, *options: str) -> None:
@@ -23,7 +20,6 @@ def main(folder: str, first: str, stop: str, *options: str) -> None:
     assert run.__file__.startswith(folder), "the installed package was imported instead"
     if "--no-audits" in options:
         scheduler.Scheduler.audit = worker.Worker.audit = lambda _: None
-    signal.signal(signal.SIGVTALRM, give_up)
     for seed in range(int(first), int(stop)):
         signal.setitimer(signal.ITIMER_VIRTUAL, CPU_SECONDS_PER_SEED)
         for failure in run.run_seed(-seed if "--negative" in options else seed).failures:
