@@ -41,7 +41,8 @@ def first_failure(tests: str, copy: Path) -> str | None:
         return None
     if "+ Timeout +" in ran.stdout:
         raise NoVerdictError(f"TIMED OUT: {copy.name}, in {tests}")
-    if failed := re.search(r"^FAILED (.+?)( - .*)?$", ran.stdout, re.MULTILINE):
+    failed = re.search(r"^FAILED (.+?)( - .*)?$", ran.stdout, re.MULTILINE)
+    if failed and ran.returncode == 1:
         return failed[1]
     raise crashed(copy, ran)
 

@@ -58,12 +58,13 @@ def at_import(name: str, statement: str, file: str = "core/worker/machine.py") -
 
 
 def test_the_simulators_hunt_names_the_bugs_that_get_no_verdict(tmp_path: Path) -> None:
-    spin = "import signal; signal.setitimer(signal.ITIMER_VIRTUAL, 0.1); sum(range(10**12))"
+    soon = "import signal; signal.setitimer(signal.ITIMER_VIRTUAL, 0.1)"
+    spin = f"{soon}; any(zero for zero in iter(int, 1))"
     expected = {
         at_import("moved", "pass", "core/no_such_file.py"): "NOT PLANTED",
         at_import("garbled", "if"): "NOT PLANTED",
         at_import("crashes", "import os; os._exit(3)"): "CRASHED",
-        at_import("spins", spin): "TIMED OUT",
+        Bug("spins", "", (Edit("core/worker/machine.py", "self._act()", spin),)): "TIMED OUT",
     }
     hunt = Hunt(list(expected), tmp_path, [])
     hunt.run(seeds=1, jobs=2)
@@ -80,7 +81,7 @@ def test_the_model_checkers_hunt_does_not_count_a_crash() -> None:
 
 # Its limit is its own, so that a hang is brief and a slow machine still finishes the comparison.
 PROBE = """
-import os, random, time, pytest, tidegraph
+import atexit, os, random, time, pytest, tidegraph
 
 @pytest.mark.timeout(2 if tidegraph.BUG == "hangs" else 60)
 def test_probe():
@@ -88,6 +89,9 @@ def test_probe():
         time.sleep(60)
     if tidegraph.BUG == "crashes":
         os._exit(3)
+    if tidegraph.BUG == "fails-then-crashes":
+        atexit.register(os._exit, 3)
+        pytest.fail()
     sent, got = ({n: random.Random(n).randbytes(50_000) for n in range(50)} for _ in range(2))
     if tidegraph.BUG == "differs":
         got = {n: data[:-1] for n, data in got.items()}
@@ -102,6 +106,7 @@ def test_probe():
         ("harmless", "None", "NOT CAUGHT"),
         ("hangs", "None", "TIMED OUT"),
         ("crashes", "None", "CRASHED"),
+        ("fails-then-crashes", "None", "CRASHED"),
         ("differs", "no such line", "NOT PLANTED"),
     ],
 )
