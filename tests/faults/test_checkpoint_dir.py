@@ -7,6 +7,7 @@ import subprocess
 import time
 from functools import partial
 
+import dask
 import pytest
 
 from tests.faults.rig import AMPLE, BRIEF, NO_STATE, PATIENCE
@@ -164,6 +165,28 @@ def test_a_folder_that_cannot_be_made_is_reported_and_stops_no_graph(rig, store)
     rig.start(1, AMPLE, f"--checkpoint-dir={store}/below-a-file")
     assert str(store) in rig.client.status().driver.checkpoint_error
     assert rig.client.get({"x": (abs, -1)}, "x") == 1
+
+
+def test_workers_keep_their_values_if_storage_is_away_during_a_restart(rig, store, tmp_path):
+    rig.start(2, AMPLE, f"--checkpoint-dir={store}/packs")
+    noise = rig.client.persist(dask.delayed(os.urandom)(SIZE))
+    drawn = noise.compute()
+    for away in (True, False):
+        rig.scheduler.kill()
+        if away:
+            store.rename(tmp_path / "unmounted")
+            store.touch()
+        else:
+            store.unlink()
+            (tmp_path / "unmounted").rename(store)
+        rig.start_scheduler()
+        assert noise.compute() == drawn
+        assert bool(rig.client.status().driver.checkpoint_error) == away
+    work = Work(rig.client, rig.diary)
+    work.run_stage(0, until_safe=False)
+    eventually(lambda: packs_in(store / "packs"))
+    work.finish()
+    assert rig.count("workers joined") == 2
 
 
 def test_tasks_cannot_reach_packs_and_no_scheduler_leaves_any(rig, store):

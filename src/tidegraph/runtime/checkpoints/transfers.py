@@ -52,7 +52,7 @@ class PackTransfers:
     def __init__(self, root: Path, epoch: int, pool: SegmentPool, patience: float) -> None:
         self.bytes_saved = 0
         self.bytes_restored = 0
-        self._root = root
+        self.root = root  # a restarted scheduler may name another
         self._epoch = epoch
         self._pool = pool
         self._writers = _Lane(_WRITERS, "tidegraph-save", patience)
@@ -70,7 +70,7 @@ class PackTransfers:
         name = PackName(self._epoch, graph, pack)
         try:
             size = await self._writers.run(
-                lambda progress: packs.write(self._root, name, values, pieces_of, progress)
+                lambda progress: packs.write(self.root, name, values, pieces_of, progress)
             )
         except OSError as error:
             self._warn("Cannot write a checkpoint: %s", error)
@@ -82,17 +82,17 @@ class PackTransfers:
         """Those of the values that are intact. Raises ``OSError`` if the pack cannot be read."""
         name = PackName(self._epoch, graph, pack)
         try:
-            entries = await self._readers.run(lambda _: packs.find(self._root, name, values))
+            entries = await self._readers.run(lambda _: packs.find(self.root, name, values))
             made = {value: self._pool.allocate(value, x.size) for value, x in entries.items()}
             rooms = {value: (entries[value], room) for value, (_, room) in made.items()}
             intact = await self._readers.run(
-                lambda progress: packs.read(self._root, name, rooms, progress)
+                lambda progress: packs.read(self.root, name, rooms, progress)
             )
         except OSError as error:
             self._warn("Cannot read a checkpoint: %s", error)
             raise
         if len(intact) < len(values):
-            self._warn("Values are damaged in the checkpoint %s", name.path(self._root))
+            self._warn("Values are damaged in the checkpoint %s", name.path(self.root))
         for value in intact:
             self._pool.seal(value, made[value][0])
             self.bytes_restored += entries[value].size

@@ -146,8 +146,9 @@ class Incarnation:
         self._core.close()
         return ended
 
-    def rejoin(self) -> None:
+    def rejoin(self, welcome: wire.Welcome) -> None:
         """Carry on with a restarted scheduler, over a new stream."""
+        self._packs.root = Path(welcome.checkpoint_dir)
         self._held, self._counters = [], {}
         self._preloaded = frozenset()
         for _, upload in self._uploads:

@@ -201,15 +201,15 @@ class _Worker:
         self._report_gaps(gaps)
 
     def rejoined(self, welcome: Welcome) -> None:
-        if self.holdings is None or welcome.checkpoint_dir != self._welcome.checkpoint_dir:
-            self._dialer.restart("the restarted scheduler has another folder for checkpoints")
+        if self.holdings is None:
+            self._dialer.restart("it has nothing to carry on with")
             return
         self._complaint, gaps = "", self._gaps
         try:
             if _paths_in(welcome) != _paths_in(self._welcome):
                 policy, gaps = self._protection.policy(welcome, self._log_folder)
                 self.holdings.replace_executors(policy)
-            self.holdings.rejoin()
+            self.holdings.rejoin(welcome)
         except Exception as error:
             self._broke(error)
             return
@@ -255,7 +255,8 @@ class _Worker:
 
 
 def _paths_in(welcome: Welcome) -> tuple[str, ...]:
-    return welcome.cluster_file, welcome.state_dir, welcome.log_dir, welcome.log_ship_dir
+    logs = welcome.log_dir, welcome.log_ship_dir
+    return welcome.cluster_file, welcome.state_dir, welcome.checkpoint_dir, *logs
 
 
 def _route_to(address: str) -> str:
