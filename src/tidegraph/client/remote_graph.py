@@ -31,6 +31,7 @@ from tidegraph.protocol.wire import Answer, AskProgress, AskSaved, Description, 
 
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 2.0
 _WATCH_SECONDS: Final = 1.0
+_CONFIRM_SECONDS: Final = 0.1
 _MOST_NOTICES: Final = 10_000
 _STILL_THERE = ". It is detached, so if only the link failed, Client.job can still collect it"
 
@@ -54,6 +55,7 @@ class RemoteGraph:
         self.settled = threading.Event()  # ``outputs`` or ``failure`` is set
         self.outputs: list[Blob | None] = []
         self.failure: GraphFailed | Exception | None = None  # a persisted graph may fail later
+        self.refusal: ClusterError | None = None  # to keep a detached one, even if it has settled
         self.blobs: dict[int, Blob] = {}  # by assignment, from any run
         self.notices: deque[Printed] = deque(maxlen=_MOST_NOTICES)
         self.view: GraphView | None = None
@@ -98,11 +100,15 @@ class RemoteGraph:
             self.session.send(self._question())
 
     def confirm(self, arrived: threading.Event) -> None:
-        """Set the event once everything sent so far would survive the scheduler."""
+        """Set the event once the graph would survive both us and the scheduler, or is refused."""
 
         def answered(answer: Answer) -> None:
+            if answer.result is not None:  # a graph that it reads has yet to arrive
+                asyncio.get_running_loop().call_later(_CONFIRM_SECONDS, self.confirm, arrived)
+                return
             if answer.error:
-                self.cancel(ClusterError(f"a detached job cannot be kept: {answer.error}"))
+                self.refusal = ClusterError(f"a detached job cannot be kept: {answer.error}")
+                self.cancel(self.refusal)
             arrived.set()
 
         self.session.send(AskSaved(self.session.expect(answered), self.graph))

@@ -211,7 +211,9 @@ def _await_delivery(connection: Connection, remote: RemoteGraph) -> None:
         remote.upload.moved.clear()
     arrived = threading.Event()
     connection.post(remote.confirm, arrived)
-    while not arrived.wait(TICK) and not remote.settled.is_set():
-        pass
-    if isinstance(remote.failure, Exception):
-        raise remote.failure
+    # Having its answer already is no reason to stop: the caller may mean to collect it elsewhere.
+    while not arrived.wait(TICK) and remote.failure is None:
+        if remote.settled.is_set() and remote.session.ended is not None:
+            raise GraphLost(f"job {remote.id} ran, but the scheduler was lost before it was kept")
+    if isinstance(error := remote.refusal or remote.failure, Exception):
+        raise error

@@ -300,7 +300,11 @@ class AskProgress(Query):
 
 
 class AskSaved(Query):
-    """Answered once all that came before is durable, or refused if this graph cannot be."""
+    """Answered once all that came before is durable, or refused if this graph cannot be.
+
+    That includes the persisted graphs that it reads. If one is still arriving, the answer is that
+    one's ``GraphView``, and promises nothing.
+    """
 
     graph: int
 

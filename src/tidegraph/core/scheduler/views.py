@@ -87,6 +87,17 @@ def owner(s: Cluster, graph: int) -> str | None:
     return known.user.name if known else None
 
 
+def sources(s: Cluster, graph: int) -> list[Graph]:
+    """The persisted graphs that this one reads, or might have to, however far back."""
+    found: dict[int, Graph] = {}
+    importers = [s.graphs[graph]] if graph in s.graphs else []
+    while importers:
+        fresh = {n: g for n, g in importers.pop().lending.sources.items() if n not in found}
+        found |= fresh
+        importers += fresh.values()
+    return list(found.values())
+
+
 def is_responsive(s: Cluster, worker: int) -> bool:
     return worker in s.workers and bool(s.responsive[worker])
 

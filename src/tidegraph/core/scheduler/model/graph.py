@@ -200,6 +200,12 @@ class Graph:
         self.cuts = Cuts()
         self.share = Share()
 
+    @property
+    def fully_arrived(self) -> bool:
+        """It needs nothing more from its client."""
+        submit = self.submit
+        return self.spooled == len(self.flags) == submit.tasks and len(self.inputs) == submit.edges
+
     def inputs_of(self, task: int) -> "array[int]":
         return self.inputs[self.input_start[task] : self.input_start[task + 1]]
 

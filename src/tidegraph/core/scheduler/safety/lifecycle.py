@@ -67,12 +67,8 @@ def remove_client(s: Cluster, client: Client) -> None:
             if g.unattended:  # it may still have to make what another graph imports
                 g.unattended = False
                 s.unblocked[g.id] = g
-            if not (g.submit.keep_seconds and g.admitted and _fully_arrived(g)):
+            if not (g.submit.keep_seconds and g.admitted and g.fully_arrived):
                 close(s, g)
-
-
-def _fully_arrived(g: Graph) -> bool:
-    return g.spooled == len(g.flags) == g.submit.tasks and len(g.inputs) == g.submit.edges
 
 
 def expel(s: Cluster, client: Client, reason: str) -> None:
@@ -225,7 +221,7 @@ def _announce_again(s: Cluster, g: Graph) -> None:
 
 def close(s: Cluster, g: Graph) -> None:
     g.closed = True
-    if g.lending.importers and not _fully_arrived(g):
+    if g.lending.importers and not g.fully_arrived:
         s.fail(g, Ending.CANCELLED)
     _retire(s, g)
 
@@ -244,7 +240,7 @@ def _retire(s: Cluster, g: Graph) -> None:
 
 def on_attach(s: Cluster, client: Client, attach: Attach) -> None:
     g, record = s.graphs.get(attach.graph), s.detached.get(attach.graph)
-    if g and g.submit.keep_seconds and g.user is client.user and not g.closed and _fully_arrived(g):
+    if g and g.submit.keep_seconds and g.user is client.user and not g.closed and g.fully_arrived:
         if g.client != client.id:
             s.tell_client(g.client, GraphFailed(g.id, Ending.UNKNOWN))
         g.client, g.request = client.id, 0

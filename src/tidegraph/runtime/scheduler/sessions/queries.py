@@ -73,7 +73,7 @@ def _answer(context: Context, client: Party, query: Query) -> None:
         answer = Answer(query.request, _look_up(context, client, query))
     except _Refused as refusal:
         answer = Answer(query.request, error=str(refusal))
-    if isinstance(query, AskSaved | AskCancel):
+    if isinstance(query, AskSaved | AskCancel) and answer.result is None:
         context.state.hold()
     context.state.in_turn(lambda: client.send([*client.news_of(context.state.mark), answer]))
 
@@ -109,8 +109,8 @@ def _look_up(
             cluster.graphs = [graph for graph in cluster.graphs if may_watch(graph.user)]
             cluster.running = [run for run in cluster.running if may_watch(run.user)]
             return report
-        case AskSaved(graph=graph) if why := context.state.why_unsaved(graph):
-            raise _Refused(why)
+        case AskSaved(graph=graph):
+            return _still_arriving(context, client, graph)
         case AskKeyBlobs(graph=graph):
             return KeyBlobs(_visible(context, client, graph).key_blobs)
         case AskProgress(graph=graph):
@@ -126,6 +126,20 @@ def _look_up(
     if view is None:
         raise _Refused(f"there is no {missing}")
     return view
+
+
+def _still_arriving(context: Context, client: Party, graph: int) -> GraphView | None:
+    """A source that would end with its client. Refuses if a restart would lose any of them."""
+    if why := context.state.why_unsaved(graph):
+        raise _Refused(why)
+    sources = views.sources(context.core, graph)
+    for source in sources:
+        if why := context.state.why_unsaved(source.id):
+            raise _Refused(f"it reads persisted data that would not survive a restart, as {why}")
+    for source in sources:
+        if not source.fully_arrived:
+            return views.progress(context.core, _visible(context, client, source.id).id)
+    return None
 
 
 def _visible(context: Context, client: Party, graph: int) -> GraphData:

@@ -1,0 +1,76 @@
+"""A detached job is confirmed only with the persisted graphs that it reads, however far back."""
+
+import os
+import resource
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import dask
+import pytest
+from dask.delayed import Delayed
+
+from tests.faults.rig import AMPLE, PATIENCE
+from tests.support.tasks import tree_sum
+from tests.support.waiting import eventually
+from tidegraph import ClusterError
+
+pytestmark = pytest.mark.slow
+
+
+def after(client, source, generations):
+    for _ in range(generations):
+        source = client.persist(source + 1, wait=False)
+    return source
+
+
+@pytest.mark.parametrize(("generations", "ends_first"), [(0, False), (2, False), (0, True)])
+def test_the_submitter_may_leave_although_a_source_had_to_queue(
+    rig, diary, generations, ends_first
+):
+    rig.start(2, AMPLE, "--memory-budget=1800kB")  # room for one large graph
+    graph, key, total = tree_sum(12_000)
+    first = rig.client.submit({**graph, "last": (diary.wait, "room", key)}, "last")
+    rig.started("last")
+
+    def submit_and_leave() -> str:
+        with rig.connect() as submitter:
+            source = queued = submitter.persist(Delayed(key, graph), wait=False)
+            if ends_first:  # it reads only the output that does not wait for the queue
+                _, source = submitter.persist(queued + 1, dask.delayed(abs)(total), wait=False)
+            return submitter.submit(after(submitter, source, generations) * 2, detach=True).id
+
+    with ThreadPoolExecutor(1) as pool:
+        submitted = pool.submit(submit_and_leave)
+        try:
+            eventually(lambda: any(view.detached for view in rig.client.status().cluster.graphs))
+            assert any(view.state == "queued" for view in rig.client.status().cluster.graphs)
+            wait([submitted], timeout=2)  # time enough to be confirmed too soon
+        finally:
+            diary.open("room")
+        job = submitted.result(PATIENCE)
+    first.result(PATIENCE)
+    rig.restart()
+    assert rig.client.job(job).result(PATIENCE) == (total + generations) * 2
+    rig.client.job(job).cancel()
+
+
+@pytest.mark.parametrize("generations", [0, 2])
+def test_a_job_is_refused_if_a_source_went_with_a_full_disk(rig, generations):
+    def limit_files(size: int) -> None:
+        resource.prlimit(rig.scheduler.pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+    rig.start(2)
+    client = rig.client
+    unsaved = client.persist(dask.delayed(abs)(-1))
+    limit_files(1_000_000)
+    client.get({"x": (len, os.urandom(2_000_000))}, "x")
+    assert client.status().driver.state_error
+    limit_files(resource.RLIM_INFINITY)
+    eventually(lambda: not client.status().driver.state_error)
+
+    with pytest.raises(ClusterError, match="cannot be kept"):
+        client.submit(after(client, unsaved, generations) * 2, detach=True)
+    saved = client.persist(dask.delayed(abs)(-2))
+    job = client.submit(after(client, saved, generations) * 2, detach=True)
+    rig.restart()
+    assert client.job(job.id).result(PATIENCE) == (2 + generations) * 2
+    job.cancel()
