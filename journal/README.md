@@ -2,7 +2,9 @@
 
 One entry for each decision: the problem, the options with their measurements, and what went wrong.
 Entries describe the code as it was when they were written. [Architecture](../docs/architecture.md)
-describes it as it is.
+describes it as it is. Most commits after 577b56e that the entries name are [no longer in the history](landing.md#the-history).
+
+**[Where every gate stands](gates.md)** has the latest figure for each, and says whether it is met.
 
 ## The design
 
@@ -96,5 +98,6 @@ describes it as it is.
 - [The dashboard](dashboard.md)
 - [Seeing why a job is slow, at no cost by the task](job-pages.md)
 - [Keeping the documentation and deployment files true](docs-and-ci.md)
+- [Two refusals by CI, and a history that was lost](landing.md)
 - [A first use, from the README alone](first-use.md)
 - [One of each, and a trial of the architecture page](one-of-each.md)

@@ -737,3 +737,14 @@ With 3f5faed, the transcript of `second_death_during_sweep` gained one `PeersGon
 A second reviewer judged that as strict: the death still comes at task 96 of 303, and the scenario fails if the sweep is not restarted. They also judged the first
 reviewer's edits (0b872bc, b19dbe0, 3c92c12, 4b8b301) as strict or stricter, and accepted the seeded cluster's two changes, of which the wait for knocks gives leftovers up to 10 s more.
 **The stencil with bad links is weaker than its first form:** 25% of fetches may be relayed, where it was 1%. That is [a target given up](isolated-workers.md) for speed.
+
+## The hunts give no verdict on a timeout
+
+[The drivers' hunt crashed in CI](landing.md#a-planted-bug-crashed-the-hunt). No planted bug or test that catches one was changed. An independent reviewer judged all three hunts
+at least as strict: `--assert=plain` drops only the explanations. They found that a crash *after* a failure still counted as a catch, and that the test of a
+spinning bug would have passed on the old code. Both are mended. Left: a timeout leaves the test's children to end by themselves, and CI does not run `hunt_models.py`.
+
+## An empty array on the oldest Dask
+
+`test_an_empty_array_whose_graph_lacks_a_chunk_is_left_to_dask` wanted the serial answer on every release. On Dask 2025.4 there is none: the same reviewer found its synchronous
+and threaded schedulers still waiting after 20 s, with nothing that could wake them. There the test now requires our `GraphError`, and elsewhere it is as it was. They judged that no loosening.
