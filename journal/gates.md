@@ -21,7 +21,7 @@ Each row has the latest figure that was recorded, and nothing was run again to w
 | 14 | The storm: 40,000 keys, 300 peers | Messages grow with workers | One report a peer when the holder is killed. No figure at this size for a frozen one | e86efc0 | Met |
 | 14 | The soak passes on the new core | No failure | CI's 30 million transitions pass. [Seeds -52228 and 44911](inner-values.md#a-seed-that-fails-for-that-price), beyond them, fail | e50afbc, 82a2201 | **Missed** |
 | 14 | Chaos passes on the new core | No failure | CI's short run passes. The default one [fails promise 4's second rule](audit-of-the-third-round.md#promise-4-on-a-saturated-cluster): 61 to 109 s | c6d81b6, bb4e778 | **Missed** |
-| 14 | The planted bugs are caught on the new core | All | 147 of 147 in the cores, and 48 of 48 outside them | Every run of CI | Met |
+| 14 | The planted bugs are caught on the new core | All | 147 of 147 in the cores, and 48 of 48 outside them. Four more are for the model checker's hunt, which CI does not run | Every run of CI | Met |
 | [15](../docs/machines.md#rechunks-and-joins) | Rechunk and median of 25, 50 and 200 GB, 48 machines | Faster than Dask | Medians of 19, 35 and 138 s against 30, 48 and 218. Dask finished two runs of three at 200 GB | c6d81b6 | Met |
 | 15 | A skewed join of 50 GB | Faster than Dask | 27 s against 94 | c6d81b6 | Met |
 | 15 | Bytes sent, over the data's | 1.3 | 1.00 to 1.04 | c6d81b6 | Met |

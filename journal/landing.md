@@ -52,6 +52,10 @@ three ways to lose, loudly, what had been confirmed or could not be replaced. Ea
 The client could have waited for its own uploads instead. But a source may be another client's, or a batch of futures that is still being pickled, and only the scheduler sees them all.
 The client also used to stop waiting once the job had its answer. A job can end before its sources have arrived, so it no longer does.
 
+A second reviewer found a hole in each fix, and each now has a test. A job that had its answer and then lost a source was confirmed, because a failed graph
+has no lineage to object to. And beginning again had also ended the running tasks, which can see a new folder for checkpoints, so those are now killed.
+A running task can still see a *state or log* folder that a restart has moved, until it ends.
+
 **Left:** a finished detached job's large results get no copy, so one death fails it if they were random. Waiting for copies is a change to the core,
 and needs a rule for when no worker has room for them, or the job would never end. It is in [the table of gates](gates.md) as a miss.
 

@@ -189,6 +189,16 @@ def test_workers_keep_their_values_if_storage_is_away_during_a_restart(rig, stor
     assert rig.count("workers joined") == 2
 
 
+def test_no_run_that_could_see_a_new_folder_outlasts_the_restart(rig, diary, store):
+    rig.start(1)
+    job = rig.client.submit({"gate": (diary.wait, "open", 7)}, "gate")
+    first = rig.started("gate")
+    rig.restart(f"--checkpoint-dir={store}")
+    assert rig.started("gate", 2).worker == first.worker
+    diary.open("open")
+    assert job.result(PATIENCE) == 7
+
+
 def test_tasks_cannot_reach_packs_and_no_scheduler_leaves_any(rig, store):
     rig.start(2, AMPLE, f"--checkpoint-dir={store}", NO_STATE)
     Work(rig.client, rig.diary).run_stage(0)

@@ -53,6 +53,31 @@ def test_the_submitter_may_leave_although_a_source_had_to_queue(
     rig.client.job(job).cancel()
 
 
+def test_a_job_that_ends_and_then_loses_a_source_is_not_confirmed(rig, diary):
+    rig.start(2, AMPLE, "--memory-budget=1800kB")
+    client, (graph, key, _) = rig.client, tree_sum(12_000)
+    first = client.submit({**graph, "last": (diary.wait, "room", key)}, "last")
+    rig.started("last")
+    owner = rig.connect()
+    queued = owner.persist(Delayed(key, graph), wait=False)
+    both = client.persist(queued + 1, dask.delayed(abs)(-1), wait=False)
+
+    def has_its_answer() -> bool:
+        arrived = any(view.detached for view in client.status().cluster.graphs)
+        awaited = list(client._connection._session.graphs.values())
+        return arrived and not any(remote.detached for remote in awaited)
+
+    with ThreadPoolExecutor(1) as pool:
+        submitted = pool.submit(client.submit, both[1] * 2, detach=True)
+        try:
+            eventually(has_its_answer)
+        finally:
+            owner.close()
+        with pytest.raises(ClusterError, match="cannot be kept"):
+            submitted.result(PATIENCE)
+    first.cancel()
+
+
 @pytest.mark.parametrize("generations", [0, 2])
 def test_a_job_is_refused_if_a_source_went_with_a_full_disk(rig, generations):
     def limit_files(size: int) -> None:

@@ -103,11 +103,15 @@ class RemoteGraph:
         """Set the event once the graph would survive both us and the scheduler, or is refused."""
 
         def answered(answer: Answer) -> None:
-            if answer.result is not None:  # a graph that it reads has yet to arrive
-                asyncio.get_running_loop().call_later(_CONFIRM_SECONDS, self.confirm, arrived)
-                return
-            if answer.error:
-                self.refusal = ClusterError(f"a detached job cannot be kept: {answer.error}")
+            why = answer.error
+            if isinstance(view := answer.result, GraphView):
+                if view.graph != self.graph:  # a graph that it reads has yet to arrive
+                    asyncio.get_running_loop().call_later(_CONFIRM_SECONDS, self.confirm, arrived)
+                    return
+                if self.settled.is_set() and self.failure is None:  # or ``result`` will raise
+                    why = "it ran, but then lost data that it had read"
+            if why:
+                self.refusal = ClusterError(f"a detached job cannot be kept: {why}")
                 self.cancel(self.refusal)
             arrived.set()
 

@@ -302,8 +302,8 @@ class AskProgress(Query):
 class AskSaved(Query):
     """Answered once all that came before is durable, or refused if this graph cannot be.
 
-    That includes the persisted graphs that it reads. If one is still arriving, the answer is that
-    one's ``GraphView``, and promises nothing.
+    That includes the persisted graphs that it reads. A ``GraphView`` in the answer promises
+    nothing: it is that of one which is still arriving, or the graph's own if it has failed.
     """
 
     graph: int

@@ -148,7 +148,11 @@ class Incarnation:
 
     def rejoin(self, welcome: wire.Welcome) -> None:
         """Carry on with a restarted scheduler, over a new stream."""
-        self._packs.root = Path(welcome.checkpoint_dir)
+        root = Path(welcome.checkpoint_dir)
+        if welcome.checkpoint_dir and root != self._packs.root:
+            for slot in self._slots:  # its task can see that folder, and could forge a pack there
+                slot.kill(slot.generation)
+        self._packs.root = root
         self._held, self._counters = [], {}
         self._preloaded = frozenset()
         for _, upload in self._uploads:

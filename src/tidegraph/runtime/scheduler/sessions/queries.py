@@ -110,7 +110,7 @@ def _look_up(
             cluster.running = [run for run in cluster.running if may_watch(run.user)]
             return report
         case AskSaved(graph=graph):
-            return _still_arriving(context, client, graph)
+            return _obstacle_to_saving(context, client, graph)
         case AskKeyBlobs(graph=graph):
             return KeyBlobs(_visible(context, client, graph).key_blobs)
         case AskProgress(graph=graph):
@@ -128,10 +128,12 @@ def _look_up(
     return view
 
 
-def _still_arriving(context: Context, client: Party, graph: int) -> GraphView | None:
-    """A source that would end with its client. Refuses if a restart would lose any of them."""
+def _obstacle_to_saving(context: Context, client: Party, graph: int) -> GraphView | None:
+    """See ``AskSaved``. A source that is still arriving would end with its client."""
     if why := context.state.why_unsaved(graph):
         raise _Refused(why)
+    if graph not in context.core.graphs and views.owner(context.core, graph) == client.welcome.user:
+        return views.progress(context.core, graph)
     sources = views.sources(context.core, graph)
     for source in sources:
         if why := context.state.why_unsaved(source.id):
