@@ -26,6 +26,7 @@ _MODULES = {
     "fleet": ["fleet", "fleet-crowd", "fleet-storm"],
     "fleet_arrays": ["fleet-arrays", "fleet-wide"],
     "fleet_night": ["fleet-night"],
+    "fleet_sharing": ["fleet-sharing"],
     "fleet_machine": ["fleet-machine", "fleet-dask"],
     "fleet_exchanges": ["fleet-usage"],
     "arrays": ["arrays", "large-graph"],

@@ -26,17 +26,19 @@ from benchmarks.support.monitor import monitor
 from benchmarks.support.processes import SPAWN, Child, signal_tree
 from benchmarks.support.report import Row
 from benchmarks.support.trials import deadline, require_right, timed_get, warm_up
-from benchmarks.workloads.graphs import SHAPES, Graph, stencil
+from benchmarks.workloads.graphs import SHAPES, Graph, random_layers, stencil
 from benchmarks.workloads.tasks import DIGEST_SIZE
 from tidegraph import Client
 
 _TASK_REPORTS = ("Unreachable", "Returned", "Dropped", "RelayPull")
+_LAYERED = {"stencil": stencil, "random-layers": random_layers}
+_LARGE = 100_000  # bytes in a value, above which hashing it is worth a thread
 
 
 @fleet_command
 @options.tasks("2M")
-@options.shape
-@options.one("--width", int, "4000", "Of a stencil. It should be several times the slots.")
+@options.one("--shape", click.Choice([*SHAPES, "random-layers"]), "stencil", "The graph's shape.")
+@options.one("--width", int, "4000", "Of a layer. It should be several times the slots.")
 @options.one("--size", options.size, "1kB", "Of each value.")
 @options.task_ms(100)
 @click.option("--trace", type=Path, help="Where tasks note their runs, on each machine.")
@@ -63,8 +65,10 @@ def fleet(
 ) -> None:
     """One graph. Run it on the scheduler's machine, to record the scheduler's use of its core."""
     blank = Graph(seed, size=size, seconds=task_ms / 1000, trace=trace)
-    graph = stencil(blank, tasks, width) if shape == "stencil" else SHAPES[shape](blank, tasks)
-    expected, tasks = graph.serial_answer(), len(graph.tasks)
+    layered = _LAYERED.get(shape)
+    graph = layered(blank, tasks, width) if layered else SHAPES[shape](blank, tasks)
+    expected = graph.answer_by_layers() if layered and size > _LARGE else graph.serial_answer()
+    tasks = len(graph.tasks)
     case = {"workers": workers, "tasks": tasks, "shape": shape, "task_ms": task_ms, "size": size}
     click.echo("the graph is ready", err=True)
     while gate and not gate.exists():

@@ -16,7 +16,7 @@ import psutil
 
 from benchmarks.support import options
 from benchmarks.support.census import PERIOD
-from benchmarks.support.processes import signal_tree
+from benchmarks.support.processes import process_tree, signal_tree
 from benchmarks.support.saboteur import NOTICE_SECONDS
 from benchmarks.workloads.tasks import count_runs
 
@@ -55,6 +55,18 @@ class _Keeper:
     @property
     def live(self) -> bool:
         return self._process.poll() is None
+
+    def processor_seconds(self) -> list[float]:
+        """The last columns of a ``Sample``. A dead worker's seconds move to ``elsewhere``."""
+        used = []
+        for process in process_tree(self._process.pid):
+            with suppress(psutil.NoSuchProcess):
+                user, system, *of_children = process.cpu_times()[:4]
+                used += [user + system, sum(of_children)]
+        machine = psutil.cpu_times()
+        busy = machine.user + machine.nice + machine.system + machine.irq + machine.softirq
+        uses = sum(used[:1]), sum(used[1:]), busy - sum(used), machine.steal
+        return [round(seconds, 2) for seconds in (*uses, machine.idle + machine.iowait)]
 
     def strike(self, number: signal.Signals) -> None:
         if self.live and number == signal.SIGTERM:
@@ -129,8 +141,9 @@ def fleet_machine(
         if census:
             host, _, port = census.rpartition(":")
             totals = [sent, memory, count_runs(trace) if trace else 0, int(keeper.live)]
+            report = json.dumps([*totals, *keeper.processor_seconds()])
             with suppress(OSError):
-                outlet.sendto(json.dumps(totals).encode(), (host, int(port)))
+                outlet.sendto(report.encode(), (host, int(port)))
 
 
 @click.command("fleet-dask")

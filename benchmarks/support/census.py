@@ -30,6 +30,15 @@ class Sample(NamedTuple):
     memory: int
     runs: int  # that tasks have added to their trace
     live: int  # whether the worker's process exists
+    # Processor seconds so far:
+    worker: float = 0  # in the worker's own process
+    executors: float = 0  # in its descendants
+    elsewhere: float = 0  # in other processes, such as a tunnel's, and in interrupts
+    stolen: float = 0  # by the machine's host
+    idle: float = 0
+
+
+_USES = Sample._fields[5:]
 
 
 @contextmanager
@@ -68,9 +77,11 @@ def _listen(port: int, stop: Event) -> Iterator[dict[str, list[Sample]]]:
 def summarise(heard: dict[str, list[Sample]], began: float, ended: float) -> Row:
     moments = np.arange(began, ended, PERIOD)
     live, runs, memory = np.zeros((3, len(moments)))
+    spent = np.zeros(len(_USES))
     silences: dict[str, list[list[float]]] = defaultdict(list)
     for machine, samples in heard.items():
-        at, _, held, ran, alive = np.array(samples).T
+        at, _, held, ran, alive, *uses = np.array(samples).T
+        spent += [np.diff(np.interp([began, ended], at, use))[0] for use in uses]
         there: Any = np.interp(moments, at, alive)
         for last, following in pairwise([began, *at, ended]):
             if following - last > _SILENCE:
@@ -87,6 +98,7 @@ def summarise(heard: dict[str, list[Sample]], began: float, ended: float) -> Row
         "peak_bytes_of_one_machine": max(s.memory for samples in each for s in samples),
         "runs": sum(samples[-1].runs - samples[0].runs for samples in each),
         "live_machines": float(live.mean()),
+        "machine_seconds": dict(zip(_USES, (spent / len(heard)).round(2).tolist(), strict=True)),
         "silences": dict(silences),
         "census": {"live": live[::2].round().tolist(), "runs": runs[::2].round().tolist()},
     }

@@ -2,7 +2,7 @@
 
 import json
 import subprocess
-import sysconfig
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -77,8 +77,8 @@ def resident_bytes(pid: int) -> tuple[int, int]:
 
 def command(*arguments: object) -> str:
     """Run the ``tidegraph`` command, and return what it prints."""
-    program = Path(sysconfig.get_path("scripts"), "tidegraph")
-    return subprocess.check_output([program, *map(str, arguments)], text=True)
+    program = [sys.executable, "-m", "tidegraph"]
+    return subprocess.check_output([*program, *map(str, arguments)], text=True)
 
 
 def add_user(cluster_file: object, folder: Path, name: str, weight: float = 1) -> str:

@@ -1,10 +1,12 @@
 """Synthetic graphs, as plain Dask dictionaries, and the serial run that checks them."""
 
+import itertools
 import math
 import random
 from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from multiprocessing.pool import ThreadPool
 from pathlib import Path
 from typing import Any
 
@@ -79,6 +81,20 @@ class Graph:
             for k in set(inputs):
                 if last_reader[k] is key:
                     del values[k]
+        return [values[key] for key in self.outputs]
+
+    def answer_by_layers(self) -> list[bytes]:
+        """The same on all cores, where each layer reads only the one before. For large values."""
+        values: dict[Key, Any] = {}
+
+        def run(key: Key) -> Any:
+            task = self.tasks[key]
+            return mix(task[1], task[2], *[values[k] for k in inputs_of(task)])
+
+        with ThreadPool() as pool:
+            for _, keys in itertools.groupby(self.tasks, key=lambda key: key[0]):
+                layer = list(keys)
+                values = dict(zip(layer, pool.map(run, layer), strict=True))
         return [values[key] for key in self.outputs]
 
     def shortest_makespan(self, slots: int) -> float:

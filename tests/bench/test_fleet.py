@@ -12,7 +12,10 @@ import pytest
 from click.testing import CliRunner
 
 from benchmarks.commands.fleet import fleet
+from benchmarks.commands.fleet_sharing import fleet_sharing, verdicts
 from benchmarks.support.census import Sample, summarise
+from benchmarks.workloads import sharing
+from benchmarks.workloads.graphs import Graph, random_layers
 from benchmarks.workloads.inputs import Inputs
 from benchmarks.workloads.long_records import LONG_RECORDS
 from tidegraph import LocalCluster
@@ -65,3 +68,47 @@ def test_numpy_agrees_with_a_serial_run_and_not_with_other_data(name: str) -> No
     answer = np.asarray(analysis(inputs).compute(scheduler="sync"))
     assert np.allclose(answer, expected(inputs), rtol=tolerance, atol=0)
     assert not np.allclose(answer, expected(replace(inputs, steps=390)), rtol=tolerance, atol=0)
+
+
+def test_a_machine_s_seconds_are_those_of_the_run_alone() -> None:
+    samples = [Sample(second, 0, 1, 0, 1, worker=second / 4, idle=second) for second in range(11)]
+    spent = summarise({"a:1": samples, "b:1": samples}, 2, 6)["machine_seconds"]
+    assert spent == {"worker": 1, "executors": 0, "elsewhere": 0, "stolen": 0, "idle": 4}
+
+
+def test_the_answer_by_layers_is_the_serial_one() -> None:
+    graph = random_layers(Graph(seed=1, size=80_000), tasks=100, width=10)
+    assert graph.answer_by_layers() == graph.serial_answer()
+
+
+@pytest.mark.parametrize("name", sharing.JOBS)
+def test_a_shared_job_is_right_unless_two_chunks_change_places(
+    name: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    job, sizes = sharing.JOBS[name], (21, (3, 4), 16, 7)
+    expected, levels = job.expected(*sizes), sharing._levels
+
+    def is_right() -> bool:
+        answer = job.build(*sizes).compute(scheduler="sync")
+        return np.allclose(answer, expected, rtol=job.tolerance, atol=0)
+
+    assert is_right()
+    monkeypatch.setattr(sharing, "_levels", lambda n, *rest: levels({5: 6, 6: 5}.get(n, n), *rest))
+    assert not is_right()
+
+
+def test_sharing_may_cost_a_factor_or_a_margin_whichever_is_more() -> None:
+    case = {"workload": "overlap", "chunk": 1, "bytes": 40e9}
+    one = case | {"clients": 1, "moved_bytes": 1e9, "seconds": 20.0}
+    many = case | {"clients": 60, "moved_bytes": 2.9e9, "seconds": 24.1}
+    assert [row["verdict"] for row in verdicts([one, many])] == ["met", "MISSED"]
+
+
+@pytest.mark.slow
+def test_one_user_and_three_share_the_same_data(tmp_path: Path) -> None:
+    sizes = "--workers=2 --users=3 --total=4MB --chunks=100kB --rows=20 --repeats=1"
+    arguments = [*sizes.split(), "--workloads=overlap", f"--record={tmp_path / 'runs'}"]
+    assert CliRunner().invoke(fleet_sharing, arguments).exit_code == 0
+    one, three = map(json.loads, (tmp_path / "runs").read_text().splitlines())
+    assert (one["correct"], three["correct"], one["bytes"]) == (True, True, three["bytes"])
+    assert three["counters"]["graphs submitted"] == 3
