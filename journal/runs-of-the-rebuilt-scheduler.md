@@ -7,6 +7,36 @@ answer. Most large rows have one run, so they show no spread.
 Each command follows `python -m benchmarks`. Both commits ran the newer commit's `benchmarks/`
 folder, each in an environment of its own, installed with `constraints.txt`.
 
+## Waves with 1 MB values, on many machines
+
+**On 800 workers this gate is missed: the workers outgrew their memory limit, and their machines killed them.** On 400 both shapes were right, and reran little.
+
+The runs are of befa510, one each, and are in `benchmarks/results/waves.jsonl`. Eighty virtual machines of 2 cores and 8 GB had ten or five workers each, with TLS,
+`--memory-limit 200MB`, `--no-share-memory` and a `--machine` of their own. Each graph had 500 layers, four tasks of 100 ms wide for each worker, so its history was
+ten times the workers' limits. A wave froze a random tenth of the first workers for good, within a few seconds. Reruns were counted inside the tasks.
+
+```sh
+fleet --workers 800 --tasks 1600k --width 3200 --size 1MB --shape stencil --trace FILE --census 7787
+fleet --workers 400 --tasks 800k --width 1600 --size 1MB --shape random-layers --trace FILE --census 7787
+```
+
+| Workers | Shape | Waves, at the share done | Outcome | Rerun | Sent | Spilled |
+|---|---|---|---|---|---|---|
+| 800 | Stencil | 47%; the second was never due | **Stopped by hand** after 363 s, at 52%, with 531 workers active | 118,000 by then: 7.4% of the graph | 1.6 TB | 1.6 TB |
+| 800 | Random | | Not run: it has more peers, and the same machines | | | |
+| 400 | Stencil | 58 and 70% | Right, in 310 s | 0.83% | 1.0 TB | 1.2 TB |
+| 400 | Random | 50 and 71% | Right, in 459 s | 2.9% | 2.9 TB | 1.3 TB |
+
+**A worker keeps about 1 MB for each open socket.** On 800 workers, one machine's workers had about 295 sockets and 285 MB each after 90 s. Another's had 780 and 860 MB after 290 s.
+The first was killed at 174 s, and 54 had died before the wave. In all, 189 died so. The runs on 400 had the same fault, and room for it: at the first wave the median worker had
+290 sockets and 270 MB in the stencil, and 790 and 840 MB in the random graph. So **no run kept to its limit**, and values went to disk although a worker's share of them was under 20 MB.
+
+The likely cause is that a TLS connection's buffers keep their largest size. The fetcher keeps 256 to 1,024 connections, on the belief that each costs 60 kB.
+Tried with uvloop alone, an idle connection's two ends held 76 kB after 100 bytes, and 2 MB after one value of 1 MB.
+
+A stencil's worker should also have a handful of peers, not hundreds. On 800 workers, 39,000 thefts and 157,000 backups had been made in the first 350,000 tasks, before any loss. Which of them opens the sockets was not established.
+The machines' processors were nearly full in that run and in the random graph's, so those times say little.
+
 ## The last runs
 
 These replace the verdicts below, which are of the first runs.
