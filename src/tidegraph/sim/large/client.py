@@ -23,7 +23,7 @@ class Client(Machine):
         self._id, self._graph = number, graph_id(number, 1)
         self._fleet, self._scheduler = fleet, fleet.scheduler
         self._announced: list[tuple[int, int]] = []  # each output's assignment and holder
-        self._fetching = 0
+        self._fetching, self._began = 0, self.world.now
         fleet.graphs[self._graph] = graph
         self._scheduler.clients[number] = self._receive
         self._scheduler.send(ClientJoined(number, f"user-{number}"))
@@ -94,4 +94,5 @@ class Client(Machine):
     def _conclude(self, outcome: str) -> None:
         self.outcome, self.alive = outcome, False
         self.world.unanswered -= 1
+        self.world.waits.append(self.world.now - self._began)
         self._send(jobs.Close(self._graph))

@@ -36,7 +36,7 @@ class Builder:
     def __init__(self, scenario: Scenario, user: int) -> None:
         self.scenario = scenario
         self.rng = np.random.default_rng([scenario.seed, user])
-        self.tasks = max(4, scenario.tasks // scenario.users)
+        self.tasks = max(4, round(scenario.tasks * scenario.part(user)))
         self.width = max(3, scenario.width * scenario.workers // scenario.users)
         self.count = 0
         self.parts: list[tuple[Any, ...]] = []  # input counts, inputs, groups, durations
@@ -111,6 +111,14 @@ def _anomaly(b: Builder) -> Indexes:
     return b.reduce(b.layer(chunks, b.reduce(chunks, until=groups).repeat(_ANOMALY_GROUP)))
 
 
+def _overlap(b: Builder) -> Indexes:
+    """Each chunk is read with the near edges of its neighbours."""
+    chunks = b.roots(b.tasks * 3 // 13)
+    left, right = (np.roll(b.layer(chunks, group=_REDUCE), step) for step in (1, -1))
+    left[0] = right[-1] = -1
+    return b.reduce(b.layer(left, chunks, right, group=_REDUCE), 4)
+
+
 def _chain(b: Builder) -> Indexes:
     """A tree, beside a chain that takes as long as all the work does."""
     links = max(2, b.tasks // (b.scenario.workers * b.scenario.slots))
@@ -138,6 +146,7 @@ SHAPES: Final[dict[str, Callable[[Builder], Indexes]]] = {
     "shuffle": _shuffle,
     "outputs": lambda b: b.roots(b.tasks),
     "anomaly": _anomaly,
+    "overlap": _overlap,
     "chain": _chain,
     "rechunk": partial(_rechunks, count=1),
     "rechunks": partial(_rechunks, count=5),

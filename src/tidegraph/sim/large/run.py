@@ -2,6 +2,7 @@
 
 import math
 import random
+import statistics
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -24,6 +25,7 @@ class Report:
     tasks: int
     started: float  # the share of tasks that ran at all
     seconds: float  # from submission to the last answer
+    median_wait: float
     ideal: float  # the work, over the slots that were alive
     rerun: float  # starts beyond a task's first, as a share of tasks
     busy: float  # the share of live slots' time spent in tasks
@@ -71,7 +73,10 @@ def simulate(scenario: Scenario, make: Callable[[Scenario, int], Graph] = Graph)
     world.run(start)
     world.now = start
     world.totals.clear()
-    clients = [Client(fleet, number, graph) for number, graph in enumerate(graphs, 1)]
+    clients: list[Client] = []
+    for number, graph in enumerate(graphs, 1):
+        when = start + (rng.uniform(0, scenario.arrivals) if scenario.arrivals else 0)
+        world.at(when, lambda *who: clients.append(Client(fleet, *who)), number, graph)
 
     calm = work / (count * scenario.slots)
     limit = start + scenario.give_up * calm + 60
@@ -88,6 +93,7 @@ def simulate(scenario: Scenario, make: Callable[[Scenario, int], Graph] = Graph)
         tasks=tasks,
         started=sum(graph.started.count(1) for graph in graphs) / tasks,
         seconds=seconds,
+        median_wait=statistics.median(world.waits or [seconds]),
         ideal=_ideal(work, start, fleet.changes),
         rerun=totals["reruns"] / tasks,
         busy=totals["busy seconds"] / slot_seconds,

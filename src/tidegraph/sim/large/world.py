@@ -19,6 +19,7 @@ class Scenario:
     shape: str = "stencil"  # or several, joined by "+", which users take in turn
     tasks: int = 1_000_000  # of all users together
     users: int = 1
+    skew: float = 0.0  # a user's part of the tasks falls as this power of their rank
     width: int = 4  # tasks in a layer, for each worker
     seconds: float = 0.1  # of a task
     jitter: float = 0.05  # either way, as a share of that
@@ -26,6 +27,7 @@ class Scenario:
     partial_size: int = 32  # of a reduction's value
     seed: int = 0
     start: float = 2.0  # when graphs are submitted; the workers join at 0
+    arrivals: float = 0.0  # or over so long from then, in a random order
 
     workers: int = 1000
     slots: int = 1
@@ -43,6 +45,10 @@ class Scenario:
     replace_after: float = math.inf
     imports: float = 0.0  # before the first task of each of a replacement's executors
     give_up: float = 6.0  # after this many times the calm ideal, and a minute
+
+    def part(self, user: int) -> float:
+        """Of the tasks."""
+        return float((user + 1) ** -self.skew / sum(n**-self.skew for n in range(1, self.users + 1)))
 
 
 class Pipe:
@@ -65,6 +71,7 @@ class World:
         self.totals: defaultdict[str, float] = defaultdict(float)
         self.held = self.peak_held = 0  # bytes on all workers, in memory or on disk
         self.unanswered = scenario.users
+        self.waits: list[float] = []  # of the users who have been answered
         self.relay = Pipe(scenario.link_rate)
         self.storage = Pipe(scenario.storage_rate)
         self._events: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
