@@ -8,6 +8,7 @@ Run ``python -m benchmarks.parts.shared_placement --help``.
 import itertools
 import pickle
 from array import array
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 from functools import partial
@@ -62,10 +63,12 @@ class _Job(Graph):
         self.sizes, self.exchanges = array("q", recording.sizes), []
         self.seconds, self.started = array("d"), bytearray(len(self.sizes))
         values: list[int] = []
+        readers = Counter(itertools.chain(*recording.inputs))
         for task, read in enumerate(recording.inputs):
             size = self.sizes[task]
             made = 3 * steps * _MAP_BYTES if size > _MAP_BYTES and not read else size  # a chunk
-            touched = sum(self.sizes[x] for x in read) + made
+            is_slice = len(read) == 1 and readers[read[0]] > 1
+            touched = made + (size if is_slice else sum(self.sizes[x] for x in read))
             self.seconds.append((1e-3 + touched / 1e9) * draw.uniform(0.8, 1.2))
             values.append(content(task, [values[x] for x in read]))
         self.answer = [values[task] for task in recording.outputs]

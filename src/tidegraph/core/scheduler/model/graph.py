@@ -22,7 +22,7 @@ from typing import Final
 
 from tidegraph.core.scheduler.model.columns import StateColumn
 from tidegraph.core.scheduler.model.parties import Load, Share, User
-from tidegraph.core.scheduler.model.plan import Cuts, Profile, Queues
+from tidegraph.core.scheduler.model.plan import Crew, Cuts, Profile, Queues
 from tidegraph.protocol.control import Directory
 from tidegraph.protocol.jobs import GraphFailed, Submit
 from tidegraph.protocol.names import OUTPUT, SPLIT
@@ -197,6 +197,7 @@ class Graph:
         zeros = [0] * submit.groups
         self.profile = Profile(zeros.copy(), zeros.copy(), zeros.copy(), zeros.copy())
         self.queues = Queues()
+        self.crew = Crew()
         self.cuts = Cuts()
         self.share = Share()
 

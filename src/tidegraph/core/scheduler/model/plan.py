@@ -54,6 +54,16 @@ class Queues:
 
 
 @dataclass(eq=False)
+class Crew:
+    """The workers that have a part of a graph. See ``policy.crews``."""
+
+    workers: set[int] = field(default_factory=set)
+    share: float = 0.0  # of the cluster, by fairness; 0 until that has been worked out
+    by_size: float = 0.0
+    seconds_left: float = 0.0  # of slot time
+
+
+@dataclass(eq=False)
 class Cut:
     """Values from which all that a graph had yet to do could be made, when the cut was taken."""
 
@@ -126,6 +136,7 @@ class Pool:
     fetched_bytes: float = 0.0  # lately, between machines; see ``policy.moving``
     fetched_micros: float = 0.0
     booked_until: dict[int, float] = field(default_factory=dict)  # each holder's link, by thefts
+    measured_at: float = -NEVER  # see ``policy.crews``
     balance_at: float = NEVER
     speculate_at: float = 0.0
     queued: dict[int, None] = field(default_factory=dict)  # graphs; see ``policy.load_control``

@@ -66,12 +66,14 @@ def home(s: Cluster, g: Graph, task: int, maker: int = NO_WORKER) -> int:
         return next(iter(weights))
     if not weights and hot and (partner := _partners_holder(g, task, *hot[0])):
         return partner
-    if len(weights) != 1 and (worker := planned(s, g, task)):
+    crew = g.crew.workers
+    worker = planned(s, g, task) if len(weights) != 1 else NO_WORKER
+    if worker in crew or worker in s.pool.idle:
         bonus = tuning.PLAN_BONUS * tuning.NETWORK_RATE * estimate(g, task)
         weights[worker] = weights.get(worker, 0) + bonus
     for owner, x in hot:  # it will be copied about anyway, so each reader bears only a part
         worker = owner.holder[x] or maker
-        weights[worker] = weights.get(worker, 0) + owner.size[x] / max(1, owner.needed[x])
+        weights[worker] = weights.get(worker, 0) + owner.size[x] / max(1, owner.needed[x] / max(1, len(crew)))
     return max(weights, key=weights.__getitem__, default=NO_WORKER)
 
 

@@ -11,6 +11,7 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER, Worker
 from tidegraph.core.scheduler.policy import (
     blocks,
+    crews,
     environments,
     fairness,
     limits,
@@ -114,8 +115,9 @@ def _serve_veterans(s: Cluster) -> None:
 def _serve(s: Cluster, w: Worker, sharing: bool) -> bool:
     """Fill a worker from the graphs in fair order; if ``sharing``, leave idle workers a part."""
     served = False
-    graphs = fairness.in_order(s, w)
-    for g in load_control.reorder(s, graphs) if s.pool.queued else graphs:
+    for g, stealing in crews.in_order(s, w):
+        if g.id not in s.runnable:
+            continue
         queues = g.queues
         if queues.environment is None:
             environments.bind(s, g)
@@ -125,7 +127,7 @@ def _serve(s: Cluster, w: Worker, sharing: bool) -> bool:
             if g.barriers and not newcomers.is_veteran(s, g, w) and _veterans_suffice(s, g):
                 wanted, s.pool.held_back = False, True
             most = wanted and limits.most_runs(s, w, g)
-            if most and blocks.fill(s, w, g, seeds, most):
+            if most and blocks.fill(s, w, g, seeds, most, stealing):
                 served = True
         if g.halted or not (queues.count or stretches.roots_left(g) or _has_followers(s, g)):
             del s.runnable[g.id]

@@ -233,6 +233,7 @@ class Block:
         hold = 0.0 if g.profile.bulky else s.pool.window_micros / 2e6
         commands.assign(s, self.w, g, self.tasks, hold)
         g.queues.served.add(self.w.id)
+        g.crew.workers.add(self.w.id)
         g.queues.unstoppable.update((x, g.assignment[x]) for x in self._unstoppable)
         edges = count * len(g.inputs) // len(g.state)
         if g.wide:
@@ -299,7 +300,7 @@ def note_followers(s: Cluster, g: Graph, finished: list[int]) -> None:
                 s.runnable[g.id] = g
 
 
-def fill(s: Cluster, w: Worker, g: Graph, seeds: int, most: int) -> bool:
+def fill(s: Cluster, w: Worker, g: Graph, seeds: int, most: int, stealing: bool) -> bool:
     """Give a worker a block, if the graph has anything for it."""
     block, queues = Block(s, w, g, seeds, most), g.queues
     if followers := queues.following.pop(w.id, None):
@@ -317,7 +318,7 @@ def fill(s: Cluster, w: Worker, g: Graph, seeds: int, most: int) -> bool:
         queues.homes[w.id] = own
     if stretches.roots_left(g):
         block.take_roots(stealing=False)
-    if block.wants_seed() and (not block.tasks or len(block.tasks) < w.slots - w.load.runs):
+    if stealing and block.wants_seed() and len(block.tasks) < max(1, w.slots - w.load.runs):
         if stretches.roots_left(g):
             block.take_roots(stealing=True)
         if queues.homes and block.wants_seed() and len(block.tasks) < w.slots:

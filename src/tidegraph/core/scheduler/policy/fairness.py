@@ -10,44 +10,20 @@ that would shut its owner out for minutes. So a user who is *starved* goes first
 
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import (
-    COLD_START_MICROS,
     HEAD_START_MICROS,
     RESERVED_SHARE,
     STARVED_SECONDS,
 )
 
 
-def in_order(s: Cluster, w: Worker) -> list[Graph]:
-    """The runnable graphs, in the order of their claims on this worker.
-
-    A user's first task on a worker starts an executor, which may then spend seconds on importing
-    and compiling. So one who already has twice their share of the workers goes to another only if
-    they have fallen far behind, or it would otherwise idle.
-    """
-    graphs = list(s.runnable.values())
-    if len(graphs) < 3:
-        return sorted(graphs, key=rank)
-    share = 2 * len(s.accepting) / sum([user.weight for user in {g.user: None for g in graphs}])
-    cold = {g.user for g in graphs if len(g.loads) >= share * g.user.weight}
-    cold -= {g.user for g in graphs if w.id in g.loads}
-    graphs.sort(key=lambda g: rank(g, COLD_START_MICROS * (g.user in cold)))
-    if not cold or w.id in s.pool.idle:
-        return graphs
-    # It is only adding to its queue, which can wait for work that it is ready for.
-    due = True, s.pool.share.front - COLD_START_MICROS
-    return [g for g in graphs if g.user not in cold or rank(g)[:2] < due]
-
-
-def rank(g: Graph, handicap: int = 0) -> tuple[bool, float, int, float]:
-    share = g.user.share
-    if (
-        share.starved or share.waiting
-    ):  # by turns, or the deepest debtor would wait behind the others
-        return False, share.relieved_at, -g.submit.priority, g.share.clock
-    return True, share.clock + handicap, -g.submit.priority, g.share.clock
+def rank(g: Graph, user_toll: float = 0, graph_toll: float = 0) -> tuple[bool, float, int, float]:
+    share, within_user = g.user.share, (-g.submit.priority, g.share.clock + graph_toll)
+    # By turns, or the deepest debtor would wait behind the others.
+    if share.starved or share.waiting:
+        return False, share.relieved_at, *within_user
+    return True, share.clock + user_toll, *within_user
 
 
 def charge(s: Cluster, g: Graph, micros: int) -> None:
