@@ -88,6 +88,7 @@ def _play(case: tuple[str, int, Scenario]) -> Report:
 @click.command(context_settings={"show_default": True})
 @options.many("--jobs", click.Choice(list(JOBS)), ",".join(JOBS), "What to run.")
 @options.many("--steps", int, "16,2", "Maps of 2 MB in a chunk.")
+@options.many("--users", int, "1,60", "Among whom the data are divided.")
 @options.one("--arrivals", float, "1", "Seconds over which the sixty submit.")
 @options.one("--slots", int, "1", "Of each machine. There are 48 in all.")
 @options.one("--seeds", int, "2", "Runs of each case. Their means are printed.")
@@ -96,6 +97,7 @@ def _play(case: tuple[str, int, Scenario]) -> Report:
 def main(
     jobs: list[str],
     steps: list[int],
+    users: list[int],
     arrivals: float,
     slots: int,
     seeds: int,
@@ -105,19 +107,19 @@ def main(
     alone = replace(_CLUSTER, slots=slots, workers=48 // slots, memory=slots * _CLUSTER.memory)
     kinds = list(itertools.product(jobs, steps))
     cases = [
-        (*kind, replace(scenario, seed=seed))
+        (*kind, replace(alone, users=count, arrivals=arrivals * (count > 1), seed=seed))
         for kind in kinds
-        for scenario in (alone, replace(alone, users=60, arrivals=arrivals))
+        for count in users
         for seed in range(seeds)
     ]
     with ProcessPoolExecutor(processes) as pool:
         reports = pool.map(_play, cases)
         for job, length in kinds:
             line = f"{job:9} {length * 2:2} MB"
-            for users in (1, 60):
+            for count in users:
                 runs = list(itertools.islice(reports, seeds))
                 mean: Any = lambda name: np.mean([getattr(x, name) for x in runs])  # noqa: B023, E731
-                line += f" | {users:2}: {mean('seconds'):5.1f} s {mean('moved') / 1e9:5.1f} GB"
+                line += f" | {count:2}: {mean('seconds'):5.1f} s {mean('moved') / 1e9:5.1f} GB"
                 line += f" (copies {mean('copied') / 1e9:.1f}, spilled {mean('spilled') / 1e9:.0f})"
                 if counters:
                     line += f"\n    {runs[0].counters}\n"

@@ -20,6 +20,7 @@ from tidegraph.core.scheduler.policy import fairness, load_control
 
 E = lambda k, d: float(os.environ.get(k, d))
 SIZE, SHORT, TOLL, OWED = E("SIZE", 1), E("SHORT", 1), E("TOLL", 0.5), E("OWED", 0)
+TINY, UNPAID = E("TINY", 0), E("UNPAID", 0)
 
 
 def measure(s: Cluster) -> None:
@@ -57,7 +58,9 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
         toll = 0.0 if others + 1 <= crew.by_size else unit * others / max(1.0, due)
         rank = fairness.rank(g, 0.0 if g.user in users else toll, toll)
         backlog = crew.seconds_left / (others + 1) / w.slots
-        if g.profile.bulky and others and backlog < SHORT and others + 1 > OWED * due:
+        paid = rank[:2] <= (True, s.pool.share.front)
+        short = others and backlog < SHORT and (others + 1 > OWED * due or backlog < TINY)
+        if g.profile.bulky and (short or (UNPAID and not paid)):
             if idle:
                 last[g] = -backlog
         elif idle or rank[:2] <= (True, s.pool.share.front):
