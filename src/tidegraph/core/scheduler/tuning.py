@@ -138,8 +138,12 @@ LINEAGE_DEPTH: Final = 16
 
 HEAD_START_MICROS: Final = 200_000
 """For each slot: what a newcomer may use before it takes turns. A small graph needs less."""
-COLD_START_MICROS: Final = 20_000_000
-"""How far a user may fall behind before being given more workers than their share calls for."""
+TOLL_MICROS: Final = HEAD_START_MICROS // 2
+"""For each slot: how far a graph that has its due must lag to gain a worker. It can double that."""
+CUT_WORTHY_SECONDS: Final = 10.0
+"""With less work than this for each, a crew is left up to a machine short. Shares are over 30 s."""
+CROWDED_SHARE: Final = 0.4
+"""Of a worker's memory. Past it, a graph that piles up moves on. Spilling starts at 0.6."""
 STARVED_SECONDS: Final = 10.0
 """After so long without a slot, a user is given one. The promise is 30 s."""
 LOAN_SECONDS: Final = 30.0

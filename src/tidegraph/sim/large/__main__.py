@@ -24,7 +24,7 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=4, help="scenarios to run at once")
     parser.add_argument("--counters", action="store_true", help="print the scheduler's counters")
     parser.add_argument("--scale", type=float, default=1.0, help="multiply workers and tasks")
-    kinds = {f.name: type(f.default) for f in fields(Scenario) if f.name != "waves"}
+    kinds = {f.name: type(f.default) for f in fields(Scenario) if type(f.default) is not tuple}
     for name, kind in kinds.items():
         parser.add_argument("--" + name.replace("_", "-"), type=kind)
     options = parser.parse_args()

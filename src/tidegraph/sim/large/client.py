@@ -26,7 +26,9 @@ class Client(Machine):
         self._fetching, self._began = 0, self.world.now
         fleet.graphs[self._graph] = graph
         self._scheduler.clients[number] = self._receive
-        self._scheduler.send(ClientJoined(number, f"user-{number}"))
+        weights = self.world.scenario.weights
+        weight = weights[(number - 1) % len(weights)]
+        self._scheduler.send(ClientJoined(number, f"user-{number}", weight))
         submit, self._structure = graph.submission(self._graph)
         self._send(submit)
         if submit.tasks + submit.edges <= SMALL_GRAPH:

@@ -111,6 +111,16 @@ def _anomaly(b: Builder) -> Indexes:
     return b.reduce(b.layer(chunks, b.reduce(chunks, until=groups).repeat(_ANOMALY_GROUP)))
 
 
+def _monthly(b: Builder) -> Indexes:
+    """As xarray makes an anomaly: each chunk is cut into days, which meet their month's mean."""
+    chunks = b.roots(max(2, b.tasks * 3 // 56))
+    months = np.arange(len(chunks)) // 2 % 12
+    sums = b.layer(chunks, group=_REDUCE)
+    means = np.concatenate([b.reduce(sums[months == month], 4) for month in np.unique(months)])
+    days = b.layer(chunks.repeat(8), group=_REDUCE)
+    return b.reduce(b.layer(days, means[months].repeat(8), group=_REDUCE), 4)
+
+
 def _overlap(b: Builder) -> Indexes:
     """Each chunk is read with the near edges of its neighbours."""
     chunks = b.roots(b.tasks * 3 // 13)
@@ -146,6 +156,7 @@ SHAPES: Final[dict[str, Callable[[Builder], Indexes]]] = {
     "shuffle": _shuffle,
     "outputs": lambda b: b.roots(b.tasks),
     "anomaly": _anomaly,
+    "monthly": _monthly,
     "overlap": _overlap,
     "chain": _chain,
     "rechunk": partial(_rechunks, count=1),

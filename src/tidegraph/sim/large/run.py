@@ -4,6 +4,7 @@ import math
 import random
 import statistics
 import time
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -29,6 +30,7 @@ class Report:
     ideal: float  # the work, over the slots that were alive
     rerun: float  # starts beyond a task's first, as a share of tasks
     busy: float  # the share of live slots' time spent in tasks
+    usage: list[Counter[int]]  # by user: microseconds of the tasks that began in each second
     moved: int  # bytes fetched by workers, from peers or from storage
     moved_per_worker: float
     copied: int  # of those, bytes that a ``Replicate`` asked for
@@ -97,6 +99,7 @@ def simulate(scenario: Scenario, make: Callable[[Scenario, int], Graph] = Graph)
         ideal=_ideal(work, start, fleet.changes),
         rerun=totals["reruns"] / tasks,
         busy=totals["busy seconds"] / slot_seconds,
+        usage=[world.usage[graph] for graph in sorted(world.usage)],
         moved=int(totals["moved"]),
         moved_per_worker=totals["moved"] / count,
         copied=int(totals["copied"]),

@@ -113,6 +113,7 @@ class Worker(Machine):
             graph.started[task] = 1
         start, skipped = world.now + _HAND_OFF + self._imports, order.assignments[len(runs) :]
         self._imports = 0.0
+        world.usage[order.graph][int(start)] += int(seconds * 1e6)
         report = partial(self._report_runs, order.slot, order.generation)
         if seconds > _HARVEST_SECONDS and len(order.tasks) > 1:
             world.at(start + _HARVEST_SECONDS, report, 1, skipped)

@@ -1,7 +1,7 @@
 """What the simulated processes share: the scenario, the clock, and the running totals."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 from heapq import heappop, heappush
@@ -20,6 +20,7 @@ class Scenario:
     tasks: int = 1_000_000  # of all users together
     users: int = 1
     skew: float = 0.0  # a user's part of the tasks falls as this power of their rank
+    weights: tuple[float, ...] = (1.0,)  # which users take in turn
     width: int = 4  # tasks in a layer, for each worker
     seconds: float = 0.1  # of a task
     jitter: float = 0.05  # either way, as a share of that
@@ -71,6 +72,7 @@ class World:
         self.totals: defaultdict[str, float] = defaultdict(float)
         self.held = self.peak_held = 0  # bytes on all workers, in memory or on disk
         self.unanswered = scenario.users
+        self.usage: defaultdict[int, Counter[int]] = defaultdict(Counter)  # see ``Report``
         self.waits: list[float] = []  # of the users who have been answered
         self.relay = Pipe(scenario.link_rate)
         self.storage = Pipe(scenario.storage_rate)

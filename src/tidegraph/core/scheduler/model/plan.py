@@ -59,7 +59,6 @@ class Crew:
 
     workers: set[int] = field(default_factory=set)
     share: float = 0.0  # of the cluster, by fairness; 0 until that has been worked out
-    by_size: float = 0.0
     seconds_left: float = 0.0  # of slot time
 
 
@@ -136,7 +135,8 @@ class Pool:
     fetched_bytes: float = 0.0  # lately, between machines; see ``policy.moving``
     fetched_micros: float = 0.0
     booked_until: dict[int, float] = field(default_factory=dict)  # each holder's link, by thefts
-    measured_at: float = -NEVER  # see ``policy.crews``
+    shared_at: float = -NEVER  # when graphs' shares were worked out; see ``policy.crews``
+    crowded: set[int] = field(default_factory=set)  # workers that are far fuller than the rest
     balance_at: float = NEVER
     speculate_at: float = 0.0
     queued: dict[int, None] = field(default_factory=dict)  # graphs; see ``policy.load_control``

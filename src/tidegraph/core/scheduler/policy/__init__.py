@@ -7,7 +7,8 @@ There is one mechanism for each question:
 * ``balance``: who is served, and evening out queues. ``moving`` says what that costs.
 * ``newcomers``: which workers may be slow over their first tasks.
 * ``lateness`` and ``links``: which workers are better left unused.
-* ``fairness``: whose graph goes first. ``interrupting`` takes slots back.
+* ``crews``: whose graph a worker serves, by the clocks of ``fairness``. ``interrupting`` takes
+  slots back.
 * ``cuts``: what is copied against failures, which ``replication`` then places.
 """
 

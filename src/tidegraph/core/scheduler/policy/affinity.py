@@ -3,7 +3,7 @@
 The client's plan gives each task a *place*, such that neighbours share data (``graph.order.plan``).
 The workers' slots form a ring that divides those places evenly, so when one comes or goes, the
 others' edges move a little. A task goes where the plan says, unless its inputs are all on one
-worker, or moving them would take a good part of its time.
+worker, or moving them would take a good part of its time, or that worker is another graph's.
 """
 
 from heapq import heappush
@@ -71,9 +71,9 @@ def home(s: Cluster, g: Graph, task: int, maker: int = NO_WORKER) -> int:
     if worker in crew or worker in s.pool.idle:
         bonus = tuning.PLAN_BONUS * tuning.NETWORK_RATE * estimate(g, task)
         weights[worker] = weights.get(worker, 0) + bonus
-    for owner, x in hot:  # it will be copied about anyway, so each reader bears only a part
-        worker = owner.holder[x] or maker
-        weights[worker] = weights.get(worker, 0) + owner.size[x] / max(1, owner.needed[x] / max(1, len(crew)))
+    for owner, x in hot:  # one copy serves all its readers on a worker, so each bears only a part
+        worker, sharers = owner.holder[x] or maker, owner.needed[x] / max(1, len(crew))
+        weights[worker] = weights.get(worker, 0) + owner.size[x] / max(1, sharers)
     return max(weights, key=weights.__getitem__, default=NO_WORKER)
 
 

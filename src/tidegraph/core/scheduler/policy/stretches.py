@@ -27,12 +27,14 @@ def roots_left(g: Graph) -> int:
 
 def next_roots(s: Cluster, w: Worker, g: Graph, stealing: bool) -> range:
     """This worker's stretch, as positions in ``g.roots``. Call ``took`` after taking from it."""
+    if not stealing and is_crowding(s, w, g):
+        return range(0)
     queues = g.queues
     stretches = queues.stretches
     available = len(g.roots) if g.spooled >= len(g.state) else bisect_left(g.roots, g.spooled)
     crammed = g.tally.held_bytes > _plenty(s, g)
     if crammed and len(stretches.get(w.id, ())) > 2 * tuning.FAMILY:
-        _set_aside(g, stretches.pop(w.id))
+        give_up(g, w.id)
     if w.id not in stretches:
         if crammed:
             _deal_from_the_front(s, w, g, available)
@@ -49,6 +51,17 @@ def took(g: Graph, worker: int, count: int) -> None:
         g.queues.stretches[worker] = rest
 
 
+def is_crowding(s: Cluster, w: Worker, g: Graph) -> bool:
+    """Whether this graph may be what has filled the worker, and would load more."""
+    crowded = w.id in s.pool.crowded and roots_left(g) > 0
+    return crowded and 2 * g.tally.held_bytes > tuning.CROWDED_SHARE * w.memory_limit
+
+
+def give_up(g: Graph, worker: int) -> None:
+    """Whoever joins next may have all of this worker's stretch."""
+    _set_aside(g, g.queues.stretches.pop(worker, range(0)))
+
+
 def _set_aside(g: Graph, stretch: range) -> None:
     """List it under a number that is no worker's."""
     if stretch:
@@ -56,7 +69,7 @@ def _set_aside(g: Graph, stretch: range) -> None:
 
 
 def _deal(s: Cluster, w: Worker, g: Graph, available: int) -> None:
-    """Its share of the roots, or of the tasks if that is less, so that long branches are spread."""
+    """Its part in a full crew: of the roots, or of the tasks, so that long branches are spread."""
     start, roots, peak = g.queues.dealt, g.roots, g.submit.peak
     share = w.slots / max(w.slots, len(affinity.ring(s, g)) * g.crew.share)
     count = share * len(roots)
@@ -132,7 +145,7 @@ def _deal_from_the_front(s: Cluster, w: Worker, g: Graph, available: int) -> Non
     queues, state = g.queues, g.state
     for x, stretch in list(queues.stretches.items()):
         if x > 0 and (x not in s.accepting or len(stretch) > 2 * tuning.FAMILY):
-            _set_aside(g, queues.stretches.pop(x))
+            give_up(g, x)
     lowest = max([x for x in queues.stretches if x < 0], default=0)
     front = queues.stretches[lowest] if lowest else range(queues.dealt, available)
     if not front:

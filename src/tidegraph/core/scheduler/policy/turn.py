@@ -8,6 +8,7 @@ from tidegraph.core.scheduler.policy import (
     affinity,
     balance,
     blocks,
+    crews,
     cuts,
     environments,
     fairness,
@@ -79,6 +80,7 @@ def _tick(s: Cluster) -> None:
     windows.size(s)
     moving.tick(s)
     lateness.reconsider(s)
+    crews.tick(s)
     fairness.find_starved(s)
     load_control.reconsider(s)
     interrupting.preempt(s)

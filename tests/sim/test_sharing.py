@@ -1,0 +1,70 @@
+"""Many users at once in the simulator's large mode: what sharing costs, and who gets what."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from tidegraph.sim.large import SCENARIOS, Report, Scenario, simulate
+from tidegraph.sim.large.graphs import Graph
+
+pytestmark = pytest.mark.slow
+
+MB, DATA = 1_000_000, 40e9
+WINDOW = 30  # seconds, over which shares are promised
+
+
+def run(scenario: Scenario, make=Graph) -> Report:
+    report = simulate(scenario, make)
+    assert report.outcome == "ok", report
+    return report
+
+
+@pytest.mark.parametrize("pieces", [1, 8], ids=["32MB", "4MB"])
+@pytest.mark.parametrize("name", ["sixty-reductions", "sixty-overlaps", "sixty-anomalies"])
+def test_sixty_users_jobs_cost_no_more_than_one_of_the_same_size(name, pieces):
+    sixty = SCENARIOS[name]
+    sixty = replace(
+        sixty, tasks=sixty.tasks * pieces, size=sixty.size // pieces, seconds=sixty.seconds / pieces
+    )
+    together, alone = run(sixty), run(replace(sixty, users=1, arrivals=0.0))
+    assert together.moved <= max(1.25 * alone.moved, alone.moved + 0.05 * DATA), (together, alone)
+    assert together.seconds <= max(1.2 * alone.seconds, alone.seconds + 2), (together, alone)
+
+
+@pytest.mark.parametrize("shape", ["tree4", "overlap+monthly+stencil"])
+@pytest.mark.parametrize(
+    ("users", "workers", "slots"), [(3, 24, 1), (13, 24, 1), (40, 24, 1), (2, 3, 16), (20, 3, 16)]
+)
+def test_users_get_their_shares_to_within_a_machine(shape, users, workers, slots):
+    scenario = Scenario(
+        shape,
+        tasks=1000 * workers * slots,
+        users=users,
+        weights=(1.0, 1.0, 2.0),
+        arrivals=10.0,
+        width=16 * slots,
+        size=4 * MB,
+        partial_size=MB,
+        workers=workers,
+        slots=slots,
+        memory=slots * 4000 * MB,
+    )
+    report = run(scenario)
+    weights = np.resize(scenario.weights, users)
+    # From when the last user has come, until the first is near the end of their work.
+    first, last = 14, min(max(usage) for usage in report.usage) - 5
+    assert last - first > WINDOW
+    for start in range(first, last - WINDOW):
+        seconds = range(start, start + WINDOW)
+        got = np.array([sum(usage[x] for x in seconds) for usage in report.usage]) / 1e6 / WINDOW
+        due = got.sum() * weights / weights.sum()
+        assert got.sum() > 0.85 * workers * slots, report
+        assert (abs(got - due) <= slots).all() and (got >= due / 2).all(), (start, got, due)
+
+
+def test_a_graph_that_is_larger_than_its_shares_memory_moves_on_to_other_machines():
+    busy = Scenario("tree4", 30 * 1000, users=30, workers=24, memory=3000 * MB)
+    large = replace(busy, shape="outputs", tasks=30 * 300, size=32 * MB)  # on 0.8 of a machine
+    report = run(busy, lambda _, user: Graph(busy if user else large, user))
+    assert report.peak_held > 3 * busy.memory and not report.spilled, report
