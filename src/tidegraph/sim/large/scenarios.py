@@ -21,9 +21,10 @@ _RECHUNK: Final = Scenario(
     "rechunk", 6000, size=33 * _MB, workers=48, memory=3000 * _MB, link_rate=2e8
 )
 _RECHUNKS: Final = replace(_RECHUNK, shape="rechunks", tasks=18_000, give_up=30.0)
-# 40 GB of daily maps, divided as 1/rank. A partial result is one map.
+# 40 GB of daily maps, divided as 1/rank. A partial result is one map, and so is a chunk that Dask
+# has fused with its sum. Real clients that start together have all submitted in 0.1 to 1 s.
 _SIXTY: Final = replace(
-    _RECHUNK, users=60, skew=1.0, arrivals=1.0, seconds=0.05, partial_size=2 * _MB, link_rate=1e8
+    _RECHUNK, users=60, skew=1.0, arrivals=0.5, seconds=0.05, partial_size=2 * _MB, link_rate=1e8
 )
 # Slow links, and a tenth of the machines that reach only the scheduler, as is not yet known.
 _WALLED: Final = Scenario(
@@ -82,7 +83,7 @@ SCENARIOS: Final[dict[str, Scenario]] = {
         imports=5.0,
     ),
     "anomaly": Scenario("anomaly", 40_000, size=32 * _MB, partial_size=8 * _MB, workers=48),
-    "sixty-reductions": replace(_SIXTY, shape="tree4", tasks=1600),
+    "sixty-reductions": replace(_SIXTY, shape="tree4", tasks=1600, size=2 * _MB),
     "sixty-overlaps": replace(_SIXTY, shape="overlap", tasks=5200),
     "sixty-anomalies": replace(_SIXTY, shape="monthly", tasks=22_400, seconds=0.02),
     "chain": Scenario("chain", 100_000, workers=200),
