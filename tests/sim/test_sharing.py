@@ -1,5 +1,6 @@
 """Many users at once in the simulator's large mode: what sharing costs, and who gets what."""
 
+from collections import Counter
 from dataclasses import replace
 
 import numpy as np
@@ -18,6 +19,11 @@ def run(scenario: Scenario, make=Graph) -> Report:
     report = simulate(scenario, make)
     assert report.outcome == "ok", report
     return report
+
+
+def three_quarters_done(usage: Counter[int]) -> int:
+    done = np.cumsum([usage[second] for second in range(max(usage) + 1)])
+    return int(done.searchsorted(0.75 * done[-1]))
 
 
 @pytest.mark.parametrize("pieces", [1, 8], ids=["32MB", "4MB"])
@@ -51,8 +57,8 @@ def test_users_get_their_shares_to_within_a_machine(shape, users, workers, slots
     )
     report = run(scenario)
     weights = np.resize(scenario.weights, users)
-    # From when the last user has come, until the first is near the end of their work.
-    first, last = 5, min(max(usage) for usage in report.usage) - 5
+    # From when the last user has come, until one has too little left to keep their share busy.
+    first, last = 5, min(map(three_quarters_done, report.usage))
     assert last - first > WINDOW
     for start in range(first, last - WINDOW):
         seconds = range(start, start + WINDOW)

@@ -138,8 +138,6 @@ LINEAGE_DEPTH: Final = 16
 
 HEAD_START_MICROS: Final = 200_000
 """For each slot: what a newcomer may use before it takes turns. A small graph needs less."""
-TOLL_MICROS: Final = HEAD_START_MICROS // 2
-"""For each slot: how far a graph that has its due must lag to gain a worker. It can double that."""
 CUT_WORTHY_SECONDS: Final = 10.0
 """With less work than this for each, a crew is left up to a machine short. Shares are over 30 s."""
 CROWDED_SHARE: Final = 0.4

@@ -74,8 +74,6 @@ def dispatch(s: Cluster) -> None:
                 _serve(s, w, sharing)
             if sharing:
                 unfilled.append(w)
-        if len(s.runnable) > 1 and w.id in s.accepting and w.id not in pool.vacating:
-            _serve_laggards(s, w)
     if not s.runnable:
         s.touched.clear()
         return
@@ -136,14 +134,6 @@ def _serve(s: Cluster, w: Worker, sharing: bool) -> bool:
     if served:
         _classify(s, w)
     return served
-
-
-def _serve_laggards(s: Cluster, w: Worker) -> None:
-    """A narrow graph would otherwise wait out another's whole block at each of its steps."""
-    for g in crews.laggards(s, w):
-        if not g.halted and w.lag <= s.pool.bearable_lag and (most := limits.most_runs(s, w, g)):
-            blocks.fill_beside(s, w, g, most)
-            _classify(s, w)
 
 
 def _veterans_suffice(s: Cluster, g: Graph) -> bool:

@@ -16,7 +16,7 @@ from itertools import islice, takewhile
 from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import Load, Worker
+from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, READY, WAITING
 from tidegraph.core.scheduler.policy import (
     affinity,
@@ -32,14 +32,14 @@ from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, SIDE_EFFECTS
 
 
 class Block:
-    def __init__(self, s: Cluster, w: Worker, g: Graph, seeds: int, most: int, load: Load) -> None:
-        """It may start from ``seeds`` tasks and have ``most``, in the room that ``load`` leaves."""
+    def __init__(self, s: Cluster, w: Worker, g: Graph, seeds: int, most: int) -> None:
+        """It may start from up to ``seeds`` tasks, and have ``most`` in all."""
         self.s, self.w, self.g = s, w, g
         self.tasks: dict[int, int] = {}  # in order, with their estimates
         self.seeds = seeds
         self._unmet: dict[int, int] = {}  # by reader: inputs that neither exist nor are coming
         self._ahead = self._micros = self._overruns = 0
-        window = windows.window(s, w)
+        load, window = w.load, windows.window(s, w)
         self._always = min(2 * w.slots - load.runs, most)
         self._empty_slots, self._cap = w.slots - load.runs + load.ahead, most
         self._most = min(s.pool.runs_per_slot * w.slots - load.runs, s.budget, most)
@@ -302,7 +302,7 @@ def note_followers(s: Cluster, g: Graph, finished: list[int]) -> None:
 
 def fill(s: Cluster, w: Worker, g: Graph, seeds: int, most: int, stealing: bool) -> bool:
     """Give a worker a block, if the graph has anything for it."""
-    block, queues = Block(s, w, g, seeds, most, w.load), g.queues
+    block, queues = Block(s, w, g, seeds, most), g.queues
     if followers := queues.following.pop(w.id, None):
         block.take_followers(followers)
         if followers:
@@ -326,16 +326,6 @@ def fill(s: Cluster, w: Worker, g: Graph, seeds: int, most: int, stealing: bool)
     if block.tasks:
         block.send()
     return bool(block.tasks)
-
-
-def fill_beside(s: Cluster, w: Worker, g: Graph, most: int) -> None:
-    """Give a worker the tasks that wait for it, as if it had no others. Its graphs take turns."""
-    block, own = Block(s, w, g, most, most, Load()), g.queues.homes.pop(w.id)
-    block.take_ready(own)
-    if own:
-        g.queues.homes[w.id] = own
-    if block.tasks:
-        block.send()
 
 
 def _take_needy(block: Block) -> None:

@@ -50,6 +50,7 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
         if ending or stretches.is_crowding(s, w, g):
             last_resorts[g] = -backlog
             continue
+        # No clock lags by more than the head start, so every toll must stay below that.
         toll = tuning.HEAD_START_MICROS * s.slots * crew / (crew + due)
         rank = fairness.rank(g, 0.0 if g.user in users else toll, toll)
         # A worker that is only adding to its queue can wait for work of its own.
@@ -61,16 +62,6 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
     if s.pool.queued:
         graphs = load_control.reorder(s, graphs)
     return [(g, g not in own) for g in graphs] + [(g, True) for g in own if idle]
-
-
-def laggards(s: Cluster, w: Worker) -> list[Graph]:
-    """Graphs that are far behind, with tasks that wait for this worker and none that it has."""
-    me, behind = w.id, s.pool.share.front - tuning.HEAD_START_MICROS * s.slots / 2
-    return [
-        g
-        for g in s.runnable.values()
-        if me in g.queues.homes and g.user.share.clock < behind and me not in g.user.runs
-    ]
 
 
 def _find_shares(s: Cluster) -> None:
