@@ -57,8 +57,8 @@ class Queues:
 class Crew:
     """The workers that have a part of a graph. See ``policy.crews``."""
 
-    workers: set[int] = field(default_factory=set)
-    share: float = 0.0  # of the cluster, by fairness; 0 until that has been worked out
+    members: set[int] = field(default_factory=set)
+    share: float = -1.0  # of the cluster; negative until that has been worked out
     seconds_left: float = 0.0  # of slot time
 
 

@@ -66,7 +66,7 @@ def home(s: Cluster, g: Graph, task: int, maker: int = NO_WORKER) -> int:
         return next(iter(weights))
     if not weights and hot and (partner := _partners_holder(g, task, *hot[0])):
         return partner
-    crew = g.crew.workers
+    crew = g.crew.members
     worker = planned(s, g, task) if len(weights) != 1 else NO_WORKER
     if worker in crew or worker in s.pool.idle:
         bonus = tuning.PLAN_BONUS * tuning.NETWORK_RATE * estimate(g, task)

@@ -233,7 +233,7 @@ class Block:
         hold = 0.0 if g.profile.bulky else s.pool.window_micros / 2e6
         commands.assign(s, self.w, g, self.tasks, hold)
         g.queues.served.add(self.w.id)
-        g.crew.workers.add(self.w.id)
+        g.crew.members.add(self.w.id)
         g.queues.unstoppable.update((x, g.assignment[x]) for x in self._unstoppable)
         edges = count * len(g.inputs) // len(g.state)
         if g.wide:

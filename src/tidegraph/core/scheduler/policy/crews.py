@@ -14,7 +14,7 @@ from collections import Counter
 from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.policy import fairness, load_control, stretches
 
 
@@ -25,8 +25,8 @@ def tick(s: Cluster) -> None:
     most = max(tuning.CROWDED_SHARE, 2 * usual)
     s.pool.crowded = {w.id for w in workers if w.memory > most * w.memory_limit}
     for g in s.graphs.values():
-        g.crew.workers.intersection_update(s.accepting)
-        for worker in sorted(s.pool.crowded & g.crew.workers):
+        g.crew.members.intersection_update(s.accepting)
+        for worker in sorted(s.pool.crowded & g.crew.members):
             if stretches.is_crowding(s, s.workers[worker], g):
                 stretches.give_up(g, worker)
 
@@ -36,45 +36,51 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
     _find_shares(s)
     if len(s.runnable) < 2:
         return [(g, True) for g in s.runnable.values()]
-    own = {g: fairness.rank(g) for g in s.runnable.values() if _has_part(w, g)}
-    ranks, last_resorts = dict(own), {}
-    users, idle = {g.user for g in own}, w.id in s.pool.idle
+    own = [g for g in s.runnable.values() if _has_part(w, g)]
+    tolls, last_resorts = dict.fromkeys(own, 0.0), {}
     for g in s.runnable.values():
-        if g in own:
-            continue
-        crew = len(g.crew.workers) - (w.id in g.crew.workers)
-        due = max(1.0, g.crew.share * len(s.accepting))
-        backlog = g.crew.seconds_left / (crew + 1) / w.slots
-        # The fraction of a machine that a graph is still due is not worth a cut near its end.
-        ending = g.profile.bulky and crew + 1 > due and backlog < tuning.CUT_WORTHY_SECONDS
-        if ending or stretches.is_crowding(s, w, g):
-            last_resorts[g] = -backlog
-            continue
-        # No clock lags by more than the head start, so every toll must stay below that.
-        toll = tuning.HEAD_START_MICROS * s.slots * crew / (crew + due)
-        rank = fairness.rank(g, 0.0 if g.user in users else toll, toll)
-        # A worker that is only adding to its queue can wait for work of its own.
-        if idle or rank[:2] <= (True, s.pool.share.front):
-            ranks[g] = rank
+        if g not in tolls:
+            crew = len(g.crew.members) - (w.id in g.crew.members)
+            due = max(1.0, g.crew.share * len(s.accepting))
+            backlog = g.crew.seconds_left / (crew + 1) / w.slots
+            # The fraction of a machine that a graph is still due is not worth a cut near its end.
+            ending = g.profile.bulky and crew + 1 > due and backlog < tuning.CUT_WORTHY_SECONDS
+            if ending or stretches.is_crowding(s, w, g):
+                last_resorts[g] = -backlog
+            else:  # no clock lags by more than the head start, so a toll must stay below that
+                tolls[g] = tuning.HEAD_START_MICROS * s.slots * crew / (crew + due)
+    ranks = _ranks(tolls)
     graphs = sorted(ranks, key=ranks.__getitem__)
-    if idle:
+    if idle := w.id in s.pool.idle:
         graphs += sorted(last_resorts, key=last_resorts.__getitem__)
+    else:  # it is only adding to its queue, which can wait for work of its own
+        users, front = {g.user for g in own}, (True, s.pool.share.front)
+        graphs = [g for g in graphs if g.user in users or ranks[g][:2] <= front]
     if s.pool.queued:
         graphs = load_control.reorder(s, graphs)
     return [(g, g not in own) for g in graphs] + [(g, True) for g in own if idle]
 
 
+def _ranks(tolls: dict[Graph, float]) -> dict[Graph, fairness.Rank]:
+    """A user pays the least of their graphs' tolls, so that those keep their order of priority."""
+    least: dict[User, float] = {}
+    for g, toll in tolls.items():
+        least[g.user] = min(toll, least.get(g.user, toll))
+    return {g: fairness.rank(g, least[g.user], toll) for g, toll in tolls.items()}
+
+
 def _find_shares(s: Cluster) -> None:
     """Among the graphs that have work now. Once in a while is enough, but for a newcomer."""
-    graphs = s.runnable.values()
-    if s.now < s.pool.shared_at + tuning.BALANCE_SECONDS and all(g.crew.share for g in graphs):
+    graphs, pool = s.runnable.values(), s.pool
+    if s.now < pool.shared_at + tuning.BALANCE_SECONDS and all(g.crew.share >= 0 for g in graphs):
         return
-    s.pool.shared_at = s.now
-    counts = Counter(g.user for g in graphs)
+    pool.shared_at = s.now
+    top = {g.user: g.submit.priority for g in sorted(graphs, key=lambda g: g.submit.priority)}
+    counts = Counter(g.user for g in graphs if g.submit.priority == top[g.user])
     weights = sum([user.weight for user in counts])
     for g in graphs:
-        g.crew.share = g.user.weight / weights / counts[g.user]
-        done = max(1, g.tally.done)
+        first, done = g.submit.priority == top[g.user], max(1, g.tally.done)
+        g.crew.share = first * g.user.weight / weights / counts[g.user]
         g.crew.seconds_left = (len(g.state) - done) * g.tally.work / done / 1e6
 
 
@@ -83,10 +89,10 @@ def _has_part(w: Worker, g: Graph) -> bool:
     queues, me = g.queues, w.id
     if me in queues.homes or me in queues.stretches or me in queues.following:
         return True
-    if me not in g.crew.workers:
+    if me not in g.crew.members:
         return False
     if queues.shared or queues.needy or queues.oversized or queues.dealt < len(g.roots):
         return True
     if not g.loads[me].runs:
-        g.crew.workers.discard(me)
+        g.crew.members.discard(me)
     return False

@@ -17,8 +17,11 @@ from tidegraph.core.scheduler.tuning import (
     STARVED_SECONDS,
 )
 
+Rank = tuple[bool, float, int, float]
 
-def rank(g: Graph, user_toll: float = 0, graph_toll: float = 0) -> tuple[bool, float, int, float]:
+
+def rank(g: Graph, user_toll: float, graph_toll: float) -> Rank:
+    """The lowest goes first. See ``crews`` for the tolls."""
     share, within_user = g.user.share, (-g.submit.priority, g.share.clock + graph_toll)
     # By turns, or the deepest debtor would wait behind the others.
     if share.starved or share.waiting:

@@ -66,7 +66,7 @@ def tasks_to_steal(s: Cluster, w: Worker, g: Graph, victim: int, heap: list[int]
     wait = (len(heap) * estimate(g, task) + other.load.micros) / other.slots + stalled * 1e6
     if w.id not in s.pool.idle:
         wait -= (windows.window(s, w) + w.load.micros) / w.slots
-        if w.id in g.crew.workers:  # its own part will probably keep it busy
+        if w.id in g.crew.members:  # its own part will probably keep it busy
             wait -= tuning.HOT_READERS * g.profile.typical
     if wait < 0 or not g.profile.bulky:
         return half if wait >= 0 else 0
