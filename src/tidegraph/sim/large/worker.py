@@ -32,6 +32,7 @@ class Fleet:
         self.scheduler = scheduler
         self.graphs = graphs
         self.workers: dict[int, Worker] = {}
+        self.parts: dict[int, int] = {}  # by assignment: of the exchanges in its graph, if any
         self.changes: list[tuple[float, int]] = []  # when slots came or went, and how many
 
     def add(self, badly_linked: bool = False) -> None:
@@ -102,6 +103,8 @@ class Worker(Machine):
             return
         world, graph, seconds = self.world, self._fleet.graphs[order.graph], 0.0
         runs = self._batches[order.slot] = []
+        if graph.exchanges:
+            self._fleet.parts |= dict.fromkeys(order.assignments, len(graph.exchanges[0].parts))
         made = {x: combine(self.values[y][0] for y in ys) for x, ys in order.gathers.items()}
         for task, name, inputs in zip(order.tasks, order.assignments, order.inputs, strict=True):
             if seconds >= _BATCH_SECONDS or world.now >= self._lease_until:
@@ -186,7 +189,7 @@ class Worker(Machine):
         if not all(map(self.values.__contains__, splits)):
             return {}, now
         contents, sizes = zip(*map(self.values.__getitem__, splits), strict=True)
-        parts = len(next(iter(self._fleet.graphs.values())).exchanges[0].parts)
+        parts = self._fleet.parts[splits[0]]
         size = sum(sizes) * (wanted.stop - wanted.first) // parts
         if spilled := len(self.evicted.intersection(splits)):
             now = self.disk.carry(now, spilled * (size // len(splits) + _SPILL_BLOCK))

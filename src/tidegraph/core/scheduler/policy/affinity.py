@@ -3,7 +3,8 @@
 The client's plan gives each task a *place*, such that neighbours share data (``graph.order.plan``).
 The workers' slots form a ring that divides those places evenly, so when one comes or goes, the
 others' edges move a little. A task goes where the plan says, unless its inputs are all on one
-worker, or moving them would take a good part of its time, or that worker is another graph's.
+worker, or moving them would take a good part of its time, or they are large and that worker is
+busy with other graphs.
 """
 
 from heapq import heappush
@@ -68,7 +69,7 @@ def home(s: Cluster, g: Graph, task: int, maker: int = NO_WORKER) -> int:
         return partner
     crew = g.crew.members
     worker = planned(s, g, task) if len(weights) != 1 else NO_WORKER
-    if worker in crew or worker in s.pool.idle:
+    if worker and (worker in crew or worker in s.pool.idle or not g.profile.bulky):
         bonus = tuning.PLAN_BONUS * tuning.NETWORK_RATE * estimate(g, task)
         weights[worker] = weights.get(worker, 0) + bonus
     for owner, x in hot:  # one copy serves all its readers on a worker, so each bears only a part

@@ -19,14 +19,17 @@ from tidegraph.core.scheduler.policy import fairness, load_control, stretches
 
 
 def tick(s: Cluster) -> None:
-    """Find the workers that have filled up while most others have room."""
+    """Time the crews, and find the workers that have filled up while most others have room."""
     workers = s.accepting.values()
     usual = sum([w.memory for w in workers]) / max(1, s.memory_limit)
     most = max(tuning.CROWDED_SHARE, 2 * usual)
     s.pool.crowded = {w.id for w in workers if w.memory > most * w.memory_limit}
     for g in s.graphs.values():
-        g.crew.members.intersection_update(s.accepting)
-        for worker in sorted(s.pool.crowded & g.crew.members):
+        crew = g.crew
+        if crew.work is not None:
+            crew.pace = (g.tally.work - crew.work) / 1e6 / s.tick_seconds
+        crew.work, crew.members = g.tally.work, set(filter(s.accepting.__contains__, crew.members))
+        for worker in sorted(s.pool.crowded & crew.members):
             if stretches.is_crowding(s, s.workers[worker], g):
                 stretches.give_up(g, worker)
 
@@ -42,7 +45,7 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
         if g not in tolls:
             crew = len(g.crew.members) - (w.id in g.crew.members)
             due = max(1.0, g.crew.share * len(s.accepting))
-            backlog = g.crew.seconds_left / (crew + 1) / w.slots
+            backlog = g.crew.seconds_left / max(1e-9, min((crew + 1) * w.slots, 2 * g.crew.pace))
             # The fraction of a machine that a graph is still due is not worth a cut near its end.
             ending = g.profile.bulky and crew + 1 > due and backlog < tuning.CUT_WORTHY_SECONDS
             if ending or stretches.is_crowding(s, w, g):
