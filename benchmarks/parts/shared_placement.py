@@ -12,7 +12,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 from functools import partial
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import click
 import numpy as np
@@ -93,7 +93,6 @@ def _play(case: tuple[str, int, Scenario]) -> Report:
 @options.one("--slots", int, "1", "Of each machine. There are 48 in all.")
 @options.one("--seeds", int, "2", "Runs of each case. Their means are printed.")
 @options.one("--processes", int, "6", "Runs at once.")
-@click.option("--counters", is_flag=True, help="Print the scheduler's too.")
 def main(
     jobs: list[str],
     steps: list[int],
@@ -102,7 +101,6 @@ def main(
     slots: int,
     seeds: int,
     processes: int,
-    counters: bool,
 ) -> None:
     alone = replace(_CLUSTER, slots=slots, workers=48 // slots, memory=slots * _CLUSTER.memory)
     kinds = list(itertools.product(jobs, steps))
@@ -118,12 +116,12 @@ def main(
             line = f"{job:9} {length * 2:2} MB"
             for count in users:
                 runs = list(itertools.islice(reports, seeds))
-                mean: Any = lambda name: np.mean([getattr(x, name) for x in runs])  # noqa: B023, E731
-                line += f" | {count:2}: {mean('seconds'):5.1f} s {mean('moved') / 1e9:5.1f} GB"
-                line += f" (copies {mean('copied') / 1e9:.1f}, spilled {mean('spilled') / 1e9:.0f})"
-                if counters:
-                    line += f"\n    {runs[0].counters}\n"
-            print(f"{line} ideal {mean('ideal'):.1f} median {mean('median_wait'):.1f}", flush=True)
+                figures = [(x.seconds, x.moved / 1e9, np.median(x.waits)) for x in runs]
+                seconds, moved, wait = np.mean(figures, axis=0)
+                line += (
+                    f" | {count:2}: {seconds:4.1f} s, {moved:4.1f} GB, median wait {wait:4.1f} s"
+                )
+            print(line, flush=True)
 
 
 if __name__ == "__main__":

@@ -73,3 +73,41 @@ def test_a_graph_that_is_larger_than_its_shares_memory_moves_on_to_other_machine
     large = replace(busy, shape="outputs", tasks=30 * 300, size=32 * MB)  # on 0.8 of a machine
     report = run(busy, lambda _, user: Graph(busy if user else large, user))
     assert report.peak_held > 3 * busy.memory and report.spilled < 0.05 * report.peak_held, report
+
+
+def beside(cluster: Scenario, *jobs: tuple[str, float, int, dict]) -> Report:
+    """Each job is its owner, its delay, its priority, and how it differs from the scenario."""
+
+    def make(_: Scenario, number: int) -> Graph:
+        *details, changes = jobs[number]
+        graph = Graph(replace(cluster, **changes), 0)
+        graph.owner, graph.delay, graph.priority = details
+        return graph
+
+    return run(replace(cluster, users=len(jobs), give_up=30.0), make)
+
+
+@pytest.mark.parametrize("size", [32, 8 * MB])
+@pytest.mark.parametrize(("priority", "machines"), [(0, 4), (5, 8)])
+def test_a_users_second_graph_takes_workers_from_their_first(priority, machines, size):
+    cluster = Scenario("tree4", 5000, workers=8)
+    report = beside(cluster, ("a", 0, 0, {}), ("a", 5, priority, {"tasks": 400, "size": size}))
+    assert report.waits[1] < 400 * cluster.seconds / (machines - 1) + 1, report
+
+
+@pytest.mark.parametrize("when", [4, 5, 6])
+def test_a_graph_near_its_end_does_not_wait_for_a_crew_that_is_in_a_long_task(when):
+    small, long = {"tasks": 200, "size": 8 * MB}, {"shape": "outputs", "tasks": 4, "seconds": 100}
+    others = [(name, 0, 0, {}) for name in "bcd"]
+    cluster = Scenario("tree4", 2000, workers=4)
+    report = beside(cluster, ("a", 2, 0, small), ("e", when, 0, long), *others)
+    assert report.waits[0] < 60, report
+
+
+@pytest.mark.parametrize("shape", ["stencil", "random"])
+def test_a_coupled_graph_of_small_values_gains_its_share_of_a_busy_cluster(shape):
+    coupled = {"shape": shape, "tasks": 5000, "width": 2}
+    report = beside(
+        Scenario("tree4", 9000, seconds=0.2, workers=48), ("a", 2, 0, coupled), ("b", 0, 0, {})
+    )
+    assert sum(report.usage[0][second] for second in range(7, 7 + WINDOW)) > 23e6 * WINDOW, report

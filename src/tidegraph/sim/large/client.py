@@ -28,7 +28,7 @@ class Client(Machine):
         self._scheduler.clients[number] = self._receive
         weights = self.world.scenario.weights
         weight = weights[(number - 1) % len(weights)]
-        self._scheduler.send(ClientJoined(number, f"user-{number}", weight))
+        self._scheduler.send(ClientJoined(number, graph.owner or f"user-{number}", weight))
         submit, self._structure = graph.submission(self._graph)
         self._send(submit)
         if submit.tasks + submit.edges <= SMALL_GRAPH:
@@ -96,5 +96,5 @@ class Client(Machine):
     def _conclude(self, outcome: str) -> None:
         self.outcome, self.alive = outcome, False
         self.world.unanswered -= 1
-        self.world.waits.append(self.world.now - self._began)
+        self.world.waits[self._id] = self.world.now - self._began
         self._send(jobs.Close(self._graph))

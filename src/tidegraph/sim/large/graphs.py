@@ -167,6 +167,10 @@ SHAPES: Final[dict[str, Callable[[Builder], Indexes]]] = {
 class Graph:
     """One user's graph, with its serial answer."""
 
+    owner = ""  # by default, a user who has no other
+    priority = 0
+    delay = 0.0  # of its submission
+
     def __init__(self, scenario: Scenario, user: int) -> None:
         shapes, builder = scenario.shape.split("+"), Builder(scenario, user)
         outputs = SHAPES[shapes[user % len(shapes)]](builder)
@@ -202,6 +206,7 @@ class Graph:
             len(counts),
             len(inputs),
             _MERGE + 1,
+            priority=self.priority,
             width=plan.width,
             peak=plan.peak,
             exchanges=self.exchanges,

@@ -2,7 +2,6 @@
 
 import math
 import random
-import statistics
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -26,11 +25,11 @@ class Report:
     tasks: int
     started: float  # the share of tasks that ran at all
     seconds: float  # from submission to the last answer
-    median_wait: float
+    waits: list[float]  # by graph
     ideal: float  # the work, over the slots that were alive
     rerun: float  # starts beyond a task's first, as a share of tasks
     busy: float  # the share of live slots' time spent in tasks
-    usage: list[Counter[int]]  # by user: microseconds of the tasks that began in each second
+    usage: list[Counter[int]]  # by graph: microseconds of the tasks that began in each second
     moved: int  # bytes fetched by workers, from peers or from storage
     moved_per_worker: float
     copied: int  # of those, bytes that a ``Replicate`` asked for
@@ -77,7 +76,7 @@ def simulate(scenario: Scenario, make: Callable[[Scenario, int], Graph] = Graph)
     world.totals.clear()
     clients: list[Client] = []
     for number, graph in enumerate(graphs, 1):
-        when = start + (rng.uniform(0, scenario.arrivals) if scenario.arrivals else 0)
+        when = start + graph.delay + (rng.uniform(0, scenario.arrivals) if scenario.arrivals else 0)
         world.at(when, lambda *who: clients.append(Client(fleet, *who)), number, graph)
 
     calm = work / (count * scenario.slots)
@@ -95,7 +94,7 @@ def simulate(scenario: Scenario, make: Callable[[Scenario, int], Graph] = Graph)
         tasks=tasks,
         started=sum(graph.started.count(1) for graph in graphs) / tasks,
         seconds=seconds,
-        median_wait=statistics.median(world.waits or [seconds]),
+        waits=[world.waits.get(number, math.inf) for number in range(1, len(graphs) + 1)],
         ideal=_ideal(work, start, fleet.changes),
         rerun=totals["reruns"] / tasks,
         busy=totals["busy seconds"] / slot_seconds,

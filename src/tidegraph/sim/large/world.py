@@ -49,7 +49,9 @@ class Scenario:
 
     def part(self, user: int) -> float:
         """Of the tasks."""
-        return float((user + 1) ** -self.skew / sum(n**-self.skew for n in range(1, self.users + 1)))
+        return float(
+            (user + 1) ** -self.skew / sum(n**-self.skew for n in range(1, self.users + 1))
+        )
 
 
 class Pipe:
@@ -73,7 +75,7 @@ class World:
         self.held = self.peak_held = 0  # bytes on all workers, in memory or on disk
         self.unanswered = scenario.users
         self.usage: defaultdict[int, Counter[int]] = defaultdict(Counter)  # see ``Report``
-        self.waits: list[float] = []  # of the users who have been answered
+        self.waits: dict[int, float] = {}  # by client, once it has been answered
         self.relay = Pipe(scenario.link_rate)
         self.storage = Pipe(scenario.storage_rate)
         self._events: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []

@@ -60,8 +60,6 @@ class Crew:
     members: set[int] = field(default_factory=set)
     share: float = -1.0  # of the cluster; negative until that has been worked out
     seconds_left: float = 0.0  # of slot time
-    pace: float = NEVER  # the slots that it kept busy in its last whole tick
-    work: int | None = None  # ``Tally.work`` at the last tick
 
 
 @dataclass(eq=False)

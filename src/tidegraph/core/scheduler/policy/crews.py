@@ -19,17 +19,14 @@ from tidegraph.core.scheduler.policy import fairness, load_control, stretches
 
 
 def tick(s: Cluster) -> None:
-    """Time the crews, and find the workers that have filled up while most others have room."""
+    """Find the workers that have filled up while most others have room."""
     workers = s.accepting.values()
     usual = sum([w.memory for w in workers]) / max(1, s.memory_limit)
     most = max(tuning.CROWDED_SHARE, 2 * usual)
     s.pool.crowded = {w.id for w in workers if w.memory > most * w.memory_limit}
     for g in s.graphs.values():
-        crew = g.crew
-        if crew.work is not None:
-            crew.pace = (g.tally.work - crew.work) / 1e6 / s.tick_seconds
-        crew.work, crew.members = g.tally.work, set(filter(s.accepting.__contains__, crew.members))
-        for worker in sorted(s.pool.crowded & crew.members):
+        g.crew.members = set(filter(s.accepting.__contains__, g.crew.members))
+        for worker in sorted(s.pool.crowded & g.crew.members):
             if stretches.is_crowding(s, s.workers[worker], g):
                 stretches.give_up(g, worker)
 
@@ -45,10 +42,8 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
         if g not in tolls:
             crew = len(g.crew.members) - (w.id in g.crew.members)
             due = max(1.0, g.crew.share * len(s.accepting))
-            backlog = g.crew.seconds_left / max(1e-9, min((crew + 1) * w.slots, 2 * g.crew.pace))
-            # The fraction of a machine that a graph is still due is not worth a cut near its end.
-            ending = g.profile.bulky and crew + 1 > due and backlog < tuning.CUT_WORTHY_SECONDS
-            if ending or stretches.is_crowding(s, w, g):
+            backlog = g.crew.seconds_left / (crew + 1) / w.slots
+            if (crew + 1 > due and _is_ending(s, g, backlog)) or stretches.is_crowding(s, w, g):
                 last_resorts[g] = -backlog
             else:  # no clock lags by more than the head start, so a toll must stay below that
                 tolls[g] = tuning.HEAD_START_MICROS * s.slots * crew / (crew + due)
@@ -62,6 +57,12 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
     if s.pool.queued:
         graphs = load_control.reorder(s, graphs)
     return [(g, g not in own) for g in graphs] + [(g, True) for g in own if idle]
+
+
+def _is_ending(s: Cluster, g: Graph, backlog: float) -> bool:
+    """Then the part of a machine that it is still due is not worth a cut. Unless it is stuck."""
+    moving = s.now < g.share.served_at + 2 * s.tick_seconds
+    return moving and g.profile.bulky and backlog < tuning.CUT_WORTHY_SECONDS
 
 
 def _ranks(tolls: dict[Graph, float]) -> dict[Graph, fairness.Rank]:
