@@ -1,7 +1,7 @@
 """The jobs of ``fleet-sharing`` on the large simulator: one user's 40 GB, and then sixty users'.
 
 Each job is run serially on two coarse grids, which gives its graph and every value's size on the
-real one. Times are modelled as in ``array_placement``. Recordings are kept in the benchmarks' cache.
+real one. Times are modelled as in ``array_placement``. Recordings are cached.
 Run ``python -m benchmarks.parts.shared_placement --help``.
 """
 

@@ -19,13 +19,15 @@ from tidegraph.core.scheduler.policy import fairness, load_control, stretches
 
 
 def tick(s: Cluster) -> None:
-    """Find the workers that have filled up while most others have room."""
+    """Find the workers that have stopped, or have filled up while most others have room."""
     workers = s.accepting.values()
     usual = sum([w.memory for w in workers]) / max(1, s.memory_limit)
     most = max(tuning.CROWDED_SHARE, 2 * usual)
     s.pool.crowded = {w.id for w in workers if w.memory > most * w.memory_limit}
+    # One that is in a long task is no use to its crews for now, and long tasks are cheap to move.
+    moving = {w.id for w in workers if s.now < w.progress_at + 2 * s.tick_seconds}
     for g in s.graphs.values():
-        g.crew.members = set(filter(s.accepting.__contains__, g.crew.members))
+        g.crew.members &= moving
         for worker in sorted(s.pool.crowded & g.crew.members):
             if stretches.is_crowding(s, s.workers[worker], g):
                 stretches.give_up(g, worker)
@@ -43,7 +45,9 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
             crew = len(g.crew.members) - (w.id in g.crew.members)
             due = max(1.0, g.crew.share * len(s.accepting))
             backlog = g.crew.seconds_left / (crew + 1) / w.slots
-            if (crew + 1 > due and _is_ending(s, g, backlog)) or stretches.is_crowding(s, w, g):
+            # Near its end, the part of a machine that a graph is still due is not worth a cut.
+            ending = g.profile.bulky and crew + 1 > due and backlog < tuning.CUT_WORTHY_SECONDS
+            if ending or stretches.is_crowding(s, w, g):
                 last_resorts[g] = -backlog
             else:  # no clock lags by more than the head start, so a toll must stay below that
                 tolls[g] = tuning.HEAD_START_MICROS * s.slots * crew / (crew + due)
@@ -57,12 +61,6 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
     if s.pool.queued:
         graphs = load_control.reorder(s, graphs)
     return [(g, g not in own) for g in graphs] + [(g, True) for g in own if idle]
-
-
-def _is_ending(s: Cluster, g: Graph, backlog: float) -> bool:
-    """Then the part of a machine that it is still due is not worth a cut. Unless it is stuck."""
-    moving = s.now < g.share.served_at + 2 * s.tick_seconds
-    return moving and g.profile.bulky and backlog < tuning.CUT_WORTHY_SECONDS
 
 
 def _ranks(tolls: dict[Graph, float]) -> dict[Graph, fairness.Rank]:
