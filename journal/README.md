@@ -52,6 +52,7 @@ describes it as it is. Most commits after 577b56e that the entries name are [no 
 - [The scheduler's process: what a message costs, and what stalls the loop](scheduler-process.md)
 - [The scheduler's bottlenecks, in the order found](scheduler-speed.md)
 - [A second process for a large cluster's sockets](switchboard.md)
+- [Crews: sixty users' jobs, each on few machines](crews.md)
 - [Fair shares when an estimate was wrong](debts.md)
 - [Keeping a grid's columns in place](bands.md)
 - [Stalls of a scheduler that is crowded, or large](stalls.md)
