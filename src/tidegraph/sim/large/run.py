@@ -3,6 +3,7 @@
 import math
 import random
 import time
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -24,9 +25,11 @@ class Report:
     tasks: int
     started: float  # the share of tasks that ran at all
     seconds: float  # from submission to the last answer
+    waits: list[float]  # by graph
     ideal: float  # the work, over the slots that were alive
     rerun: float  # starts beyond a task's first, as a share of tasks
     busy: float  # the share of live slots' time spent in tasks
+    usage: list[Counter[int]]  # by graph: microseconds of the tasks that began in each second
     moved: int  # bytes fetched by workers, from peers or from storage
     moved_per_worker: float
     copied: int  # of those, bytes that a ``Replicate`` asked for
@@ -71,7 +74,10 @@ def simulate(scenario: Scenario, make: Callable[[Scenario, int], Graph] = Graph)
     world.run(start)
     world.now = start
     world.totals.clear()
-    clients = [Client(fleet, number, graph) for number, graph in enumerate(graphs, 1)]
+    clients: list[Client] = []
+    for number, graph in enumerate(graphs, 1):
+        when = start + graph.delay + (rng.uniform(0, scenario.arrivals) if scenario.arrivals else 0)
+        world.at(when, lambda *who: clients.append(Client(fleet, *who)), number, graph)
 
     calm = work / (count * scenario.slots)
     limit = start + scenario.give_up * calm + 60
@@ -88,9 +94,11 @@ def simulate(scenario: Scenario, make: Callable[[Scenario, int], Graph] = Graph)
         tasks=tasks,
         started=sum(graph.started.count(1) for graph in graphs) / tasks,
         seconds=seconds,
+        waits=[world.waits.get(number, math.inf) for number in range(1, len(graphs) + 1)],
         ideal=_ideal(work, start, fleet.changes),
         rerun=totals["reruns"] / tasks,
         busy=totals["busy seconds"] / slot_seconds,
+        usage=[world.usage[graph] for graph in sorted(world.usage)],
         moved=int(totals["moved"]),
         moved_per_worker=totals["moved"] / count,
         copied=int(totals["copied"]),

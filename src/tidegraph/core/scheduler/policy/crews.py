@@ -1,0 +1,100 @@
+"""Which graph a worker serves next: fairness and placement as one decision.
+
+A graph's *crew* is the workers that have a part of it. Each one that joins cuts the graph once
+more, so that values have to move, and may have to start an executor. So a worker serves its own
+graphs in fair order, and another comes before those only if it has fallen behind by a *toll*. That
+is nothing for a graph's first worker, and grows with its crew over the machines that it is due. A
+graph that gets its share therefore stays where it is, and one that does not gains workers.
+
+A worker that would otherwise idle joins whatever it can, so a lone graph fills the cluster.
+"""
+
+from collections import Counter
+
+from tidegraph.core.scheduler import tuning
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import User, Worker
+from tidegraph.core.scheduler.policy import fairness, load_control, stretches
+
+
+def tick(s: Cluster) -> None:
+    """Find the workers that have stopped, or have filled up while most others have room."""
+    workers = s.accepting.values()
+    usual = sum([w.memory for w in workers]) / max(1, s.memory_limit)
+    most = max(tuning.CROWDED_SHARE, 2 * usual)
+    s.pool.crowded = {w.id for w in workers if w.memory > most * w.memory_limit}
+    # One that is in a long task is no use to its crews for now, and long tasks are cheap to move.
+    moving = {w.id for w in workers if s.now < w.progress_at + 2 * s.tick_seconds}
+    for g in s.graphs.values():
+        g.crew.members &= moving
+        for worker in sorted(s.pool.crowded & g.crew.members):
+            if stretches.is_crowding(s, s.workers[worker], g):
+                stretches.give_up(g, worker)
+
+
+def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
+    """The graphs to try for this worker, and whether it may take from others' parts of each."""
+    _find_shares(s)
+    if len(s.runnable) < 2:
+        return [(g, True) for g in s.runnable.values()]
+    own = [g for g in s.runnable.values() if _has_part(w, g)]
+    tolls, last_resorts = dict.fromkeys(own, 0.0), {}
+    for g in s.runnable.values():
+        if g not in tolls:
+            crew = len(g.crew.members) - (w.id in g.crew.members)
+            due = max(1.0, g.crew.share * len(s.accepting))
+            backlog = g.crew.seconds_left / (crew + 1) / w.slots
+            # Near its end, the part of a machine that a graph is still due is not worth a cut.
+            ending = g.profile.bulky and crew + 1 > due and backlog < tuning.CUT_WORTHY_SECONDS
+            if ending or stretches.is_crowding(s, w, g):
+                last_resorts[g] = -backlog
+            else:  # no clock lags by more than the head start, so a toll must stay below that
+                tolls[g] = tuning.HEAD_START_MICROS * s.slots * crew / (crew + due)
+    ranks = _ranks(tolls)
+    graphs = sorted(ranks, key=ranks.__getitem__)
+    if idle := w.id in s.pool.idle:
+        graphs += sorted(last_resorts, key=last_resorts.__getitem__)
+    else:  # it is only adding to its queue, which can wait for work of its own
+        users, front = {g.user for g in own}, (True, s.pool.share.front)
+        graphs = [g for g in graphs if g.user in users or ranks[g][:2] <= front]
+    if s.pool.queued:
+        graphs = load_control.reorder(s, graphs)
+    return [(g, g not in own) for g in graphs] + [(g, True) for g in own if idle]
+
+
+def _ranks(tolls: dict[Graph, float]) -> dict[Graph, fairness.Rank]:
+    """A user pays the least of their graphs' tolls, so that those keep their order of priority."""
+    least: dict[User, float] = {}
+    for g, toll in tolls.items():
+        least[g.user] = min(toll, least.get(g.user, toll))
+    return {g: fairness.rank(g, least[g.user], toll) for g, toll in tolls.items()}
+
+
+def _find_shares(s: Cluster) -> None:
+    """Among the graphs that have work now. Once in a while is enough, but for a newcomer."""
+    graphs, pool = s.runnable.values(), s.pool
+    if s.now < pool.shared_at + tuning.BALANCE_SECONDS and all(g.crew.share >= 0 for g in graphs):
+        return
+    pool.shared_at = s.now
+    top = {g.user: g.submit.priority for g in sorted(graphs, key=lambda g: g.submit.priority)}
+    counts = Counter(g.user for g in graphs if g.submit.priority == top[g.user])
+    weights = sum([user.weight for user in counts])
+    for g in graphs:
+        first, done = g.submit.priority == top[g.user], max(1, g.tally.done)
+        g.crew.share = first * g.user.weight / weights / counts[g.user]
+        g.crew.seconds_left = (len(g.state) - done) * g.tally.work / done / 1e6
+
+
+def _has_part(w: Worker, g: Graph) -> bool:
+    """Whether it has work that is nobody else's. Once it has not even a run, it leaves the crew."""
+    queues, me = g.queues, w.id
+    if me in queues.homes or me in queues.stretches or me in queues.following:
+        return True
+    if me not in g.crew.members:
+        return False
+    if queues.shared or queues.needy or queues.oversized or queues.dealt < len(g.roots):
+        return True
+    if not g.loads[me].runs:
+        g.crew.members.discard(me)
+    return False
