@@ -4,6 +4,7 @@ import asyncio
 import os
 import random
 import time
+from contextlib import ExitStack
 
 import pytest
 
@@ -187,6 +188,23 @@ async def test_the_pool_is_bounded_and_survives_cancellation():
         for fetch in fetches[:-1]:
             fetch.cancel()
         assert contents(await fetches[-1]) == values
+
+
+@pytest.mark.parametrize(
+    ("tls", "size", "kept"), [(True, PIECE_BYTES, 2), (True, 100, 10), (False, PIECE_BYTES, 10)]
+)
+@on_loop
+async def test_idle_connections_are_kept_only_while_their_buffers_fit(tls, size, kept):
+    with ExitStack() as stack:
+        first = stack.enter_context(Holder(tls=tls))
+        holders = [stack.enter_context(Holder(cluster=first.cluster)) for _ in range(10)]
+        fetcher = first.fetcher(PRIVATE, share_memory=False, idle_bytes=5 << 20)
+        for holder in holders:
+            holder.worker = 1 + holders.index(holder)
+            holder.peer = Peer(holder.worker, holder.peer.address, "here")
+            values = fill(holder, [size])
+            assert contents(await fetcher.fetch(holder.peer, [1], 30)) == values
+        assert [x for x in holders if fetcher.is_connected(x.peer)] == holders[-kept:]
 
 
 @on_loop

@@ -45,6 +45,8 @@ TICK: Final = 0.25
 _NO_HURRY: Final = 3600.0
 _SMALLEST_POOL: Final = 256
 _LARGEST_POOL: Final = 1024
+# TLS buffers never shrink. The two ends keep three times the longest reply, up to this much.
+_MOST_BUFFERED: Final = 2 << 20
 
 _decode_small: Final = msgspec.msgpack.Decoder(dict[int, bytes]).decode
 _decode_shared: Final = msgspec.msgpack.Decoder(Shared).decode
@@ -55,7 +57,7 @@ def sharing_enabled() -> bool:
 
 
 def _pool_size() -> int:
-    """An encrypted connection takes milliseconds to open but only 60 kB to keep, so keep many."""
+    """An encrypted connection takes milliseconds to open, so keep many."""
     files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
     return min(max(files // 8, _SMALLEST_POOL), _LARGEST_POOL)
 
@@ -139,7 +141,11 @@ class _Fetch(Generic[V]):
 
 
 class Fetcher(Generic[V]):
-    """Fetches over a bounded pool of connections. Use it from one event loop, for one epoch."""
+    """Fetches over a bounded pool of connections. Use it from one event loop, for one epoch.
+
+    Idle ones are closed once their buffers come to ``idle_bytes``. That counts the holders' ends
+    too, which stand for what the holders' own fetchers keep here.
+    """
 
     def __init__(
         self,
@@ -149,6 +155,7 @@ class Fetcher(Generic[V]):
         *,
         share_memory: bool = True,
         connections: int | None = None,
+        idle_bytes: int = 256 << 20,
     ) -> None:
         self.bytes_received = 0
         self.bytes_shared = 0
@@ -157,9 +164,10 @@ class Fetcher(Generic[V]):
         self.machine = machine_id() if share_memory and sharing_enabled() else ""
         self._ticket = ticket
         self._limit = connections or _pool_size()
+        self._idle_room = idle_bytes
         self._loop = asyncio.get_running_loop()
         self._busy: set[_Connection[V]] = set()
-        self._idle: dict[_Connection[V], None] = {}  # least recently used first
+        self._idle: dict[_Connection[V], int] = {}  # their buffers; least recently used first
         self._idle_to: dict[int, list[_Connection[V]]] = {}
         self._queue: deque[_Fetch[V]] = deque()
         self._timer: asyncio.TimerHandle | None = None
@@ -198,15 +206,18 @@ class Fetcher(Generic[V]):
                 self._take_idle(connection)
             else:
                 if len(self._busy) + len(self._idle) >= self._limit:
-                    oldest = next(iter(self._idle))
-                    self._take_idle(oldest)
-                    oldest.hang_up()
+                    self._close_oldest()
                 connection = _Connection(self, fetch.peer, self._ticket)
             self._busy.add(connection)
             connection.begin(fetch)
 
+    def _close_oldest(self) -> None:
+        oldest = next(iter(self._idle))
+        self._take_idle(oldest)
+        oldest.hang_up()
+
     def _take_idle(self, connection: _Connection[V]) -> None:
-        del self._idle[connection]
+        self._idle_room += self._idle.pop(connection)
         others = self._idle_to[connection.peer.worker]
         others.remove(connection)
         if not others:
@@ -214,9 +225,13 @@ class Fetcher(Generic[V]):
 
     def connection_freed(self, connection: _Connection[V]) -> None:
         self._busy.remove(connection)
-        self._idle[connection] = None
+        buffered = min(3 * connection.longest_reply, _MOST_BUFFERED) if self._ticket.tls else 0
+        self._idle[connection] = buffered
+        self._idle_room -= buffered
         self._idle_to.setdefault(connection.peer.worker, []).append(connection)
         self._start_queued()
+        while self._idle_room < 0:
+            self._close_oldest()
 
     def connection_ended(self, connection: _Connection[V]) -> None:
         self._busy.discard(connection)
@@ -234,6 +249,7 @@ class _Connection(FrameReader, Generic[V]):
     def __init__(self, fetcher: Fetcher[V], peer: Peer, ticket: Ticket) -> None:
         super().__init__()
         self.peer = peer
+        self.longest_reply = self._replied = 0
         self._fetcher = fetcher
         self._fetch: _Fetch[V] | None = None
         self._transport: asyncio.Transport | None = None
@@ -245,7 +261,7 @@ class _Connection(FrameReader, Generic[V]):
         self._dialing.add_done_callback(self._dialed)
 
     def begin(self, fetch: _Fetch[V]) -> None:
-        self._fetch = fetch
+        self._fetch, self._replied = fetch, 0
         fetch.future.add_done_callback(self._abandoned)
         if self._transport is not None:
             self._ask(fetch)
@@ -284,6 +300,8 @@ class _Connection(FrameReader, Generic[V]):
         self.fail(TransferError(f"{self.peer.address} closed the connection"))
 
     def buffer_updated(self, nbytes: int) -> None:
+        self._replied += nbytes
+        self.longest_reply = max(self.longest_reply, self._replied)
         if self._fetch is not None:
             self._fetch.silence = -TICK
         super().buffer_updated(nbytes)

@@ -113,7 +113,9 @@ class Incarnation:
             raise
 
         ticket = dialer.cluster.worker_ticket()
-        self._direct = Fetcher(ticket, self.epoch, store.pool, share_memory=config.share_memory)
+        self._direct = Fetcher(
+            ticket, self.epoch, store.pool, share_memory=config.share_memory, idle_bytes=limit // 8
+        )
         self._relay = RelayFetcher(self._send, store.pool)
         self._hedged = HedgedFetcher(self._direct, self._relay)
         self._host = config.machine_name
