@@ -47,6 +47,22 @@ quarter of the real machines' for the anomalies, and up to twice theirs for the 
 
 Each is one to three runs. No cut at all is as good, but a job of 9 s would then get one machine where it is due 24. Crews by size gained nothing, and went.
 
+## On 48 machines
+
+`python -m benchmarks fleet-sharing`: one core each, TLS, the default configuration, 40 GB. Each user has their own credentials and process, and all 72 answers were right.
+Each figure is the median of three runs, which are in `benchmarks/results/sharing.jsonl`. Before is befa510 and after is ae4e270. They ran on two sets of machines, so compare each with its own one user.
+
+| One user, then sixty | GB before | GB after | Seconds before | Seconds after |
+|---|---|---|---|---|
+| Reduction, 33 MB | 0.34, 1.01 | 0.34, 0.43 | 0.90, 1.54 | 0.86, 1.22 |
+| Reduction, 4 MB | 0.57, 2.20 | 0.55, 0.72 | 1.22, 2.45 | 1.23, 1.75 |
+| Overlap, 33 MB | 1.17, 3.74 | 1.07, 1.04 | 3.24, 5.14 | 2.81, 2.75 |
+| Overlap, 4 MB | 1.85, 10.1 | 1.75, 1.82 | 4.97, 7.85 | 3.95, 4.01 |
+| Anomaly, 33 MB | 25.0, 63.7 | 26.5, 20.0 | 19.2, 36.7 | 18.3, 16.9 |
+| Anomaly, 4 MB | 63.9, 72.6 | 61.0, 25.1 | 35.0, 40.6 | 30.5, 19.9 |
+
+The reductions are within their gates only by the margins of 2 GB and 2 s: their ratios are 1.3 for bytes and 1.4 for time. The median user's wait for the 33 MB anomaly fell from 11.7 s to 3.9.
+
 ## What a review found
 
 It was reviewed before it was merged, and the reviewer's cases are now in `tests/sim/test_sharing.py`.
