@@ -50,6 +50,10 @@ CLUSTER_RUNS: Final = 20_000
 """Unfinished assignments in all. They bound how many reports can queue at the scheduler."""
 PROMPT_CLUSTER_RUNS: Final = 3000
 """The same while small graphs come among large ones, since their reports wait in that queue."""
+FLOOD_RATE: Final = 30_000
+"""Finishes a second, below which no such queue forms. Few runs would then only idle the slots."""
+SIZING_SECONDS: Final = 0.25
+"""Between looks at that rate. A flood can delay small graphs for so long."""
 RUNS_PER_SLOT: Final = range(32, 1025)
 """A slot's part of those. Below this, messages dominate; above it, nothing more is gained."""
 BLOCK_MEMORY_SHARE: Final = 1 / 16

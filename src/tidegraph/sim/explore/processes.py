@@ -82,7 +82,7 @@ def new_scheduler(settings: io.SchedulerSettings) -> Scheduler:
 
 
 def _freeze_scheduler(s: SchedulerCore) -> Scheduler:
-    s.now, s.budget, s.finished = 0.0, 0, 0
+    s.now, s.budget, s.finished, s.pool.sized_at, s.pool.finished = 0.0, 0, 0, 0.0, 0
     s.counters.clear()
     s.deaths.clear()
     s.roster, s.pool.roster = int(s.roster != s.pool.roster), 0

@@ -120,6 +120,8 @@ class Pool:
     roster: int = -1  # ``Cluster.roster`` when these were made
     window_micros: int = 0
     runs_per_slot: int = 0
+    sized_at: float = 0.0  # when those two were set; see ``policy.windows``
+    finished: int = 0  # ``Cluster.finished`` then
     bearable_lag: float = 0.0  # a worker that answers later than this is given no tasks
     reach: dict[int, Reach] = field(default_factory=dict)  # by worker
     rounds: int = 0  # of trying links

@@ -3,6 +3,8 @@
 A clock advances by the slot time that its owner is given, and the lowest clock goes first. One
 that has fallen behind, by being idle or new, is brought up to just behind the clock last served.
 So nobody saves up credit, and a small graph has enough to run to its end at the head of the queue.
+That *floor* rises as work is given out, but waits for those whom it has passed. If it ran on, all
+would be brought up at every turn, and would share turns instead of time.
 
 Estimates can be far too low, as when a run has to import a library. The bill then leaves a debt
 that would shut its owner out for minutes. So a user who is *starved* goes first for a moment.
@@ -54,9 +56,11 @@ def charge(s: Cluster, g: Graph, micros: int) -> None:
     """Bill an estimate when work is assigned, so that the very next choice takes it in."""
     users, user, weight = s.pool.share, g.user.share, g.user.weight
     head_start = HEAD_START_MICROS * s.slots
-    # The front moves on whoever is served. Otherwise a stream of newcomers, each starting behind
-    # it, would keep the older graphs waiting for ever.
+    # The front moves on whoever is served, unless they are catching up. Otherwise a stream of
+    # newcomers, whose clocks are 0, would keep the older graphs waiting for ever.
     part = micros / max(1, len(s.runnable))
+    user_part = 0 if 0 < user.clock < users.front - head_start else part
+    graph_part = 0 if 0 < g.share.clock < user.front - head_start else part
     user.clock = max(user.clock, users.front - head_start)
     if user.starved or user.waiting:  # out of turn, so its clock says nothing of where the front is
         user.allowance -= micros
@@ -65,7 +69,7 @@ def charge(s: Cluster, g: Graph, micros: int) -> None:
         s.pool.relief -= micros
     else:
         # A long task must not carry the front past users who wait, and so erase their credit.
-        users.front = max(users.front + min(part, HEAD_START_MICROS) / weight, user.clock)
+        users.front = max(users.front + min(user_part, HEAD_START_MICROS) / weight, user.clock)
         user.served_at = s.now
     payers = [g]
     if g.id in s.pool.queued:
@@ -73,7 +77,7 @@ def charge(s: Cluster, g: Graph, micros: int) -> None:
     for payer in payers:
         payer.user.share.clock += micros / len(payers) / payer.user.weight
     g.share.clock = max(g.share.clock, user.front - head_start)
-    user.front = max(user.front + part, g.share.clock)
+    user.front = max(user.front + graph_part, g.share.clock)
     g.share.clock += micros
     g.share.served_at = s.now
 

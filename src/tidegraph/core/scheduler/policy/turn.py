@@ -23,6 +23,7 @@ from tidegraph.core.scheduler.policy import (
     retention,
     windows,
 )
+from tidegraph.core.scheduler.tuning import SIZING_SECONDS
 from tidegraph.protocol.control import Pong
 
 
@@ -46,6 +47,8 @@ def choose(s: Cluster, ticking: bool) -> None:
     if s.pool.roster != s.roster:
         s.pool.roster = s.roster
         affinity.make_rings(s)
+        windows.size(s)
+    elif s.now >= s.pool.sized_at + SIZING_SECONDS:
         windows.size(s)
     if ticking:
         _tick(s)
@@ -76,7 +79,6 @@ def _take_news(s: Cluster, g: Graph) -> None:
 
 
 def _tick(s: Cluster) -> None:
-    windows.size(s)
     moving.tick(s)
     lateness.reconsider(s)
     fairness.find_starved(s)

@@ -6,9 +6,12 @@ from tidegraph.core.scheduler.model.parties import Worker
 
 
 def size(s: Cluster) -> None:
+    """Runs are kept few for small graphs' sake only while their reports would meet a flood."""
     pool, per_slot = s.pool, tuning.RUNS_PER_SLOT
     pool.window_micros = max(tuning.WINDOW_MICROS, tuning.WINDOW_MICROS_PER_SLOT * s.slots)
-    prompt = s.now < s.small_graph_at + tuning.MEMORY_SECONDS
+    flooded = s.finished - pool.finished > tuning.FLOOD_RATE * (s.now - pool.sized_at)
+    pool.finished, pool.sized_at = s.finished, s.now
+    prompt = flooded and s.now < s.small_graph_at + tuning.MEMORY_SECONDS
     runs = (tuning.PROMPT_CLUSTER_RUNS if prompt else tuning.CLUSTER_RUNS) // max(1, s.slots)
     pool.runs_per_slot = max(per_slot[0], min(runs, per_slot[-1]))
 
