@@ -5,7 +5,7 @@ issues on the rebuilt scheduler, on restarts and on futures. Then what clients s
 scheduler failed under load, and the record was judged by each. [The last audit](audit-of-the-second-round.md) did not cover restarts, futures or resources.
 
 **No answer was wrong, and no graph hung. Seven faults were found and mended. Promise 4's second rule failed in most runs, and
-[is still open](#promise-4-on-a-saturated-cluster).**
+[was left open](#promise-4-on-a-saturated-cluster).** [A later entry](crowds.md) takes it up.
 
 ## The promises
 
@@ -114,7 +114,7 @@ Those are from `python -m chaos run --seconds 100 --faults 1 --restarts 0 --seed
 
 So even with no wave, such a graph uses most of its 60 s, and a quarter of the slots' time goes in round trips to the scheduler, whose
 syncs chaos makes slow. By the documented promise these graphs were probably in time, but the record cannot prove it. **The rule was left as it is,**
-since any that they pass would be less strict, and the default `make chaos` fails on this machine.
+since any that they pass would be less strict, and the default `make chaos` failed on this machine.
 
 **Wrong guesses.** That the machine's load was the whole cause: the second row failed too. And that fair shares were. A graph's clock is brought up
 after every block, so one of empty tasks got 0.09 of a slot where its share was 0.35. But letting it use 100 ms first changed nothing measurable (33, 41, 40 and 41 s), and was dropped.
@@ -125,4 +125,7 @@ for turns, and not for its own depth. Most graphs sit at the floor of their user
 Letting a turn last 100 ms or 1 s was worse (large graphs took 35 to 78 s, against 22 to 66), since those inflated estimates use the turn up.
 74ae03c mends the estimates. Its large graphs took 46 to 55 s, in one run, which shows nothing. It was taken back because, together with a change to the plan's bonus,
 it turned `test_an_older_cut_is_there_when_a_wave_takes_a_value_with_all_its_backups` from 2% rerun to 45%. That seed is near
-[a known cliff](rebuilt-scheduler.md#waves-on-a-random-graph). Both flaws are real, and **both remain**. Mending them together, on a machine with nothing else to do, is the next thing to try.
+[a known cliff](rebuilt-scheduler.md#waves-on-a-random-graph).
+
+**[Since then](crowds.md)** the floor has been mended, so fair shares were a cause after all. So was the cap on runs, which made the blocks small
+and left the slots with nothing assigned. The inflated estimates remain, but they are refunded, and were not what these graphs waited for.

@@ -154,7 +154,7 @@ scheduler.
 
 The limit is now lowered, for a minute, whenever a small graph arrives while a large one is running.
 Letting small graphs' reports go first would have meant reordering a worker's stream. We chose
-3,000 runs from these trials, one each on a shared machine.
+3,000 runs from these trials, one each on a shared machine. ([Later](crowds.md), it came to apply only while reports flood in.)
 
 | Runs in flight on 16 workers | Median, ms | p99, ms |
 |---|---|---|

@@ -1,0 +1,65 @@
+# A large graph of quick tasks in a crowd
+
+[The default chaos run failed promise 4](audit-of-the-third-round.md#promise-4-on-a-saturated-cluster): among some 55 small graphs, one of
+100,000 empty tasks took over 60 s. It is billed about 5 s, and a fair share of 43 slots is nearly one. Two rules were wrong.
+
+## What it waited for
+
+The short run of seed 8 did not show it on 18 cores, where such graphs took 12 to 24 s. On six they took 23 to 48 s.
+The scheduler's log of that run was replayed, counting every turn and every change to a clock in 20 s of the loaded phase.
+
+**The floor of the fair queue ran ahead of those who waited.** It rose with every block that was given out, by the block's estimate
+over the number of runnable graphs. That is the very rate at which clocks rise, at best, and estimates run high: a quarter of all
+that was billed was guesses for unmeasured graphs, whose refunds did not lower the floor. So a queue stood below it, of 4 graphs at the median
+and 14 a tenth of the time. Each was brought up at its turn, whether that lasted 3 ms or 160. The large graphs lost a third of their due.
+
+The floor now stands still while one whom it has passed is served. Newcomers still raise it, [or they would starve the rest](chaos.md#newcomers-starved-older-graphs).
+Users' clocks follow the same rule.
+
+**The cap on runs closed windows that were empty.** While small graphs come among large ones, [a cluster has 3,000 runs in flight](scheduler-speed.md#small-graphs-beside-a-fast-one),
+so that a small graph's reports do not queue behind a flood. That is 70 to a slot, or 2 ms of these tasks, and a round trip took 50 ms.
+A worker with such a block had no room for any other, and slots had nothing assigned for 27% of the time. Yet there was no flood:
+the large graphs finished some 10,000 tasks a second. The lower cap now applies only above 30,000 a second, which is looked at four times a second.
+
+## Options
+
+Each row is one run of `python -m chaos run --seconds 100 --faults 1 --restarts 0 --seed 8` on six cores, and every run passed. The columns
+are the first four large jobs of the loaded phase, in seconds. The first two begin together with the crowd, and the third is two large graphs side by side.
+
+| | Plain | Writing | Persisted | Writing | Slots in tasks | Small graphs' p99 in `benchmarks latency`, ms |
+|---|---|---|---|---|---|---|
+| Before | 23 | 29 | 39 | 48 | 15.6 | 141 |
+| The floor waits | 18 | 23 | 26 | 51 | 15.0 | |
+| ... and slow tasks may fill a window whose runs are used up | 14 | 16 | 30 | 44 | 19.4 | |
+| The floor waits, and there is no lower cap | 12 | 21 | 20 | 38 | 19.9 | 200 |
+| ... and slow tasks may fill the window | 14 | 20 | 19 | 38 | | |
+| The floor waits, and the lower cap is for floods (**chosen**) | 15 | 24 | 25 | 50 | | 124, 159 |
+
+The last row ran beside other tests, on the same machine. Its cap was lifted in 91% of the steps, so the fourth row is the better guide to it.
+Letting slow tasks fill the window added a rule, and nothing once the cap was lifted. Deleting the lower cap would have been simplest,
+but spent half the margin of a target of 250 ms.
+
+On 18 cores, the loaded phase's plain graphs took 6 to 9 s against 13 before, and those that write took 9 to 17 s against 13 to 19.
+In `benchmarks fairness` the shares are 24.8, 25.6 and 49.6%, as they were. In `tests/scheduler/test_crowds.py`, the large graph is billed 3 s of work
+while each rival's place gets 24.7 s before, 6.3 s with only the floor mended, 7.2 s with only the cap, and 4.3 s with both.
+
+## Wrong guesses
+
+- **That the front jumps to a leader's clock.** Every graph was near the floor, 8 s behind the front, and none came near leading.
+- **That inflated estimates were the cause.** They are real, and a tenth of the blocks have a task or two. But they are refunded, and the median block was at the cap. `profile.learn` is unchanged.
+- **That the floor was the whole cause.** With it mended, each graph had its share of only 15 busy slots.
+
+## What is left
+
+**A writing graph has little margin on six cores.** Each of its 200 writes asks for `current_task()`, which pulls a block of keys from
+the scheduler. In two graphs of three, those runs took 43 and 61 ms at the median, and 10 and 14 s in all, which is over half of the graph's bill. At a fair share of under half a slot, that is 25 s.
+The pull is the likely cost, but was not timed apart.
+
+**Futures.** The audit's seed 102 was run once before and once after, on six cores. Its faults differ from run to run. The slowest map took 54 s before
+and 32 s after, and promise 4 held in both. Both runs failed another rule:
+
+- In both, a large random value was lost, and came out differently. Its own future fails with an error that names it, which chaos excuses.
+  A call that reads it fails with `GraphLost`, which chaos does not. That is open.
+- In the second, a detached job that had failed was collected and cancelled, but its record and 64 kB of spool stayed, to wait for its hour to end. That is open too.
+- In the second, a frozen scheduler and a frozen worker died of `SIGHUP`. The run had been started in the background of a shell that then exited,
+  which hangs up on stopped processes.
