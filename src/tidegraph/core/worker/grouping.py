@@ -56,16 +56,23 @@ def _collect(
     return True
 
 
-def inner_readers(w: WorkerState, batch: dict[int, Run]) -> dict[int, int]:
-    """For each inner value that is read in its own batch, its reader's position there."""
-    positions = {name: position for position, name in enumerate(batch)}
-    return {
-        name: positions[reader.name]
-        for name, run in batch.items()
-        if run.flags & INNER
-        for reader in _readers(w, run)
-        if reader.name in positions
-    }
+def inner_readers(batch: dict[int, Run]) -> dict[int, int]:
+    """For each inner value that may be passed on, its reader's position in the batch.
+
+    The runs up to that reader cannot be taken back, so none of them may be able to start sooner
+    elsewhere. The first starts at once, and each of the others must read the one before it.
+    """
+    readers: dict[int, int] = {}
+    waiting: set[int] = set()
+    previous = 0
+    for position, (name, run) in enumerate(batch.items()):
+        if previous not in run.arguments:
+            waiting &= {previous}
+        readers.update({x: position for x in run.arguments if x in waiting})
+        if run.flags & INNER:
+            waiting.add(name)
+        previous = name
+    return readers
 
 
 def passed_on(w: WorkerState, slot: Slot, run: Run) -> list[Run]:

@@ -270,7 +270,7 @@ def _execute(w: WorkerState, slot: Slot, batch: dict[int, Run]) -> None:
             {k: v for run in runs if run.gathers for k, v in run.gathers.items()}
             if lane.directories
             else {},
-            grouping.inner_readers(w, batch) if lane.bulky else {},
+            grouping.inner_readers(batch) if lane.bulky else {},
             lane.bulky,
         )
     )
