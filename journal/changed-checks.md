@@ -748,3 +748,32 @@ spinning bug would have passed on the old code. Both are mended. Left: a timeout
 
 `test_an_empty_array_whose_graph_lacks_a_chunk_is_left_to_dask` wanted the serial answer on every release. On Dask 2025.4 there is none: the same reviewer found its synchronous
 and threaded schedulers still waiting after 20 s, with nothing that could wake them. There the test now requires our `GraphError`, and elsewhere it is as it was. They judged that no loosening.
+
+## Losses of inner values
+
+Seed 44911 failed with "a value changed more often than any was lost", though [one had been](inner-values.md#an-inner-value-can-be-lost-without-a-death):
+it was passed on inside an executor, which then crashed. The bound on changes was the number of deaths, write-offs and lost suffixes of the log.
+For each graph it now also has **one for each batch that lost an inner value of that graph which was still wanted**. That is so in two cases:
+
+* The modelled executor passed the value on, its batch ended before the reader had, and the scheduler heard that reader fail or come back while it was still assigned.
+* The scheduler heard that the value was dropped, and then took its reader from a silent worker.
+
+A crash that loses no inner value counts for nothing, nor does a reader that a rollback cancelled, so a rollback cannot excuse the next. Two values lost together count once.
+The same count bounds when a graph may end as `UNSTABLE`. `test_a_crash_excuses_one_change_and_only_if_it_lost_an_inner_value` tests the counting.
+
+## Three more from the same soak
+
+All three seeds fail on befa510 too. Like the change above, these are **not yet judged by a reviewer who did not write them**.
+
+**Over the cap (seed 114378).** The scheduler ended one of the user's graphs on time, but another arrived within the same second. The check restarted its 12 rounds
+when the number of graphs or the last of them changed, and so saw nothing happen. It now restarts them only when one of that user's graphs has ended.
+That is stricter, since arrivals used to buy time: `test_only_ending_a_graph_buys_time_for_a_user_over_the_cap` fails both ways with the old check.
+A first try counted only graphs ended for the cap. Seed -210793 showed that wrong: a graph that finished took its user under the cap, between two rounds.
+
+**Ended for the cap (seed -212619).** A user was over the cap because of a closed graph that an importer still kept. Ending the importer freed it in the same step,
+and the check added up only what was left. It now also counts the graphs that the ended one imports, if they were removed at the same moment.
+The test is `test_a_closed_graph_counts_against_the_cap_only_while_an_importer_keeps_it`.
+
+**Fair shares (seed 115476).** There were no workers when a user's first graph came, and 17 s passed before its first task. The scheduler then gave it the 2 s
+that [a starved user is allowed](debts.md). The check excuses that after 10 s without a task, but measured only from a user's previous task. For the first, it now
+measures from when the graph had all arrived. The allowance and the slack are unchanged: see `test_a_user_can_be_starved_before_their_first_task`.

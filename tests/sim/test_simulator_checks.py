@@ -7,10 +7,14 @@ import pytest
 
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.tasks import ABSENT
+from tidegraph.core.scheduler.policy import limits
+from tidegraph.protocol.control import Assign
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.names import NONE_SIZE
 from tidegraph.protocol.scheduler_io import CancelRequested
 from tidegraph.sim.checks.failures import check_failure
+from tidegraph.sim.checks.shares import Shares
+from tidegraph.sim.cluster.client import Client
 from tidegraph.sim.cluster.liveness import settle
 from tidegraph.sim.cluster.world import World
 from tidegraph.sim.model.environment import Conditions
@@ -170,3 +174,84 @@ def test_a_lent_value_that_is_remade_the_same_is_not_unstable() -> None:
     assert job.lent and job.starts == [1, 2]
     with pytest.raises(Violation, match="unjustified"):
         check_failure(world.scheduler, job, GraphFailed(job.graph, Ending.UNSTABLE, 1))
+
+
+@pytest.mark.parametrize(("size", "last"), [(4_000_000, 1), (4_000_000, 5), (9000, 5)])
+@pytest.mark.parametrize("crash", [False, True])
+def test_a_crash_excuses_one_change_and_only_if_it_lost_an_inner_value(size, last, crash) -> None:
+    """If values are large, the last task is given two inner ones, and task 1 is given none."""
+    world = World(Conditions())
+    executor = world.add_worker(Machine("w0", "host")).executors[0]
+    shape = [[], [0], [1], [2], [2], [3, 4]]
+    plan = Plan("pair", shape, [NEVER] * 6, [size] * 6, [0] * 6)
+    bystander = world.add_client().submit(Plan("other", [[]], [0.0], [8], [0], persist=True))
+    world.run_for(0.1)
+    job = world.add_client().submit(plan)
+    for _ in range(last):
+        world.run_for(0.005)
+        executor.finish()
+    world.run_for(0.005)
+    assert executor.running() == (job, last)
+    if crash:
+        executor.kill(crash=True)
+    world.run_for(0.1)
+    lost = crash and size > 9000 and last == 5
+    assert (len(job.stranded), world.scheduler.losses(job.graph)) == ((2, 1) if lost else (0, 0))
+    assert not world.scheduler.losses(bystander.graph)
+
+
+@pytest.mark.parametrize("enforced", [True, False])
+def test_only_ending_a_graph_buys_time_for_a_user_over_the_cap(monkeypatch, enforced) -> None:
+    """Each graph that is ended is replaced at once, and more arrive if none is ended."""
+    if not enforced:
+        monkeypatch.setattr(limits, "PATIENT_TICKS", 1000)
+    world = World(Conditions(memory_cap=5000))
+    world.add_worker(Machine("w0", "host"))
+    early, late = world.add_client(), world.add_client()
+
+    def hoard(client: Client) -> Job:
+        name = f"hoard{len(world.jobs)}"
+        return client.submit(Plan(name, [[]], [0.01], [9000], [0], persist=True))
+
+    hoard(late)
+    world.run_for(0.5)
+    newest = hoard(early)
+    with nullcontext() if enforced else pytest.raises(Violation, match="over the cap"):
+        for step in range(2500):
+            world.run_for(0.01)
+            if newest.failure or (not enforced and step % 500 == 0):
+                newest = hoard(early)
+    assert not enforced or len(world.jobs) == 4
+
+
+@pytest.mark.parametrize(
+    ("waited", "tasks", "excused"), [(11.0, 25, True), (9.0, 25, False), (11.0, 40, False)]
+)
+def test_a_user_can_be_starved_before_their_first_task(waited, tasks, excused) -> None:
+    shares = Shares()
+    for graph, user in enumerate(["ada", "bo"]):
+        job = Job(Plan(user, [[]] * 100, [0.1] * 100, [8] * 100, [0] * 100))
+        job.graph, job.arrived_at = graph, 50.0
+        shares.note_submission(job, user, 1.0)
+    with nullcontext() if excused else pytest.raises(Violation, match="unfair"):
+        for graph, count in enumerate([1, tasks]):
+            shares.judge(Assign(graph, 1, [*range(count)], [], [], [], [], []), 1, 50.0 + waited)
+
+
+@pytest.mark.parametrize("imported", [True, False])
+def test_a_closed_graph_counts_against_the_cap_only_while_an_importer_keeps_it(imported) -> None:
+    world = World(Conditions(memory_cap=5000))
+    world.add_worker(Machine("w0", "host"))
+    client = world.add_client()
+    source = Plan("source", [[]], [0.01], [9000], [0], persist=True)
+    kept = client.submit(source)
+    world.run_for(0.5)
+    imports = {0: (source, 0)} if imported else {}
+    shape = [[], [], [0, 1]]
+    job = client.submit(Plan("reader", shape, [0.0, 0.0, NEVER], [8] * 3, [0] * 3, imports=imports))
+    world.run_for(0.5)
+    client.close(kept)
+    world.run_for(12.0)
+    assert kept.removed and job.removed == imported
+    with nullcontext() if imported else pytest.raises(Violation, match="unjustified"):
+        check_failure(world.scheduler, job, GraphFailed(job.graph, Ending.OVER_CAP))

@@ -5,6 +5,7 @@ from typing import Final
 from tidegraph.protocol.control import Status
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.sim.checks.judged import JudgedScheduler
+from tidegraph.sim.checks.witness import History
 from tidegraph.sim.model.plans import Job, Plan
 from tidegraph.sim.model.timeline import check
 
@@ -20,7 +21,8 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
     world, plan, task = scheduler.world, job.plan, failure.task
     retries = 0 if task in plan.at_most_once else plan.task_retries.get(task, plan.retries)
     forgiven = 0 if task in plan.at_most_once else max(retries, _CRASHES_FORGIVEN)
-    lossy = world.lossy or scheduler.losses() > 0
+    losses = scheduler.losses(job.graph)
+    lossy = world.lossy or losses > 0
     failures = job.raised[task] + job.overran[task]
     match failure.ending:
         case Ending.TIMED_OUT:
@@ -48,15 +50,15 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
         case Ending.OVER_CAP:
             witness = scheduler.witness
             user = witness.user(witness.histories[job.graph])
-            graphs = [h for h in witness.histories.values() if h.job is job or not h.job.removed]
+            graphs = [h for h in witness.histories.values() if not h.job.removed or _kept(job, h)]
             held = witness.bytes_of([h for h in graphs if witness.user(h) == user], living=False)
             return 0 < world.conditions.memory_cap < held
         case Ending.NOT_REPEATABLE:
-            only_restarts = not world.lossy and scheduler.losses() == scheduler.lost_suffixes
+            only_restarts = not world.lossy and losses == scheduler.lost_suffixes
             return task in job.granted and lossy and (_may_differ(plan, task) or not only_restarts)
         case Ending.UNSTABLE:
             made = {name: mark for name, (x, mark) in job.fingerprints.items() if x == task}
-            changes = min(len(set(made.values())) - 1, scheduler.losses())
+            changes = min(len(set(made.values())) - 1, losses)
             beyond_mending = changes > _MISMATCHES_FORGIVEN or _changed_once_lent(job, made)
             return lossy and _may_differ(plan, task) and beyond_mending
         case Ending.NO_SPACE:
@@ -73,6 +75,12 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
             lost = source.removed and (source.failure is not None or job.orphan)
             return lost or plan.trespassing
     return False
+
+
+def _kept(job: Job, history: History) -> bool:
+    """Whether this is that job's own graph, or one that it imports and that went only with it."""
+    together = history.job.removed_at == job.removed_at
+    return history.job is job or (together and any(_kept(job, x) for x in history.importers))
 
 
 def _input_bytes(plan: Plan, task: int) -> int:

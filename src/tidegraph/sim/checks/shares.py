@@ -91,6 +91,8 @@ class Shares:
         plan = account.job.plan
         slack = 2 * self._slots * (_HEAD_START + _QUEUED_PER_SLOT * self._longest)
         seconds = sum([plan.seconds[task] for task in assign.tasks])
+        if account.user.served_at == NEVER:  # it has waited since this graph was whole
+            account.user.served_at = account.job.arrived_at
         _relieve(account.user, seconds, slots, slack, now)
         for task in assign.tasks:
             for party in (account.party, account.user):

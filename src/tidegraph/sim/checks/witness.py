@@ -58,6 +58,7 @@ class History:
         self.importers: list[History] = []
         self.versions: tuple[tuple[str, str], ...] | None = None  # of the workers that it keeps to
         self.preempted: set[int] = set()
+        self.lossy_batches: set[int] = set()  # each lost inner values that were still wanted
         self._read = self.unread.copy()
 
     def needs_no_holder(self, task: int) -> bool:
@@ -67,6 +68,12 @@ class History:
         return size == NONE_SIZE or (
             size <= INLINE_BYTES and task not in self._read and not plan.persist
         )
+
+    def note_unfinished(self, tasks: Iterable[int], gone: set[int]) -> None:
+        """These must run again, and so must any of their inner inputs that are ``gone``."""
+        passed_on, inputs = self.job.passed_on, self.job.plan.inputs
+        names = (self.assignments.get(x, [0])[-1] for task in tasks for x in inputs[task])
+        self.lossy_batches.update(passed_on[x] for x in names if x in passed_on and x in gone)
 
     def is_shared(self, task: int) -> bool:
         return self._read[task] + (task in self.job.plan.outputs and not self.job.plan.persist) > 1
@@ -181,6 +188,9 @@ class Witness:
 
     def note_report(self, worker: int, report: control.WorkerMessage) -> None:
         ledger = self._scheduler.ledgers[worker]
+        if type(report) is control.Failed or type(report) is control.Returned:
+            history = self.histories[report.graph]
+            history.note_unfinished(_current_tasks(report, ledger.runs), history.job.stranded)
         match report:
             case control.Finished():
                 for name, fingerprint in zip(report.assignments, report.fingerprints, strict=True):
@@ -339,6 +349,7 @@ class Witness:
         history = self.histories[order.graph]
         history.job.superseded.update(order.assignments)
         tasks = {self.runs[name][1] for name in order.assignments}
+        history.note_unfinished(tasks, self._dropped)
         staying = self._scheduler.ledgers[worker].runs.keys() - set(order.assignments)
         for name in () if history.changed else staying:
             owner, reader, _ = self.runs[name]

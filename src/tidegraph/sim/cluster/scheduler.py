@@ -233,9 +233,8 @@ class Scheduler(JudgedScheduler):
         audit_scheduler(self.core, self.ledgers, self.wake_at)
         for g in self.core.graphs.values():
             changes = max(g.attempts.mismatches.values(), default=0)
-            check(
-                changes <= self.losses(), "a value changed more often than any was lost:", changes
-            )
+            explained = changes <= self.losses(g.id)
+            check(explained, "a value changed more often than any was lost:", changes)
             for task, pack in enumerate(() if g.failure else g.copies.saved):
                 name = g.assignment[task]
                 if pack and not (g.fingerprint[task] and self.witness.is_saved(name, pack)):
@@ -350,7 +349,7 @@ class Scheduler(JudgedScheduler):
         gone = [g for g in self._graphs.values() if g.id not in self.core.graphs]
         for g in gone:
             del self._graphs[g.id]
-            self.jobs[g.id].removed = True
+            self.jobs[g.id].removed, self.jobs[g.id].removed_at = True, self.timeline.now
             self.jobs[g.id].failure = g.failure
         for g in gone:
             job = self.jobs[g.id]

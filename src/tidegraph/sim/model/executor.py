@@ -53,6 +53,11 @@ class Batch:
         self.seconds = 0.0
         self.news = io.Executed(order.slot, order.generation, [], [], [], [], [])
 
+    def lose_inner_values(self) -> None:
+        """The batch is over, perhaps before a value that was passed on had been used."""
+        unread = [name for name, reader in self.order.inner.items() if reader >= self.next]
+        self.job.stranded.update(self.job.passed_on.keys() & unread)
+
 
 class Executor:
     def __init__(self, worker: Host, slot: int) -> None:
@@ -112,6 +117,7 @@ class Executor:
                 batch.job.crashed[task] += crash
             if batch.news.assignments:
                 self._report(batch, [], 0)
+            batch.lose_inner_values()
         self._dead, self.batch, self.leaked = True, None, 0
         self._worker.after(10 * self._world.turn(), self._replace, culprit, status)
 
@@ -243,7 +249,7 @@ class Executor:
             check(name in order.inputs[reader], "an inner value goes to the wrong run:", order)
             batch.claimed = max(batch.claimed, reader + 1)
             news.passed_on.append(name)
-            job.passed_on.add(name)
+            job.passed_on[name] = order.assignments[0]
         news.fingerprints.append(content & _FINGERPRINT_MASK)
         news.micros.append(1000 if seconds == NEVER else int(seconds * 1e6))
         return True
@@ -270,6 +276,7 @@ class Executor:
             self.batch = None
             self.idle_since = self._world.timeline.now
             self._report(batch, batch.order.assignments[batch.next : batch.allowed], raised)
+            batch.lose_inner_values()
 
     def _report(self, batch: Batch, skipped: list[int], raised: int) -> None:
         news, memory = batch.news, self._worker.store.memory

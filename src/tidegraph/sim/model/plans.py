@@ -134,10 +134,11 @@ class Job:
         self.uploads: dict[int, Datum] = {}
         self.granted: set[int] = set()
         self.superseded: set[int] = set()  # runs taken from a silent worker, as the witness allowed
-        self.passed_on: set[int] = set()  # values that an executor never stored
+        self.passed_on: dict[int, int] = {}  # values never stored, each with its batch's first run
         self.lent: set[int] = set()  # values given to another graph's task, or kept once done
         self.failure: GraphFailed | None = None
         self.removed = False
+        self.removed_at = NEVER
         self.closed = False  # its client closed it, or left without it being detached
         self.retired = False  # its client will import no more from it
         self.orphan = False  # a graph that it imports had been closed before it arrived
@@ -151,6 +152,7 @@ class Job:
         self.crashed: Counter[int] = Counter()
         self.overran: Counter[int] = Counter()
         self.interrupted: Counter[int] = Counter()  # its executor died, for whatever reason
+        self.stranded: set[int] = set()  # values passed on to a run that its batch never finished
         self.results: dict[int, Datum] = {}  # of outputs, by assignment
         self.fingerprints: dict[int, tuple[int, int]] = {}  # by assignment, each with its task
         self.written: dict[int, Datum] = {}  # the last write of each task
