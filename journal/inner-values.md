@@ -18,13 +18,15 @@ after Dask's fusion, most bytes have one reader: 87% in `anomaly`, 90% in `vorti
   dataframes included, is encoded into the executor's own heap, which still saves the segment and the round trip.
 * **No loss without a fault.** The worker revokes runs that wait behind a slow one. Had it been free to
   revoke a reader, calm runs would repeat tasks. So the executor takes the tickets up to the reader's
-  before it keeps a value, and stores the value if it cannot. The price: up to six other inputs of that
-  reader can no longer move to an idle worker, however slow they turn out to be.
+  before it keeps a value, and stores the value if it cannot. At first that tied down up to six other inputs
+  of that reader, however slow they turned out to be. [It no longer does](#a-value-waits-only-behind-a-chain).
 * **Not with retries.** The first scenario showed one exception rerunning a whole chain, whose earlier
   values had been released. Those reruns could fail too, and use up their own retries. A crash still costs this.
 * **Only once a graph has shown a large value**, so graphs of small values behave as they did.
 
 ## What each part gave
+
+The figures in this section and the next two are from before [values waited only behind chains](#a-value-waits-only-behind-a-chain).
 
 `python -m benchmarks.parts.array_costs`: four workers, 800 MB, the median of three runs in seconds. Four
 variants ran at once on a quiet machine of 32 cores. They are switches in the commit "Experiment: switch
@@ -85,12 +87,59 @@ executor went from 25% to 82% for `vorticity`, and from 21% to 44% for `resample
 for `quadratic-means`, whose large values have two readers. The cost is a coarser tail: on 48 workers
 that graph took 4% longer. Real runs on a busy machine were too noisy to show either effect.
 
-## A seed that fails for that price
+## A value waits only behind a chain
 
-Seed -52228 fails the check for idle slots (08a02e2, and still on e50afbc). A value had been passed on, so the four runs up to its reader could not be taken back.
+Seed -52228 failed the check for idle slots. A value had been passed on, so the four runs up to its reader could not be taken back.
 The first took 17 s, where its kind takes 0.05, and the second, which needed no input, waited behind it while three slots idled.
-The wait is only for other tasks' compute, and no answer is wrong. **It is not mended, and the check has not been loosened.** Taking those runs back would lose the
-value without a fault. Passing values on only along chains would end it, at a cost to reductions that has not been measured.
 
-Seed 44911 (on 82a2201) fails another check, also unmended: "a value changed more often than any was lost". An executor crashed after a value had been passed on to its run,
-so that value's random ancestor was made again. That is as designed, but the check counts only deaths and write-offs as losses.
+The wrong rule was that a value may wait whenever its reader is in the batch. We had written its price into the limits of promise 4,
+as if it were small. But nothing bounds it, since no estimate says which run will be slow. A run may be tied down only if it could not
+start anywhere else, and in a batch that is so when it reads the run before it. So the worker's core now offers a value for passing on
+only if the runs from the next one to its reader form such a chain. The batches, the executor and the check are as they were, and the
+limit is gone from the guarantees. The scenario is `slow_run_before_inner_reader`.
+
+`array_costs` on four workers and six cores, with the median of three runs in seconds, and the share of all result bytes that were passed on:
+
+| | Any reader in the batch (before) | Behind a chain (**chosen**) | Only to the next run | Never |
+|---|---|---|---|---|
+| 1 MB: anomaly | 3.19, 48% | 3.44, 31% | 3.30, 25% | 3.55 |
+| quadratic | 0.91, 35% | 0.98, 20% | 0.98, 12% | 1.11 |
+| vorticity | 0.92, 76% | 1.11, 47% | 1.07, 31% | 1.32 |
+| resample | 2.51, 69% | 2.50, 39% | 2.55, 23% | 2.66 |
+| 50 MB: anomaly | 1.90, 15% | 1.57, 17% | 2.12, 17% | 1.79 |
+| quadratic | 0.71, 0% | 0.85, 0% | 0.80, 0% | 0.72 |
+| vorticity | 1.23, 35% | 1.24, 29% | 1.14, 23% | 1.18 |
+| resample | 0.74, 31% | 0.90, 31% | 0.81, 22% | 0.91 |
+
+The machine was busy: `quadratic` with 50 MB chunks passes on next to nothing in any variant, and still differs by 20%. So trust the shares more than
+the seconds. With small chunks about three fifths of the bytes are still passed on, and **the mend seems to cost up to 8%, and 20% for `vorticity`**.
+Passing only to the next run would let the tickets go, and these times cannot tell it from the chosen rule. It lost on its share, which is up to two fifths lower.
+
+Two ways would keep every byte, and were not built:
+
+* **Take the runs back after a second, and lose the value.** Then calm runs repeat tasks, and all that was released behind them.
+* **Store the waiting values when the slow run ends.** They have been reported as dropped by then. To report them later, or as held but not yet
+  fetchable, needs another state of a value, which drains, backups and fetches would all have to know. It is the way to win the rest back.
+
+## An inner value can be lost without a death
+
+Seed 44911 failed with "a value changed more often than any was lost". An executor crashed after a value had been passed on to its run, so that
+value's random ancestor was made again, and what had been made from it was rolled back. That is promise 2 at work, and a task may crash only three times.
+The check was wrong: it knew only deaths, write-offs and lost steps of the log as losses. [It now counts these too](changed-checks.md#losses-of-inner-values).
+
+Our first guess was that only the early end of a batch could lose such a value. A scenario showed a second way, which no seed had:
+its reader is taken from a silent worker. They are `crash_loses_inner_value` and `superseded_run_loses_inner_value`.
+
+## The soak since
+
+Each seed was run with both signs, going on past failures. The cores were the same throughout, and only checks changed.
+
+| Seeds | Runs | Transitions | Failed |
+|---|---|---|---|
+| 100000 to 101176 | 2,354 | 12,085,950 | None |
+| 110000 to 119868 | 19,738 | 85,273,438 | 114378 and 115476 |
+| 200000 to 213188, only those with a memory cap | 670 | 744,505 | -212619 |
+| 130000 to 132656, with the checks as they now are | 5,314 | 21,557,804 | None |
+
+All three were [flaws in checks](changed-checks.md#three-more-from-the-same-soak), and had nothing to do with inner values. With one failure in about 10,000 runs,
+a soak of a billion transitions should be expected to find more.
