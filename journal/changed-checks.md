@@ -763,7 +763,7 @@ The same count bounds when a graph may end as `UNSTABLE`. `test_a_crash_excuses_
 
 ## Three more from the same soak
 
-All three seeds fail on befa510 too. Like the change above, these are **not yet judged by a reviewer who did not write them**.
+All three seeds fail on befa510 too. They and the change above are described as they were made (cab71bf), and [then judged](#the-verdict-on-those-four).
 
 **Over the cap (seed 114378).** The scheduler ended one of the user's graphs on time, but another arrived within the same second. The check restarted its 12 rounds
 when the number of graphs or the last of them changed, and so saw nothing happen. It now restarts them only when one of that user's graphs has ended.
@@ -777,3 +777,36 @@ The test is `test_a_closed_graph_counts_against_the_cap_only_while_an_importer_k
 **Fair shares (seed 115476).** There were no workers when a user's first graph came, and 17 s passed before its first task. The scheduler then gave it the 2 s
 that [a starved user is allowed](debts.md). The check excuses that after 10 s without a task, but measured only from a user's previous task. For the first, it now
 measures from when the graph had all arrived. The allowance and the slack are unchanged: see `test_a_user_can_be_starved_before_their_first_task`.
+
+## The verdict on those four
+
+A reviewer who had not written them found the system right on all four seeds, and each old check wrong. But three of the new checks passed something
+that the old ones refused, and the other kept an old gap. Each narrowing has a test that fails with the checks of cab71bf.
+
+| Check | Verdict |
+|---|---|
+| Losses of inner values (44911) | Right, but **excused needless failures; narrowed** |
+| Over the cap (114378) | Right, and stricter; **narrowed** further |
+| Ended for the cap (-212619) | Right, but **counted a source that had itself been ended; narrowed** |
+| Fair shares (115476) | Inherent, but **excused the rival too; narrowed** |
+
+**Inner values.** The new count also justified `NOT_REPEATABLE`, and `UNSTABLE` for a value that was lent. A core that gave inner values to a graph with an
+`at_most_once` task failed that graph after one crash: the old check objected, and the new one did not. Now such a loss counts for nothing in a graph that
+[should have none](../docs/architecture.md#inner-values), and never excuses a change to a lent value. See `test_an_inner_value_that_a_graph_should_not_have_excuses_no_failure`.
+
+**Over the cap.** With the cap not enforced, a brief graph every 5 s put off both the old check and the new. Now an ending restarts the rounds only if it was for
+the cap, or left its user within it. See `test_graphs_that_finish_buy_no_time_for_a_user_who_stays_over_the_cap`.
+
+**Ended for the cap.** A core that ended both a source and its importer, where one would do, got past the new check and not the old. A source now counts only
+if it did not fail. See `test_a_source_that_was_itself_ended_excuses_no_ending_of_its_importer`.
+
+**Fair shares.** The user had waited 17 s and was given 1.2 s in all before the others' turn came, which is within the allowance. Promise 4 does not ask for an earlier task.
+But the allowance was taken off any unfairness, including a lead of the rival's. A newcomer's now excuses only its own lead, and paying that back.
+See `test_a_newcomers_wait_excuses_no_lead_of_its_rival`.
+
+This check is still **less sensitive than the old one** to a starved newcomer's own lead, by the allowance and the tenth that follows it. It cannot allow those and be otherwise.
+A core that gave such a user free slot time was caught on seed 1589 at 3 s before and 6 s now, and on seed 683 at 8 s before and 14 s now, trying 3, 6, 8, 10 and 14.
+On seeds 59 and 115476 neither check caught it, which was not looked into. Only 4 of 508 contended runs had such a wait.
+
+With the narrowed checks the four seeds pass, as do -210793 and about 1,170 runs with the themes of caps, imports, `at_most_once`, rollbacks and shares.
+The five seeded bugs that were tried, for fair shares, priorities, the cap and pinning, are caught on the same seeds as before.

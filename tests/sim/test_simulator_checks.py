@@ -5,9 +5,11 @@ from contextlib import nullcontext
 
 import pytest
 
+from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.tasks import ABSENT
 from tidegraph.core.scheduler.policy import limits
+from tidegraph.core.scheduler.safety import orders
 from tidegraph.protocol.control import Assign
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.names import NONE_SIZE
@@ -255,3 +257,69 @@ def test_a_closed_graph_counts_against_the_cap_only_while_an_importer_keeps_it(i
     assert kept.removed and job.removed == imported
     with nullcontext() if imported else pytest.raises(Violation, match="unjustified"):
         check_failure(world.scheduler, job, GraphFailed(job.graph, Ending.OVER_CAP))
+
+
+def test_a_newcomers_wait_excuses_no_lead_of_its_rival() -> None:
+    shares = Shares()
+    for graph, user in enumerate(["ada", "bo"]):
+        job = Job(Plan(user, [[]] * 100, [0.1] * 100, [8] * 100, [0] * 100))
+        job.graph, job.arrived_at = graph, 50.0 + 5 * graph
+        shares.note_submission(job, user, 1.0)
+
+    def assign(graph: int, tasks: range) -> None:
+        shares.judge(Assign(graph, 1, [*tasks], [], [], [], [], []), 1, 61.0)
+
+    assign(1, range(1))
+    assign(0, range(1))
+    with pytest.raises(Violation, match="unfair"):
+        assign(1, range(1, 21))
+
+
+def test_a_source_that_was_itself_ended_excuses_no_ending_of_its_importer(monkeypatch) -> None:
+    def end_all(s: Cluster) -> None:
+        for g in reversed(s.graphs.values()) if s.now > 3 else ():
+            s.fail(g, Ending.OVER_CAP)
+
+    monkeypatch.setattr(limits, "enforce", end_all)
+    world = World(Conditions(memory_cap=5000))
+    world.add_worker(Machine("w0", "host"))
+    client = world.add_client()
+    source = Plan("source", [[]], [0.01], [9000], [0], persist=True)
+    client.submit(source)
+    world.run_for(0.5)
+    imports = {0: (source, 0)}
+    client.submit(Plan("reader", [[], [0]], [0.0, NEVER], [8] * 2, [0] * 2, imports=imports))
+    with pytest.raises(Violation, match="unjustified failure of reader"):
+        world.run_for(5.0)
+
+
+def test_graphs_that_finish_buy_no_time_for_a_user_who_stays_over_the_cap(monkeypatch) -> None:
+    monkeypatch.setattr(limits, "PATIENT_TICKS", 1000)
+    world = World(Conditions(memory_cap=5000))
+    world.add_worker(Machine("w0", "host"))
+    client = world.add_client()
+    client.submit(Plan("hoard", [[]], [0.01], [9000], [0], persist=True))
+    with pytest.raises(Violation, match="over the cap"):
+        for number in range(5):
+            client.submit(Plan(f"brief{number}", [[]], [0.01], [8], [0]))
+            world.run_for(5.0)
+
+
+def test_an_inner_value_that_a_graph_should_not_have_excuses_no_failure(monkeypatch) -> None:
+    monkeypatch.setattr(orders, "is_fragile", lambda _: False)
+    world = World(Conditions(audit_stride=1000))
+    executor = world.add_worker(Machine("w0", "host")).executors[0]
+    shape = [[], [0], [0, 1], [2], [3]]
+    plan = Plan("once", shape, [NEVER] * 5, [4_000_000] * 5, [0] * 5, random={0}, at_most_once={1})
+    job = world.add_client().submit(plan)
+    for _ in range(4):
+        world.run_for(0.005)
+        executor.finish()
+    world.run_for(0.005)
+    assert job.passed_on
+    executor.kill(crash=True)
+    with pytest.raises(Violation, match="unjustified"):
+        for _ in range(10):
+            world.run_for(0.1)
+            if executor.running():
+                executor.finish()

@@ -69,8 +69,8 @@ def scheduler_duties(scheduler: JudgedScheduler) -> Iterator[Duty]:
     for user in sorted(set(map(witness.user, histories))) if cap else ():
         own = [history for history in histories if witness.user(history) == user]
         if witness.bytes_of(own, living=True) > cap:
-            ended = sum([witness.user(h) == user for h in witness.histories.values()]) - len(own)
-            yield _OVER_CAP, "ending a graph of a user over the cap", (user, ended)
+            respites = witness.respites[user]
+            yield _OVER_CAP, "ending a graph of a user over the cap", (user, respites)
 
 
 def _copies_owed(scheduler: JudgedScheduler, histories: list[History]) -> Iterator[Duty]:

@@ -59,8 +59,9 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
         case Ending.UNSTABLE:
             made = {name: mark for name, (x, mark) in job.fingerprints.items() if x == task}
             changes = min(len(set(made.values())) - 1, losses)
-            beyond_mending = changes > _MISMATCHES_FORGIVEN or _changed_once_lent(job, made)
-            return lossy and _may_differ(plan, task) and beyond_mending
+            batches = len(scheduler.witness.histories[job.graph].lossy_batches)
+            lent = (world.lossy or losses > batches) and _changed_once_lent(job, made)
+            return _may_differ(plan, task) and (changes > _MISMATCHES_FORGIVEN or lent)
         case Ending.NO_SPACE:
             budget = world.conditions.scheduler.memory_budget
             witness = scheduler.witness
@@ -79,7 +80,7 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
 
 def _kept(job: Job, history: History) -> bool:
     """Whether this is that job's own graph, or one that it imports and that went only with it."""
-    together = history.job.removed_at == job.removed_at
+    together = history.job.removed_at == job.removed_at and history.job.failure is None
     return history.job is job or (together and any(_kept(job, x) for x in history.importers))
 
 

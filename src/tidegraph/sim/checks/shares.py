@@ -37,6 +37,8 @@ class Party:
     relief: float = 0.0  # service that it was allowed out of turn
     relief_left: float | None = None  # in seconds; ``None`` if it has never been starved
     served_at: float = NEVER
+    newcomer: bool = False  # its relief is for the wait before its first task
+    first_relief: float = 0.0  # the part of ``relief`` that was
 
 
 class Account:
@@ -58,7 +60,8 @@ class Contest:
         self._repeated = first.repeated + second.repeated
         self._relief = first.relief + second.relief
         self._service = first.service + second.service
-        self._least = self._most = first.service - second.service
+        self._first_reliefs = first.first_relief, second.first_relief
+        self._start = self._least = self._most = first.service - second.service
 
     def unfairness(self, longest: float) -> float:
         """The most seconds by which either has gained on the other, less what is excused."""
@@ -68,7 +71,13 @@ class Contest:
         repeats = first.repeated + second.repeated - self._repeated
         served = first.service + second.service - self._service
         relief = first.relief + second.relief - self._relief
-        return self._most - self._least - repeats * longest - relief - _DRIFT * served
+        # A newcomer may pull ahead and then pay that back. Its wait excuses no lead of its rival's.
+        gain = max(
+            self._most - self._least,
+            self._start - self._least + first.first_relief - self._first_reliefs[0],
+            self._most - self._start + second.first_relief - self._first_reliefs[1],
+        )
+        return gain - repeats * longest - relief - _DRIFT * served
 
 
 class Shares:
@@ -91,9 +100,7 @@ class Shares:
         plan = account.job.plan
         slack = 2 * self._slots * (_HEAD_START + _QUEUED_PER_SLOT * self._longest)
         seconds = sum([plan.seconds[task] for task in assign.tasks])
-        if account.user.served_at == NEVER:  # it has waited since this graph was whole
-            account.user.served_at = account.job.arrived_at
-        _relieve(account.user, seconds, slots, slack, now)
+        _relieve(account, seconds, slots, slack, now)
         for task in assign.tasks:
             for party in (account.party, account.user):
                 party.service += plan.seconds[task] / party.weight
@@ -124,14 +131,17 @@ class Shares:
         return whole and spare
 
 
-def _relieve(user: Party, seconds: float, slots: int, slack: float, now: float) -> None:
+def _relieve(account: Account, seconds: float, slots: int, slack: float, now: float) -> None:
     """Excuse a starved user, until it has had so much more that it must be in turn again."""
-    wait, user.served_at = now - user.served_at, now
+    user = account.user
+    new = user.served_at == NEVER  # then it has waited since this graph was whole
+    wait, user.served_at = now - (account.job.arrived_at if new else user.served_at), now
     if wait > _STARVED_SECONDS:
-        allowed, user.relief_left = _ALLOWANCE, 0.0
+        allowed, user.relief_left, user.newcomer = _ALLOWANCE, 0.0, new
     elif user.relief_left is not None and user.relief_left > -slack:
         allowed = _RELIEF_SHARE * slots * wait
     else:
         return
     user.relief += allowed / user.weight
+    user.first_relief += user.newcomer * allowed / user.weight
     user.relief_left += allowed - seconds

@@ -71,7 +71,10 @@ class History:
 
     def note_unfinished(self, tasks: Iterable[int], gone: set[int]) -> None:
         """These must run again, and so must any of their inner inputs that are ``gone``."""
-        passed_on, inputs = self.job.passed_on, self.job.plan.inputs
+        plan = self.job.plan
+        if plan.at_most_once or plan.persist or plan.imports:
+            return  # it should have no inner values, so losing one excuses nothing
+        passed_on, inputs = self.job.passed_on, plan.inputs
         names = (self.assignments.get(x, [0])[-1] for task in tasks for x in inputs[task])
         self.lossy_batches.update(passed_on[x] for x in names if x in passed_on and x in gone)
 
@@ -121,6 +124,7 @@ class Witness:
         self.pongs: Counter[int] = Counter()  # by worker
         self.orders: Counter[int] = Counter()  # for copies of each value
         self.write_offs = 0  # values remade because their holders were silent or isolated
+        self.respites: Counter[str] = Counter()  # endings that restart a user's time over the cap
         self._written_off: set[int] = set()
         self._occupied: dict[tuple[str, int], int] = {}  # by user and worker, before this step
         self._packs: dict[int, tuple[list[int], bool]] = {}  # their values, and if they are saved
@@ -181,6 +185,15 @@ class Witness:
         for source in job.plan.sources():
             if lender := self.histories.get(self._scheduler.world.jobs[source.name].graph):
                 lender.importers.append(history)
+
+    def note_removal(self, job: Job) -> None:
+        """It buys its user time if it was ended for the cap, or has left them within it."""
+        if cap := self._scheduler.world.conditions.memory_cap:
+            user = self.user(self.histories[job.graph])
+            left = [h for h in self.histories.values() if not h.job.removed]
+            own = [h for h in left if self.user(h) == user]
+            capped = job.failure is not None and job.failure.ending == jobs.Ending.OVER_CAP
+            self.respites[user] += capped or self.bytes_of(own, living=True) <= cap
 
     def note_status(self, worker: int, status: control.Status) -> None:
         if self.statuses.get(worker) != control.Status.DRAINING:

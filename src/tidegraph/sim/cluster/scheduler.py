@@ -353,6 +353,7 @@ class Scheduler(JudgedScheduler):
             self.jobs[g.id].failure = g.failure
         for g in gone:
             job = self.jobs[g.id]
+            self.witness.note_removal(job)
             if g.failure is not None:
                 check_failure(self, job, g.failure)
                 if not g.closed:
