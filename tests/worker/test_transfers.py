@@ -1,8 +1,10 @@
 """Values crossing real sockets: whole or not at all, and never from the wrong holder."""
 
 import asyncio
+import gc
 import os
 import random
+import ssl
 import time
 from contextlib import ExitStack
 
@@ -205,6 +207,25 @@ async def test_idle_connections_are_kept_only_while_their_buffers_fit(tls, size,
             values = fill(holder, [size])
             assert contents(await fetcher.fetch(holder.peer, [1], 30)) == values
         assert [x for x in holders if fetcher.is_connected(x.peer)] == holders[-kept:]
+
+
+@on_loop
+async def test_a_closed_connections_buffers_do_not_wait_for_the_collector():
+    def buffers():
+        return sum(type(x) is ssl.MemoryBIO for x in gc.get_objects())
+
+    with Holder(tls=True) as holder:
+        fill(holder, [PIECE_BYTES])
+        fetcher = holder.fetcher(PRIVATE, share_memory=False, idle_bytes=0)
+        gc.collect()
+        gc.disable()
+        try:
+            before = buffers()
+            for _ in range(20):
+                await fetcher.fetch(holder.peer, [1], 30)
+            await until(lambda: buffers() <= before + 4)  # the last one may be remembered
+        finally:
+            gc.enable()
 
 
 @on_loop

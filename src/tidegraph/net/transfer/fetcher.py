@@ -298,6 +298,7 @@ class _Connection(FrameReader, Generic[V]):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.fail(TransferError(f"{self.peer.address} closed the connection"))
+        self._transport = None  # or its TLS buffers would be in a cycle, and wait for a collection
 
     def buffer_updated(self, nbytes: int) -> None:
         self._replied += nbytes

@@ -71,7 +71,7 @@ class TransferServer(FrameReader):
         super().__init__()
         self._holder = holder
         self._reader = reader
-        self._transport: asyncio.Transport
+        self._transport: asyncio.Transport | None = None
         self._replying: asyncio.Task[None] | None = None
         self._writable = asyncio.Event()
         self._writable.set()
@@ -81,6 +81,7 @@ class TransferServer(FrameReader):
         self._transport = self.take_over(transport)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        self._transport = None  # or its TLS buffers would be in a cycle, and wait for a collection
         if self._replying is not None:
             self._replying.cancel()
 
@@ -91,7 +92,8 @@ class TransferServer(FrameReader):
         self._writable.set()
 
     def hang_up(self) -> None:
-        self._transport.abort()
+        if self._transport is not None:
+            self._transport.abort()
 
     def fail(self, error: TransferError) -> None:
         self.hang_up()
@@ -118,7 +120,7 @@ class TransferServer(FrameReader):
             self._write(at_once + _END)
 
     def _write(self, data: bytes | memoryview) -> None:
-        if data and not self._transport.is_closing():
+        if data and self._transport is not None and not self._transport.is_closing():
             self._transport.write(data)
 
     async def _reply(self, holdings: Holdings, values: list[int], bundle: Slice | None) -> None:
@@ -149,7 +151,7 @@ class TransferServer(FrameReader):
                     await asyncio.sleep(0)
                     await self._writable.wait()
         except (OSError, MemoryError):
-            self._transport.abort()
+            self.hang_up()
         self._replying = None
         self._write(_END)
 
@@ -157,7 +159,7 @@ class TransferServer(FrameReader):
         if self._replying is not replying or replying.done():
             return
         if self._quiet > _READER_PATIENCE:
-            self._transport.abort()
+            self.hang_up()
             return
         if 0 < self._quiet < _DISK_PATIENCE and self._writable.is_set():
             self._write(header(Kind.WAIT))
