@@ -62,6 +62,7 @@ Each figure is the median of three runs, which are in `benchmarks/results/sharin
 | Anomaly, 4 MB | 63.9, 72.6 | 61.0, 25.1 | 35.0, 40.6 | 30.5, 19.9 |
 
 The reductions are within their gates only by the margins of 2 GB and 2 s: their ratios are 1.3 for bytes and 1.4 for time. The median user's wait for the 33 MB anomaly fell from 11.7 s to 3.9.
+In that run a machine's seconds went, before and after: the worker's process 7.0 and 2.4, executors 8.7 and 5.6, the network's own work 8.7 and 3.0, the host 3.4 and 1.2, and idle 9.0 and 4.5.
 
 ## What a review found
 

@@ -9,9 +9,9 @@ folder, each in an environment of its own, installed with `constraints.txt`.
 
 ## Waves with 1 MB values, on many machines
 
-**On 800 workers this gate is missed: the workers outgrew their memory limit, and their machines killed them.** On 400 both shapes were right, and reran little.
+**On 800 workers both shapes are right, and rerun 0.86 and 1.7%.** The first try failed: the workers outgrew their memory limit, and their machines killed them.
 
-The runs are of befa510, one each, and are in `benchmarks/results/waves.jsonl`. Eighty virtual machines of 2 cores and 8 GB had ten or five workers each, with TLS,
+The first runs are of befa510, one each, and are in `benchmarks/results/waves.jsonl`. Eighty virtual machines of 2 cores and 8 GB had ten or five workers each, with TLS,
 `--memory-limit 200MB`, `--no-share-memory` and a `--machine` of their own. Each graph had 500 layers, four tasks of 100 ms wide for each worker, so its history was
 ten times the workers' limits. A wave froze a random tenth of the first workers for good, within a few seconds. Reruns were counted inside the tasks.
 
@@ -36,6 +36,16 @@ Tried with uvloop alone, an idle connection's two ends held 76 kB after 100 byte
 
 A stencil's worker should also have a handful of peers, not hundreds. On 800 workers, 39,000 thefts and 157,000 backups had been made in the first 350,000 tasks, before any loss. Which of them opens the sockets was not established.
 The machines' processors were nearly full in that run and in the random graph's, so those times say little.
+
+ff887bd [bounds those buffers](transfers.md#what-an-idle-connection-keeps). It ran on 100 such machines, with eight workers each, one run of each shape:
+
+| Workers | Shape | Waves, at the share done | Outcome | Rerun | Sent | Spilled | Fullest machine |
+|---|---|---|---|---|---|---|---|
+| 800 | Stencil | 54 and 69% | Right, in 378 s | 0.86% | 1.9 TB | 2.5 TB | 4.5 GB |
+| 800 | Random | 50 and 70% | Right, in 894 s | 1.7% | 5.7 TB | 2.5 TB | 7.3 GB |
+
+Only the 160 frozen workers were given up. A worker had about 100 sockets, but those of the random graph **still grew to 750 MB**, since closed connections waited for the
+garbage collector. That was mended afterwards, and has been shown only in a test. With so small a limit the processes alone pass the mark for spilling, so nearly every value went to disk.
 
 ## The last runs
 

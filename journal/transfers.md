@@ -32,6 +32,26 @@ most, but fresh segments are no slower than reused ones, because the receiver ha
 - **Patience is counted in ticks**, so a fetcher that was frozen does not blame its peers. A holder
   that is waiting for its disk says so four times a second, for up to 30 s.
 
+## What an idle connection keeps
+
+[On 800 workers with 1 MB values](runs-of-the-rebuilt-scheduler.md#waves-with-1-mb-values-on-many-machines), workers with a limit of 200 MB grew to 850 MB and were killed.
+The pool was sized on the belief that an encrypted connection costs 60 kB. That is true until it is used: OpenSSL's buffers keep their largest size.
+
+| The longest reply | Written in | Kept by the two ends, kB |
+|---|---|---|
+| 100 B | One piece | 79 |
+| 100 kB | 64 kB pieces | 363 |
+| 1 MB | One piece | 1,971 |
+| 1 MB | 64 or 16 kB pieces | 1,010 |
+
+Smaller writes only halve it, so they were not adopted. The fetcher now estimates each idle connection's buffers, and closes the oldest once they pass an eighth
+of the worker's memory limit. Connections that carry small values are kept as before. A worker of 3 GB keeps 180 full ones, so a wider all-to-all of large pieces pays for more handshakes.
+
+**That was not enough,** which the next run showed: a worker with 68 descriptors still had 740 MB. Each closed connection was in a cycle with its protocol, and
+had lived long enough to wait for a full collection. The two ends now let go of their transports: a hundred closed connections hold 3 MB instead of 210.
+
+Nothing yet bounds what a *holder* keeps when hundreds of peers each fetch one large value from it, and little from anyone else.
+
 ## Considered and not built
 
 - Keeping a value mapped from piece to piece: 139 µs a megabyte against 159, which is 3% of the
