@@ -777,3 +777,13 @@ The test is `test_a_closed_graph_counts_against_the_cap_only_while_an_importer_k
 **Fair shares (seed 115476).** There were no workers when a user's first graph came, and 17 s passed before its first task. The scheduler then gave it the 2 s
 that [a starved user is allowed](debts.md). The check excuses that after 10 s without a task, but measured only from a user's previous task. For the first, it now
 measures from when the graph had all arrived. The allowance and the slack are unchanged: see `test_a_user_can_be_starved_before_their_first_task`.
+
+## Closing a detached job that has failed
+
+This is **not yet judged by a reviewer who did not write it**. No check failed first: the behaviour changed.
+
+Without a state folder, the simulator took any `Close` of an ended graph for stale, and required it to change nothing. Now that
+[it frees a failed detached job](crowds.md#what-is-left), it is stale once the graph's spool is forgotten, which was already the rule with a state folder.
+Only a failed detached job has a spool after its end, so nothing else is judged differently. Another user's `Close` must still change nothing.
+
+`test_maps_that_read_each_other_while_workers_keep_dying` no longer accepts `GraphLost` from a reader, which is stricter.

@@ -59,7 +59,9 @@ The pull is the likely cost, but was not timed apart.
 and 32 s after, and promise 4 held in both. Both runs failed another rule:
 
 - In both, a large random value was lost, and came out differently. Its own future fails with an error that names it, which chaos excuses.
-  A call that reads it fails with `GraphLost`, which chaos does not. That is open.
-- In the second, a detached job that had failed was collected and cancelled, but its record and 64 kB of spool stayed, to wait for its hour to end. That is open too.
+  A call that read it failed with `GraphLost`, which chaos does not. [Now it gets that error too](futures.md#the-error-of-a-lost-input).
+- In the second, a detached job that had failed was collected and cancelled, but its record and 64 kB of spool stayed, to wait for its hour to end.
+  The core heard `Close` only for a graph that it still had, or for a failure kept for an attached client. Now any client of the job's user frees a failed one by it.
+  `tidegraph cancel` still leaves the record, as it does of a job that it ends, so that the owner can learn what happened.
 - In the second, a frozen scheduler and a frozen worker died of `SIGHUP`. The run had been started in the background of a shell that then exited,
   which hangs up on stopped processes.

@@ -30,6 +30,15 @@ assignment is still current. Only that seals it.
 
 Scattered data is a call that returns its argument. The scheduler has the recipe, so nothing new was needed.
 
+## The error of a lost input
+
+A call that still waited in the client took its input's error. One that had been sent was told only `SOURCE_LOST`, and raised `GraphLost`,
+and so did a graph that read the future. [Chaos found that](crowds.md#what-is-left). Now the scheduler's report has a `cause`: the failure of the
+first call in the chain. The client finds that call's name through the batches that the reader read, each of which keeps its own sources.
+
+Looking up the input's future in the client would have needed no new field, and is how persisted graphs do it. But that future may have been dropped, and its batch
+closed, so that nobody hears of its failure. And the news of two graphs can arrive in either order.
+
 ## Speed
 
 `python -m benchmarks futures --workers 4`, in seconds, on a 32-core machine whose load was 35 to 55. **It has not been run on a quiet one.**
@@ -81,6 +90,8 @@ Downloaded data is made up, and the largest arrays are shrunk. One page failed a
 - The simulator draws neither separate calls nor `in_order`. `tests/scheduler/test_calls.py` runs the former under the simulator's audit, but with
   made-up workers, and without silence, restarts or storage. The chaos clients use no futures; `tests/faults/` does.
 - If a whole batch is ended, by an operator or for want of room, every unfinished call of a batch that reads it fails too.
+- If a dropped future raises when it is computed again, and its batch has closed, its readers' error names it but lacks the exception.
+- A detached job that loses a future which it reads raises `GraphLost` in any client but its submitter, since only that has the call's name.
 - A large `at_most_once` result is freed only with the rest of its batch.
 - Each batch is a job in the history, so a slow loop of `submit` makes many.
 - A graph with `resources` or `priority` annotations is compiled the slow way.

@@ -15,7 +15,15 @@ from dask.task_spec import Task, TaskRef
 
 from tests.support.tasks import Gate, count_run, runs, tree_sum
 from tests.support.waiting import eventually, holds_nothing
-from tidegraph import Client, ClusterError, GraphError, LocalCluster, TaskError, at_most_once
+from tidegraph import (
+    Client,
+    ClusterError,
+    GraphError,
+    GraphLost,
+    LocalCluster,
+    TaskError,
+    at_most_once,
+)
 
 
 def misbehave(error):
@@ -96,6 +104,20 @@ def test_whoever_collects_a_detached_job_gets_the_same_error(cluster, client, tm
     for job in (killed, fused):
         job.cancel()
     eventually(lambda: holds_nothing(client))
+
+
+def test_cancelling_a_failed_detached_job_frees_it_and_leaves_its_error(cluster, client):
+    eventually(lambda: not client.status().driver.spooled)
+    with Client(cluster, default=False) as other:
+        name = other.submit({"bad": (divmod, 1, 0)}, "bad", detach=True).id
+    job = client.job(name)
+    eventually(job.done)
+    assert not job.cancel()
+    assert not client.status().driver.spooled
+    with pytest.raises(GraphLost):
+        client.job(name)
+    with pytest.raises(ZeroDivisionError, match="'bad'"):
+        job.result()
 
 
 def test_retries_come_from_the_call_or_an_annotation(client, tmp_path):

@@ -6,6 +6,7 @@ import random
 import time
 
 import pytest
+from dask.delayed import delayed
 
 from tests.faults.rig import AMPLE, NO_SPARES, NO_STATE, PATIENCE
 from tests.faults.tasks import blend
@@ -52,6 +53,45 @@ def test_what_each_kind_of_future_does_when_every_worker_is_lost(rig, diary):
     assert reader.status == "finished"
 
 
+@pytest.mark.parametrize("kept", [True, False])
+def test_whatever_reads_a_future_that_changed_names_its_task(rig, diary, kept):
+    """The readers were sent before the loss. If not ``kept``, the client has let go of the rest."""
+    rig.start(2, AMPLE, NO_SPARES)
+    client = rig.client
+    drawn = client.submit(diary.draw, LARGE, key=("draw", kept))
+    derived = client.submit(blend, "derived", LARGE, drawn)
+    wait([derived])
+    call = client.submit(diary.wait, "never", derived, key=("reader", 0))
+    job = client.submit({("reader", 1): (diary.wait, "never", derived)}, ("reader", 1))
+    eventually(lambda: len(diary.runs("reader")) == 2)
+    futures = [call, derived, drawn] if kept else [call]
+    del drawn, derived
+
+    replace_all_workers(rig)
+
+    for handle in (job, *futures):
+        with pytest.raises(TaskError, match="different value") as caught:
+            handle.result(PATIENCE)
+        assert caught.value.key == ("draw", kept)
+
+
+def test_readers_get_the_exception_of_a_future_that_cannot_be_made_again(rig, diary, tmp_path):
+    rig.start(2, AMPLE, NO_SPARES)
+    (path := tmp_path / "input").write_bytes(bytes(LARGE))
+    loaded = rig.client.submit(path.read_bytes, key=("load", 0))
+    call = rig.client.submit(diary.wait, "never", loaded)
+    job = rig.client.submit(delayed(diary.wait)("never", loaded))
+    eventually(lambda: len(diary.runs()) == 2)
+    path.unlink()
+
+    replace_all_workers(rig)
+
+    for handle in (call, job, loaded):
+        with pytest.raises(FileNotFoundError) as caught:
+            handle.result(PATIENCE)
+        assert caught.value.key == ("load", 0)
+
+
 def test_maps_that_read_each_other_while_workers_keep_dying(rig, diary):
     """Some values are random. Two tasks and the client read each, at different times."""
     rig.start(3)
@@ -77,7 +117,7 @@ def test_maps_that_read_each_other_while_workers_keep_dying(rig, diary):
             try:
                 result = future.result(PATIENCE)
                 seen.add(digest(result) if future is value else result)
-            except (TaskError, GraphLost) as error:
+            except TaskError as error:
                 assert number % 6 == 3, error  # only a value that is both large and random
         assert len(seen) <= 1
         if number % 3:

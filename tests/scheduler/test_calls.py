@@ -161,6 +161,10 @@ class Play:
             case jobs.CallFailed(graph, failure):
                 assert self.status[graph, failure.task] != "small"
                 self.status[graph, failure.task] = "failed"
+                if failure.ending is jobs.Ending.SOURCE_LOST:
+                    cause = failure.cause
+                    assert cause.ending is not jobs.Ending.SOURCE_LOST
+                    assert (cause.graph, cause.task) in self.kinds and cause.graph < graph
             case jobs.Found(graph, request, [task], [name]):
                 if name == request:
                     assert (graph, task) in self.on_disk

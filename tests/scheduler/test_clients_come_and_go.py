@@ -169,3 +169,19 @@ def test_every_detached_graph_ends_and_every_graph_is_forgotten(first):
             play.now += 1e6
             play.step()
         assert not (play.spools or play.core.graphs), seed
+
+
+@pytest.mark.parametrize("durable", [True, False])
+@pytest.mark.parametrize("same_step", [True, False])
+def test_only_its_user_can_close_a_detached_graph_that_has_failed(durable, same_step):
+    core, graph = SchedulerCore(io.SchedulerSettings(durable=durable)), graph_id(1, 1)
+    submit = compile_graph({"a": (abs, 1)}, ["a"]).submit(graph, keep_seconds=1e6)
+    arrivals = map(io.ClientJoined, (1, 2, 3), ("analyst", "stranger", "analyst"))
+    core.step(0, [*arrivals, io.FromClient(1, [submit])])
+    last = [io.SpoolFailed(graph), io.FromClient(2, [jobs.Close(graph)])]
+    if not same_step:
+        assert io.ForgetGraph(graph) not in core.step(1, last)
+        last = []
+    closing = io.FromClient(1 if same_step else 3, [jobs.Close(graph)])
+    assert io.ForgetGraph(graph) in core.step(2, [*last, closing])
+    assert not (core.graphs or core.detached)

@@ -5,6 +5,7 @@ from collections.abc import Callable, Hashable
 from typing import Any, Final, Literal, Protocol
 
 from tidegraph.errors import FutureCancelled
+from tidegraph.protocol.jobs import GraphFailed
 
 Status = Literal["pending", "finished", "error", "cancelled"]
 
@@ -19,9 +20,12 @@ class Graph(Protocol):
 
     graph: int
     failure: Any
+    sources: set["Graph"]  # those that it reads, whose errors are its own
 
     @property
     def cluster(self) -> tuple[str, int]: ...
+
+    def error_of(self, failed: GraphFailed) -> Exception: ...
 
     def forget(self, task: int) -> None: ...
 
@@ -106,3 +110,14 @@ class Call:
             watchers, self._watchers = self._watchers, ()
         for watcher in watchers:
             watcher(self)
+
+
+def error_behind(failed: GraphFailed, sources: set[Graph]) -> Exception | None:
+    """The error of the call that caused a failure, if these graphs lead back to it."""
+    unvisited, seen = set(sources), set()
+    while unvisited and (cause := failed.cause):
+        seen.add(graph := unvisited.pop())
+        if graph.graph == cause.graph:
+            return graph.error_of(cause)
+        unvisited |= graph.sources - seen
+    return None

@@ -27,7 +27,7 @@ def explain(
         case Ending.RAISED if exception is not None:
             return decode_failure(exception, key, input_keys, fusion.blame)
         case Ending.RAISED:
-            return TaskError(key, "raised an exception, which the scheduler could not keep")
+            return TaskError(key, "raised an exception, which could not be kept")
         case Ending.CRASHED if at_most_once and failed.amount == -signal.SIGKILL:
             # Anyone may have sent that, and there was no second run to show that the task did.
             return TaskError(key, "is marked at_most_once, but something killed its process")

@@ -9,6 +9,7 @@ from collections.abc import Callable, Hashable, Sequence
 from typing import Any, Final, NamedTuple, NoReturn, Protocol, Self
 
 from tidegraph.client import notices
+from tidegraph.client.call_state import Held, error_behind
 from tidegraph.client.connection import TICK, Connection
 from tidegraph.client.endings import explain
 from tidegraph.client.progress import Bar, Progress, open_bar
@@ -76,11 +77,11 @@ class Job:
         self._remote = remote
         self._plan = plan
         self._compiled = compiled  # None if another process submitted the graph
-        self._sources: list[
-            Job
-        ] = []  # the persisted graphs that it reads, whose errors are its own
-        if compiled is not None and compiled.owners:
-            self._sources = [x.job for x in compiled.owners if isinstance(x, PersistedOutputs)]
+        # The persisted graphs and the futures that it reads, whose errors are its own.
+        owners = compiled.owners if compiled is not None else []
+        self._sources: list[Job] = [x.job for x in owners if isinstance(x, PersistedOutputs)]
+        self._batches = {x.graph for x in owners if isinstance(x, Held)}
+        if compiled is not None and owners:
             compiled.replace_handles(_without_value)
         self._done = remote.settled
         self._lock = threading.Lock()
@@ -111,10 +112,13 @@ class Job:
     def cancel(self) -> bool:
         """Stop its tasks and free its values. Returns False if it had already ended.
 
-        For a detached job, raises ``SchedulerUnavailable`` unless the scheduler has taken note.
+        A detached job can then no longer be collected, however it ended. For one of those, this
+        raises ``SchedulerUnavailable`` unless the scheduler has taken note.
         """
         remote = self._remote
         self._connection.refuse_forks()
+        if self._compiled is None:
+            self._failure()  # while the scheduler can still name its task
         self._connection.post(remote.cancel)
         remote.settled.wait()
         if remote.detached:  # nothing else would end it if this process exited now
@@ -179,7 +183,8 @@ class Job:
                     self._result = (self._plan.result(self._values()),)
                 except Exception as error:
                     self._error = error
-                self._remote.outputs, self._compiled, self._sources = [], None, []
+                self._remote.outputs, self._compiled = [], None
+                self._sources, self._batches = [], set()
 
     def _lighten(self) -> Self:
         """For a job that may outlive its graph, which a caller of ``get`` holds anyway."""
@@ -238,6 +243,8 @@ class Job:
         if failed.task >= 0:
             key = self._key(failed.task)
         if failed.ending is Ending.SOURCE_LOST:
+            if error := error_behind(failed, self._batches):
+                return error
             if (origin := self._first_to_fail()) is not self and (error := origin._loss()):
                 return error
         elif self._compiled is not None and failed.task >= 0:

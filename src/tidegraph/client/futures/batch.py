@@ -8,7 +8,7 @@ from collections import deque
 from collections.abc import Callable, Hashable
 from typing import Any, Final
 
-from tidegraph.client.call_state import Call, Held
+from tidegraph.client.call_state import Call, Graph, Held, error_behind
 from tidegraph.client.connection import Connection
 from tidegraph.client.endings import explain
 from tidegraph.client.gather import Blob
@@ -45,16 +45,20 @@ class Batch(RemoteGraph):
         connection: Connection,
         calls: dict[int, Call],
         at_most_once: frozenset[int],
+        sources: set[Graph],
         notices: deque[Printed],
         *arguments: Any,
         **keywords: Any,
     ) -> None:
         super().__init__(*arguments, **keywords)
         self.notices = notices
+        self.sources = sources
         self.pending = calls  # by task
         self._tasks = sorted(calls)
         self._post = connection.post
         self._at_most_once = at_most_once
+        self._names: dict[int, Hashable] = {}  # of tasks that can be read, even once released
+        self._raised: dict[int, Blob] = {}  # by those, when they were computed again
         self._held: dict[int, weakref.ref[Call]] = {}
         self._handles: set[int] = set()  # tasks with a ``Held``, which may outlive a failure
         self._unwanted: list[int] = []  # that the scheduler has yet to be told of
@@ -128,6 +132,10 @@ class Batch(RemoteGraph):
         self._post(start)
         return lambda: self._post(lambda: started[0].cancel())
 
+    def error_of(self, failed: GraphFailed) -> Exception:
+        """For any thread. The call had a large value, though its future may be gone by now."""
+        return self._explain(failed, self._names[failed.task], self._raised.get(failed.task))
+
     def _made(self, made: Made) -> None:
         for task, assignment, size in zip(made.tasks, made.assignments, made.sizes, strict=True):
             blob = self.blobs.pop(assignment, _NONE)
@@ -137,6 +145,7 @@ class Batch(RemoteGraph):
             if size == KEPT:
                 self._held[task] = weakref.ref(call)
                 self._handles.add(task)
+                self._names[task] = call.name
                 call.finish(Held(self, task))
             else:
                 assert (blob is _NONE) == (size == NONE_SIZE), "a value was not uploaded"
@@ -145,11 +154,19 @@ class Batch(RemoteGraph):
 
     def _call_failed(self, failed: GraphFailed) -> None:
         blob = self.blobs.pop(failed.assignment, None)
+        if blob is not None and failed.task in self._names:
+            self._raised[failed.task] = blob
         if (call := self._take(failed.task)) is not None:
-            once = failed.task in self._at_most_once
-            explained = functools.partial(_explain, failed, self.id, call.name, blob, once)
+            explained = functools.partial(self._explain, failed, call.name, blob)
             call.fail(functools.cache(explained))  # not now, since it unpickles
         self._close_if_spent()
+
+    def _explain(self, failed: GraphFailed, key: Hashable, blob: Blob | None) -> Exception:
+        if failed.ending is Ending.SOURCE_LOST:
+            return error_behind(failed, self.sources) or GraphLost(f"task {key!r} lost an input")
+        exception = None if blob is None else bytes(blob)
+        once = failed.task in self._at_most_once
+        return explain(failed, self.id, key, (), exception, Fusion(), once)
 
     def _take(self, task: int) -> Call | None:
         call = self._held.pop(task)() if task in self._held else self.pending.pop(task, None)
@@ -228,12 +245,3 @@ class Batch(RemoteGraph):
             self.session.send(Find(self.graph, request, tasks, fetched))
             await asyncio.wait([answer], timeout=_ASK_AGAIN_SECONDS)
         return answer.result()
-
-
-def _explain(
-    failed: GraphFailed, job: str, key: Hashable, blob: Blob | None, at_most_once: bool
-) -> Exception:
-    if failed.ending is Ending.SOURCE_LOST:
-        return GraphLost(f"an input of task {key!r} was lost, and could not be remade as it was")
-    exception = None if blob is None else bytes(blob)
-    return explain(failed, job, key, (), exception, Fusion(), at_most_once)

@@ -238,7 +238,10 @@ class Dispatcher:
         numbers = map(compiled.outputs.__getitem__, compiled.answer.places)
         by_task = dict(zip(numbers, calls, strict=True))
         connection = self._connection
-        kind = functools.partial(Batch, connection, by_task, compiled.at_most_once, self._notices)
+        sources = {x.graph for x in compiled.owners if isinstance(x, Held)}
+        kind = functools.partial(
+            Batch, connection, by_task, compiled.at_most_once, sources, self._notices
+        )
         plan = Plan.of(compiled, None)
         batch = submission.launch(
             connection, compiled, plan, terms.options, kind, terms.environment, terms.refusable

@@ -121,7 +121,7 @@ class Scheduler(JudgedScheduler):
             request = stimulus.messages[0]
             if stimulus.client not in self.sessions or self._trespasses(stimulus.client, request):
                 return True
-            if type(request) is jobs.Close and self.core.settings.durable:
+            if type(request) is jobs.Close:  # the spool of a failure that is kept awaits this
                 return request.graph not in self.spools
             return type(request) not in (jobs.Submit, jobs.Attach) and self._is_over(request.graph)
         if kind in (io.LinkChanged, io.WorkerExited, io.DrainOrdered):

@@ -150,13 +150,19 @@ class Cluster:
         self.repairing[g.id] = g
 
     def fail(
-        self, g: Graph, ending: Ending, task: int = -1, assignment: int = 0, amount: int = 0
+        self,
+        g: Graph,
+        ending: Ending,
+        task: int = -1,
+        assignment: int = 0,
+        amount: int = 0,
+        cause: GraphFailed | None = None,
     ) -> None:
         """Doom a graph. The gate ignores it from now on, and it is removed as soon as can be.
 
         Among separate calls, only the task that is named is doomed.
         """
-        failure = GraphFailed(g.id, ending, task, assignment, amount)
+        failure = GraphFailed(g.id, ending, task, assignment, amount, cause)
         if g.submit.separate and g.running and task >= 0 and task not in g.lending.imports:
             if task not in g.lending.dropped:
                 g.lending.dropped[task] = failure

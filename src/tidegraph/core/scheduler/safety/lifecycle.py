@@ -354,16 +354,18 @@ def _remove(s: Cluster, g: Graph) -> None:
 
 
 def on_close_of_failed(s: Cluster, client: Client, graph: int) -> bool:
-    """A failure is kept until its client closes the graph, since a crash could lose the news."""
-    if graph in client.failures:
-        del client.failures[graph]
-        s.afterwards.append(ForgetGraph(graph))
-        return True
-    g = s.graphs.get(graph)
-    if s.settings.durable and g and g.client == client.id and not g.submit.keep_seconds:
+    """A failure is kept until the graph is closed, for a collector or in case of a crash."""
+    if g := s.graphs.get(graph):
+        if g.client != client.id or not (s.settings.durable or g.submit.keep_seconds):
+            return False
         g.closed = True
         return True
-    return False
+    if (record := s.detached.get(graph)) and record.user is client.user:
+        del s.detached[graph]
+    elif not client.failures.pop(graph, None):
+        return False
+    s.afterwards.append(ForgetGraph(graph))
+    return True
 
 
 def tend_detached(s: Cluster) -> None:

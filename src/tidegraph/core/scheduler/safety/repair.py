@@ -200,7 +200,8 @@ def unpark(s: Cluster, g: Graph) -> None:
 def _park_for_imports(s: Cluster, g: Graph, task: int) -> bool:
     for source, x in reversed(g.imported_inputs(task)):
         if source.running and source.flags[x] & (OUTPUT | INLINE) != OUTPUT:
-            s.fail(g, Ending.SOURCE_LOST, task)
+            failure = source.lending.dropped.get(x)
+            s.fail(g, Ending.SOURCE_LOST, task, cause=failure and (failure.cause or failure))
         elif source.running and source.state[x] == DONE and source.holder[x] not in s.workers:
             review(s, source, x)
         if not imports.importable(source, x):
