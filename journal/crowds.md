@@ -65,3 +65,5 @@ and 32 s after, and promise 4 held in both. Both runs failed another rule:
   `tidegraph cancel` still leaves the record, as it does of a job that it ends, so that the owner can learn what happened.
 - In the second, a frozen scheduler and a frozen worker died of `SIGHUP`. The run had been started in the background of a shell that then exited,
   which hangs up on stopped processes.
+
+With the first two mended, one run of seed 102 passed: 989 submissions under 74 faults, with nothing left behind. Three jobs of large random calls failed in it, each naming its draw.
