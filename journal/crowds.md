@@ -67,3 +67,8 @@ and 32 s after, and promise 4 held in both. Both runs failed another rule:
   which hangs up on stopped processes.
 
 With the first two mended, one run of seed 102 passed: 989 submissions under 74 faults, with nothing left behind. Three jobs of large random calls failed in it, each naming its draw.
+
+Two neighbours of the second are open:
+
+- Once another client has attached to a detached job that is still running, the first one's `job.cancel()` returns True and stops nothing. The core takes `Close` only from the latest.
+- Chaos ends a killed client's detached jobs as `tidegraph cancel` does, and cannot see those that have failed. Both keep their spools, which it would report as left behind. That is from reading, and no run has shown it.
