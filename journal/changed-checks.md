@@ -810,3 +810,13 @@ On seeds 59 and 115476 neither check caught it, which was not looked into. Only 
 
 With the narrowed checks the four seeds pass, as do -210793 and about 1,170 runs with the themes of caps, imports, `at_most_once`, rollbacks and shares.
 The five seeded bugs that were tried, for fair shares, priorities, the cap and pinning, are caught on the same seeds as before.
+
+## Closing a detached job that has failed
+
+This is **not yet judged by a reviewer who did not write it**. No check failed first: the behaviour changed.
+
+Without a state folder, the simulator took any `Close` of an ended graph for stale, and required it to change nothing. Now that
+[it frees a failed detached job](crowds.md#what-is-left), it is stale once the graph's spool is forgotten, which was already the rule with a state folder.
+Only a failed detached job has a spool after its end, so nothing else is judged differently. Another user's `Close` must still change nothing.
+
+`test_maps_that_read_each_other_while_workers_keep_dying` no longer accepts `GraphLost` from a reader, which is stricter.

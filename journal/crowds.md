@@ -59,7 +59,16 @@ The pull is the likely cost, but was not timed apart.
 and 32 s after, and promise 4 held in both. Both runs failed another rule:
 
 - In both, a large random value was lost, and came out differently. Its own future fails with an error that names it, which chaos excuses.
-  A call that reads it fails with `GraphLost`, which chaos does not. That is open.
-- In the second, a detached job that had failed was collected and cancelled, but its record and 64 kB of spool stayed, to wait for its hour to end. That is open too.
+  A call that read it failed with `GraphLost`, which chaos does not. [Now it gets that error too](futures.md#the-error-of-a-lost-input).
+- In the second, a detached job that had failed was collected and cancelled, but its record and 64 kB of spool stayed, to wait for its hour to end.
+  The core heard `Close` only for a graph that it still had, or for a failure kept for an attached client. Now any client of the job's user frees a failed one by it.
+  `tidegraph cancel` still leaves the record, as it does of a job that it ends, so that the owner can learn what happened.
 - In the second, a frozen scheduler and a frozen worker died of `SIGHUP`. The run had been started in the background of a shell that then exited,
   which hangs up on stopped processes.
+
+With the first two mended, one run of seed 102 passed: 989 submissions under 74 faults, with nothing left behind. Three jobs of large random calls failed in it, each naming its draw.
+
+Two neighbours of the second are open:
+
+- Once another client has attached to a detached job that is still running, the first one's `job.cancel()` returns True and stops nothing. The core takes `Close` only from the latest.
+- Chaos ends a killed client's detached jobs as `tidegraph cancel` does, and cannot see those that have failed. Both keep their spools, which it would report as left behind. That is from reading, and no run has shown it.
