@@ -64,11 +64,15 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
 
 
 def _ranks(tolls: dict[Graph, float]) -> dict[Graph, fairness.Rank]:
-    """A user pays the least of their graphs' tolls, so that those keep their order of priority."""
+    """A user pays the least of their graphs' tolls, so that those keep their order of priority.
+
+    Among their own graphs, one of small values pays none: it has nothing to move, and may need many
+    workers to use its share, since each can be given only so many quick tasks at a time.
+    """
     least: dict[User, float] = {}
     for g, toll in tolls.items():
         least[g.user] = min(toll, least.get(g.user, toll))
-    return {g: fairness.rank(g, least[g.user], toll) for g, toll in tolls.items()}
+    return {g: fairness.rank(g, least[g.user], x * g.profile.bulky) for g, x in tolls.items()}
 
 
 def _find_shares(s: Cluster) -> None:
