@@ -71,6 +71,8 @@ It was reviewed before it was merged, and the reviewer's cases are now in `tests
 - A lone user's second graph waited for the first, whatever its priority: 57 s instead of 6. The test for a busy worker looked only at the user's clock.
 - A graph near its end waited 170 s for its only member, which was in another user's long task. A worker that has finished nothing for two ticks now leaves its crews.
 - Without the plan's pull, a stencil of small values got 9.5 machines of its 24. The plan still places small values anywhere.
+- Merged with [the test of a large graph in its user's own crowd](crowds.md), that graph had a quarter of its share. It needs many workers to use one slot's time, and newcomers,
+  who pay no toll, always came first. A graph of small values now pays none among its user's own. One of large values can still be held to too few workers by such a crowd.
 - The toll at first grew without limit, and so could not be paid.
 
 ## Wrong guesses

@@ -39,6 +39,12 @@ copies are confirmed.
   a listed copy; a released output that a rollback remade and nobody released; and the wrong task
   named when a source failed in the step in which it was needed.
 
+## The pause between copies
+
+A generation was copied once a second's work had been done since the last. So on a quick machine a death after 120 small steps replayed up to 35 of them, and on a quicker one
+would have replayed all. `test_a_late_death_in_a_long_loop_does_not_start_it_over` allows a quarter, and failed about half the time on an idle machine. The pause is now a tenth
+of the loop's steps until that comes to a second. Copies still cost at most a tenth of the work. A tenth of the loop's *time* was tried first, but most of that was the first step's imports.
+
 ## Left
 
 - Recipes stay for every step, at the usual 84 bytes a task. Only storage that outlives every

@@ -79,7 +79,7 @@ class Cut:
 
 @dataclass(eq=False)
 class Cuts:
-    """See ``policy.cuts``, and for the last three ``policy.generations``."""
+    """See ``policy.cuts``, and for the last four ``policy.generations``."""
 
     held: list[Cut] = field(default_factory=list)  # oldest first
     taken: int = 0
@@ -94,6 +94,7 @@ class Cuts:
     lineage: "array[float]" = field(default_factory=lambda: array("f"))  # columns, if it is bulky
     made_at: "array[float]" = field(default_factory=lambda: array("f"))
     history: int = -1  # microseconds to replay it from the last insured generation, once complete
+    depth: int = 0  # generations up to and including it
     insured: list[int] = field(default_factory=list)  # the outputs that are pinned
     fallbacks: list[int] = field(default_factory=list)  # the nearest earlier insured graphs
 

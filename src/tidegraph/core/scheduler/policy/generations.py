@@ -5,6 +5,8 @@ could replay the whole loop. So every so often all the outputs of a generation a
 which backs them up. They are let go once a later one is safe, so a chain holds two at most.
 """
 
+from typing import Final
+
 from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model import columns
 from tidegraph.core.scheduler.model.cluster import Cluster
@@ -12,6 +14,8 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.policy import cuts, replication
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.protocol.names import NO_WORKER
+
+_REPLAY_MICROS: Final = 5 * tuning.MESSAGE_MICROS  # a generation's round trips, besides its tasks
 
 
 def reconsider(s: Cluster, g: Graph) -> None:
@@ -38,9 +42,9 @@ def _on_complete(s: Cluster, g: Graph) -> None:
     sources = g.lending.sources.values()
     nearest = [x for y in sources for x in ([y] if y.cuts.insured else _fallbacks(s, y))]
     g.cuts.fallbacks = [x.id for x in dict.fromkeys(nearest)]
-    # Replaying a generation takes round trips, however quick its tasks are.
-    own = g.tally.work + 5 * tuning.MESSAGE_MICROS
+    own = g.tally.work + _REPLAY_MICROS
     g.cuts.history = own + max([0, *(source.cuts.history for source in sources)])
+    g.cuts.depth = 1 + max([0, *(source.cuts.depth for source in sources)])
     # In a loop that waits for each step, the generation before this one is not yet retired.
     looping = any(x.lending.retired for y in sources for x in (y, *y.lending.sources.values()))
     if not looping or g.lending.released or not _is_worth_insuring(s, g):
@@ -60,7 +64,9 @@ def _is_worth_insuring(s: Cluster, g: Graph) -> bool:
     if not s.settings.checkpoint_seconds or len(s.workers) < 2:
         return False
     size = g.tally.held_bytes
-    cost = size / tuning.NETWORK_RATE / tuning.CUT_SHARE + s.settings.checkpoint_seconds * 1e6
+    # The pause is shorter in a young loop, so that few of its steps are at stake at any speed.
+    pause = min(s.settings.checkpoint_seconds * 1e6, g.cuts.depth * _REPLAY_MICROS / 10)
+    cost = size / tuning.NETWORK_RATE / tuning.CUT_SHARE + pause
     return g.cuts.history >= cost and 2 * size <= tuning.CUT_MEMORY_SHARE * s.memory_limit
 
 
