@@ -104,8 +104,6 @@ def _split_longest(s: Cluster, w: Worker, g: Graph, longest: int) -> None:
         if cut and g.roots[cut] - g.roots[cut - 1] == 1:  # this parts a family
             each = moving.micros_to_move(s, g.profile.root_bytes) + estimate(g, g.roots[cut])
             wait -= g.profile.bulky * min(stretch.stop - cut, tuning.FAMILY // 2) * each
-        smallest = min([x for x in g.profile.sizes if x >= tuning.BULKY_BYTES], default=0)
-        wait -= 2 * moving.micros_to_move(s, smallest)
         if wait < 0:
             s.pool.held_back = True
             return
