@@ -813,10 +813,37 @@ The five seeded bugs that were tried, for fair shares, priorities, the cap and p
 
 ## Closing a detached job that has failed
 
-This is **not yet judged by a reviewer who did not write it**. No check failed first: the behaviour changed.
+No check failed first: the behaviour changed (f886312). It was [then judged](#the-verdict-on-close-and-on-the-four-narrowings).
 
 Without a state folder, the simulator took any `Close` of an ended graph for stale, and required it to change nothing. Now that
 [it frees a failed detached job](crowds.md#what-is-left), it is stale once the graph's spool is forgotten, which was already the rule with a state folder.
 Only a failed detached job has a spool after its end, so nothing else is judged differently. Another user's `Close` must still change nothing.
 
 `test_maps_that_read_each_other_while_workers_keep_dying` no longer accepts `GraphLost` from a reader, which is stricter.
+
+## The verdict on Close, and on the four narrowings
+
+Judged by a reviewer who wrote neither f886312 nor 9c81e25. No check was changed.
+
+| Check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `Close` of a failed detached job | Outdated: it forbade what `cancel` promises | Yes. Only its own user's `Close` is newly allowed, while the failure is kept. That names no assignment, so promise 3 is judged as before |
+| Maps that read each other | It allowed an error that names no task | Stricter |
+| Losses of inner values (9c81e25) | It excused too much | Stricter. The graphs that lose the excuse are all ones to which the core gives no inner values |
+| Over the cap (9c81e25) | Likewise | Stricter: only some of the same endings restart the rounds |
+| Ended for the cap (9c81e25) | Likewise | Stricter: it counts only some of the same graphs |
+| Fair shares (9c81e25) | Likewise | Stricter: the gain is never less, and the relief and slack are the same |
+
+**The change to `Close` is safe.** The core was given every sequence of up to four events, from a failure, a `Close` by the submitter, another client of its user
+or a stranger, and an `Attach` by either of the last two. Each had a failure, and ran in one step and in several, with and without a state folder: 3,096 in all.
+A stranger freed nothing and learned nothing, every `Attach` by the user was answered, and the spool was forgotten at most once. The submitter was always told, unless it had itself closed.
+By reading, a delivery that is under way outlives the spool's removal, and a restart cannot bring back a record whose files are gone.
+
+One client's `cancel` does free a failure that another of the same user has yet to collect. That one gets `GraphLost`, or an error that gives the task's number if only the names were still to be pulled.
+The simulator's clients send such a `Close` only when it crosses the failure, so this rests mainly on the two tests of f886312.
+
+**False alarms.** None came in 25 runs of 680,000 transitions in all, which is a small sample. By reading, one is possible: a graph ends and leaves its user over the cap,
+and a release then takes them under it only between two rounds. A dip with no ending could already do that.
+
+**Open, and older than f886312:** the core ignores `Close` of a *running* detached job from any client but the last to attach. If a second client has called
+`Client.job`, the submitter's `cancel()` returns `True` and the job runs on. That was seen on a `LocalCluster`.
