@@ -845,5 +845,5 @@ The simulator's clients send such a `Close` only when it crosses the failure, so
 **False alarms.** None came in 25 runs of 680,000 transitions in all, which is a small sample. By reading, one is possible: a graph ends and leaves its user over the cap,
 and a release then takes them under it only between two rounds. A dip with no ending could already do that.
 
-**Open, and older than f886312:** the core ignores `Close` of a *running* detached job from any client but the last to attach. If a second client has called
-`Client.job`, the submitter's `cancel()` returns `True` and the job runs on. That was seen on a `LocalCluster`.
+**Older than f886312, and since mended in the client:** the core ignores `Close` of a *running* detached job from any client but the last to attach. If a second client has called
+`Client.job`, the submitter's `cancel()` returned `True` and the job ran on. That was seen on a `LocalCluster`.

@@ -70,5 +70,5 @@ With the first two mended, one run of seed 102 passed: 989 submissions under 74 
 
 Two neighbours of the second are open:
 
-- Once another client has attached to a detached job that is still running, the first one's `job.cancel()` returns True and stops nothing. The core takes `Close` only from the latest.
+- Once another client has attached to a detached job that is still running, the first one's `job.cancel()` returned True and stopped nothing, since the core takes `Close` only from the latest. It now attaches again first.
 - Chaos ends a killed client's detached jobs as `tidegraph cancel` does, and cannot see those that have failed. Both keep their spools, which it would report as left behind. That is from reading, and no run has shown it.

@@ -1,9 +1,9 @@
 # Where every gate stands
 
-The gates of the four large pieces of work: the scheduler (issue 14), exchanges (15), xarray (16) and restarts (17).
+The gates of the large pieces of work: the scheduler (issue 14), exchanges (15), xarray (16), restarts (17) and sharing (23).
 Each row has the latest figure that was recorded, and nothing was run again to write it. Keep it up to date.
 
-- **Met** and **missed** are of the commit named, and none of those is today's code. The last change of placement was 3f5faed.
+- **Met** and **missed** are of the commit named, and none of those is today's code. Placement among several graphs last changed with [crews](crews.md).
   `benchmarks/results/commits.csv` gives their order.
 - **Not yet measured** means that no run has met the gate's conditions. The row then has the nearest one.
 - A single figure is a single run.
@@ -11,15 +11,15 @@ Each row has the latest figure that was recorded, and nothing was run again to w
 | Issue | What | Gate | Latest figure | Commit | Verdict |
 |---|---|---|---|---|---|
 | [14](runs-of-the-rebuilt-scheduler.md) | Two silent waves, 800 workers | 5% rerun; 1.25x the ideal | 0.53%; 1.10x | 45ce171 | Met |
-| 14 | The same with 1 MB values and a history of ten times the memory | 15% rerun | On 40 workers: stencil 0.97%, random graph 1.6%. Simulated on 800, the random graph reran 5.5% and 3.1% | 0a3a697 | **Not yet measured** on 800 real workers |
+| 14 | The same with 1 MB values and a history of ten times the memory | 15% rerun | 800 workers on 100 machines: stencil 0.86%, random graph 1.7%. Workers of the latter outgrew their limit, [for a cause since mended](transfers.md#what-an-idle-connection-keeps) | ff887bd | Met |
 | 14 | Half of the workers lost and then all, with `--checkpoint-dir` | 10% rerun | 2.3%, with the folder on a local disk | fd69096 | Met. Not tried on a network file system |
 | 14 | `--checkpoint-dir` without faults | 10% slower | 2% faster, likewise | 0a3a697 | Met, likewise |
 | 14 | Steady deaths: many outputs, and a random graph | End, within 2x the calm time | 1.26x and 1.02x | fd69096 | Met |
 | 14 | The night, with a death every 5 s | Finishes; 15% rerun | 2,900 s; 1.5% | c6d81b6 | Met |
 | 14 | The scheduler's processor time, 800 workers | 40 µs a task; slots 95% busy | 132 and 125 µs; 88.6% and 94.6% | 45ce171 | **Missed** |
-| 14 | Partial results moved in a reduction, 48 workers | 5 a worker | 5.33 and 5.08. A third run was cut off at 80 s | 45ce171 | **Missed** |
+| 14 | Partial results moved in a reduction, 48 workers | 5 a worker | 5.08, 5.00 and 5.19. [A second design](rebuilt-scheduler.md#bytes-of-a-reduction) was worse | 5481986 | **Missed** |
 | 14 | The storm: 40,000 keys, 300 peers | Messages grow with workers | One report a peer when the holder is killed. No figure at this size for a frozen one | e86efc0 | Met |
-| 14 | The soak passes on the new core | No failure | CI's 30 million transitions pass. [Seeds -52228 and 44911](inner-values.md#a-seed-that-fails-for-that-price), beyond them, fail | e50afbc, 82a2201 | **Missed** |
+| 14 | The soak passes on the new core | No failure | CI's 30 million transitions pass. So do the five seeds that [failed beyond them](inner-values.md#the-soak-since): one for a fault in the system, and four for flaws in checks | Every run of CI | Met |
 | 14 | Chaos passes on the new core | No failure | CI's short run passes. The default one [fails promise 4's second rule](audit-of-the-third-round.md#promise-4-on-a-saturated-cluster): 61 to 109 s | c6d81b6, bb4e778 | **Missed** |
 | 14 | The planted bugs are caught on the new core | All | 147 of 147 in the cores, and 48 of 48 outside them. Four more are for the model checker's hunt, which CI does not run | Every run of CI | Met |
 | [15](../docs/machines.md#rechunks-and-joins) | Rechunk and median of 25, 50 and 200 GB, 48 machines | Faster than Dask | Medians of 19, 35 and 138 s against 30, 48 and 218. Dask finished two runs of three at 200 GB | c6d81b6 | Met |
@@ -47,5 +47,9 @@ Each row has the latest figure that was recorded, and nothing was run again to w
 | 17 | A real power loss | Among the runs | Three, under 1,000 workers and 2 million tasks: right, 12 to 17 s, none rerun | d683c3e | Met, at a tenth of the tasks |
 | 17 | The main job without faults | 3% slower | No cost seen on empty tasks, in runs that vary by more. A round trip goes from 3.2 to 5.3 ms | 45ce171 | **Not yet measured** |
 | 17 | [Model checking](model-checking.md) | Exhaustive; finds planted bugs | No model breaks a promise. It finds 29 of 34 planted bugs, and the simulator the rest | 12a8b4f, e72e57c | Met |
+| [23](crews.md#on-48-machines) | Sixty users over one: bytes | 1.25x, or 5% of the data more | 0.41 to 1.04x for overlaps and anomalies. 1.3x for reductions, which is 0.4% of the data | ae4e270 | Met |
+| 23 | ... and seconds | 1.2x, or 2 s more | 0.65 to 1.02x. 1.4x for reductions, which is 0.5 s | ae4e270 | Met |
+| 23 | Shares over any 30 s | Within a machine; nobody under half | Asserted in the large simulator, with more users than machines, and machines of 1 and 16 slots | Every run of CI | **Not yet measured** on real machines |
+| 23 | The night: bytes, speed beside Dask, faults, and small graphs' waits | | | | **Not yet measured** |
 
 The soak, chaos, detached results and the answers of the two large runs are matters of correctness or finishing, so their issues cannot close with them as misses.

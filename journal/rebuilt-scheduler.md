@@ -179,6 +179,10 @@ family must gain more. With 48 workers, 2 MB chunks and a busy machine, three ru
 5.4 partial results a worker before, and 5.3, 3.4 and 3.4 after, in the same time. The first run of
 each three had cold executors.
 
+With 8 MB chunks, as the gate has them, it is still 5.0 to 5.2. A second design, cc1fb56, charged every split for moving two partial results. In the large simulator that
+left a quarter of the splits and an eighth fewer bytes. On real processes three runs moved **more**: 5.6, 5.5 and 6.2, against 5.08, 5.00 and 5.19, all in 10 s. It was removed.
+The simulator moves 2.5, so it lacks whatever causes half of the real moves, and splits are not the whole story.
+
 ## Real xarray graphs in the simulator
 
 `python -m benchmarks.parts.array_placement` records the graph and the value sizes of real analyses, and

@@ -219,6 +219,16 @@ def test_every_watcher_of_a_detached_job_hears_how_it_ended(cluster, client, tmp
     eventually(lambda: holds_nothing(client))
 
 
+def test_a_detached_job_can_be_cancelled_after_another_client_attaches(cluster, client, tmp_path):
+    job = client.submit(dask.delayed(Gate(tmp_path))(0), detach=True)
+    with Client(cluster) as other:
+        watched = other.job(job.id)
+        assert job.cancel()
+        eventually(lambda: holds_nothing(client), 20)
+        with pytest.raises(GraphLost, match="cancelled elsewhere"):
+            watched.result(60)
+
+
 def test_a_detached_job_expires(client):
     assert client.submit(da.ones(3).sum(), detach=True, keep=0.1).result() == 3
     eventually(lambda: holds_nothing(client))

@@ -150,8 +150,8 @@ class RemoteGraph:
 
     def cancel(self, why: Exception | None = None) -> None:
         """Stop the graph and free whatever the cluster holds for it."""
-        if self.detached:
-            self.session.send(Close(self.graph))
+        if self.detached:  # only the latest client to attach can close it, and that may not be us
+            self.session.send(Attach(self.graph), Close(self.graph))
         self.fail(why or JobCancelled(f"job {self.id} was cancelled"))
 
     def retire(self) -> None:
