@@ -72,3 +72,13 @@ Two neighbours of the second are open:
 
 - Once another client has attached to a detached job that is still running, the first one's `job.cancel()` returned True and stopped nothing, since the core takes `Close` only from the latest. It now attaches again first.
 - Chaos ends a killed client's detached jobs as `tidegraph cancel` does, and cannot see those that have failed. Both keep their spools, which it would report as left behind. That is from reading, and no run has shown it.
+
+## The whole default run
+
+Seed 1 on ab4bba3, on 24 cores: 30 minutes, 726 faults and 20,999 submissions. **Promise 4 held,** with a worst recovery of 35.7 s, where it had been 95. All 18,134 answers were right.
+
+**It failed another rule, twice.** A large persisted graph lost a random value, which came out differently, so the graph had to fail. Its error named the persisted
+output, and chaos wants the random task. The guarantees admitted that, but the scheduler had seen which value changed first, and that is the one that the analyst must seed.
+So the rule stands, and a rollback now remembers where it began. `test_a_persisted_value_that_changes_names_the_random_task_behind_it` failed before.
+
+**The run has not been repeated since.** Allow 50 minutes: judging it took 18, nearly all on replaying the scheduler's log in one process.

@@ -20,7 +20,7 @@ Each row has the latest figure that was recorded, and nothing was run again to w
 | 14 | Partial results moved in a reduction, 48 workers | 5 a worker | 5.08, 5.00 and 5.19. [A second design](rebuilt-scheduler.md#bytes-of-a-reduction) was worse | 5481986 | **Missed** |
 | 14 | The storm: 40,000 keys, 300 peers | Messages grow with workers | One report a peer when the holder is killed. No figure at this size for a frozen one | e86efc0 | Met |
 | 14 | The soak passes on the new core | No failure | CI's 30 million transitions pass. So do the five seeds that [failed beyond them](inner-values.md#the-soak-since): one for a fault in the system, and four for flaws in checks | Every run of CI | Met |
-| 14 | Chaos passes on the new core | No failure | CI's short run passes. The default one [fails promise 4's second rule](audit-of-the-third-round.md#promise-4-on-a-saturated-cluster): 61 to 109 s | c6d81b6, bb4e778 | **Missed** |
+| 14 | Chaos passes on the new core | No failure | CI's short run passes. The default one now keeps promise 4, but [two errors named the wrong task](crowds.md#the-whole-default-run). That is mended, and the run is to be repeated | ab4bba3 | **Missed** |
 | 14 | The planted bugs are caught on the new core | All | 147 of 147 in the cores, and 48 of 48 outside them. Four more are for the model checker's hunt, which CI does not run | Every run of CI | Met |
 | [15](../docs/machines.md#rechunks-and-joins) | Rechunk and median of 25, 50 and 200 GB, 48 machines | Faster than Dask | Medians of 19, 35 and 138 s against 30, 48 and 218. Dask finished two runs of three at 200 GB | c6d81b6 | Met |
 | 15 | A skewed join of 50 GB | Faster than Dask | 27 s against 94 | c6d81b6 | Met |
@@ -52,4 +52,4 @@ Each row has the latest figure that was recorded, and nothing was run again to w
 | 23 | Shares over any 30 s | Within a machine; nobody under half | Asserted in the large simulator, with more users than machines, and machines of 1 and 16 slots | Every run of CI | **Not yet measured** on real machines |
 | 23 | The night: bytes, speed beside Dask, faults, and small graphs' waits | | | | **Not yet measured** |
 
-The soak, chaos, detached results and the answers of the two large runs are matters of correctness or finishing, so their issues cannot close with them as misses.
+Chaos, detached results and the answers of the two large runs are matters of correctness or finishing, so their issues cannot close with them as misses.

@@ -174,6 +174,18 @@ def test_a_copy_whose_report_crosses_its_release_does_not_leak(rig, diary):
     assert job.result(PATIENCE) == 7
 
 
+def test_a_persisted_value_that_changes_names_the_random_task_behind_it(rig, diary):
+    rig.start(1, AMPLE, NO_SPARES)
+    draw = dask.delayed(diary.draw)(dask_key_name="random")
+    both = dask.delayed(bytes.__add__)(draw[:4], draw[4:], dask_key_name="kept")
+    kept = rig.client.persist(both, optimize_graph=False)
+    rig.workers[0].kill()
+    rig.add_worker()
+    with pytest.raises(TaskError, match="different value") as caught:
+        rig.client.compute(dask.delayed(bytes.hex)(kept))
+    assert caught.value.key == "random"
+
+
 @slow
 @pytest.mark.parametrize("seen", [True, False])
 def test_a_persisted_random_value_cannot_change(rig, diary, seen):

@@ -240,6 +240,8 @@ class Job:
     def _explain(self, failed: GraphFailed) -> Exception:
         key: Hashable = None
         input_keys: list[Hashable] = []
+        if failed.ending is Ending.UNSTABLE:
+            failed = failed.cause or failed
         if failed.task >= 0:
             key = self._key(failed.task)
         if failed.ending is Ending.SOURCE_LOST:

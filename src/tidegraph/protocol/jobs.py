@@ -141,7 +141,8 @@ class GraphFailed(Record):
     task: int = -1
     assignment: int = 0
     amount: int = 0
-    cause: "GraphFailed | None" = None  # of a ``SOURCE_LOST``: the call that failed first, if any
+    # Of a ``SOURCE_LOST``, the call that failed first. Of an ``UNSTABLE``, what changed first.
+    cause: "GraphFailed | None" = None
 
 
 # Only for a graph of separate calls, which is never sent ``Outputs``.

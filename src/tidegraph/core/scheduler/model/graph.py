@@ -66,6 +66,8 @@ class Repairs:
     sweep_cursor: int = -1  # how far the search for dead and draining holders has come
     unneeded: list[int] = field(default_factory=list)  # to release once nothing is left to mend
     rollback: "array[int]" = field(default_factory=_ints)
+    # The changed values that those come from, each with the height at which its part begins.
+    changed: list[tuple[int, int]] = field(default_factory=list)
     stopping: dict[int, int] = field(default_factory=dict)  # ticket: who owes a ``Stopped``
 
     @property
@@ -108,7 +110,8 @@ class Lending:
     claims: dict[int, int] = field(default_factory=dict)  # on each output
     watchers: "dict[int, list[tuple[Graph, int]]]" = field(default_factory=dict)  # parked on it
     sealed: set[int] = field(default_factory=set)  # outputs that were read, or reported done
-    doubted: dict[int, int] = field(default_factory=dict)  # and then rolled back: its fingerprint
+    # Those that were then rolled back: its fingerprint, and the changed value that it came from.
+    doubted: dict[int, tuple[int, int]] = field(default_factory=dict)
     retired: bool = False  # no further graph will import from it
     released: set[int] = field(default_factory=set)  # outputs that are not kept, for now
     # Of separate calls. See ``safety.calls``.

@@ -9,7 +9,7 @@ from tidegraph.core.scheduler.model.results import Results
 from tidegraph.core.scheduler.model.tasks import WAITING
 from tidegraph.core.scheduler.safety import calls, copies, counting, imports, rollback
 from tidegraph.core.scheduler.tuning import TASK_MICROS
-from tidegraph.protocol.jobs import Ending
+from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.names import (
     AT_MOST_ONCE,
     INLINE,
@@ -119,8 +119,9 @@ def on_output(s: Cluster, g: Graph, task: int) -> None:
     if not g.tally.outputs_left:
         s.changed[g.id] = g
     if task in lending.doubted:
-        if lending.doubted.pop(task) != g.fingerprint[task]:
-            s.fail(g, Ending.UNSTABLE, task)
+        fingerprint, origin = lending.doubted.pop(task)
+        if fingerprint != g.fingerprint[task]:
+            s.fail(g, Ending.UNSTABLE, task, cause=GraphFailed(g.id, Ending.UNSTABLE, origin))
         elif not lending.doubted:
             imports.wake_watchers(s, g, list(lending.watchers))
     if lending.watchers:

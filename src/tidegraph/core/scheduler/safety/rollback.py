@@ -25,6 +25,7 @@ def on_changed_value(s: Cluster, g: Graph, task: int) -> None:
         # Undoing its readers may call for other released values, which may differ in turn. That
         # ends because each is pinned the first time, and so is never recomputed without a fault.
         copies.pin(g, task)
+        g.repairs.changed.append((len(g.repairs.rollback), task))
         g.repairs.rollback += g.readers_of(task)
         s.repairing[g.id] = g
 
@@ -35,11 +36,13 @@ def walk(s: Cluster, g: Graph, budget: int) -> int:
     A task that has neither run nor been assigned ends the walk: nothing can have come of it.
     Clearing the fingerprint marks a task as visited.
     """
-    pending, lending = g.repairs.rollback, g.lending
+    pending, changed, lending = g.repairs.rollback, g.repairs.changed, g.lending
     cancelled: dict[int, list[int]] = {}
     spent = 0
     while pending and spent < budget and g.failure is None:
         task = pending.pop()
+        while changed[-1][0] > len(pending):
+            changed.pop()
         state = g.state[task]
         spent += 1
         assigned = state in (ASSIGNED, AHEAD)
@@ -56,10 +59,12 @@ def walk(s: Cluster, g: Graph, budget: int) -> int:
         repair.reclaim_output(s, g, task)  # as an output it gets compared, and then released
         if task in lending.sealed and g.fingerprint[task]:
             # It must come out as before, or this graph must fail.
-            lending.doubted[task] = lending.doubted.get(task, g.fingerprint[task])
+            lending.doubted.setdefault(task, (g.fingerprint[task], changed[-1][1]))
         g.fingerprint[task] = 0
         pending += g.readers_of(task)
         s.counters["tasks rolled back"] += 1
+    if not pending:
+        changed.clear()
     for worker, assignments in cancelled.items():
         if worker in s.workers:
             ticket = s.next_ticket()
