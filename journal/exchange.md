@@ -87,7 +87,7 @@ Each replacement had taken one merge, and a new executor spends some 20 s on imp
 
 Since 361cd44, a worker is a newcomer for 30 s after it joins a running graph. Its runs do not count as the longest, and one that passes the longest is
 restarted if a veteran is idle. A draft of that took 43.4, 46.2, 42.7 and 41.3 s, on other machines whose calm runs took 40.8 and 38.7: 1.06 to 1.13 times.
-What was committed differs in also keeping the first rule's test. In `rechunks-imports`, three seeds went from 132, 112 and 122 s to 102, 110 and 90.
+What was committed differs in also keeping the first rule's test, and [takes 1.15 times](#the-gates-measured-again). In `rechunks-imports`, three seeds went from 132, 112 and 122 s to 102, 110 and 90.
 
 The price is that a restart kills the newcomer's executor, and so its warming up. The rule is only for graphs with exchanges, since it was measured on no others.
 
@@ -162,3 +162,24 @@ A worker that has finished nothing is now left alone once it is 30 s old. With t
 Those were the ones whose repeated work passed the threshold for backing up splits, which on links of 60 MB/s seems to cost more than it saves. That threshold is unchanged.
 
 Such a worker also passed for a veteran after its 30 s, with nothing imported. Now a veteran must have finished a task. With both rules, seeds 0 to 8 take 68 to 115 s.
+
+## The gates, measured again
+
+Placement had changed since c6d81b6, so 810ebea was run on two sets of 48 workers at once, each with a scheduler's machine of four cores.
+One set had the deaths and two calm runs of 50 GB (`group` 5 in the records), and the other had the other calm runs (6).
+[The verdicts](../docs/machines.md#rechunks-and-joins) stand, but the join's peak memory is now level with Dask's: 62.6, 65.3, 68.3 and 66.8 GB against 68 to 71.
+Dask ran once there, at 25 GB on the set that had the deaths. It agreed, and took 31.2 s and 67 GB, where it took 28 to 32 s and 64 to 66 GB before.
+
+* **A tenth killed** 27.5 s into a run of 35.2 s: 40.6, 40.5 and 40.4 s, with 78 to 126 tasks recomputed. The replacements started a second later.
+* **Some runs were slower than before.** 100 GB took 67 to 70 s against 61 to 63, 200 GB 150 to 155 against 134 to 141, and the join 31 to 34 against 26 to 30.
+  25 and 50 GB took the same. The older code was not run on these machines, so it is not known whether the code or the machines are the cause.
+* **Five rechunks with a death every 10 s** took 128.7, 107.5 and 106.8 s, against 96 to 98 before. The one calm run, on the other set, took 68.9 s against 63 to 67.
+  The slowest made almost no progress for 25 s of its last exchange, and a worker was isolated at some point in it. The cause was not found.
+* **A calm run of 200 GB recomputed 85 tasks,** about one worker's splits. Nothing died: there were 46 reports of an unreachable peer, and the values were written off as silent.
+* **One run that was meant to be calm** met the next one's kills in its last half second. It is in the table under that name. Two runs without cached bytecode are recorded as rehearsals.
+
+Each first answer was checked in plain NumPy, without Dask, and later ones against the first. For every cell of each median, the values above and below it were counted.
+The join's sum was equal to one made by looking up each weight. The five rechunks were equal to the bit to a pass that adds in float32, and within 0.02% of one in float64.
+
+Most runs of the second set shared one client, to save the minute of rehearsal that a new process needs, and their records say so. Those began with up to 7 GB more
+memory in use, which is in their peaks. The join's 62.6 GB is the one run with a client of its own.

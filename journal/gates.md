@@ -22,14 +22,14 @@ Each row has the latest figure that was recorded, and nothing was run again to w
 | 14 | The soak passes on the new core | No failure | CI's 30 million transitions pass. So do the five seeds that [failed beyond them](inner-values.md#the-soak-since): one for a fault in the system, and four for flaws in checks | Every run of CI | Met |
 | 14 | Chaos passes on the new core | No failure | CI's short run passes. The default one now keeps promise 4, but [two errors named the wrong task](crowds.md#the-whole-default-run). That is mended, and the run is to be repeated | ab4bba3 | **Missed** |
 | 14 | The planted bugs are caught on the new core | All | 147 of 147 in the cores, and 48 of 48 outside them. Four more are for the model checker's hunt, which CI does not run | Every run of CI | Met |
-| [15](../docs/machines.md#rechunks-and-joins) | Rechunk and median of 25, 50 and 200 GB, 48 machines | Faster than Dask | Medians of 19, 35 and 138 s against 30, 48 and 218. Dask finished two runs of three at 200 GB | c6d81b6 | Met |
-| 15 | A skewed join of 50 GB | Faster than Dask | 27 s against 94 | c6d81b6 | Met |
-| 15 | Bytes sent, over the data's | 1.3 | 1.00 to 1.04 | c6d81b6 | Met |
-| 15 | Seconds a GB, from 25 to 100 GB | Grows 1.3x at most | 0.78, then 0.61. A fiftieth of the answer was checked at 100 GB | c6d81b6 | Met |
-| 15 | A tenth killed at three quarters | 1.3x the calm run | 1.06 to 1.13x, with a draft of the fix. 1.55x before it | fb599e5 | Met by the draft. **Not yet measured** as merged |
-| 15 | A death every 10 s, through one rechunk and through five | Finishes | 1.5 to 2.1x, and 1.5x | c6d81b6 | Met |
-| 15 | Peak memory | Dask's | 0.66 to 0.96 of it. Dask's is scaled up from 46 or 47 machines of 49, and unscaled the join is about level | c6d81b6 | Met, the join narrowly |
-| 15 | 20,000 chunks in and out | First task in 10 s; 100 MB; right | 2.6 to 3.7 s; 29 to 32 MB; right | Not recorded | Met |
+| [15](../docs/machines.md#rechunks-and-joins) | Rechunk and median of 25, 50 and 200 GB, 48 machines | Faster than Dask | Medians of 19, 35 and 151 s against 30, 48 and 218. Dask's runs were on earlier machines, and it finished two of three at 200 GB. Its one new run, of 25 GB, took 31 s | 810ebea | Met |
+| 15 | A skewed join of 50 GB | Faster than Dask | 32 s against 94, likewise | 810ebea | Met |
+| 15 | Bytes sent, over the data's | 1.3 | 0.99 to 1.04; 0.41 to 0.44 in the join | 810ebea | Met |
+| 15 | Seconds a GB, from 25 to 100 GB | Grows 1.3x at most | 0.78, then 0.67 | 810ebea | Met |
+| 15 | A tenth killed at three quarters | 1.3x the calm run | 1.15x: 40.6, 40.5 and 40.4 s against 35.0 and 35.4 | 810ebea | Met |
+| 15 | A death every 10 s, through one rechunk and through five | Finishes | All six runs finished: 1.5 to 1.7x, and 1.6 to 1.9x | 810ebea | Met |
+| 15 | Peak memory | Dask's | Rechunks: 0.63 to 0.94 of it. The join: 63 to 68 GB against 68 to 71, which is scaled up from 46 or 47 earlier machines of 49, and is 64 to 68 unscaled | 810ebea | Met, the join with no margin |
+| 15 | 20,000 chunks in and out | First task in 10 s; 100 MB; right | 1.7 to 2.0 s; 33 MB; right | 810ebea | Met |
 | [16](../docs/performance.md#two-million-xarray-tasks) | 2 million xarray tasks, to the first task | 20 s | 4.2 s | e86efc0 | Met |
 | 16 | ... to the answer, over the floor | 4x | 1.8x or 2.5x, by two estimates of the floor. Only a graph a twentieth the size had its answer checked | e86efc0 | **Not yet measured** with a true floor and a checked answer |
 | 16 | ... the client's memory | 1 GB | 0.41 GB | e86efc0 | Met |
