@@ -24,4 +24,4 @@ Nothing here was a matter of speed. The problem is that such files rot without a
 
 Run one after another, the stages took 28 minutes on 32 cores, most of which were idle for most of that. `.ci/run` now installs and lints, and then runs three lanes of stages.
 Each lane has a third of the cores to itself, so that the simulator cannot starve a test that times a real cluster. No stage was changed. The first run took 14 minutes,
-with lanes of 732, 722 and 395 s, and stages were then moved to even them out. With fewer than 24 cores the lanes run in turn.
+with lanes of 732, 722 and 395 s, and stages were then moved to even them out. It still takes 14 minutes, two of them for installing. With fewer than 24 cores the lanes run in turn.

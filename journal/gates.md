@@ -1,9 +1,9 @@
 # Where every gate stands
 
 The gates of the large pieces of work: the scheduler (issue 14), exchanges (15), xarray (16), restarts (17) and sharing (23).
-Each row has the latest figure that was recorded, and nothing was run again to write it. Keep it up to date.
+Each row has the latest figure that was recorded. Keep it up to date.
 
-- **Met** and **missed** are of the commit named, and none of those is today's code. Placement among several graphs last changed with [crews](crews.md).
+- **Met** and **missed** are of the commit named, which may be older than today's code. Placement among several graphs last changed with [crews](crews.md).
   `benchmarks/results/commits.csv` gives their order.
 - **Not yet measured** means that no run has met the gate's conditions. The row then has the nearest one.
 - A single figure is a single run.
