@@ -56,8 +56,20 @@ A second reviewer found a hole in each fix, and each now has a test. A job that 
 has no lineage to object to. And beginning again had also ended the running tasks, which can see a new folder for checkpoints, so those are now killed.
 A running task can still see a *state or log* folder that a restart has moved, until it ends.
 
-**Left:** a finished detached job's large results get no copy, so one death fails it if they were random. Waiting for copies is a change to the core,
-and needs a rule for when no worker has room for them, or the job would never end. It is in [the table of gates](gates.md) as a miss.
+### A detached job's results
+
+A finished detached job's large results had no copy, so one death failed it if they were random, or if their files had changed since.
+The wrong rule was that only `at_most_once` values cannot be made again. A result that has been announced cannot either, since it must then come out the same.
+So each is pinned when it is made, and the job is announced once every pinned value has a confirmed backup. `tests/faults/test_detached_results.py` failed five times in five before.
+
+| Option | Why not |
+|---|---|
+| Results go to the scheduler's state | They can be as large as a client's memory, and would pass through the one process that everything waits for |
+| Copy after announcing | The job would be confirmed before it was safe |
+| Always wait for the copy | A cluster of one worker, or of full ones, would never finish. The job waits only while another worker is accepting, and gets its copies when one comes |
+
+The first version never waited, because entry 0 of `responsive` is true and stood in for a missing backup. The tests on real processes passed all the same,
+as a copy on one machine is quicker than a kill. So the simulator now checks the rule at each announcement, and both halves are planted bugs.
 
 ## The history
 

@@ -532,9 +532,18 @@ class Witness:
 
     def judge_announcement(self, outputs: jobs.Outputs) -> None:
         names, holders = memoryview(outputs.assignments).cast("q"), memoryview(outputs.holders)
+        detached = self.histories[outputs.graph].job.plan.keep_seconds
         for name, holder in zip(names, holders.cast("i"), strict=True):
             if holder != NO_WORKER and holder not in self._released.get(name, ()):
                 self._check_holder(name, holder)
+                if detached and self._scheduler.core.settings.checkpoint_seconds:
+                    self._check_copied(name, holder)
+
+    def _check_copied(self, name: int, holder: int) -> None:
+        takers = filter(self.is_accepting, self._scheduler.ledgers.keys() - {holder})
+        if any(self.is_answering(x) and not self.may_be_isolated(x) for x in takers):
+            copies = self.copies[name].union(self._released.get(name, ()))
+            check(len(copies) > 1, "one death would lose a detached job's result:", name)
 
     def note_admission(self, graph: int, restarted: bool) -> None:
         if self.histories[graph].admitted:

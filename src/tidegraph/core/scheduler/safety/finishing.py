@@ -98,6 +98,8 @@ def _see_to_unusual(
         if flags & AT_MOST_ONCE:
             g.attempts.granted.discard(task)
             copies.pin(g, task)
+        elif flags & OUTPUT and g.holder[task] != NO_WORKER and _keeps_results(s, g):
+            copies.pin(g, task)
         if old_fingerprint:
             repeated.add(task)
             if old_fingerprint != g.fingerprint[task]:
@@ -111,6 +113,11 @@ def _see_to_unusual(
         g.tally.recomputed += len(repeated)
         pairs = zip(results.tasks, results.micros, strict=True)
         g.tally.recomputed_micros += sum([micros for task, micros in pairs if task in repeated])
+
+
+def _keeps_results(s: Cluster, g: Graph) -> bool:
+    """A detached job's results are collected hours later, when they may not be made the same."""
+    return bool(g.submit.keep_seconds and s.settings.checkpoint_seconds)
 
 
 def on_output(s: Cluster, g: Graph, task: int) -> None:

@@ -5,7 +5,7 @@ from typing import Final
 import numpy as np
 
 from tidegraph.core.scheduler.model.cluster import Cluster, Detached
-from tidegraph.core.scheduler.model.columns import view
+from tidegraph.core.scheduler.model.columns import ints, view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Client, User
 from tidegraph.core.scheduler.model.tasks import DONE
@@ -24,7 +24,6 @@ from tidegraph.protocol.jobs import (
     Submit,
 )
 from tidegraph.protocol.names import (
-    AT_MOST_ONCE,
     CHUNK_ITEMS,
     LONGEST_TIMEOUT,
     NO_WORKER,
@@ -270,7 +269,7 @@ def settle(s: Cluster) -> None:
 def _announce(s: Cluster, g: Graph) -> None:
     if g.id in s.repairing:
         return  # a holder may be dead; the end of the repair brings us back here
-    if g.submit.keep_seconds and s.settings.durable and _is_at_risk(s, g):
+    if g.submit.keep_seconds and _is_at_risk(s, g):
         s.counters["announcements that waited for a backup"] += 1
         return  # each tick brings us back
     g.announce = False
@@ -299,15 +298,14 @@ def _announce(s: Cluster, g: Graph) -> None:
 
 
 def _is_at_risk(s: Cluster, g: Graph) -> bool:
-    """Whether one death could take a value that cannot be remade, and a copy could prevent that."""
-    return any(
-        g.flags[task] & AT_MOST_ONCE
-        and g.state[task] == DONE
-        and g.holder[task] != NO_WORKER
-        and len(sources := s.sources(g, task)) < 2
-        and s.accepting.keys() - sources
-        for task in g.copies.pinned
-    )
+    """Whether one death could take a pinned value, and some worker is there to take a copy."""
+    tasks, responsive = ints(sorted(g.copies.pinned)), view(s.responsive)
+    holders = view(g.holder).take(tasks)
+    lone = (view(g.state).take(tasks) == DONE) & (holders != NO_WORKER)
+    for column in g.copies.backups:
+        backups = view(column).take(tasks)  # negative until they are confirmed
+        lone &= (backups <= NO_WORKER) | (responsive.take(abs(backups)) == 0)
+    return any(s.accepting.keys() - {holder} for holder in np.unique(holders[lone]).tolist())
 
 
 def _remove(s: Cluster, g: Graph) -> None:
