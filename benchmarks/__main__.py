@@ -27,6 +27,7 @@ _MODULES = {
     "fleet_arrays": ["fleet-arrays", "fleet-wide"],
     "fleet_night": ["fleet-night"],
     "fleet_sharing": ["fleet-sharing"],
+    "fleet_shared_night": ["fleet-shared-night"],
     "fleet_machine": ["fleet-machine", "fleet-dask"],
     "fleet_exchanges": ["fleet-usage"],
     "arrays": ["arrays", "large-graph"],

@@ -42,6 +42,19 @@ def timetable(
     return sorted(faults)
 
 
+def kills_and_freezes(
+    machine: int, machines: int, gap: float, frozen: float, seed: int
+) -> list[tuple[float, signal.Signals]]:
+    """Likewise, for a night in which one is killed or frozen every ``gap`` seconds, in turn."""
+    draw, faults = random.Random(seed), []
+    for turn in range(int(_LONGEST_NIGHT / gap)):
+        if draw.randrange(machines) == machine:
+            at = (turn + 0.5) * gap
+            freeze = [(at, signal.SIGSTOP), (at + frozen, signal.SIGCONT)]
+            faults += freeze if turn % 2 else [(at, signal.SIGKILL)]
+    return sorted(faults)
+
+
 class _Keeper:
     def __init__(self, command: tuple[str, ...], replace_after: float) -> None:
         self._command, self._replace_after = command, replace_after
@@ -101,6 +114,7 @@ def _usage() -> tuple[int, int]:
 @click.option("--place", type=(int, int), default=(0, 1), help="Its number, of how many.")
 @options.one("--gap", float, "2", "Seconds between the night's preemptions, of any machine.")
 @options.one("--wave-at", float, "30", "When in the night a fifth go at once.")
+@click.option("--freeze-for", type=float, help="Kill, and freeze for so long, in turn. No wave.")
 @options.seed
 @click.argument("worker", nargs=-1, required=True)
 def fleet_machine(
@@ -112,6 +126,7 @@ def fleet_machine(
     place: tuple[int, int],
     gap: float,
     wave_at: float,
+    freeze_for: float | None,
     seed: int,
     worker: tuple[str, ...],
 ) -> None:
@@ -123,7 +138,10 @@ def fleet_machine(
     signal.signal(signal.SIGUSR1, lambda *_: keeper.strike(signal.SIGKILL))
     faults = []
     if preempt_from is not None:
-        night = timetable(*place, gap, wave_at, seed)
+        if freeze_for is None:
+            night = timetable(*place, gap, wave_at, seed)
+        else:
+            night = kills_and_freezes(*place, gap, freeze_for, seed)
         faults = [(preempt_from + when, number) for when, number in night]
     outlet, sampled = socket.socket(type=socket.SOCK_DGRAM), 0.0
     while True:

@@ -28,6 +28,7 @@ from tidegraph.protocol.jobs import Structure, Submit
 from tidegraph.sim.large import Report, Scenario, simulate
 from tidegraph.sim.large.graphs import Graph, content
 
+_JOBS = [name for name in JOBS if name != "rechunk"]  # a recording has no exchanges
 _MAP_BYTES, _TOTAL = 360 * 720 * 8, 40e9
 _CLUSTER = Scenario(workers=48, memory=3 * 10**9, link_rate=1e8, give_up=60)
 
@@ -86,7 +87,7 @@ def _play(case: tuple[str, int, Scenario]) -> Report:
 
 
 @click.command(context_settings={"show_default": True})
-@options.many("--jobs", click.Choice(list(JOBS)), ",".join(JOBS), "What to run.")
+@options.many("--jobs", click.Choice(_JOBS), ",".join(_JOBS), "What to run.")
 @options.many("--steps", int, "16,2", "Maps of 2 MB in a chunk.")
 @options.many("--users", int, "1,60", "Among whom the data are divided.")
 @options.one("--arrivals", float, "1", "Seconds over which the sixty submit.")

@@ -219,6 +219,15 @@ def _record(case: Case) -> None:
 
 
 def run_serially(case: Case) -> Reference:
+    with dask.config.set(scheduler="sync"):
+        case.warm_up(1, one_process=True)  # imports and compilers are no part of the floor
+        collection = case.build()
+    answer, work = seconds_in_tasks(collection)
+    return Reference(answer, len(collection.__dask_graph__()), work)
+
+
+def seconds_in_tasks(collection: Any) -> tuple[Any, float]:
+    """The answer from Dask's synchronous scheduler, and the processor time inside its tasks."""
     work = 0.0
 
     # The whole process's time, because Zarr reads and decompresses in threads of its own.
@@ -230,9 +239,5 @@ def run_serially(case: Case) -> Reference:
         nonlocal work
         work += time.process_time()
 
-    with dask.config.set(scheduler="sync"):
-        case.warm_up(1, one_process=True)  # imports and compilers are no part of the floor
-        collection = case.build()
-        with Callback(pretask=before, posttask=after):
-            answer = collection.compute()
-    return Reference(answer, len(collection.__dask_graph__()), work)
+    with dask.config.set(scheduler="sync"), Callback(pretask=before, posttask=after):
+        return collection.compute(), work

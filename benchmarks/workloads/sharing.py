@@ -1,4 +1,4 @@
-"""Three jobs on daily maps that the workers make, to be run as one user's or as many users'.
+"""Four jobs on daily maps that the workers make, to be run as one user's or as many users'.
 
 A map is one fixed pattern times that day's level. So the right answer is the same arithmetic on
 the levels alone, times the pattern, and yet it depends on every chunk and on its place.
@@ -6,6 +6,7 @@ the levels alone, times the pattern, and yet it depends on every chunk and on it
 
 # mypy: allow-untyped-calls
 
+import math
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
@@ -97,6 +98,17 @@ def anomaly(chunks: int, shape: Shape, steps: int, seed: int = 0) -> Any:
     return ((months - months.mean()) ** 2).mean("time").data
 
 
+def rechunk(chunks: int, shape: Shape, steps: int, seed: int = 0) -> Any:
+    """Maps become as many tiles of whole time series, and each day is weighed by its place."""
+    side = max(1, math.isqrt(math.prod(shape) // chunks))
+    series = _maps(chunks, shape, steps, seed).rechunk((-1, side, side))
+    return series.map_blocks(_weigh_by_place, drop_axis=0, meta=np.empty((0, 0)))
+
+
+def _expected_rechunk(chunks: int, shape: Shape, steps: int, seed: int) -> Any:
+    return _weigh_by_place(_series(chunks, steps, seed)) * _pattern(shape)
+
+
 def _expected_reduction(chunks: int, shape: Shape, steps: int, seed: int) -> Any:
     return _expected_total(_series(chunks, steps, seed), steps, shape)
 
@@ -121,4 +133,5 @@ JOBS = {
     "reduction": Job(reduction, _expected_reduction, 0),
     "overlap": Job(overlap, _expected_overlap, 0),
     "anomaly": Job(anomaly, _expected_anomaly, 1e-11),
+    "rechunk": Job(rechunk, _expected_rechunk, 0),
 }

@@ -12,6 +12,7 @@ import pytest
 from click.testing import CliRunner
 
 from benchmarks.commands.fleet import fleet
+from benchmarks.commands.fleet_shared_night import deal, fleet_shared_night
 from benchmarks.commands.fleet_sharing import fleet_sharing, verdicts
 from benchmarks.support.census import Sample, summarise
 from benchmarks.workloads import sharing
@@ -112,3 +113,22 @@ def test_one_user_and_three_share_the_same_data(tmp_path: Path) -> None:
     one, three = map(json.loads, (tmp_path / "runs").read_text().splitlines())
     assert (one["correct"], three["correct"], one["bytes"]) == (True, True, three["bytes"])
     assert three["counters"]["graphs submitted"] == 3
+
+
+def test_the_shared_night_has_the_mix_that_its_gates_are_for() -> None:
+    jobs = deal(60, 150_000_000_000, [32_000_000, 4_000_000], (360, 720))
+    total = sum(job.total_bytes for job in jobs)
+    rechunked = sum(job.total_bytes for job in jobs if job.workload == "rechunk")
+    assert total == pytest.approx(150e9, rel=0.01)
+    assert rechunked / total == pytest.approx(1 / 6, abs=0.015)
+    assert [job.steps for job in jobs].count(2) == 20
+
+
+@pytest.mark.slow
+def test_a_small_shared_night(tmp_path: Path) -> None:
+    sizes = "--workers=2 --users=4 --total=8MB --chunks=100kB,20kB --rows=20 --floor"
+    arguments = [*sizes.split(), f"--record={tmp_path / 'runs'}"]
+    assert CliRunner().invoke(fleet_shared_night, arguments).exit_code == 0
+    row = json.loads((tmp_path / "runs").read_text())
+    assert row["correct"] and row["floor"] > 0 and len(row["analyses"]) == 4
+    assert row["small_waits"]["n"] >= 1

@@ -1,0 +1,158 @@
+"""Sixty users' jobs of four kinds at once, on many machines, while another user works by hand."""
+
+# mypy: allow-untyped-calls
+
+import functools
+import itertools
+import math
+import operator
+import statistics
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from multiprocessing.synchronize import Event
+from pathlib import Path
+
+import click
+
+from benchmarks.support import options
+from benchmarks.support.census import census
+from benchmarks.support.clusters import add_user
+from benchmarks.support.crowd import DOUBLE, Crowd, Order, connect, loopback
+from benchmarks.support.fleets import census_port, dask_options, fleet_command, join, recording
+from benchmarks.support.monitor import monitor
+from benchmarks.support.processes import SPAWN, Child
+from benchmarks.support.references import seconds_in_tasks
+from benchmarks.support.report import Row
+from benchmarks.support.trials import deadline, require_right
+from benchmarks.workloads.sharing import JOBS, Shape
+from tidegraph import LocalCluster
+
+_KINDS = ("anomaly", "reduction", "overlap", "rechunk")  # by rank, so a sixth is rechunked
+_SMALL_EVERY = 3  # of the users, one in this many has the small chunks
+_SAMPLE_BYTES = 800e6  # of each job, for the floor
+_PAUSE_SECONDS = 0.5  # between small graphs
+
+
+def deal(users: int, total: int, chunks: list[int], shape: Shape) -> list[Order]:
+    """Sizes fall as 1/rank. ``chunks`` is the usual size of chunk, and then the small one."""
+    one_map, first = math.prod(shape) * DOUBLE, total / sum(1 / (1 + n) for n in range(users))
+    jobs = []
+    for rank, kind in zip(range(1, users + 1), itertools.cycle(_KINDS)):
+        steps = math.ceil(chunks[0 if rank % _SMALL_EVERY else -1] / one_map)
+        jobs.append(Order(kind, max(1, round(first / rank / steps / one_map)), shape, steps))
+    return jobs
+
+
+def _work(jobs: list[Order]) -> float:
+    """The tasks' processor seconds, scaled up from a serial run of the start of each kind."""
+
+    @functools.cache
+    def rate(sample: Order) -> float:
+        return seconds_in_tasks(JOBS[sample.workload].build(*sample[1:], 0))[1] / sample.total_bytes
+
+    def sample(job: Order) -> Order:
+        fitting = math.ceil(job.chunks * _SAMPLE_BYTES / job.total_bytes)
+        return job._replace(chunks=min(fitting, max(other.chunks for other in jobs)))
+
+    return sum(rate(sample(job)) * job.total_bytes for job in jobs)
+
+
+def _by_hand(engine: str, where: str, tls: str | None, start: Event, over: Event) -> Iterator[Row]:
+    with connect(engine, where, tls) as client:
+
+        def wait(number: int) -> float:
+            parts = [(f"part-{number}", i) for i in range(8)]
+            graph = {part: (operator.mul, number, i) for i, part in enumerate(parts)}
+            began, key = time.monotonic(), f"total-{number}"
+            require_right(client.get({**graph, key: (sum, parts)}, key) == 28 * number)
+            return round(time.monotonic() - began, 3)
+
+        waits = map(wait, itertools.count(time.time_ns()))
+        next(waits)
+        yield {}
+        start.wait()
+        seen = [next(waits)]
+        while not over.wait(_PAUSE_SECONDS):
+            seen.append(next(waits))
+    yield {"small_waits": {"n": len(seen), "median": statistics.median(seen), "worst": max(seen)}}
+
+
+@contextmanager
+def _small_graphs(engine: str, where: str, tls: str | None, row: Row) -> Iterator[Event]:
+    """Once the event is set, one small graph after another is timed until the block ends."""
+    start, over = SPAWN.Event(), SPAWN.Event()
+    with Child(_by_hand, engine, where, tls, start, over) as analyst:
+        analyst.receive()
+        try:
+            yield start
+        finally:
+            start.set()
+            over.set()
+        row |= analyst.receive()
+
+
+@fleet_command
+@options.one("--users", click.IntRange(1), "60", "Each has a process and credentials.")
+@options.one("--total", options.size, "150GB", "Size of all the users' data together.")
+@options.many("--chunks", options.size, "32MB,4MB", "The usual size of chunk, and the small one.")
+@options.one("--rows", int, "360", "Of a map, which has twice as many columns.")
+@options.one("--begin-at", float, "0", "The Unix time given to fleet-machine as --preempt-from.")
+@click.option("--floor", is_flag=True, help="Afterwards, estimate the tasks' own time.")
+@options.repeats(1)
+@census_port
+@dask_options
+def fleet_shared_night(
+    record: Path,
+    notes: tuple[str, ...],
+    workers: int,
+    cluster_file: str | None,
+    timeout: float,
+    seed: int,
+    users: int,
+    total: int,
+    chunks: list[int],
+    rows: int,
+    begin_at: float,
+    floor: bool,
+    repeats: int,
+    port: int | None,
+    dask: str | None,
+    tls: str | None,
+) -> None:
+    """The jobs of fleet-sharing, and rechunks, as one night. Each run appends a line.
+
+    Without a cluster it starts one here. Time runs from a common signal, with collections built.
+    """
+    jobs = deal(users, total, chunks, (rows, 2 * rows))
+    known: Row = {"engine": "tidegraph", "workload": "night", "workers": workers, "clients": users}
+    known["bytes"] = sum(job.total_bytes for job in jobs)
+    known["rechunked_bytes"] = sum(job.total_bytes for job in jobs if job.workload == "rechunk")
+    with ExitStack() as stack:
+        if not (where := dask or cluster_file):
+            where = str(stack.enter_context(LocalCluster(workers, share_memory=False)).cluster_file)
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        with deadline(timeout):
+            stack.enter_context(join(where, dask, tls, workers, known))
+            *files, by_hand = [
+                dask or add_user(where, folder, f"analyst-{n}") for n in range(users + 1)
+            ]
+            crowd = Crowd(stack, known["engine"], files, tls, seed)
+            crowd.rehearse(["anomaly"], workers)
+        for _ in range(repeats):
+            with recording(record, notes, **known) as row:
+                with ExitStack() as watching, deadline(timeout):
+                    crowd.prepare(jobs)
+                    watching.enter_context(census(port, row) if port else loopback(row))
+                    if not dask:
+                        watching.enter_context(monitor(where, row))
+                    start = watching.enter_context(_small_graphs(row["engine"], by_hand, tls, row))
+                    if begin_at:
+                        row["seconds_late"] = max(0, time.time() - begin_at)
+                        time.sleep(max(0, begin_at - time.time()))
+                    start.set()
+                    crowd.run(row)
+                row["moved_bytes"] = row["sent_bytes"] - users * 2 * rows**2 * DOUBLE
+                if floor:
+                    row["floor"] = _work(jobs) / workers
