@@ -51,9 +51,10 @@ def _user(engine: str, where: str, tls: str | None, orders: Any, start: Any) -> 
     """For each order, yield when ready, and then when it was submitted and rightly answered."""
     for (workload, chunks, shape, steps), seed in iter(orders.get, None):
         job = JOBS[workload]
-        collection = job.build(chunks, shape, steps, seed)
         expected = job.expected(chunks, shape, steps, seed)
         with connect(engine, where, tls) as client:
+            # Only now, or neither engine's own way of rechunking would be used.
+            collection = job.build(chunks, shape, steps, seed)
             yield None
             start.wait()
             pending = (client.submit if engine == "tidegraph" else client.compute)(collection)
