@@ -31,7 +31,7 @@ epoch-1799140000/
     about.json                 the version, and whose state this is. Without it there is no state
     snapshot-7                 the core and the ledger as they were when log-7 began
     log-7, log-8               each step's user data, ledger entries and stimuli, in checksummed frames
-    user-data-<graph>-<epoch>  what earlier logs had of a living graph's recipes and results
+    user-data-<graph>-7        a living graph's recipes and results, up to snapshot-7 and since its last such file
     pulse
 set-aside/                     the last state that could not be trusted
 ```
@@ -48,8 +48,31 @@ once for [a step that cannot be undone](restart-cores.md#three-designs). That st
 all later ones, which keeps their order. If the disk falls a tick behind the scheduler stands still, because workers
 keep only three ticks of reports to say again.
 
-If a write or a sync fails, the state is **deleted** and work goes on without it. Stopping would cost the
-night for a full disk, and a state that was merely left behind could later pass for current.
+## When the disk fails
+
+At first a failed write or sync deleted the state, and a new one was begun when the disk allowed. But a graph's files were copied
+from the logs, which had gone. So one second of a full disk failed every graph of that time at the next restart, even days later, and
+confirmed detached jobs with them.
+
+| Option | Why not, or why |
+|---|---|
+| Stand still until the disk works | It alone loses nothing, but a full disk would cost the night, and `status` could not say why |
+| Keep the unwritten log in memory | It has no bound, and a file whose sync has failed cannot be trusted again |
+| Free a reserve file | Whatever filled the disk takes the room, and it does nothing for other faults |
+| Make a graph's files from the spools (**built**) | The spools have everything already. Mending is then an ordinary snapshot, and no graph is less durable than another |
+
+The spools run ahead of the log by whatever is in the inbox, so the ledger counts each graph's messages, and a snapshot files just so many.
+
+The old state is not deleted at the failure either. Until a step that cannot be undone, it is what a power cut would have left,
+so only that step removes `about.json`, before it is acted on. A state that was merely left behind could pass for current. Since many steps can now be lost,
+the core asks for a sync before it has used the tickets that a restart skips.
+
+**What is left:** a scheduler that ends after such a step, and before a snapshot has succeeded, loses every graph. On a busy cluster that step comes at once.
+
+Wrong guesses:
+
+- **That a job could be judged safe before its sync.** If that very sync failed, the job was confirmed once the state had been deleted. It is now judged when the answer is sent.
+- **That a successor should work on without its disk too.** A full disk is a likely cause of a crash, and starting on it deleted a sound state. It now refuses to start.
 
 ## Snapshots
 

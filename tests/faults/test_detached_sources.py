@@ -79,23 +79,27 @@ def test_a_job_that_ends_and_then_loses_a_source_is_not_confirmed(rig, diary):
 
 
 @pytest.mark.parametrize("generations", [0, 2])
-def test_a_job_is_refused_if_a_source_went_with_a_full_disk(rig, generations):
+def test_a_job_may_read_a_source_from_before_a_full_disk_once_it_is_mended(rig, generations):
     def limit_files(size: int) -> None:
         resource.prlimit(rig.scheduler.pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
 
     rig.start(2)
     client = rig.client
-    unsaved = client.persist(dask.delayed(abs)(-1))
+    early = client.persist(dask.delayed(abs)(-1))
     limit_files(1_000_000)
     client.get({"x": (len, os.urandom(2_000_000))}, "x")
     assert client.status().driver.state_error
+    with pytest.raises(ClusterError, match="cannot be kept"):
+        client.submit(after(client, early, generations) * 2, detach=True)
     limit_files(resource.RLIM_INFINITY)
     eventually(lambda: not client.status().driver.state_error)
 
-    with pytest.raises(ClusterError, match="cannot be kept"):
-        client.submit(after(client, unsaved, generations) * 2, detach=True)
-    saved = client.persist(dask.delayed(abs)(-2))
-    job = client.submit(after(client, saved, generations) * 2, detach=True)
+    sources = {1: early, 2: client.persist(dask.delayed(abs)(-2))}
+    jobs = {
+        value: client.submit(after(client, source, generations) * 2, detach=True)
+        for value, source in sources.items()
+    }
     rig.restart()
-    assert client.job(job.id).result(PATIENCE) == (2 + generations) * 2
-    job.cancel()
+    for value, job in jobs.items():
+        assert client.job(job.id).result(PATIENCE) == (value + generations) * 2
+        job.cancel()

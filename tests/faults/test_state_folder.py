@@ -232,8 +232,7 @@ def test_a_full_disk_costs_durability_and_not_the_night(rig, state, then):
     eventually(lambda: not rig.client.status().driver.state_error)
     later = Stencil(rig, salt="later")
     rig.restart()
-    with pytest.raises(ClusterError):
-        work.job.result(PATIENCE)
+    work.finish()
     later.finish()
 
 

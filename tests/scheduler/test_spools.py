@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import random
 from array import array
 from pathlib import Path
@@ -11,9 +12,20 @@ import pytest
 
 from tests.eventlog.test_log_files import files_limited_to
 from tests.support.loops import on_loop, until
+from tidegraph.net.auth.credentials import ADMIN
 from tidegraph.net.failures import ProtocolError
-from tidegraph.protocol.wire import MISSING, PIECE_BYTES, BlobPiece, PullBlob, RecipeChunk, Uploaded
+from tidegraph.protocol.wire import (
+    MISSING,
+    PIECE_BYTES,
+    BlobPiece,
+    Description,
+    Preamble,
+    PullBlob,
+    RecipeChunk,
+    Uploaded,
+)
 from tidegraph.runtime.scheduler.storage.disk import MEMORY_BYTES, Disk, Spool
+from tidegraph.runtime.scheduler.storage.graphs import GraphData
 from tidegraph.runtime.scheduler.storage.spools import BlobSpool, RecipeSpool, UploadSpool
 
 
@@ -44,6 +56,30 @@ def test_any_tasks_get_their_own_recipes(spool, longest):
         found = {run: r for m in messages for run, r in enumerate(m.recipes, m.first)}
         assert found == {run: recipes[task] for run, task in enumerate(tasks, 70)}
         assert all(sum(map(len, m.recipes)) < PIECE_BYTES + longest for m in messages)
+
+
+@on_loop
+async def test_any_run_of_a_graphs_messages_can_be_read_back(tmp_path):
+    rng, encode = random.Random(0), msgspec.msgpack.encode
+    messages = [
+        Description(1, "name", ["f"], [12], 0.5),
+        Preamble(1, b"setup", ADMIN.id),
+        chunk([]),
+    ]
+    for n in range(4):
+        messages += [
+            chunk([rng.randbytes(size) for size in (100_000, 0, 7)]),
+            BlobPiece(1, n % 2, n // 2 * 200_000, 400_000, rng.randbytes(200_000), n % 2 == 1),
+            Uploaded(1, [n], [rng.randbytes(100_000)]),
+        ]
+    with contextlib.closing(Disk(tmp_path, 0)) as disk:
+        data = GraphData(1, 12, ADMIN, "user", lambda: Spool(disk, pytest.fail))
+        for message in messages:
+            data.add(message)
+        await until(lambda: all(spool.on_disk for spool in data.spools))
+        for start, stop in itertools.combinations(range(len(messages) + 1), 2):
+            right = [*map(encode, data.added(start, stop))] == [*map(encode, messages[start:stop])]
+            assert right, (start, stop)
 
 
 @on_loop

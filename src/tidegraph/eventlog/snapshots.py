@@ -9,7 +9,8 @@ import gc
 import os
 import signal
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from itertools import pairwise
 from pathlib import Path
 from typing import Any, BinaryIO, Final, NoReturn
 
@@ -23,10 +24,12 @@ _TRAILER_BYTES: Final = len(_END) + 8
 _UNPICKLABLE: Final = 255  # the child's other exit statuses are error numbers
 
 
-def start(core: object, path: Path, chore: Callable[[], None] = lambda: None) -> int:
+def start(
+    core: object, path: Path, chore: Callable[[], None] = lambda: None, needs: Iterable[int] = ()
+) -> int:
     """Begin to write ``core`` as it is now. Gives the pid to pass to :func:`wait`.
 
-    The child does its ``chore`` first, with none of the parent's files open.
+    The child does its ``chore`` first, with only those of the parent's files that it ``needs``.
     """
     fd = frames.create(path)
     try:
@@ -35,7 +38,7 @@ def start(core: object, path: Path, chore: Callable[[], None] = lambda: None) ->
             warnings.simplefilter("ignore", DeprecationWarning)
             pid = os.fork()
         if pid == 0:
-            _write_and_exit(core, fd, chore)
+            _write_and_exit(core, fd, chore, needs)
         return pid
     finally:
         os.close(fd)
@@ -87,15 +90,18 @@ class _Checksummed:
         self._file.write(data)
 
 
-def _write_and_exit(core: object, fd: int, chore: Callable[[], None]) -> NoReturn:
+def _write_and_exit(
+    core: object, fd: int, chore: Callable[[], None], needs: Iterable[int]
+) -> NoReturn:
     status = _UNPICKLABLE
     try:
         gc.disable()  # a collection would copy every page that holds an object
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         # Otherwise a socket that the parent closes would stay open until we are done.
-        os.closerange(0, fd)
-        os.closerange(fd + 1, os.sysconf("SC_OPEN_MAX"))
+        for kept, following in pairwise(sorted({-1, fd, *needs, os.sysconf("SC_OPEN_MAX")})):
+            if kept + 1 < following:  # an empty range at 0 would close everything
+                os.closerange(kept + 1, following)
         chore()
         with open(fd, "wb") as file:
             out = _Checksummed(file)

@@ -97,6 +97,8 @@ class Driver:
         self._folders = folders
         self.stopped: asyncio.Future[None] = self._loop.create_future()
 
+        self.inbox = Inbox(self._turn_soon, takes_notes=state_folder is not None)
+        self.graphs = Graphs(self.disk, self.inbox.post, folders)
         self.state = NoState()
         if state_folder is not None:
             self.state = StateWriter(
@@ -104,6 +106,7 @@ class Driver:
                 config.cluster_file,
                 cluster,
                 self.core,
+                self.graphs,
                 recovered,
                 self._turn_soon,
                 self._fail,
@@ -112,8 +115,6 @@ class Driver:
         self._notes: list[Note] = []  # of the step that is being taken
         self._paused = state_folder is not None  # until it is open
 
-        self.inbox = Inbox(self._turn_soon, takes_notes=state_folder is not None)
-        self.graphs = Graphs(self.disk, self.inbox.post, folders)
         self.outbox = Outbox(self.graphs)
         workers: dict[int, WorkerSession] = {}
         self.relay = Relay(workers, partial(views.is_responsive, self.core), cluster.epoch)
@@ -162,7 +163,7 @@ class Driver:
         if not isinstance(self.state, StateWriter):
             return
         if recovered is not None:
-            await self._restore_graphs(recovered)  # first, since a full disk costs us the files
+            await self._restore_graphs(recovered)
         await self.state.begin()
         if recovered is not None:
             self._step(self._now(), [Restarted(self.config.settings)])
@@ -176,7 +177,7 @@ class Driver:
 
     async def _restore_graphs(self, recovered: Recovered) -> None:
         entries = list(recovered.ledger.graphs.values())
-        graphs = {entry.id: self.graphs.create(entry) for entry in entries}
+        graphs = {g.id: self.graphs.create(g.id, g.tasks, g.owner, g.user) for g in entries}
         for message in recovered.user_data():
             graphs[message.graph].add(message)
             if isinstance(message, BlobPiece) and message.key_names:
@@ -281,7 +282,7 @@ class Driver:
             dashboard_certificate=self.dashboard_certificate,
             origin=self.origin,
             state_dir=str(self.config.state_dir or ""),
-            state_error=self.state.problem,
+            state_error=self.state.lapse or self.state.problem,
         )
         cluster = views.status(self.core)
         for graph in cluster.graphs:

@@ -92,6 +92,7 @@ class Cluster:
 
     def next_ticket(self) -> int:
         self.last_ticket += 1
+        self.must_sync |= not self.last_ticket % (1 << 15)  # a restart skips twice as many
         return self.last_ticket
 
     def outbox(self, worker: int) -> list[SchedulerMessage]:

@@ -121,9 +121,9 @@ class ClientSession(Party):
         if not self._last_graph < submit.graph < graph_id(self.id + 1, 0):
             raise ProtocolError("a graph's id is not this client's next")
         self._last_graph = submit.graph
-        entry = GraphEntry(submit.graph, submit.tasks, self.principal, self.user)
-        self._delivery_of(self._context.graphs.create(entry))
-        self._context.inbox.note(entry)
+        about = submit.graph, submit.tasks, self.principal, self.user
+        self._delivery_of(self._context.graphs.create(*about))
+        self._context.inbox.note(GraphEntry(*about))
         self._tell_core(submit, _SUBMIT_COST)
 
     def _describe(self, description: Description) -> None:

@@ -75,7 +75,13 @@ def _answer(context: Context, client: Party, query: Query) -> None:
         answer = Answer(query.request, error=str(refusal))
     if isinstance(query, AskSaved | AskCancel) and answer.result is None:
         context.state.hold()
-    context.state.in_turn(lambda: client.send([*client.news_of(context.state.mark), answer]))
+
+    def send() -> None:
+        lapse = isinstance(query, AskSaved) and context.state.lapse  # our own sync may have failed
+        reply = Answer(query.request, error=lapse) if lapse else answer
+        client.send([*client.news_of(context.state.mark), reply])
+
+    context.state.in_turn(send)
 
 
 async def _answer_slowly(
@@ -130,15 +136,9 @@ def _look_up(
 
 def _obstacle_to_saving(context: Context, client: Party, graph: int) -> GraphView | None:
     """See ``AskSaved``. A source that is still arriving would end with its client."""
-    if why := context.state.why_unsaved(graph):
-        raise _Refused(why)
     if graph not in context.core.graphs and views.owner(context.core, graph) == client.welcome.user:
         return views.progress(context.core, graph)
-    sources = views.sources(context.core, graph)
-    for source in sources:
-        if why := context.state.why_unsaved(source.id):
-            raise _Refused(f"it reads persisted data that would not survive a restart, as {why}")
-    for source in sources:
+    for source in views.sources(context.core, graph):
         if not source.fully_arrived:
             return views.progress(context.core, _visible(context, client, source.id).id)
     return None

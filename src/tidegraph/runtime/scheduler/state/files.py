@@ -5,10 +5,11 @@
     about.json          whose state this is, and its version. Without it there is no state
     snapshot-7          the core and the ledger as they were when ``log-7`` began
     log-7, log-8        a ``Header``, and then each step's user data, ledger entries and stimuli
-    user-data-<graph>-<epoch>   what the logs that have gone had of a graph's user data
+    user-data-<graph>-7 what ``snapshot-7`` needs of a graph's user data, and no earlier file has
 
 Logs and user data are sequences of the event log's checksummed frames. User data goes to the log
-first so that a small graph costs no file, and one sync covers everything.
+first so that a small graph costs no file, and one sync covers everything. Its files are
+made from the spools, so a snapshot needs nothing from the logs before it.
 """
 
 import contextlib
@@ -17,9 +18,8 @@ import functools
 import hashlib
 import os
 import sys
-from collections import Counter
-from collections.abc import Container, Iterator
-from dataclasses import dataclass, field
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Final
 
@@ -39,7 +39,7 @@ ABOUT: Final = "about.json"
 # A step's frame has its time. The others have one of these instead.
 HEADER: Final = -1.0
 ENTRIES: Final = -2.0
-USER_DATA: Final = -3.0  # the frame's mark is the graph
+USER_DATA: Final = -3.0  # in a log, the frame's mark is the graph
 
 _SAVED_MODULES: Final = (
     "tidegraph.core.scheduler.model.",
@@ -69,7 +69,6 @@ class Header(msgspec.Struct):
 class LogFile:
     number: int
     length: int = 0  # up to the end of its last whole step
-    user_data: Counter[int] = field(default_factory=Counter)  # bytes, by graph
 
 
 def log_path(state: Path, number: int) -> Path:
@@ -80,8 +79,8 @@ def snapshot_path(state: Path, number: int) -> Path:
     return state / f"snapshot-{number}"
 
 
-def user_data_path(state: Path, graph: int, epoch: int) -> Path:
-    return state / f"user-data-{graph}-{epoch}"
+def user_data_path(state: Path, graph: int, snapshot: int) -> Path:
+    return state / f"user-data-{graph}-{snapshot}"
 
 
 def numbers(state: Path, kind: str) -> list[int]:
@@ -121,44 +120,23 @@ def read_frames(path: Path, length: int) -> Iterator[frames.Frame]:
         yield frame
 
 
-def logged_user_data(
-    state: Path, logs: list[LogFile], graphs: Container[int]
-) -> Iterator[frames.Frame]:
-    for log in logs:
-        if any(graph in graphs for graph in log.user_data):
-            for frame in read_frames(log_path(state, log.number), log.length):
-                if frame.time == USER_DATA and frame.mark in graphs:
-                    yield frame
-
-
-def file_user_data(state: Path, logs: list[LogFile], ledger: Ledger, epoch: int) -> None:
-    """Copy the living graphs' data from these logs to files of their own, and sync those."""
-    ends = {g.id: g.filed.get(epoch, 0) for g in ledger.graphs.values() if g.whole}
-    touched = set()
-    for frame in logged_user_data(state, logs, ends):
-        touched.add(path := user_data_path(state, frame.mark, epoch))
+def file_user_data(unfiled: Mapping[Path, Iterable[object]]) -> None:
+    for path, messages in unfiled.items():
+        path.unlink(missing_ok=True)  # a predecessor's child may still be writing to it
         with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-            file.seek(ends[frame.mark])  # over whatever a failed snapshot left
-            ends[frame.mark] += file.write(frames.encode(*frame))
-    for path in touched:
+            for payload in map(msgspec.msgpack.encode, messages):
+                file.write(frames.encode(USER_DATA, 0, payload))
         sync_path(path)
 
 
-def once_filed(graph: GraphEntry, logs: list[LogFile], epoch: int) -> GraphEntry:
-    """A graph's entry as it will be after ``file_user_data``."""
-    if not (graph.whole and (added := sum(log.user_data[graph.id] for log in logs))):
-        return graph
-    filed = graph.filed | {epoch: graph.filed.get(epoch, 0) + added}
-    return msgspec.structs.replace(graph, filed=filed)
-
-
-def remove_unneeded(state: Path, snapshot: int, graphs: Container[int]) -> None:
+def remove_unneeded(state: Path, snapshot: int, graphs: Mapping[int, GraphEntry]) -> None:
     for name in os.listdir(state):
         match name.split("-"):
             case ["log" | "snapshot", number] if int(number) < snapshot:
                 pass
-            case ["user", "data", graph, _] if int(graph) not in graphs:
-                pass
+            case ["user", "data", graph, number]:
+                if (entry := graphs.get(int(graph))) and int(number) in entry.filed:
+                    continue
             case _:
                 continue
         with contextlib.suppress(OSError):

@@ -8,16 +8,8 @@ import msgspec
 
 from tidegraph.core.scheduler import SchedulerCore, views
 from tidegraph.net.auth.credentials import Principal
-from tidegraph.protocol.wire import (
-    BlobPiece,
-    Description,
-    Preamble,
-    RecipeChunk,
-    Uploaded,
-    WorkerHello,
-)
-
-UserData = Description | Preamble | RecipeChunk | BlobPiece | Uploaded
+from tidegraph.protocol.wire import WorkerHello
+from tidegraph.runtime.scheduler.storage.graphs import UserData
 
 
 class _Entry(msgspec.Struct, array_like=True, tag=True):
@@ -44,8 +36,9 @@ class GraphEntry(_Entry):
     tasks: int
     owner: Principal
     user: str
-    whole: bool = True  # all its data is in the state folder
-    filed: dict[int, int] = {}  # the length of its file from each epoch
+    whole: bool = True  # unless some of its user data could not be read back
+    messages: int = 0  # of user data, up to the last step
+    filed: dict[int, int] = {}  # how many of them each snapshot has put in a file
 
 
 class Heard(_Entry):

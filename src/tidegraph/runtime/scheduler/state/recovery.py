@@ -18,8 +18,9 @@ from tidegraph.protocol.wire import Mark
 from tidegraph.runtime.scheduler.state import files
 from tidegraph.runtime.scheduler.state.files import About, LogFile
 from tidegraph.runtime.scheduler.state.folder import StateFolder, sync_path
-from tidegraph.runtime.scheduler.state.ledger import Entry, Ledger, UserData
+from tidegraph.runtime.scheduler.state.ledger import Entry, Ledger
 from tidegraph.runtime.scheduler.state.marks import Marks
+from tidegraph.runtime.scheduler.storage.graphs import UserData
 
 logger = logging.getLogger(__name__)
 
@@ -40,16 +41,20 @@ class Recovered:
         graphs = self.ledger.graphs
         for graph in graphs.values():
             try:
-                for epoch, length in graph.filed.items() if graph.whole else ():
-                    path = files.user_data_path(self.path, graph.id, epoch)
-                    for frame in files.read_frames(path, length):
+                for number, count in graph.filed.items() if graph.whole else ():
+                    for frame in FrameReader(files.user_data_path(self.path, graph.id, number)):
+                        count -= 1
                         yield _USER_DATA.decode(frame.payload)
+                    if count:
+                        raise LogError("a file is too short")
             except (LogError, OSError) as error:
                 logger.error("the saved data of graph %d is damaged: %s", graph.id, error)
                 graph.whole = False
         whole = {graph.id for graph in graphs.values() if graph.whole}
-        for frame in files.logged_user_data(self.path, self.logs, whole):
-            yield _USER_DATA.decode(frame.payload)
+        for log in self.logs:
+            for frame in files.read_frames(files.log_path(self.path, log.number), log.length):
+                if frame.time == files.USER_DATA and frame.mark in whole:
+                    yield _USER_DATA.decode(frame.payload)
 
 
 def claim_and_recover(
@@ -128,8 +133,8 @@ def _replay(state: Recovered, number: int, about: About) -> bool:
         try:
             for part in step:
                 log.length += part.size
-                if part.time == files.USER_DATA:
-                    log.user_data[part.mark] += part.size
+                if part.time == files.USER_DATA and part.mark in ledger.graphs:
+                    ledger.graphs[part.mark].messages += 1
                 elif part.time == files.ENTRIES:
                     for entry in _ENTRIES.decode(part.payload):
                         ledger.enter(entry)

@@ -3,8 +3,10 @@
 A step is written before it is acted on, so a killed process loses none. A thread syncs the log
 many times a second, so a power cut loses few. Snapshots keep the log short.
 
-If the disk fails or fills, durability *lapses*: the state is deleted, so that it cannot later pass
-for current, and work goes on without it until a new one can be begun.
+If the disk fails or fills, durability *lapses*, and work goes on without a log. What is on the disk
+is then as good as after a power cut, until a step that cannot be undone. It is disowned before that
+step is acted on, so that it cannot pass for current. The next snapshot that succeeds ends the
+lapse, for every graph.
 """
 
 import asyncio
@@ -30,9 +32,10 @@ from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.scheduler.state import files
 from tidegraph.runtime.scheduler.state.files import LogFile
 from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder, Superseded, sync_path
-from tidegraph.runtime.scheduler.state.ledger import Entry, GraphEntry, Ledger, Note
+from tidegraph.runtime.scheduler.state.ledger import Entry, Ledger, Note
 from tidegraph.runtime.scheduler.state.marks import Marks
 from tidegraph.runtime.scheduler.state.recovery import Recovered
+from tidegraph.runtime.scheduler.storage.graphs import Graphs
 
 logger = logging.getLogger(__name__)
 
@@ -54,7 +57,8 @@ class NoState:
     """For a scheduler that keeps no state, and so never waits for it."""
 
     mark: Mark | None = None  # of the last step that something waited for
-    problem = ""
+    lapse = ""  # why the steps are not durable
+    problem = ""  # with the last snapshot
 
     def append(self, notes: list[Note], now: float, digest: int, stimuli: bytes) -> None:
         """Log a step that the core has just taken."""
@@ -80,9 +84,6 @@ class NoState:
     def is_behind(self) -> bool:
         return False
 
-    def why_unsaved(self, graph: int) -> str:
-        return ""
-
     def is_outdated_by(self, mark: Mark | None) -> bool:
         return False
 
@@ -102,6 +103,7 @@ class StateWriter(NoState):
         cluster_file: Path,
         cluster: ClusterFile,
         core: SchedulerCore,
+        graphs: Graphs,
         recovered: Recovered | None,
         wake: Action,
         fail: Callable[[Exception], None],
@@ -112,6 +114,7 @@ class StateWriter(NoState):
         self._cluster = cluster
         self._epoch = cluster.epoch
         self._core = core
+        self._graphs = graphs
         self._wake = wake
         self._fail = fail
         self._marks = Marks(cluster_file, cluster)
@@ -123,7 +126,8 @@ class StateWriter(NoState):
         self._logs = recovered.logs if recovered else []  # since the last snapshot
         self._number = self._logs[-1].number if self._logs else 0
         self._file: int | None = None  # of the last of those; none while durability has lapsed
-        self._resumable = recovered is not None
+        self._resumable = recovered is not None  # a step that is synced now would be resumed
+        self._left_behind = False  # the folder has a state that lacks the steps since a lapse
         self._snapshot: asyncio.Task[None] | None = None
         self._snapshot_at = self._retry_at = 0.0
         self._replay_seconds = 0.0
@@ -186,19 +190,14 @@ class StateWriter(NoState):
             self._timer = self._loop.call_later(_SYNC_SECONDS, self._sync)
 
     def _take_notes(self, notes: list[Note]) -> list[bytes]:
-        parts, entries = [], []
+        entries = [note for note in notes if isinstance(note, Entry)]
+        parts = [frames.encode(files.ENTRIES, 0, _encode(entries))] if entries else []
         for note in notes:
             if isinstance(note, Entry):
-                if isinstance(note, GraphEntry):
-                    note.whole = self._file is not None
-                entries.append(note)
-            elif self._file is not None:
+                self.ledger.enter(note)
+            elif graph := self.ledger.graphs.get(note.graph):
+                graph.messages += 1
                 parts.append(frames.encode(files.USER_DATA, note.graph, _encode(note)))
-                self._logs[-1].user_data[note.graph] += len(parts[-1])
-        if entries:
-            parts.append(frames.encode(files.ENTRIES, 0, _encode(entries)))
-        for entry in entries:
-            self.ledger.enter(entry)
         return parts
 
     def _write(self, data: bytes) -> None:
@@ -234,12 +233,6 @@ class StateWriter(NoState):
     def is_behind(self) -> bool:
         return self._unsynced_bytes > _MOST_UNSYNCED
 
-    def why_unsaved(self, graph: int) -> str:
-        entry = self.ledger.graphs.get(graph)
-        if self._resumable and (entry is None or entry.whole):
-            return ""
-        return self.problem or f"it came while {self._folder.root} could not be written"
-
     def is_outdated_by(self, mark: Mark | None) -> bool:
         return self._marks.outdates(mark, self.ledger)
 
@@ -252,8 +245,12 @@ class StateWriter(NoState):
         self._syncing, self._syncing_from, self._unsynced_from = True, self._unsynced_from, math.inf
         file, steps, size = self._file, self._steps, self._unsynced_bytes
         mark = self._marks.sign(self._epoch, self._awaited) if self._held else self.mark
+        logs, disowning = self._logs, self._left_behind and (bool(self._held) or self.is_behind())
+        settles = disowning or not self._left_behind
 
         def sync() -> None:
+            if disowning:
+                self._disown()
             if file is not None:
                 os.fdatasync(file)
             self._check()
@@ -261,8 +258,8 @@ class StateWriter(NoState):
                 self._marks.leave(mark)
 
         def synced(_: None) -> None:
-            if file is None or self._file is not None:  # or else wait for the state's deletion
-                self.mark, self._synced = mark, steps
+            if settles and logs is self._logs:  # a lapse meanwhile has replaced them
+                self.mark, self._synced, self._left_behind = mark, steps, False
                 self._unsynced_bytes -= size
                 self._release()
 
@@ -342,6 +339,9 @@ class StateWriter(NoState):
                 await self._slow.run(huge_pages.merge)
             self._check()
             self.ledger.prune(self._core)
+            if self.lapse and not self._left_behind:  # it may be these that fill the disk
+                unneeded = self._folder.path, self._number + 1, dict(self.ledger.graphs)
+                await self._slow.run(partial(files.remove_unneeded, *unneeded))
             self._next_log()
             if self._file is not None:
                 await self._write_snapshot()
@@ -358,24 +358,31 @@ class StateWriter(NoState):
             self._snapshot = None
 
     async def _write_snapshot(self) -> None:
-        state, number, epoch, logs = self._folder.path, self._number, self._epoch, self._logs[:-1]
+        state, number = self._folder.path, self._number
         self._snapshot_at, self._replay_seconds = time.monotonic(), 0.0
-        graphs = {n: files.once_filed(g, logs, epoch) for n, g in self.ledger.graphs.items()}
+        graphs, unfiled, spools = dict(self.ledger.graphs), {}, set[int]()
+        for n, graph in graphs.items():
+            data, filed = self._graphs.get(n), sum(graph.filed.values())
+            if data is None or data.broken:
+                graph.whole = False
+            elif filed < graph.messages:  # the spools may have more, which is still in the inbox
+                unfiled[files.user_data_path(state, n, number)] = data.added(filed, graph.messages)
+                spools.update(spool.file for spool in data.spools)
+                now_filed = graph.filed | {number: graph.messages - filed}
+                graphs[n] = msgspec.structs.replace(graph, filed=now_filed)
         ledger = _encode(msgspec.structs.replace(self.ledger, graphs=graphs))
         draft = state / "snapshot.draft"
         draft.unlink(missing_ok=True)  # a predecessor's child may still be writing to it
-        child = snapshots.start(
-            (self._core, ledger),
-            draft,
-            lambda: files.file_user_data(state, logs, self.ledger, epoch),
-        )
+        chore = partial(files.file_user_data, unfiled)
+        child = snapshots.start((self._core, ledger), draft, chore, spools)
 
         def finish() -> None:
             try:
                 snapshots.wait(child)
                 sync_path(draft)
             except OSError:
-                draft.unlink(missing_ok=True)
+                for path in (draft, *unfiled):
+                    path.unlink(missing_ok=True)
                 raise
 
         def publish() -> None:
@@ -385,20 +392,20 @@ class StateWriter(NoState):
                 write_private(state / files.ABOUT, files.About.of(self._cluster), make_folder=False)
             sync_path(state)
 
-        def published(_: None) -> None:
-            if self._file is None:
-                return
-            if self.problem:
-                logger.info("keeping the state in %s as usual again", self._folder.root)
-            self._resumable, self.problem = True, ""
-            del self._logs[: len(logs)]
-            for graph in graphs.values():
-                self.ledger.graphs[graph.id].filed = graph.filed
-
         await self._slow.run(finish)
-        if self._file is not None:
-            await asyncio.wait([self._on_disk(publish, published)])
-            await self._slow.run(lambda: files.remove_unneeded(state, number, graphs))
+        if self._file is None:
+            return
+        self._resumable, self._left_behind = True, False  # for syncs, which queue behind this
+        await asyncio.wait([self._on_disk(publish)])
+        if self._file is None or self._closed:
+            return
+        if self.lapse or self.problem:
+            logger.info("keeping the state in %s as usual again", self._folder.root)
+        self.lapse = self.problem = ""
+        del self._logs[:-1]
+        for graph in graphs.values():
+            self.ledger.graphs[graph.id].filed = graph.filed
+        await self._slow.run(lambda: files.remove_unneeded(state, number, graphs))
 
     def _next_log(self) -> None:
         header = files.Header(self._epoch, self._logs[-1].length if self._logs else 0)
@@ -426,25 +433,26 @@ class StateWriter(NoState):
             self._disk.run(lambda: _close(file))  # after any sync that is using it
 
     def _lapse(self, error: OSError) -> None:
-        problem = f"cannot write to {self._folder.root}: {error}"
-        if self._resumable or not self.problem:
-            logger.error("%s. Work goes on, but no graph would survive a restart", problem)
-        self.problem, self._resumable, self._logs = problem, False, []
+        reason = f"cannot write to {self._folder.root}: {error}"
+        if self.mark is None and self.ledger.origin != self._epoch:  # starting would cost the state
+            self._fail(StateError(f"{reason}. Its graphs are safe: mend that, and start again"))
+        elif not self.lapse:
+            logger.error(
+                "%s. Work goes on, but a restart before that is mended may lose it", reason
+            )
+        # A number is skipped, so that no later log seems to carry on. Failed attempts share one.
+        self._number += 1 if self._resumable else -len(self._logs)
+        self._left_behind |= self._resumable
+        self.lapse, self._resumable, self._logs = reason, False, []
         self._retry_at = time.monotonic() + _RETRY_SECONDS
         self._close_log()
-        for graph in self.ledger.graphs.values():
-            graph.whole = False
-        self._on_disk(partial(self._delete_state, self._number))
-        self.hold()  # the step that could not be written must not be acted on before that
 
-    def _delete_state(self, last_log: int) -> None:
-        state = self._folder.path
+    def _disown(self) -> None:
         self._folder.check()
         try:
             with contextlib.suppress(FileNotFoundError):
-                (state / files.ABOUT).unlink()
-                sync_path(state)
-            files.remove_unneeded(state, last_log + 1, ())
+                (self._folder.path / files.ABOUT).unlink()
+                sync_path(self._folder.path)
         except OSError as error:
             reason = f"cannot write to {self._folder.root}, nor even mark it as out of date"
             raise StateError(f"{reason}: {error}") from None

@@ -1,10 +1,14 @@
 """The user data of every graph that the core still needs, and who may see it."""
 
 import functools
+import itertools
 import logging
 from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import Final
+
+from msgspec import Raw
+from msgspec.structs import replace
 
 from tidegraph.eventlog.keys import name_in
 from tidegraph.graph.recipes.blobs import names_blob_id
@@ -22,7 +26,6 @@ from tidegraph.protocol.wire import (
     Uploaded,
 )
 from tidegraph.runtime.checkpoints.folders import Folders
-from tidegraph.runtime.scheduler.state.ledger import GraphEntry, UserData
 from tidegraph.runtime.scheduler.storage.disk import Disk, Spool
 from tidegraph.runtime.scheduler.storage.spools import (
     BlobSpool,
@@ -35,39 +38,57 @@ logger = logging.getLogger(__name__)
 
 LONGEST_KEY: Final = 1000
 
+UserData = Description | Preamble | RecipeChunk | BlobPiece | Uploaded
+
 
 class GraphData:
-    def __init__(self, entry: GraphEntry, spool: Callable[[], Spool]) -> None:
-        self.id = entry.id
-        self.owner = entry.owner
-        self.user = entry.user
+    def __init__(
+        self, graph: int, tasks: int, owner: Principal, user: str, spool: Callable[[], Spool]
+    ) -> None:
+        self.id, self.owner, self.user = graph, owner, user
         self.preamble = Preamble(self.id, b"", self.owner.id)
         self.description: Description | None = None
         self.briefed: set[int] = set()  # workers that have the preamble
-        self.recipes = RecipeSpool(spool(), entry.tasks)
+        self.recipes = RecipeSpool(spool(), tasks)
         self.blobs = BlobSpool(spool())
         self.key_blobs: list[int] = []
         self.uploads = UploadSpool(spool())
+        self.spools = self.recipes.spool, self.blobs.spool, self.uploads.spool
+        # How to read each message back. Uploads, which are many and in order, need nothing.
+        self._readers: list[Callable[[], UserData] | None] = []
         self.broken = False  # a spool has failed, and the core has been told
 
     @property
     def size(self) -> int:
-        return self.recipes.spool.size + self.blobs.spool.size + self.uploads.spool.size
+        return sum(spool.size for spool in self.spools)
 
     def add(self, message: UserData) -> None:
+        read: Callable[[], UserData] | None = None
         if isinstance(message, Uploaded):
             self.uploads.add(message)
         elif isinstance(message, RecipeChunk):
+            read = functools.partial(self.recipes.chunk, self.id, len(self.recipes), message.count)
             self.recipes.add(message)
         elif isinstance(message, BlobPiece):
+            spool, head = self.blobs.spool, replace(message, data=b"")
+            span = spool.size, spool.size + len(message.data)
+            read = lambda: replace(head, data=spool.read(*span))  # noqa: E731
             if self.blobs.add(message) and message.key_names:
                 self.key_blobs.append(message.blob)
         elif isinstance(message, Description):
-            self.description = message
+            self.description, read = message, functools.partial(replace, message)
         elif len(self.recipes) or len(message.data) > ITEM_BYTES:
             raise ProtocolError("a preamble is too late or too large")
         else:
             self.preamble = Preamble(self.id, message.data, self.owner.id)
+            read = functools.partial(replace, self.preamble)
+        self._readers.append(read)
+
+    def added(self, start: int, stop: int) -> Iterator[UserData | Raw]:
+        """These of the messages that ``add`` has taken, in order."""
+        uploads = itertools.count(self._readers[:start].count(None))
+        for read in self._readers[start:stop]:
+            yield read() if read else self.uploads.read(next(uploads), 1)[0]
 
     def names_block(self, blob: int) -> bytes:
         """Nothing if it has not arrived. One that is larger than a piece is cut short."""
@@ -95,9 +116,9 @@ class Graphs:
     def __iter__(self) -> Iterator[GraphData]:
         return iter(list(self._graphs.values()))
 
-    def create(self, entry: GraphEntry) -> GraphData:
-        failed = functools.partial(self.spool_failed, entry.id)
-        data = GraphData(entry, lambda: Spool(self._disk, failed))
+    def create(self, graph: int, tasks: int, owner: Principal, user: str) -> GraphData:
+        failed = functools.partial(self.spool_failed, graph)
+        data = GraphData(graph, tasks, owner, user, lambda: Spool(self._disk, failed))
         self._graphs[data.id] = data
         self._by_client[client_of(data.id)] += 1
         if self.folders is not None:

@@ -84,6 +84,11 @@ class RecipeSpool:
         self._count += chunk.count
         self._bounds[first : self._count + 1] = memoryview(ends.tobytes()).cast("q")
 
+    def chunk(self, graph: int, first: int, count: int) -> RecipeChunk:
+        bounds = self._bounds[first : first + count + 1]
+        lengths = np.diff(bounds).astype("<u4").tobytes()
+        return RecipeChunk(graph, count, lengths, self.spool.read(bounds[0], bounds[-1]))
+
     def messages(self, first: int, tasks: list[int], wait: bool = False) -> list[Recipes]:
         """The recipes of ``tasks``, for assignments ``first`` onwards, in pieces of modest size.
 

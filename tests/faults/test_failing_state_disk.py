@@ -1,0 +1,204 @@
+"""The state's disk fails for a while. What was confirmed as saved must outlast that."""
+
+import contextlib
+import itertools
+import os
+import resource
+import signal
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.faults.rig import AMPLE, PATIENCE, Rig, Stencil
+from tests.faults.tasks import blend
+from tests.support.waiting import eventually
+from tidegraph import ClusterError, GraphLost, at_most_once
+
+pytestmark = pytest.mark.slow
+
+LIMIT = 1_000_000
+
+
+def limit_files(rig, size: int) -> None:
+    resource.prlimit(rig.scheduler.pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+
+def fail_disk(rig) -> None:
+    """The log must be longer than the limit already, so that the next step cannot be written."""
+    limit_files(rig, LIMIT)
+    eventually(lambda: rig.client.status().driver.state_error)
+
+
+def mend_disk(rig) -> None:
+    limit_files(rig, resource.RLIM_INFINITY)
+    eventually(lambda: not rig.client.status().driver.state_error)
+
+
+def gated(rig, gate: str):
+    """A detached job that needs a large argument and its recipes once the gate opens."""
+    data = os.urandom(3 * LIMIT)
+    graph = {"wait": (rig.diary.wait, gate, b""), "end": (blend, "label", 32, data, "wait")}
+    return rig.client.submit(graph, "end", detach=True).id, blend("label", 32, data)
+
+
+def collect(rig, job: str):
+    handle = rig.client.job(job)
+    value = handle.result(PATIENCE)
+    handle.cancel()
+    return value
+
+
+@pytest.mark.parametrize("filed", [False, True], ids=["logged", "filed"])
+def test_every_living_graph_is_saved_again_once_the_disk_works(rig, diary, filed):
+    rig.start(4)
+    drawn = rig.client.submit({"drawn": (at_most_once(diary.draw),)}, "drawn", detach=True)
+    value = drawn.result(PATIENCE)
+    early, expected = gated(rig, "early")
+    ending = rig.client.submit({"ending": (diary.wait, "end now", 7)}, "ending", detach=True)
+    if filed:
+        os.kill(rig.scheduler.pid, signal.SIGTERM)
+        rig.scheduler.process.wait(PATIENCE)
+        rig.start_scheduler()
+    late, expected_late = gated(rig, "late")
+
+    fail_disk(rig)
+    diary.open("end now")
+    assert ending.result(PATIENCE) == 7
+    meanwhile = Stencil(rig, width=2)
+    meanwhile.reach(2)
+    with pytest.raises(ClusterError, match="cannot be kept"):
+        rig.client.submit({"x": (abs, -1)}, "x", detach=True)
+    mend_disk(rig)
+
+    rig.scheduler.kill()
+    for worker in rig.workers:  # so that only the state has recipes and results
+        worker.kill()
+    rig.start_scheduler()
+    rig.add_workers(2)
+    diary.open("early", "late")
+    meanwhile.finish()
+    rig.client = rig.connect()
+    assert (collect(rig, early), collect(rig, late)) == (expected, expected_late)
+    assert (collect(rig, drawn.id), collect(rig, ending.id)) == (value, 7)
+    assert len(diary.runs("drawn")) == len(diary.runs("ending")) == 1
+
+
+def test_a_crash_while_it_fails_costs_nothing_if_no_step_was_irrevocable(rig, diary):
+    rig.start(3)
+    job, expected = gated(rig, "gate")
+    work = Stencil(rig, width=2, detach=True)
+    work.reach(2)
+    fail_disk(rig)
+    work.reach(6)
+    time.sleep(7)  # for the workers to forget those reports, and for a new state to fail
+    assert rig.client.status().driver.state_error
+    rig.restart()
+    diary.open("gate")
+    work.finish()
+    work.job.cancel()
+    assert collect(rig, job) == expected
+
+
+def test_a_grant_that_could_not_be_written_is_not_given_again(rig, diary, tmp_path):
+    rig.start(2)
+    gated(rig, "ballast")
+    graph = {"gate": (diary.wait, "open"), "once": (at_most_once(diary.wait), "never", "gate")}
+    job = rig.client.submit(graph, "once", detach=True)
+    rig.started("gate")
+    fail_disk(rig)
+    diary.open("open")
+    rig.started("once")
+    rig.client.close()
+    for node in (rig.scheduler, *rig.workers):  # no witness is left
+        node.kill()
+    (tmp_path / "cluster.json.private" / "mark").unlink()
+    rig.start_scheduler()
+    rig.client = rig.connect()
+    rig.add_worker()
+    with pytest.raises(GraphLost):
+        rig.client.job(job.id)
+    assert len(diary.runs("once")) == 1
+
+
+@pytest.fixture
+def small_disk(rerun, tmp_path_factory):
+    """A real file system for the state, or nothing in the process that only starts the test."""
+    namespace = "unshare", "--map-root-user", "--mount"
+    if subprocess.run([*namespace, "true"], capture_output=True).returncode:
+        pytest.skip("this machine gives no mount namespaces")
+    if rerun(*namespace):
+        yield None
+        return
+    disk = tmp_path_factory.mktemp("disk")
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200M", "tmpfs", disk], check=True)
+    yield disk
+    subprocess.run(["umount", "--lazy", disk], check=True)
+
+
+@contextlib.contextmanager
+def filled(disk):
+    with contextlib.suppress(OSError), (disk / "filler").open("wb", buffering=0) as file:
+        while True:
+            file.write(bytes(1 << 20))
+    yield
+    (disk / "filler").unlink()
+
+
+def test_a_scheduler_that_starts_on_a_full_disk_leaves_the_state_alone(small_disk, tmp_path):
+    if small_disk is None:
+        return
+    with Rig(tmp_path) as rig:
+        rig.start(1, AMPLE, f"--state-dir={small_disk / 'state'}")
+        job, expected = gated(rig, "gate")
+        rig.scheduler.kill()
+        with filled(small_disk):
+            assert rig.launch_scheduler().process.wait(20) == 1
+        assert "No space left" in rig.messages()
+        rig.start_scheduler()
+        rig.diary.open("gate")
+        assert collect(rig, job) == expected
+        rig.audit()
+
+
+def test_jobs_confirmed_between_spells_of_a_full_disk_all_survive(small_disk, tmp_path):
+    if small_disk is None:
+        return
+    confirmed, refused, enough = {}, [], threading.Event()
+
+    def submit_steadily(client, name: str) -> None:
+        for count in itertools.count():
+            label, data = f"{name}/{count}", os.urandom(5000 if count % 10 else 400_000)
+            once = at_most_once(rig.diary.note)
+            graph = {"blend": (blend, label, 32, data), (name, count): (once, "blend")}
+            try:
+                job = client.submit(graph, (name, count), detach=True)
+                confirmed[job.id] = blend(label, 32, data)
+            except ClusterError as error:
+                assert "cannot be kept" in str(error)
+                refused.append(label)
+            if enough.wait(0.05):
+                return
+
+    def await_more(outcomes, count: int) -> None:
+        goal = len(outcomes) + count
+        eventually(lambda: len(outcomes) >= goal)
+
+    with Rig(tmp_path) as rig, ThreadPoolExecutor(3) as pool:
+        rig.start(2, AMPLE, f"--state-dir={small_disk / 'state'}")
+        load = [pool.submit(submit_steadily, rig.connect(), name) for name in "abc"]
+        try:
+            for _ in range(3):
+                await_more(confirmed, 20)
+                with filled(small_disk):
+                    await_more(refused, 5)
+                eventually(lambda: not rig.client.status().driver.state_error)
+                rig.restart()
+        finally:
+            enough.set()
+        for submitter in load:
+            submitter.result(PATIENCE)
+        assert {job: collect(rig, job) for job in confirmed} == confirmed
+        assert not rig.diary.repeats()
