@@ -77,7 +77,7 @@ class GraphData:
                 self.key_blobs.append(message.blob)
         elif isinstance(message, Description):
             self.description, read = message, functools.partial(replace, message)
-        elif len(self.recipes) or len(message.data) > ITEM_BYTES:
+        elif len(self.recipes) or self.preamble.data or len(message.data) > ITEM_BYTES:
             raise ProtocolError("a preamble is too late or too large")
         else:
             self.preamble = Preamble(self.id, message.data, self.owner.id)
