@@ -85,6 +85,9 @@ _scheduler = settings(
         help="The least time between a graph's checkpoints, which bound what a loss can undo. "
         "They are further apart when they cost more; 0 for none.",
     ),
+    # With it, losing all 800 workers reran 2.3% of a graph, and a calm run was no slower. Off,
+    # since only the operator knows of such a folder. Give one if most workers can go at once. See
+    # journal/runs-of-the-rebuilt-scheduler.md.
     setting(
         "--checkpoint-dir",
         type=FOLDER,
@@ -153,6 +156,8 @@ _worker = settings(
 
 @click.command(cls=Command)
 @settings(cluster_file, _scheduler, _advertise, _event_log)
+# With it, a successor takes over a second after a crash. Off, so that a scheduler started twice by
+# mistake says so. Turn it on for a spare on another machine. See journal/restart.md.
 @setting(
     "--standby/--no-standby",
     default=False,

@@ -67,7 +67,11 @@ class LocalCluster:
         dashboard_address: str | int | None = ":0",
         n_workers: int | None = None,
         threads_per_worker: int | None = None,
+        # Graphs then survive a restart. Off, since it adds 2 ms to a round trip and this scheduler
+        # ends with its owner. Turn it on to rehearse restarts. See journal/restart.md.
         keep_state: bool = False,
+        # Saves 0.1 to 0.4 GB on four workers. Off, since the start then waits seconds for imports
+        # that may go unused. Turn it on if memory is short. See journal/shared-libraries.md.
         share_libraries: bool = False,
         **ignored: Any,
     ) -> None:
