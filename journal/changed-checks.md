@@ -847,3 +847,17 @@ and a release then takes them under it only between two rounds. A dip with no en
 
 **Older than f886312, and since mended in the client:** the core ignores `Close` of a *running* detached job from any client but the last to attach. If a second client has called
 `Client.job`, the submitter's `cancel()` returned `True` and the job ran on. That was seen on a `LocalCluster`.
+
+## Graphs from before a full disk
+
+No check failed first: [the behaviour changed](restart.md#when-the-disk-fails) (499817b). Judged by a reviewer who wrote neither that nor the tests.
+
+| Check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `test_a_full_disk_costs_durability_and_not_the_night[mended]` | Outdated: it required the loss of a graph that is now kept | Stricter. Any `ClusterError` would do, and now only the serial answer will, from recipes that are first read after the restart |
+| A job that reads a source from before the full disk | Outdated: it required a refusal, since the source was not saved | **Not quite; tightened** |
+
+**The source.** The old test held that no job is confirmed whose source would not survive. The new one keeps the refusal while the disk is full, and then confirms the job.
+But nothing kept that job from ending before the restart, and the workers kept the source's value, so its saved recipes were never read. Now the job waits at a gate, and every worker dies with the scheduler.
+
+A graph whose saved data is damaged must still fail, which `tests/faults/test_state_folder.py` checks as before.

@@ -79,7 +79,7 @@ def test_a_job_that_ends_and_then_loses_a_source_is_not_confirmed(rig, diary):
 
 
 @pytest.mark.parametrize("generations", [0, 2])
-def test_a_job_may_read_a_source_from_before_a_full_disk_once_it_is_mended(rig, generations):
+def test_a_job_may_read_a_source_from_before_a_full_disk_once_it_is_mended(rig, diary, generations):
     def limit_files(size: int) -> None:
         resource.prlimit(rig.scheduler.pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
 
@@ -95,11 +95,16 @@ def test_a_job_may_read_a_source_from_before_a_full_disk_once_it_is_mended(rig, 
     eventually(lambda: not client.status().driver.state_error)
 
     sources = {1: early, 2: client.persist(dask.delayed(abs)(-2))}
+    two = dask.delayed(diary.wait)("restarted", 2)
     jobs = {
-        value: client.submit(after(client, source, generations) * 2, detach=True)
+        value: client.submit(after(client, source, generations) * two, detach=True)
         for value, source in sources.items()
     }
-    rig.restart()
+    for node in (rig.scheduler, *rig.workers):  # so that the sources come from saved recipes
+        node.kill()
+    rig.start_scheduler()
+    rig.add_workers(2)
+    diary.open("restarted")
     for value, job in jobs.items():
         assert client.job(job.id).result(PATIENCE) == (value + generations) * 2
         job.cancel()
