@@ -71,6 +71,9 @@ So each is pinned when it is made, and the job is announced once every pinned va
 The first version never waited, because entry 0 of `responsive` is true and stood in for a missing backup. The tests on real processes passed all the same,
 as a copy on one machine is quicker than a kill. So the simulator now checks the rule at each announcement, and both halves are planted bugs.
 
+A reviewer found that *accepting* was not enough. A small worker whose spill disk is full pauses, drops the copies that it was fetching, and so has room and accepts again.
+The job never ended. It now stops waiting for a value after ten copies of it have failed, though they are still tried. See `test_a_worker_that_takes_no_copies_holds_up_no_job`.
+
 ## The history
 
 The refused commits were not kept, and only their final files were. Those came in as one commit, the first after 577b56e.

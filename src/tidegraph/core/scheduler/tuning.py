@@ -11,7 +11,7 @@ TICKS_PER_LEASE: Final = 15
 SILENT_TICKS: Final = 3
 """Unanswered pings before a worker's data is no longer relied on. Fewer happen on a busy host."""
 PATIENT_TICKS: Final = 10
-"""How long a graph may have no room, or no worker that can run it, before it is failed."""
+"""How long a graph may lack room or a worker before it fails, or a detached job retry a copy."""
 MAX_STRIKES: Final = 3
 """Crashes before a task is blamed, and failed fetches before a living holder's copy is."""
 MAX_MISMATCHES: Final = 8

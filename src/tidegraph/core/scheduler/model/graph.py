@@ -47,6 +47,7 @@ class Copies:
     spreading: set[int] = field(default_factory=set)  # the large ones among them
     kept: bytearray = field(default_factory=bytearray)  # a column: the cuts that keep it
     pinned: set[int] = field(default_factory=set)  # kept, and always backed up
+    refusals: dict[int, int] = field(default_factory=dict)  # their copies that never arrived
     exposed: "array[int]" = field(default_factory=_ints)  # to back up or restore, for policy
     moves: int = 0  # goes up when a copy is taken off the list while its value stays
     # Shared storage.

@@ -11,6 +11,7 @@ from tidegraph.core.scheduler.model.parties import Client, User
 from tidegraph.core.scheduler.model.tasks import DONE
 from tidegraph.core.scheduler.safety import calls, exchanges, imports, ingest
 from tidegraph.core.scheduler.safety.ingest import MalformedError, require
+from tidegraph.core.scheduler.tuning import PATIENT_TICKS
 from tidegraph.protocol.control import DropGraph
 from tidegraph.protocol.jobs import (
     Admitted,
@@ -299,7 +300,9 @@ def _announce(s: Cluster, g: Graph) -> None:
 
 def _is_at_risk(s: Cluster, g: Graph) -> bool:
     """Whether one death could take a pinned value, and some worker is there to take a copy."""
-    tasks, responsive = ints(sorted(g.copies.pinned)), view(s.responsive)
+    # One whose disk is full gives up its copies to make room, and so is accepting again for ever.
+    hopeless = [task for task, count in g.copies.refusals.items() if count >= PATIENT_TICKS]
+    tasks, responsive = ints(g.copies.pinned.difference(hopeless)), view(s.responsive)
     holders = view(g.holder).take(tasks)
     lone = (view(g.state).take(tasks) == DONE) & (holders != NO_WORKER)
     for column in g.copies.backups:

@@ -128,6 +128,8 @@ def on_dropped(s: Cluster, w: Worker, g: Graph, report: Dropped) -> None:
         elif report.passed_on and g.holder[task] == w.id:
             repair.do_without(s, g, task)
         else:
+            if task in g.copies.pinned and not g.is_confirmed_at(task, w.id):
+                g.copies.refusals[task] = g.copies.refusals.get(task, 0) + 1
             remove_copy(s, g, task, w.id)
 
 
