@@ -18,6 +18,7 @@ import click
 import numpy as np
 from msgspec import structs
 
+from benchmarks.commands.fleet_shared_night import deal
 from benchmarks.support import options
 from benchmarks.support.references import cache_folder
 from benchmarks.workloads.sharing import JOBS, shares
@@ -28,9 +29,8 @@ from tidegraph.protocol.jobs import Structure, Submit
 from tidegraph.sim.large import Report, Scenario, simulate
 from tidegraph.sim.large.graphs import Graph, content
 
-_JOBS = [name for name in JOBS if name != "rechunk"]  # a recording has no exchanges
-_MAP_BYTES, _TOTAL = 360 * 720 * 8, 40e9
-_CLUSTER = Scenario(workers=48, memory=3 * 10**9, link_rate=1e8, give_up=60)
+_MAP, _MAP_BYTES, _TOTAL, _NIGHT = (360, 720), 360 * 720 * 8, 40e9, 150 * 10**9
+_CLUSTER = Scenario(workers=48, memory=3 * 10**9, link_rate=1.2e8, one_core=True, give_up=60)
 
 
 class _Recording(NamedTuple):
@@ -57,8 +57,7 @@ def _record(job: str, chunks: int, steps: int) -> _Recording:
 
 
 class _Job(Graph):
-    def __init__(self, job: str, steps: int, scenario: Scenario, user: int) -> None:
-        chunks = shares(round(_TOTAL / _MAP_BYTES / steps), scenario.users)[user]
+    def __init__(self, job: str, chunks: int, steps: int, scenario: Scenario, user: int) -> None:
         self._recording = recording = _record(job, chunks, steps)
         draw = np.random.default_rng([scenario.seed, user])
         self.sizes, self.exchanges = array("q", recording.sizes), []
@@ -79,15 +78,27 @@ class _Job(Graph):
         return submit, [structs.replace(x, graph=graph) for x in self._recording.structure]
 
 
+def _part(job: str, steps: int, scenario: Scenario, user: int) -> Graph:
+    if job == "night":
+        job, chunks, _, steps = deal(scenario.users, _NIGHT, [32 * 10**6, 4 * 10**6], _MAP)[user]
+    else:
+        chunks = shares(round(_TOTAL / _MAP_BYTES / steps), scenario.users)[user]
+    if job != "rechunk":
+        return _Job(job, chunks, steps, scenario, user)
+    size = steps * _MAP_BYTES  # a recording has no exchanges, so this is the simulator's own shape
+    own = replace(scenario, shape=job, tasks=4 * chunks, users=1, size=size, seconds=size / 8e8)
+    return Graph(own, user)
+
+
 def _play(case: tuple[str, int, Scenario]) -> Report:
     job, steps, scenario = case
-    report = simulate(scenario, partial(_Job, job, steps))
+    report = simulate(scenario, partial(_part, job, steps))
     assert report.outcome == "ok", report
     return report
 
 
 @click.command(context_settings={"show_default": True})
-@options.many("--jobs", click.Choice(_JOBS), ",".join(_JOBS), "What to run.")
+@options.many("--jobs", click.Choice([*JOBS, "night"]), ",".join(JOBS), "What to run.")
 @options.many("--steps", int, "16,2", "Maps of 2 MB in a chunk.")
 @options.many("--users", int, "1,60", "Among whom the data are divided.")
 @options.one("--arrivals", float, "1", "Seconds over which the sixty submit.")

@@ -160,3 +160,7 @@ NEWCOMER_SECONDS: Final = 30.0
 """For so long after it joins, a worker may be importing libraries and compiling kernels."""
 NEWCOMER_RUN_SECONDS: Final = 1.0
 """A newcomer's run is a straggler after this, if it has also passed the longest of its kind."""
+
+import os as _os
+X = lambda name, default=0.0: float(_os.environ.get(name, default))
+PILE, PILEK, NARROW, WORTH, OUTCOST = X("PILE"), X("PILEK", 1.5), X("NARROW"), X("WORTH"), X("OUTCOST")

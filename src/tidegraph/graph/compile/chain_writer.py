@@ -43,6 +43,7 @@ class ChainWriter(RecipeWriter):
     def _write_batch(self, nodes: Indexes) -> list[bytes]:
         chains = self._chains.steps(nodes)
         steps = np.fromiter(chain.from_iterable(chains), np.int64)
+        firsts = [task[0] for task in chains]
         written = self._write_slices(chains) if self._chains.reslices[steps].any() else {}
         listed, end = self._scan.graph.firsts[0], self._scan.graph.firsts[-1]
         plain = [
@@ -52,7 +53,7 @@ class ChainWriter(RecipeWriter):
             written.update(zip(plain, super().write(np.array(plain)), strict=False))
 
         keys, recipes = self._scan.keys, list[bytes]()
-        for task in chains:
+        for task, first in zip(chains, firsts):
             parts = []
             for step in task:
                 if step in written:
@@ -68,6 +69,10 @@ class ChainWriter(RecipeWriter):
             else:
                 names = encode_names([keys[step] for step in task[:-1]])
                 recipes.append(self.fitted(marshal.dumps((op.CHAIN, (names, parts)), MARSHAL)))
+            if sides := [(at, x) for at, x in enumerate(self._scan.edges.of(first)) if self._chains.is_side[x]]:
+                own = [(at, RecipeWriter.write(self, np.array([x]))[0] if not listed <= x < end else self._write_cell(x)) for at, x in sides]
+                names = encode_names([keys[x] for _, x in sides])
+                recipes[-1] = self.fitted(marshal.dumps((op.SIDES, (names, own, recipes[-1])), MARSHAL))
         return recipes
 
     def _write_cell(self, node: int) -> bytes:

@@ -165,6 +165,15 @@ class Interpreter:
                 return self.run(body, inputs)
         if form == op.CHAIN:
             return self._run_chain(body[0], body[1], inputs)
+        if form == op.SIDES:
+            for step, (place, side) in enumerate(body[1]):
+                try:
+                    inputs[place] = self.run(side, [inputs[place]])
+                except BaseException:
+                    self._trail.append(blobs.decode_names(body[0])[step])
+                    raise
+            self._running = [], 0
+            return self.run(body[2], inputs)
         return self.run(self.copy(body), inputs)
 
     def _run_chain(self, names: bytes, recipes: list[bytes], inputs: list[Any]) -> Any:

@@ -19,7 +19,8 @@ class Machine:
         self.values: Values = {}  # in memory or on disk
         self.evicted: set[int] = set()
         self.peers: set[Machine] = set()  # that it has fetched from
-        self.inward, self.outward = Pipe(world.scenario.link_rate), Pipe(world.scenario.link_rate)
+        self.inward = Pipe(world.scenario.link_rate)
+        self.outward = self.inward if world.scenario.one_core else Pipe(world.scenario.link_rate)
         self.disk = Pipe(world.scenario.disk_rate)
 
     def read(self, names: list[int]) -> tuple[Values, float]:

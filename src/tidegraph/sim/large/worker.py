@@ -103,6 +103,7 @@ class Worker(Machine):
             return
         world, graph, seconds = self.world, self._fleet.graphs[order.graph], 0.0
         runs = self._batches[order.slot] = []
+        slowness = 2 if world.scenario.one_core and self.outward.is_busy(world.now) else 1
         if graph.exchanges:
             self._fleet.parts |= dict.fromkeys(order.assignments, len(graph.exchanges[0].parts))
         made = {x: combine(self.values[y][0] for y in ys) for x, ys in order.gathers.items()}
@@ -110,8 +111,9 @@ class Worker(Machine):
             if seconds >= _BATCH_SECONDS or world.now >= self._lease_until:
                 break
             made[name] = content(task, [made.get(x) or self.values[x][0] for x in inputs])
-            runs.append((name, graph.sizes[task], made[name], int(graph.seconds[task] * 1e6)))
-            seconds += graph.seconds[task]
+            took = slowness * graph.seconds[task]
+            runs.append((name, graph.sizes[task], made[name], int(took * 1e6)))
+            seconds += took
             world.totals["reruns"] += graph.started[task]
             graph.started[task] = 1
         start, skipped = world.now + _HAND_OFF + self._imports, order.assignments[len(runs) :]

@@ -48,6 +48,7 @@ class Queues:
     stretches: dict[int, range] = field(default_factory=dict)  # by worker
     dealt: int = 0  # none from here on is in a stretch, or has been assigned
     roots_taken: int = 0
+    loaded: dict[int, int] = field(default_factory=dict)  # how many of those each worker took
     oldest_active: int = 0
     roots_allowed: int = 0  # however far behind the oldest active task is
     weigh_lead_at: float = 0.0

@@ -55,6 +55,11 @@ def inputs_to_weigh(s: Cluster, g: Graph, task: int) -> list[tuple[Graph, int]]:
 
 def home(s: Cluster, g: Graph, task: int, maker: int = NO_WORKER) -> int:
     """``maker`` will have whichever inputs do not exist yet."""
+    if tuning.NARROW and g.barriers and g.profile.bulky and (d := directory_of(g, task)):
+        if len(d.holders) * tuning.NARROW <= len(s.accepting):
+            start, end = g.reader_start[d.barrier : d.barrier + 2]
+            from bisect import bisect_left
+            return d.holders[(bisect_left(g.readers, task, start, end) - start) * len(d.holders) // d.merges]
     weights: dict[int, float] = {}
     hot: list[tuple[Graph, int]] = []
     for owner, x in inputs_to_weigh(s, g, task):
@@ -76,6 +81,12 @@ def home(s: Cluster, g: Graph, task: int, maker: int = NO_WORKER) -> int:
         worker, sharers = owner.holder[x] or maker, owner.needed[x] / max(1, len(crew))
         weights[worker] = weights.get(worker, 0) + owner.size[x] / max(1, sharers)
     return max(weights, key=weights.__getitem__, default=NO_WORKER)
+
+
+def directory_of(g, task):
+    for x in g.barriers_read_by(task):
+        return g.barriers[x].directory if g.state[x] == DONE else None
+    return None
 
 
 def _partners_holder(g: Graph, task: int, owner: Graph, hot: int) -> int:

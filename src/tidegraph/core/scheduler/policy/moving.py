@@ -74,8 +74,16 @@ def tasks_to_steal(s: Cluster, w: Worker, g: Graph, victim: int, heap: list[int]
         owner.size[x] * (owner.is_at(x, victim) - owner.is_at(x, w.id))
         for owner, x in affinity.inputs_to_weigh(s, g, task)
     )
+    if tuning.NARROW and g.barriers and (d := affinity.directory_of(g, task)) and len(d.holders) * tuning.NARROW <= len(s.accepting):
+        extra += sum(d.sizes) // d.merges // len(d.holders)
+    if tuning.OUTCOST and g.reader_count(task) == 1 and g.input_start[task + 1] > g.input_start[task]:
+        reader = g.readers[g.reader_start[task]]
+        if len(g.inputs_of(reader)) > 1 and extra >= 0:
+            extra += g.profile.sizes[g.group[task]]
     near = other.peer.host == w.peer.host
     cost = micros_to_move(s, extra, near)
+    if tuning.WORTH and not near and cost > tuning.WORTH * estimate(g, task) + stalled * 1e6:
+        return 0
     if near or extra < tuning.BULKY_BYTES:
         return half if wait >= cost else 0
     wait -= doubtful_stall(s, other) * 1e6

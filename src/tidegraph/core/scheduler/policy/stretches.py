@@ -28,6 +28,8 @@ def roots_left(g: Graph) -> int:
 def next_roots(s: Cluster, w: Worker, g: Graph, stealing: bool) -> range:
     """This worker's stretch, as positions in ``g.roots``. Call ``took`` after taking from it."""
     if not stealing and is_crowding(s, w, g):
+        if tuning.PILE:
+            give_up(g, w.id)
         return range(0)
     queues = g.queues
     stretches = queues.stretches
@@ -47,12 +49,19 @@ def next_roots(s: Cluster, w: Worker, g: Graph, stealing: bool) -> range:
 
 def took(g: Graph, worker: int, count: int) -> None:
     g.queues.roots_taken += count
+    g.queues.loaded[worker] = g.queues.loaded.get(worker, 0) + count
     if rest := g.queues.stretches.pop(worker)[count:]:
         g.queues.stretches[worker] = rest
 
 
 def is_crowding(s: Cluster, w: Worker, g: Graph) -> bool:
     """Whether this graph may be what has filled the worker, and would load more."""
+    if tuning.PILE:
+        held, queues = g.tally.held_bytes, g.queues
+        if held <= tuning.PILE * 1e6 * w.slots or not roots_left(g):
+            return False
+        own = held * queues.loaded.get(w.id, 0) / max(1, queues.roots_taken)
+        return own > w.slots * max(tuning.PILE * 1e6, tuning.PILEK * held / s.slots)
     crowded = w.id in s.pool.crowded and roots_left(g) > 0
     return crowded and 2 * g.tally.held_bytes > tuning.CROWDED_SHARE * w.memory_limit
 

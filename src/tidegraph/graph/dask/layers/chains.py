@@ -43,6 +43,8 @@ class Chains:
         self._is_task = needed.copy()
         self._is_task[sources] = False
         self.heads = _heads(self._before)  # each node's first step
+        self.is_side = _sides(scan, examples, sole & free & (self._before < 0), needed & free)
+        self._is_task &= ~self.is_side
 
     def contracted(self) -> Scan:
         """The scan with each chain's inputs given to its last step, for ordering."""
@@ -50,6 +52,8 @@ class Chains:
         scan.edges.forget_readers()
         tasks = self._is_task.nonzero()[0]
         read = scan.edges.of_each(self.heads[tasks])
+        sides = self.is_side[read.inputs]
+        read.inputs[sides] = scan.edges.inputs[scan.edges.bounds[read.inputs[sides]]]
         counts = np.zeros(len(self.heads), np.int32)
         counts[tasks] = read.counts
         contracted = copy.copy(scan)
@@ -81,6 +85,26 @@ class Chains:
         scan = self.scan
         task = convert_legacy_task(key := scan.keys[node], scan.tasks[node], scan.graph)
         return task.substitute({}, key=key)
+
+
+def _sides(scan, examples, loose, free):
+    import os
+    mode = os.environ.get("SIDES", "both")
+    edges = scan.edges
+    names = [getattr(t[0] if type(t) is tuple else getattr(t, "func", None), "__name__", "") for t in examples]
+    selects = np.array([n in ("getitem", "_getitem") for n in names])[scan.kinds] & loose & (edges.counts == 1)
+    side = np.zeros(len(edges), bool)
+    if mode == "none" or not selects.any():
+        return side
+    readers = edges.readers()
+    at = (selects[edges.inputs] & (free & (edges.counts > 1))[readers]).nonzero()[0]
+    nodes, heads = edges.inputs[at], readers[at]
+    sources = edges.inputs[edges.bounds[nodes]]
+    pick = edges.fan_out()[sources] >= 64
+    others = edges.counts - np.bincount(heads[pick], minlength=len(edges))
+    good = (pick & (others[heads] > 0)) | (~pick & (others[heads] == 1) & (mode == "both"))
+    side[nodes[good]] = True
+    return side
 
 
 def _heads(before: Indexes) -> Indexes:
