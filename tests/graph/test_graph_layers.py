@@ -65,6 +65,11 @@ def summed(blocks):
     return sum(block.sum(1) for block in blocks)
 
 
+def spread(x, step=1):
+    """As xarray spreads a climatology over the days. Each new chunk comes from one old one."""
+    return x[np.tile(np.arange(12).reshape(4, 3)[:, :: step * 2 - 3].ravel(), 8)]
+
+
 PROGRAMS = {
     "reduction": lambda x: x.mean(),
     "one axis": lambda x: x.std(1),
@@ -89,6 +94,12 @@ PROGRAMS = {
     "slice after an alias": lambda x: da.concatenate([x[:6], x[6:]])[2:11, 1],
     "slice beside its source": lambda x: x[1:2] + x,
     "fancy": lambda x: x[[7, 1, 2]][:, np.array([0, 9])],
+    "spread": lambda x: spread(x) - spread(x[::-1] + 1),
+    "spread twice from one chunk": lambda x: spread(x) * spread(x, 2),
+    "spread beside its source": lambda x: spread(x) + x[:1].rechunk((1, 4)),
+    "spread, and changed by its reader": lambda x: da.map_blocks(
+        operator.isub, spread(x), da.ones((96, 12), chunks=(3, 4)), dtype=float
+    ),
     "points": lambda x: x.vindex[[1, 5], [7, 2]],
     "overlap": lambda x: x.map_overlap(np.cumsum, depth=1, boundary="reflect", axis=0),
     "roots side by side": lambda x: x + (da.from_array(DATA, (3, 4)) @ da.eye(12, 4)),
@@ -109,6 +120,30 @@ def test_answers_and_loads_are_dasks_to_the_bit(any_size, name, inline):
 def test_a_slice_is_fused_into_its_load(any_size):
     (answer,) = Run(compiled(loaded()[0, :2])).answer
     assert (answer // 1000).tolist() == [2, 2]
+
+
+def test_a_reader_makes_the_pick_that_only_it_reads(any_size):
+    picked = spread(loaded())
+    other = da.ones(picked.shape, chunks=picked.chunks).cumsum(1)
+    assert "getitem" not in " ".join(compiled(picked + other).group_names)
+
+
+def test_an_error_in_a_pick_names_the_pick(any_size):
+    picked = spread(loaded().map_blocks(np.ravel, meta=DATA[:0, :0]))  # which has too few axes
+    total = picked + da.ones(picked.shape, chunks=picked.chunks).cumsum(1)
+    with (
+        LocalCluster(1) as cluster,
+        Client(cluster, progress=False),
+        pytest.raises(IndexError) as caught,
+    ):
+        total.compute()
+    assert caught.value.key[0] == picked.name
+
+
+def test_a_short_pick_of_a_chunk_stays_a_task(any_size):
+    picked = loaded()[[1, 0]]
+    other = da.ones(picked.shape, chunks=picked.chunks).cumsum(1)
+    assert "getitem" in " ".join(compiled(picked + other).group_names)
 
 
 def test_no_task_of_a_blockwise_layer_is_made(monkeypatch):

@@ -89,6 +89,8 @@ BALANCE_SECONDS: Final = 0.01
 """Between looks for queues to even out. A task that will start within two is left alone."""
 STAND_ASIDE_SECONDS: Final = 2.0
 """For so long, a worker that has handed tasks back is served after the others."""
+THEFT_COST_RATIO: Final = 6
+"""A task whose move takes this many times its run would relieve its worker too little to pay."""
 VICTIMS_TRIED: Final = 4
 """Queues that a thief looks at. More would make each idle worker cost as much as the cluster."""
 
@@ -144,8 +146,10 @@ HEAD_START_MICROS: Final = 200_000
 """For each slot: what a newcomer may use before it takes turns. A small graph needs less."""
 CUT_WORTHY_SECONDS: Final = 10.0
 """With less work than this for each, a crew is left up to a machine short. Shares are over 30 s."""
-CROWDED_SHARE: Final = 0.4
-"""Of a worker's memory. Past it, a graph that piles up moves on. Spilling starts at 0.6."""
+PILE_SHARE: Final = 0.1
+"""Of a worker's memory. Past it a graph that piles up moves on, or its end would wait for a few."""
+PILE_OVER_MEAN: Final = 1.5
+"""Unless it has piled up everywhere. Then a worker may have this much of an even part."""
 STARVED_SECONDS: Final = 10.0
 """After so long without a slot, a user is given one. The promise is 30 s."""
 LOAN_SECONDS: Final = 30.0
@@ -160,7 +164,3 @@ NEWCOMER_SECONDS: Final = 30.0
 """For so long after it joins, a worker may be importing libraries and compiling kernels."""
 NEWCOMER_RUN_SECONDS: Final = 1.0
 """A newcomer's run is a straggler after this, if it has also passed the longest of its kind."""
-
-import os as _os
-X = lambda name, default=0.0: float(_os.environ.get(name, default))
-PILE, PILEK, NARROW, WORTH, OUTCOST = X("PILE"), X("PILEK", 1.5), X("NARROW"), X("WORTH"), X("OUTCOST")

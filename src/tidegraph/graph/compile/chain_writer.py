@@ -43,8 +43,10 @@ class ChainWriter(RecipeWriter):
     def _write_batch(self, nodes: Indexes) -> list[bytes]:
         chains = self._chains.steps(nodes)
         steps = np.fromiter(chain.from_iterable(chains), np.int64)
-        firsts = [task[0] for task in chains]
         written = self._write_slices(chains) if self._chains.reslices[steps].any() else {}
+        sides = self._chains.sides(nodes)
+        for task, own in zip(chains, sides, strict=True):
+            task[:0] = own.values()
         listed, end = self._scan.graph.firsts[0], self._scan.graph.firsts[-1]
         plain = [
             s for s in chain.from_iterable(chains) if not listed <= s < end and s not in written
@@ -52,8 +54,8 @@ class ChainWriter(RecipeWriter):
         if plain:  # this may stop early, at a large literal
             written.update(zip(plain, super().write(np.array(plain)), strict=False))
 
-        keys, recipes = self._scan.keys, list[bytes]()
-        for task, first in zip(chains, firsts):
+        recipes: list[bytes] = []
+        for task, own in zip(chains, sides, strict=True):
             parts = []
             for step in task:
                 if step in written:
@@ -64,16 +66,20 @@ class ChainWriter(RecipeWriter):
                     return recipes
                 else:
                     parts += super().write(np.array([step]))
-            if len(parts) == 1:
-                recipes.append(parts[0])
-            else:
-                names = encode_names([keys[step] for step in task[:-1]])
-                recipes.append(self.fitted(marshal.dumps((op.CHAIN, (names, parts)), MARSHAL)))
-            if sides := [(at, x) for at, x in enumerate(self._scan.edges.of(first)) if self._chains.is_side[x]]:
-                own = [(at, RecipeWriter.write(self, np.array([x]))[0] if not listed <= x < end else self._write_cell(x)) for at, x in sides]
-                names = encode_names([keys[x] for _, x in sides])
-                recipes[-1] = self.fitted(marshal.dumps((op.SIDES, (names, own, recipes[-1])), MARSHAL))
+            recipes.append(self._joined(task, parts, list(own)))
         return recipes
+
+    def _joined(self, steps: list[int], parts: list[bytes], places: list[int]) -> bytes:
+        """One recipe from those of a task's steps. The first are its sides, at these places."""
+        if len(parts) == 1:
+            return parts[0]
+        keys, first, recipe = [self._scan.keys[step] for step in steps[:-1]], len(places), parts[-1]
+        if keys[first:]:
+            recipe = marshal.dumps((op.CHAIN, (encode_names(keys[first:]), parts[first:])), MARSHAL)
+        if places:
+            sides = list(zip(places, parts, strict=False))
+            recipe = marshal.dumps((op.SIDES, (encode_names(keys[:first]), sides, recipe)), MARSHAL)
+        return self.fitted(recipe)
 
     def _write_cell(self, node: int) -> bytes:
         scan = self._scan

@@ -26,7 +26,7 @@ REPEATING: Final = 1  # (indexes, recipe): run the recipe on these of the inputs
 STORED: Final = 2  # the body is a reference to a recipe that was too long to send with its task
 PROTECTED: Final = 3  # the body is the recipe of a task that the scheduler will start at most once
 CHAIN: Final = 4  # (names, recipes): each reads the one before; all but the last have their keys
-SIDES: Final = 5  # (names, [(place, recipe)], recipe): those inputs go through these recipes first
+SIDES: Final = 5  # (names, [(place, recipe)], recipe): those inputs first go through those recipes
 
 # Operations.
 VARIABLE: Final = 0  # index: an input, or in a routine a parameter or the result of a step

@@ -167,24 +167,23 @@ class Interpreter:
             return self._run_chain(body[0], body[1], inputs)
         if form == op.SIDES:
             for step, (place, side) in enumerate(body[1]):
-                try:
-                    inputs[place] = self.run(side, [inputs[place]])
-                except BaseException:
-                    self._trail.append(blobs.decode_names(body[0])[step])
-                    raise
-            self._running = [], 0
+                inputs[place] = self._run_step(body[0], step, side, [inputs[place]])
             return self.run(body[2], inputs)
         return self.run(self.copy(body), inputs)
 
     def _run_chain(self, names: bytes, recipes: list[bytes], inputs: list[Any]) -> Any:
         for step, recipe in enumerate(recipes[:-1]):
-            try:
-                inputs[:] = [self.run(recipe, inputs)]
-                self._running = [], 0  # the next may be a flat call
-            except BaseException:
-                self._trail.append(blobs.decode_names(names)[step])
-                raise
+            inputs[:] = [self._run_step(names, step, recipe, inputs)]
         return self.run(recipes[-1], inputs)
+
+    def _run_step(self, names: bytes, step: int, recipe: bytes, inputs: list[Any]) -> Any:
+        try:
+            result = self.run(recipe, inputs)
+        except BaseException:
+            self._trail.append(blobs.decode_names(names)[step])
+            raise
+        self._running = [], 0  # the next may be a flat call
+        return result
 
     def _evaluate(self, expression: list[Any], variables: list[Any]) -> Any:
         operation = expression[0]

@@ -30,6 +30,7 @@ from tidegraph.sim.model.timeline import NEVER, Violation, check
 _OWN_FAULTS: Final = (control.Failure.RAISED, control.Failure.TIMED_OUT)
 _MOST_CRASHES: Final = 3
 _MOST_UNANSWERED: Final = 5
+_FAILED_COPIES: Final = 10  # after which a detached job no longer waits for one
 _FAILED_TRIES: Final = 3  # of links, to a worker or from it, before it may be isolated
 _PASSED_TRIES: Final = 12  # in a row, after which it may no longer be
 _LAST_PING: Final = 16  # unanswered, besides the one that greets a new worker
@@ -112,6 +113,7 @@ class Witness:
         self.histories: dict[int, History] = {}
         self.runs: dict[int, tuple[History, int, int]] = {}  # by assignment: its task and worker
         self.copies: dict[int, set[int]] = {}  # who has confirmed each value, dead or alive
+        self._refusals: Counter[int] = Counter()  # copies of each value that never arrived
         self.accused: Counter[int] = Counter()  # reports that each holder was unreachable
         self.unlinked: set[int] = set()
         self.statuses: dict[int, control.Status] = {}
@@ -220,6 +222,7 @@ class Witness:
                     self.copies[name].add(worker)
             case control.Dropped():
                 for name in filter(ledger.values.__contains__, report.assignments):
+                    self._refusals[name] += worker not in self.copies[name]
                     self.copies[name].discard(worker)
                     self._dropped.add(name)
             case control.Unreachable(peers, returned):
@@ -541,7 +544,8 @@ class Witness:
 
     def _check_copied(self, name: int, holder: int) -> None:
         takers = filter(self.is_accepting, self._scheduler.ledgers.keys() - {holder})
-        if any(self.is_answering(x) and not self.may_be_isolated(x) for x in takers):
+        able = any(self.is_answering(x) and not self.may_be_isolated(x) for x in takers)
+        if able and self._refusals[name] < _FAILED_COPIES:
             copies = self.copies[name].union(self._released.get(name, ()))
             check(len(copies) > 1, "one death would lose a detached job's result:", name)
 

@@ -48,7 +48,7 @@ class Queues:
     stretches: dict[int, range] = field(default_factory=dict)  # by worker
     dealt: int = 0  # none from here on is in a stretch, or has been assigned
     roots_taken: int = 0
-    loaded: dict[int, int] = field(default_factory=dict)  # how many of those each worker took
+    loaded: dict[int, int] = field(default_factory=dict)  # how many of those went to each worker
     oldest_active: int = 0
     roots_allowed: int = 0  # however far behind the oldest active task is
     weigh_lead_at: float = 0.0
@@ -140,7 +140,6 @@ class Pool:
     fetched_micros: float = 0.0
     booked_until: dict[int, float] = field(default_factory=dict)  # each holder's link, by thefts
     shared_at: float = -NEVER  # when graphs' shares were worked out; see ``policy.crews``
-    crowded: set[int] = field(default_factory=set)  # workers that are far fuller than the rest
     balance_at: float = NEVER
     speculate_at: float = 0.0
     queued: dict[int, None] = field(default_factory=dict)  # graphs; see ``policy.load_control``

@@ -4,9 +4,10 @@ The client's plan gives each task a *place*, such that neighbours share data (``
 The workers' slots form a ring that divides those places evenly, so when one comes or goes, the
 others' edges move a little. A task goes where the plan says, unless its inputs are all on one
 worker, or moving them would take a good part of its time, or they are large and that worker is
-busy with other graphs.
+busy with other graphs. Merges go to the holders of their splits, if those are few.
 """
 
+from bisect import bisect_left
 from heapq import heappush
 
 from tidegraph.core.scheduler import tuning
@@ -16,6 +17,7 @@ from tidegraph.core.scheduler.model.tasks import DONE, READY
 from tidegraph.core.scheduler.policy import resources, retention
 from tidegraph.core.scheduler.policy.profile import estimate
 from tidegraph.core.scheduler.safety import commands
+from tidegraph.protocol.control import Directory
 from tidegraph.protocol.names import NO_WORKER, PLACES
 
 
@@ -53,13 +55,24 @@ def inputs_to_weigh(s: Cluster, g: Graph, task: int) -> list[tuple[Graph, int]]:
     return inputs
 
 
+def narrow_exchange(s: Cluster, g: Graph, task: int) -> Directory | None:
+    """The one that this task is a merge of, if its splits are on half of the workers at most.
+
+    Their links then set the pace, and any more workers that took merges would only queue on them.
+    """
+    for barrier in g.barriers_read_by(task) if g.barriers and g.profile.bulky else ():
+        directory = g.barriers[barrier].directory
+        if directory and 2 * len(directory.holders) <= len(s.accepting):
+            return directory
+    return None
+
+
 def home(s: Cluster, g: Graph, task: int, maker: int = NO_WORKER) -> int:
     """``maker`` will have whichever inputs do not exist yet."""
-    if tuning.NARROW and g.barriers and g.profile.bulky and (d := directory_of(g, task)):
-        if len(d.holders) * tuning.NARROW <= len(s.accepting):
-            start, end = g.reader_start[d.barrier : d.barrier + 2]
-            from bisect import bisect_left
-            return d.holders[(bisect_left(g.readers, task, start, end) - start) * len(d.holders) // d.merges]
+    if exchange := narrow_exchange(s, g, task):
+        start, end = g.reader_start[exchange.barrier : exchange.barrier + 2]
+        place = bisect_left(g.readers, task, start, end) - start
+        return exchange.holders[place * len(exchange.holders) // exchange.merges]
     weights: dict[int, float] = {}
     hot: list[tuple[Graph, int]] = []
     for owner, x in inputs_to_weigh(s, g, task):
@@ -81,12 +94,6 @@ def home(s: Cluster, g: Graph, task: int, maker: int = NO_WORKER) -> int:
         worker, sharers = owner.holder[x] or maker, owner.needed[x] / max(1, len(crew))
         weights[worker] = weights.get(worker, 0) + owner.size[x] / max(1, sharers)
     return max(weights, key=weights.__getitem__, default=NO_WORKER)
-
-
-def directory_of(g, task):
-    for x in g.barriers_read_by(task):
-        return g.barriers[x].directory if g.state[x] == DONE else None
-    return None
 
 
 def _partners_holder(g: Graph, task: int, owner: Graph, hot: int) -> int:

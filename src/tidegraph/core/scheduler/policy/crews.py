@@ -19,18 +19,10 @@ from tidegraph.core.scheduler.policy import fairness, load_control, stretches
 
 
 def tick(s: Cluster) -> None:
-    """Find the workers that have stopped, or have filled up while most others have room."""
-    workers = s.accepting.values()
-    usual = sum([w.memory for w in workers]) / max(1, s.memory_limit)
-    most = max(tuning.CROWDED_SHARE, 2 * usual)
-    s.pool.crowded = {w.id for w in workers if w.memory > most * w.memory_limit}
-    # One that is in a long task is no use to its crews for now, and long tasks are cheap to move.
-    moving = {w.id for w in workers if s.now < w.progress_at + 2 * s.tick_seconds}
+    """A worker in a long task is no use to its crews for now, and long tasks are cheap to move."""
+    moving = {w.id for w in s.accepting.values() if s.now < w.progress_at + 2 * s.tick_seconds}
     for g in s.graphs.values():
         g.crew.members &= moving
-        for worker in sorted(s.pool.crowded & g.crew.members):
-            if stretches.is_crowding(s, s.workers[worker], g):
-                stretches.give_up(g, worker)
 
 
 def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
@@ -47,7 +39,7 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
             backlog = g.crew.seconds_left / (crew + 1) / w.slots
             # Near its end, the part of a machine that a graph is still due is not worth a cut.
             ending = g.profile.bulky and crew + 1 > due and backlog < tuning.CUT_WORTHY_SECONDS
-            if ending or stretches.is_crowding(s, w, g):
+            if ending or stretches.has_piled_up(s, w, g):
                 last_resorts[g] = -backlog
             else:  # no clock lags by more than the head start, so a toll must stay below that
                 tolls[g] = tuning.HEAD_START_MICROS * s.slots * crew / (crew + due)

@@ -70,25 +70,30 @@ def tasks_to_steal(s: Cluster, w: Worker, g: Graph, victim: int, heap: list[int]
             wait -= tuning.HOT_READERS * g.profile.typical
     if wait < 0 or not g.profile.bulky:
         return half if wait >= 0 else 0
-    extra = sum(
-        owner.size[x] * (owner.is_at(x, victim) - owner.is_at(x, w.id))
-        for owner, x in affinity.inputs_to_weigh(s, g, task)
-    )
-    if tuning.NARROW and g.barriers and (d := affinity.directory_of(g, task)) and len(d.holders) * tuning.NARROW <= len(s.accepting):
-        extra += sum(d.sizes) // d.merges // len(d.holders)
-    if tuning.OUTCOST and g.reader_count(task) == 1 and g.input_start[task + 1] > g.input_start[task]:
-        reader = g.readers[g.reader_start[task]]
-        if len(g.inputs_of(reader)) > 1 and extra >= 0:
-            extra += g.profile.sizes[g.group[task]]
-    near = other.peer.host == w.peer.host
+    extra, near = _bytes_to_move(s, g, task, victim, w.id), other.peer.host == w.peer.host
     cost = micros_to_move(s, extra, near)
-    if tuning.WORTH and not near and cost > tuning.WORTH * estimate(g, task) + stalled * 1e6:
-        return 0
     if near or extra < tuning.BULKY_BYTES:
         return half if wait >= cost else 0
+    if cost > tuning.THEFT_COST_RATIO * estimate(g, task) + stalled * 1e6:
+        return 0
     wait -= doubtful_stall(s, other) * 1e6
     free_at = max(s.now, s.pool.booked_until.get(victim, 0.0))
     if wait < (free_at - s.now) * 1e6 + cost:
         return 0
     s.pool.booked_until[victim] = free_at + tuning.MOVE_COST * extra / _rate(s) / 1e6
     return 1
+
+
+def _bytes_to_move(s: Cluster, g: Graph, task: int, victim: int, thief: int) -> int:
+    """What a theft adds to the victim's link: inputs, and a result that must join others there."""
+    extra = sum(
+        owner.size[x] * (owner.is_at(x, victim) - owner.is_at(x, thief))
+        for owner, x in affinity.inputs_to_weigh(s, g, task)
+    )
+    if exchange := affinity.narrow_exchange(s, g, task):
+        extra += sum(exchange.sizes) // exchange.merges // len(exchange.holders)
+    if extra >= 0 and g.reader_count(task) == 1:
+        reader = g.readers[g.reader_start[task]]
+        if g.input_start[reader + 1] - g.input_start[reader] > 1:
+            extra += g.profile.sizes[g.group[task]]
+    return extra

@@ -27,9 +27,8 @@ def roots_left(g: Graph) -> int:
 
 def next_roots(s: Cluster, w: Worker, g: Graph, stealing: bool) -> range:
     """This worker's stretch, as positions in ``g.roots``. Call ``took`` after taking from it."""
-    if not stealing and is_crowding(s, w, g):
-        if tuning.PILE:
-            give_up(g, w.id)
+    if not stealing and has_piled_up(s, w, g):
+        give_up(g, w.id)
         return range(0)
     queues = g.queues
     stretches = queues.stretches
@@ -54,16 +53,17 @@ def took(g: Graph, worker: int, count: int) -> None:
         g.queues.stretches[worker] = rest
 
 
-def is_crowding(s: Cluster, w: Worker, g: Graph) -> bool:
-    """Whether this graph may be what has filled the worker, and would load more."""
-    if tuning.PILE:
-        held, queues = g.tally.held_bytes, g.queues
-        if held <= tuning.PILE * 1e6 * w.slots or not roots_left(g):
-            return False
-        own = held * queues.loaded.get(w.id, 0) / max(1, queues.roots_taken)
-        return own > w.slots * max(tuning.PILE * 1e6, tuning.PILEK * held / s.slots)
-    crowded = w.id in s.pool.crowded and roots_left(g) > 0
-    return crowded and 2 * g.tally.held_bytes > tuning.CROWDED_SHARE * w.memory_limit
+def has_piled_up(s: Cluster, w: Worker, g: Graph) -> bool:
+    """Whether a graph that shares the cluster holds so much here that it should load elsewhere.
+
+    What a worker holds is work that it must do later, or send away through its one link. We take
+    the graph's bytes to be spread as its roots were.
+    """
+    held, queues, most = g.tally.held_bytes, g.queues, tuning.PILE_SHARE * w.memory_limit
+    if held <= most or len(s.runnable) < 2 or not roots_left(g):
+        return False
+    own = held * queues.loaded.get(w.id, 0) / max(1, queues.roots_taken)
+    return own > max(most, tuning.PILE_OVER_MEAN * held * w.slots / max(1, s.slots))
 
 
 def give_up(g: Graph, worker: int) -> None:

@@ -1,20 +1,24 @@
 """Cull a scan and fuse its chains, as Dask's array optimiser does, but on the edges alone.
 
 A node that has one reader, and is all that this reader reads, becomes a *step* of its task. A task
-goes by the key of its last step.
+goes by the key of its last step. A task's first step may also make some of its own inputs, which
+are then its *sides*.
 """
 
 import copy
-from typing import Any
+from typing import Any, Final
 
 import numpy as np
 from dask._task_spec import Task, convert_legacy_task
+from dask.array import _shuffle
 from dask.array.optimization import GETTERS, _optimize_slices
 from numpy.typing import NDArray
 
 from tidegraph.graph.dask.layers.layered_scan import LayeredScan
 from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.edges import Edges, Indexes
+
+_MANY_PICKS: Final = 8  # of one chunk. Fewer might all be short, as an array's last chunk is
 
 
 class Chains:
@@ -40,11 +44,11 @@ class Chains:
         is_getter = np.array(list(map(_is_getter, examples)))[scan.kinds]
         self.reslices = np.zeros(len(edges), bool)  # it slices the step before, itself a slice
         self.reslices[readers] = is_getter[readers] & is_getter[sources]
-        self._is_task = needed.copy()
+        picks = np.array(list(map(_is_pick, examples)))[scan.kinds]
+        self._is_side = _sides(edges, picks & sole & free & (self._before < 0), needed & free)
+        self._is_task = needed & ~self._is_side
         self._is_task[sources] = False
         self.heads = _heads(self._before)  # each node's first step
-        self.is_side = _sides(scan, examples, sole & free & (self._before < 0), needed & free)
-        self._is_task &= ~self.is_side
 
     def contracted(self) -> Scan:
         """The scan with each chain's inputs given to its last step, for ordering."""
@@ -52,7 +56,7 @@ class Chains:
         scan.edges.forget_readers()
         tasks = self._is_task.nonzero()[0]
         read = scan.edges.of_each(self.heads[tasks])
-        sides = self.is_side[read.inputs]
+        sides = self._is_side[read.inputs]
         read.inputs[sides] = scan.edges.inputs[scan.edges.bounds[read.inputs[sides]]]
         counts = np.zeros(len(self.heads), np.int32)
         counts[tasks] = read.counts
@@ -71,6 +75,15 @@ class Chains:
             chains.append(chain[::-1])
         return chains
 
+    def sides(self, nodes: Indexes) -> list[dict[int, int]]:
+        """The sides of each of these tasks, by their places among its inputs."""
+        read = self.scan.edges.of_each(self.heads[nodes])
+        found: list[dict[int, int]] = [{} for _ in nodes]
+        for edge in self._is_side[read.inputs].nonzero()[0].tolist():
+            task = read.readers().item(edge)
+            found[task][edge - read.bounds.item(task)] = read.inputs.item(edge)
+        return found
+
     def slices_merged(self, steps: list[int]) -> Any:
         """One of Dask's tasks for a run of slices, so that a load reads only what is kept."""
         key = self.scan.keys[steps[-1]]
@@ -87,24 +100,32 @@ class Chains:
         return task.substitute({}, key=key)
 
 
-def _sides(scan, examples, loose, free):
-    import os
-    mode = os.environ.get("SIDES", "both")
-    edges = scan.edges
-    names = [getattr(t[0] if type(t) is tuple else getattr(t, "func", None), "__name__", "") for t in examples]
-    selects = np.array([n in ("getitem", "_getitem") for n in names])[scan.kinds] & loose & (edges.counts == 1)
-    side = np.zeros(len(edges), bool)
-    if mode == "none" or not selects.any():
-        return side
+def _sides(edges: Edges, picks: NDArray[np.bool_], hosts: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """The picks that their readers should make, as when monthly means are spread over the days.
+
+    Dask makes a ``take``'s chunks about as large as the old ones. So a reader that has the old
+    chunk instead needs no more, and all the readers on a worker are served by one copy.
+    """
+    is_side = np.zeros(len(edges), bool)
+    nodes = (picks & (edges.counts == 1)).nonzero()[0]
+    if not len(nodes):
+        return is_side
+    stands_for = np.arange(len(edges))
+    stands_for[nodes] = sources = edges.inputs[edges.bounds[nodes]]
+    is_side[nodes] = np.bincount(sources)[sources] >= _MANY_PICKS
     readers = edges.readers()
-    at = (selects[edges.inputs] & (free & (edges.counts > 1))[readers]).nonzero()[0]
-    nodes, heads = edges.inputs[at], readers[at]
-    sources = edges.inputs[edges.bounds[nodes]]
-    pick = edges.fan_out()[sources] >= 64
-    others = edges.counts - np.bincount(heads[pick], minlength=len(edges))
-    good = (pick & (others[heads] > 0)) | (~pick & (others[heads] == 1) & (mode == "both"))
-    side[nodes[good]] = True
-    return side
+    hosts = hosts & (edges.counts > 1)
+    pairs = np.sort(readers << 32 | stands_for[edges.inputs])
+    hosts[pairs[1:][pairs[1:] == pairs[:-1]] >> 32] = False  # a task's inputs must be distinct
+    hosted = np.zeros(len(edges), bool)
+    hosted[edges.inputs[hosts[readers]]] = True
+    return is_side & hosted
+
+
+def _is_pick(task: Any) -> bool:
+    """Whether it is a whole chunk of a ``take``, and comes from one old chunk."""
+    is_part = getattr(task, "func", None) is getattr(_shuffle, "_getitem", object)
+    return is_part and not task.key[0].startswith("shuffle-split")
 
 
 def _heads(before: Indexes) -> Indexes:

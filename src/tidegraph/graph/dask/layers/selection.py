@@ -7,6 +7,7 @@ optimiser it has been compared with. Whatever it declines goes through that opti
 import math
 import sys
 from collections.abc import Hashable
+from itertools import islice
 from operator import itemgetter
 from typing import Any, Final
 
@@ -23,6 +24,7 @@ from tidegraph.graph.dask.layers.nodes import LayeredGraph
 
 _FEWEST_TASKS: Final = 1000  # before layers are fused
 _SMALLEST_SHARE: Final = 1 / 64  # of a graph; if less is needed, it is quicker for Dask to cull it
+_INDEXES: Final = ("shuffle-taker-", "shuffle-sorter-")
 
 
 def layered_source(expression: Any) -> adapter.Source | None:
@@ -59,17 +61,27 @@ def layered_source(expression: Any) -> adapter.Source | None:
             own = grids[-1].cells
         elif isinstance(layer, Blockwise) and layer.output_blocks is None:
             return None  # it may be vast, and Dask would cull it before making its tasks
-        else:
-            expected = len(listed) + len(layer)
-            listed.update(layer.mapping if type(layer) is MaterializedLayer else layer)
-            if len(listed) < expected:
-                return None  # which of two tasks with one key wins is up to Dask
+        elif not _add_tasks(listed, layer.mapping if type(layer) is MaterializedLayer else layer):
+            return None
         adapter.annotate(marks, get_annotations() | (layer.annotations or {}), own)
     graph = LayeredGraph(listed, grids)
     if not _has_usual_keys(graph) or not _needs_at_least(graph, keys, len(graph) * _SMALLEST_SHARE):
         return None
     ignored = frozenset(annotated) - adapter.HONOURED
     return adapter.Source(graph, marks, True, Fusion([given]), ignored=ignored)
+
+
+def _add_tasks(listed: dict[Hashable, Any], layer: Any) -> bool:
+    """False if two tasks have one key, since which of them wins is up to Dask.
+
+    But the variables of a dataset share the indexes of a ``take``, which are named by their values.
+    """
+    before = len(listed)
+    listed.update(layer)
+    if (added := len(listed) - before) == len(layer):
+        return True
+    repeated = set(layer).difference(islice(reversed(listed), added))
+    return all(type(key) is str and key.startswith(_INDEXES) for key in repeated)
 
 
 def _rough_size(layer: Any) -> int:
