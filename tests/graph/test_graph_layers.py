@@ -134,7 +134,7 @@ def test_an_error_in_a_pick_names_the_pick(any_size):
     with (
         LocalCluster(1) as cluster,
         Client(cluster, progress=False),
-        pytest.raises(IndexError) as caught,
+        pytest.raises(ValueError, match="shape is unknown") as caught,
     ):
         total.compute()
     assert caught.value.key[0] == picked.name
