@@ -272,7 +272,7 @@ def _announce(s: Cluster, g: Graph) -> None:
         return  # a holder may be dead; the end of the repair brings us back here
     if g.submit.keep_seconds and _is_at_risk(s, g):
         s.counters["announcements that waited for a backup"] += 1
-        return  # each tick brings us back
+        return  # each copy brings us back, and each tick
     g.announce = False
     s.must_sync = True
     s.admission_due = True

@@ -116,6 +116,8 @@ def on_copied(s: Cluster, w: Worker, g: Graph, report: Copied) -> None:
     if heirs:  # not at once, since this step may yet bring news of this worker's death
         g.repairs.copied_out += heirs
         s.repairing[g.id] = g
+    if g.submit.keep_seconds and g.announce and not g.tally.outputs_left:
+        s.changed[g.id] = g  # its announcement may be waiting for these
     s.reachability_changed |= bool(s.silent)
     s.stirred[g.id] = g
 
