@@ -49,6 +49,7 @@ class _Night:
     gap: float
     timeout: float
     seed: int
+    keep_state: bool
 
 
 def mix(users: int, workloads: list[str], records: list[Inputs], seed: int) -> list[Case]:
@@ -104,7 +105,12 @@ def _squeeze(client: Any, size: int, over: threading.Event) -> None:
 def _run(engine: str, faulty: bool, night: _Night) -> Iterator[Row]:
     with ExitStack() as stack:
         cluster: LocalCluster | DaskCluster = stack.enter_context(
-            LocalCluster(night.workers, memory_limit=night.memory, share_memory=False)
+            LocalCluster(
+                night.workers,
+                memory_limit=night.memory,
+                share_memory=False,
+                keep_state=night.keep_state,
+            )
             if engine == "tidegraph"
             else DaskCluster(night.workers, night.memory)
         )
@@ -186,6 +192,7 @@ def _verdicts(complete: dict[tuple[str, str], Row]) -> Iterator[Row]:
 @options.scale
 @options.one("--memory", options.size, "2GB", "Memory limit for each worker.")
 @options.one("--gap", float, "5", "Seconds from the start of one fault to the next.")
+@click.option("--keep-state", is_flag=True, help="Keep what a restart needs, to see what it costs.")
 @options.workers()
 @options.timeout(1800)
 @options.seed
@@ -199,6 +206,7 @@ def real_night(
     scale: float,
     memory: int,
     gap: float,
+    keep_state: bool,
     workers: int,
     timeout: float,
     seed: int,
@@ -207,7 +215,8 @@ def real_night(
     """Sixty users' analyses at once, while workers die, pause, rejoin and drain."""
     with ProcessPoolExecutor(len(chunks), SPAWN) as pool:
         records = list(pool.map(stored, [Inputs.sized(scale * FULL_SIZE, size) for size in chunks]))
-    night = _Night(mix(users, workloads, records, seed), workers, memory, gap, timeout, seed)
+    cases = mix(users, workloads, records, seed)
+    night = _Night(cases, workers, memory, gap, timeout, seed, keep_state)
     prepare(night.cases, refresh)
     floor = sum(case.reference().work for case in night.cases) / workers
     complete = {}
