@@ -170,7 +170,7 @@ async def check_nothing_is_left(cluster):
     assert len(driver.members.clients) == len(cluster.clients)
     assert {(epoch, n) for n in driver.members.workers} == {p.name for p in cluster.workers}
     assert all(process.dead for process in cluster.drained)
-    assert all(sock.peer.fileno() >= 0 for sock in cluster.net.sockets.values()), "a socket leaked"
+    half_closed = [sock for sock in cluster.net.sockets.values() if sock.peer.fileno() < 0]
     for process in cluster.workers:
         assert not witness.operations[process.name]
         worker = process.worker.holdings
@@ -179,10 +179,14 @@ async def check_nothing_is_left(cluster):
         assert not (worker._graphs or worker._fetches or worker._direct._busy)
         assert not (worker._relay._owed or worker._hedged._overtaken or blobs._pulls)
         for direction in ("orders", "reports"):
-            assert len(witness.owed[direction, *process.name]) <= 1  # a ping or its answer
+            owed = [x for x in witness.owed[direction, *process.name] if b"TryLink" not in x]
+            assert len(owed) <= 1  # a ping or its answer. A round of knocks is ordered with a ping
     for process in cluster.clients:
         session = process.connection._session
         assert not (session.graphs or session._asked or session._tasks)
+    # A knock's connection is closed once it is idle, and word of that may be on its way.
+    await asyncio.sleep(2 * cluster.net.latency + 0.01)
+    assert all(sock.fileno() < 0 for sock in half_closed), "a socket leaked"
 
 
 def check_logs_replay(cluster):
