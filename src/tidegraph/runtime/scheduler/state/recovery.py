@@ -1,7 +1,7 @@
 """Read a state back: load its snapshot, replay its logs, and check that it is the current one."""
 
 import contextlib
-import contextlib, logging, os, threading
+import logging
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -64,7 +64,6 @@ def claim_and_recover(
     if latest := folder.latest():
         files.read_about(latest[1], ours)  # so that a refusal changes nothing
     folder.claim(epoch)
-    threading.Thread(target=_read_ahead, args=(folder.path,), daemon=True).start()
     if (about := files.read_about(folder.path, ours)) is None:
         for leftover in folder.path.iterdir():
             leftover.unlink()
@@ -111,17 +110,6 @@ def _load(path: Path, about: About) -> Recovered:
     sync_path(path)
     state.ledger.prune(core)
     return state
-
-
-def _read_ahead(state: Path) -> None:
-    """Bring the recipes into the page cache, while the log is replayed."""
-    room = bytearray(1 << 20)
-    for path in sorted(state.glob("user-data-*")):
-        with contextlib.suppress(OSError), path.open("rb", buffering=0) as file:
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_SEQUENTIAL)
-            with open(os.devnull, "wb") as null:
-                while os.sendfile(null.fileno(), file.fileno(), None, 1 << 30):
-                    pass
 
 
 def _replay(state: Recovered, number: int, about: About) -> bool:
