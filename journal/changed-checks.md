@@ -861,3 +861,20 @@ No check failed first: [the behaviour changed](restart.md#when-the-disk-fails) (
 But nothing kept that job from ending before the restart, and the workers kept the source's value, so its saved recipes were never read. Now the job waits at a gate, and every worker dies with the scheduler.
 
 A graph whose saved data is damaged must still fail, which `tests/faults/test_state_folder.py` checks as before.
+
+## Things in transit, and copies that never arrive
+
+Judged by a reviewer who wrote neither a0220c9 nor 3168c16.
+
+| Check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `check_nothing_is_left`: sockets (a0220c9) | Yes. Idle workers knock for ever, so a hang-up can be on its way at any instant. That failed 8 of 3,000 repeats of one seed | Yes, but its wait was too short for a hang-up behind a delayed packet; **mended** |
+| The same: orders | Yes. Knocks are ordered with a ping, which failed 1 of those repeats | **No; tightened.** Any number of `TryLink` orders could be owed, and never arrive |
+| Simulator: a detached job's second copy (3168c16) | Yes. It lacked promise 5's exception, "unless ten tries at a copy fail" | No looser than that, by reading |
+
+**In transit.** Whatever is owed at the instant of the check must now arrive within a round trip, and a half-closed socket must close within 10 ms of the hang-up's arrival.
+A transfer server that never closes its end fails 15 of 20 seeds, under the old check, a0220c9's and this one alike. One lost `TryLink` fails 19 of 20, and failed none under either earlier check.
+With nothing planted, the file's 180 tests pass, as do 1,500 repeats of `test_faults_within_the_lease_cost_nothing_but_time[3]`. That seed still does not run the same way each time.
+
+**Ten tries.** The witness counts only a `Dropped` for a copy that was ordered, and neither confirmed nor released. A copy that is lost after it arrived excuses nothing, and the ten is the witness's own constant.
+It counts by value and the core by task, so after a recomputation the witness is the stricter: the core would not try ten more times, and the simulator would say so.

@@ -184,8 +184,23 @@ async def check_nothing_is_left(cluster):
     for process in cluster.clients:
         session = process.connection._session
         assert not (session.graphs or session._asked or session._tasks)
-    # A knock's connection is closed once it is idle, and word of that may be on its way.
+    await _check_only_in_transit(cluster, half_closed)
+
+
+async def _check_only_in_transit(cluster, half_closed):
+    """Pings, knocks and the hang-ups that follow them never stop, but each must arrive."""
+    channels = [
+        cluster.witness.owed[direction, *process.name]
+        for process in cluster.workers
+        for direction in ("orders", "reports")
+    ]
+    last_said = [(owed, owed[-1]) for owed in channels if owed]
     await asyncio.sleep(2 * cluster.net.latency + 0.01)
+    assert not any(x is last for owed, last in last_said for x in owed), "a message never arrived"
+    async with asyncio.timeout(3):  # a hang-up may be behind a packet that a fault has delayed
+        while any(sock.peer.in_flight for sock in half_closed):
+            await asyncio.sleep(0.01)
+    await asyncio.sleep(0.01)
     assert all(sock.fileno() < 0 for sock in half_closed), "a socket leaked"
 
 
