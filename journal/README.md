@@ -53,6 +53,7 @@ describes it as it is. Most commits after 577b56e that the entries name are [no 
 - [The scheduler's bottlenecks, in the order found](scheduler-speed.md)
 - [A second process for a large cluster's sockets](switchboard.md)
 - [Crews: sixty users' jobs, each on few machines](crews.md)
+- [The shared night: sixty users' jobs, with rechunks among them](shared-night.md)
 - [Fair shares when an estimate was wrong](debts.md)
 - [A large graph of quick tasks in a crowd](crowds.md)
 - [Keeping a grid's columns in place](bands.md)

@@ -26,7 +26,7 @@ Three smaller rules go with it.
 - **Near its end, a graph is left up to a machine short.** As small jobs finish, everyone's share grows, and exact shares would cut each
   remaining job again and again. With under 10 s of work for each member, the odd machine goes to the longest backlog instead.
 - **A hot value's readers share the cost of one copy for each member,** and not of one copy in all.
-- **A graph that has filled a worker moves on,** if most workers have room. Without that, 6.1 GB of a graph of 9.6 GB were spilled; with it, 0.2.
+- **A graph that has filled a worker moves on,** if most workers have room. Without that, 6.1 GB of a graph of 9.6 GB were spilled; with it, 0.2. [It now moves on much sooner](shared-night.md).
 
 ## The options
 

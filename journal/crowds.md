@@ -81,4 +81,5 @@ Seed 1 on ab4bba3, on 24 cores: 30 minutes, 726 faults and 20,999 submissions. *
 output, and chaos wants the random task. The guarantees admitted that, but the scheduler had seen which value changed first, and that is the one that the analyst must seed.
 So the rule stands, and a rollback now remembers where it began. `test_a_persisted_value_that_changes_names_the_random_task_behind_it` failed before.
 
-**The run has not been repeated since.** Allow 50 minutes: judging it took 16, nearly all on replaying the scheduler's log in one process.
+**Repeated on 2990a36, it passed:** 669 faults, 26 of them kills of the scheduler, and 16,404 right answers. The worst recovery was 40.5 s.
+Allow 50 minutes: judging takes 16, nearly all on replaying the scheduler's log in one process.

@@ -128,9 +128,24 @@ That is more than 0.1 s of work. Values that the lost steps released are on no w
 |---|---|---|---|
 | 1,000 encrypted workers on 100 machines, 2 million tasks, and three real power cuts on the scheduler's machine (`benchmarks/results/machines.json`) | d683c3e | 16.8, 12.1 and 15.8 s | None, as counted in the tasks. No worker was lost |
 | 800 workers on one machine, 20 million tasks resident, one kill (`python -m benchmarks restart`) | e86efc0 | 9.8 s | None by the time it was stopped |
+| 800 encrypted workers on 16 machines, 20 million tasks of 10 ms in ten trees, and two real power cuts (`restart --shape tree --cluster-file`) | df6f7c7 | 31.3 and 27.6 s from the new process's start | 1,918, or 0.01%. Every answer was right, after 1,045 s |
 
 The second was **cut short**: it went on at only 6,273 tasks a second, so its answers were never checked. An earlier attempt also resumed, and ran out of time.
 On a quiet machine the state raised a round trip from 3.2 to 5.3 ms, and no cost showed in throughput (45ce171).
+
+The third **misses the gate of 30 s in one restart of two**. Each worker sent and got 6 to 10 messages. Its scheduler had four cores, and its seconds went:
+
+| | Snapshot and log | Recipes back into spools (2.1 GB) | Until the first worker is back | Until the last |
+|---|---|---|---|---|
+| First | 12.0 | 9.9 | 5.5 | 3.9 |
+| Second | 7.6 | 9.0 | 3.6 | 7.4 |
+
+Our guess was the cold disk, so 26b4509 read the recipes ahead while the log was replayed. On eight cores, with the same graphs, an emptied page cache and no workers, the first two columns
+then took 6.6, 6.3 and 5.9 s, against 5.9, 7.5 and 6.8 without. `py-spy` found about a second in reading files. So it is not the disk, and that was taken out. Why the same work took three times as long
+under load is not known. Serving recipes straight from the state's files would remove the second column.
+
+Two earlier tries of that run were given up, and show what a saturated scheduler does. Ten stencils of 1 ms tasks ran at 3,900 tasks a second, with a message for each.
+And in both, five graphs that came after the first five were still uploading a minute later, since uploads are not read while the inbox is behind. The run that finished let its workers join afterwards.
 
 ## What the audit found
 

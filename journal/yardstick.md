@@ -126,6 +126,54 @@ These floors are also 1.2 to 2.1 times those that another machine gave for the s
 Large chunks were not measured again on a quiet machine, so their gates stand as missed. A repeat with 50 MB chunks at 82a2201, beside Dask's threads alone, was **worse** than the first: 1.99 times the floor at the median, and 0.76 of the threads' speed at worst and 0.91 at the median.
 It had three runs each, on five cores of a machine whose load was about 50 on 32 cores, and runs of one case differed by up to twofold. So it is not in the tables, and it shows no gain.
 
+## On a quiet machine, at two sizes
+
+Code of df6f7c7, with 50 MB chunks and medians of three runs. Floors were taken three at a time: eight at a time had made `anomaly`'s 1.15 s instead of 0.78.
+The first four columns are of 800 MB, as before, and the others of the command's default of 3.2 GB.
+
+| | Seconds | Over the floor | Speed against the fastest | Memory over Dask's | Seconds | Over the floor | Speed | Memory |
+|---|---|---|---|---|---|---|---|---|
+| rolling-climatology | 2.84 | 2.23 | 0.78 | 1.42 | 10.84 | 2.23 | 0.89 | 1.71 |
+| anomaly | 1.21 | 1.56 | 1.36 | 1.09 | 5.76 | 1.45 | 1.36 | 1.04 |
+| quadratic-means | 0.74 | 1.33 | 1.28 | 0.91 | 2.74 | 0.83 | 1.49 | 1.14 |
+| vorticity | 0.96 | 1.64 | 1.10 | 0.96 | 4.34 | 1.35 | 1.06 | 0.99 |
+| quantiles | 1.36 | 1.05 | 1.27 | 1.01 | 5.14 | 0.90 | 1.36 | 1.03 |
+| regional-means | 0.54 | 0.98 | 1.24 | 1.07 | 2.04 | 0.78 | 1.48 | 1.10 |
+| resample | 0.98 | 1.56 | 0.94 | 1.17 | 3.87 | 1.29 | 1.04 | 1.17 |
+| regrid | 0.95 | 1.50 | 0.95 | 1.18 | 2.82 | 0.97 | 1.22 | 1.10 |
+| hot-spells | 0.79 | 1.40 | 0.86 | 1.07 | 3.29 | 1.70 | 0.74 | 1.06 |
+| netcdf-files | 0.41 | 2.23 | 0.74 | 1.19 | 1.15 | 1.45 | 1.23 | 0.68 |
+| median | 2.25 | 1.37 | 0.92 | 0.97 | 8.79 | 1.01 | 1.04 | 0.77 |
+| join | 0.66 | 2.27 | 0.72 | 1.07 | 2.37 | 1.15 | 1.83 | 0.75 |
+
+The median is **1.53** times the floor at 800 MB, and 1.22 at 3.2 GB. The gate of 1.4 names no size, so it counts as missed at the one that it was first measured at.
+`join` and `netcdf-files` have four chunks there. With 1 MB chunks the median is 1.07, though three analyses are at 2.0 to 2.1, and the peaks are up to 1.44 times Dask's.
+
+### How far the limit is
+
+`perf` on the executors and workers, at 800 MB, as shares of their samples. The last three columns are what storing a value costs, which threads do not pay.
+
+| | Slots busy | Faults on the heap, mostly zeroing | Getting a segment's pages | Copying into it | Unmapping |
+|---|---|---|---|---|---|
+| rolling-climatology | 88% | 17% | 11% | 9% | 2% |
+| anomaly | 83% | 5% | 4% | 9% | 3% |
+| vorticity | 90% | 18% | 10% | 6% | 3% |
+| hot-spells | 73% | 13% | 5% | 9% | 2% |
+
+So storing nothing at all would gain 16 to 22%, and most of that is the kernel touching each byte twice. Keeping the heap's pages would gain up to 18% more, but
+[costs memory](huge-pages.md#the-heap), which is the gate that is missed by most. A cluster's first run is also up to 1.7 times slower than its later ones, nearly all of it in system time.
+
+What is stored is largely data that has only been moved: cut, joined or picked, for one reader. That is 1.6 of the 2.8 GB that `anomaly`'s tasks return, and 1.6 of `vorticity`'s 2.4.
+
+| Design | Result |
+|---|---|
+| A result that is a view of its input is stored as a reference | Not built. Dask copies small pieces, so views are 1% of `anomaly`'s bytes, and a third of `vorticity`'s and of `hot-spells`' |
+| Every such selection is made by its reader (11d724f) | Dropped. A thief must then fetch 33 MB where it fetched 2, and sixty simulated anomalies took 41 s instead of 22 |
+| Only picks that are as large as their source | [See the shared night](shared-night.md#picks) |
+
+`rolling-climatology` holds more as it grows, because the order counts values and not bytes. A serial run in our order holds 3.4 GB at full size, 2.9 of it in flox's partial sums,
+which are three times as large as what they are made from. The compiler knows no sizes, so that is left.
+
 ## Open
 
 - The first faulty nights were cut off after about a minute. [Cold executors](executor-per-client.md#cold-starts-under-faults)

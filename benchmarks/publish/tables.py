@@ -215,6 +215,23 @@ def machines_night() -> Iterator[Row]:
         }
 
 
+def shared_night() -> Iterator[Row]:
+    """The runs on the newest set of machines."""
+    runs = read("shared-night.jsonl")
+    runs = [run for run in runs if run["fleet"] == runs[-1]["fleet"]]
+    for (engine, commit, fault), own in grouped(runs, "engine", "commit", "fault").items():
+        yield {
+            "Engine": "Tidegraph 0.1" if commit == "577b56e" else _NIGHT_ENGINES[engine],
+            "Faults": fault.replace("-", " "),
+            "Seconds": ", ".join(f"{run['seconds']:.0f}" for run in own),
+            "Moved, GB": _span(f"{run['moved_bytes'] / 1e9:.0f}" for run in own),
+            "Median user, s": _span(f"{run['median_wait']:.0f}" for run in own),
+            "Small graphs, s": _span(f"{run['small_waits']['median']:.2f}" for run in own),
+            "... at worst": f"{max(run['small_waits']['worst'] for run in own):.1f}",
+            "Code of": version(commit) if engine == "tidegraph" else "",
+        }
+
+
 def exchanges() -> Iterator[Row]:
     """Runs on many machines, beside Dask's on the same ones. The oldest code's are left out."""
     runs = [run for run in read("exchanges.jsonl") if "bytes" in run and not run.get("rehearsal")]

@@ -75,6 +75,22 @@ def test_a_graph_that_is_larger_than_its_shares_memory_moves_on_to_other_machine
     assert report.peak_held > 3 * busy.memory and report.spilled < 0.05 * report.peak_held, report
 
 
+def rechunk_among_others(chunks: int) -> Report:
+    """Its user is due one machine, whose link would take 0.3 s for each chunk."""
+    busy = Scenario("tree4", 23 * 100, users=24, workers=24, memory=3000 * MB, link_rate=1e8)
+    own = replace(busy, shape="rechunk", tasks=4 * chunks, users=1, size=32 * MB, seconds=0.03)
+    return run(busy, lambda _, user: Graph(busy if user else own, user))
+
+
+def test_a_large_exchange_among_others_does_not_leave_through_a_few_links():
+    report = rechunk_among_others(120)
+    assert report.seconds < 1.4 * report.ideal, report
+
+
+def test_a_small_exchange_among_others_is_merged_mostly_where_it_was_split():
+    assert rechunk_among_others(12).moved < 0.7 * 12 * 32 * MB
+
+
 def beside(cluster: Scenario, *jobs: tuple[str, float, int, dict]) -> Report:
     """Each job is its owner, its delay, its priority, and how it differs from the scenario."""
 
