@@ -47,7 +47,7 @@ Each row has the latest figure that was recorded. Keep it up to date.
 | 17 | A detached job is confirmed only once it is on disk | Never lost afterwards | It now [outlives a disk that fails for a while](restart.md#when-the-disk-fails). It is lost, loudly, if the scheduler also ends before that disk works again | Every run of CI | Met, but for those two faults together |
 | 17 | A detached result is confirmed only once it would survive any worker | Never lost afterwards | [It waits for a second copy](landing.md#a-detached-jobs-results), if any worker can take one | Every run of CI | Met |
 | 17 | A real power loss | Among the runs | Both restarts under 20 million tasks | df6f7c7 | Met |
-| 17 | The main job without faults | 3% slower | No cost seen on empty tasks, in runs that vary by more. A round trip goes from 3.2 to 5.3 ms | 45ce171 | **Not yet measured** |
+| 17 | The main job without faults | 3% slower | [The calm real night](restart.md#what-it-costs): 2.3% by the medians of eight runs each, which vary by a tenth. A round trip goes from 3.2 to 5.3 ms | c4eb458 | Met by the medians |
 | 17 | [Model checking](model-checking.md) | Exhaustive; finds planted bugs | No model breaks a promise. It finds 29 of 34 planted bugs, and the simulator the rest | 12a8b4f, e72e57c | Met |
 | [23](crews.md#on-48-machines) | Sixty users over one: bytes | 1.25x, or 5% of the data more | 0.32 to 1.12x for overlaps and anomalies. 1.3x for reductions, which is 0.4% of the data | df6f7c7 | Met |
 | 23 | ... and seconds | 1.2x, or 2 s more | 0.62 to 0.98x. 1.4 to 1.5x for reductions, which is under 1 s | df6f7c7 | Met |

@@ -112,6 +112,15 @@ its load from 1 to 78, so only the first pair is from a quiet one.
 | 300,000 empty tasks, s | 2.83, 2.62, 3.00 | 2.87, 2.94, 4.65 |
 | ... the scheduler's processor time, s | 1.63, 1.44, 1.79 | 1.80, 1.90, 2.32 |
 
+The main job is `real-night --engines tidegraph --nights calm`, with and without `--keep-state`. These ran in turn on a quiet machine of 32 cores, with the code of c4eb458.
+
+| | Seconds | Median |
+|---|---|---|
+| Without a state | 35.8, 34.0, 30.4, 29.4, 32.1, 34.0, 32.3, 31.8 | 32.2 |
+| With | 36.4, 34.8, 33.1, 34.5, 32.7, 31.1, 32.5, 25.4 | 32.9 |
+
+That is 2.3% by the medians and 0.3% by the means, against a gate of 3%. The runs vary by more, and the state was slower in six pairs of eight. The machine's processor time was 6% higher.
+
 A power cut that takes the log's last 0.1 s, in the middle of a stencil:
 
 | Stencil | Tasks run again |
