@@ -5,14 +5,17 @@ queue. So each plain object is first written as an empty shell, and filled in by
 
 Whoever can write to a log folder chooses what is unpickled, and an administrator is the one who
 reads it. So loading can make only containers and the cores' own classes, which do no I/O.
+Anything else is refused when it is written too, or a snapshot could replace a log and not load.
 """
 
 import array
+import enum
 import functools
 import importlib
 import pickle
 import sys
 from collections import Counter, OrderedDict, defaultdict, deque
+from types import BuiltinFunctionType, FunctionType
 from typing import TYPE_CHECKING, Any, BinaryIO, Final
 
 if TYPE_CHECKING:
@@ -57,7 +60,12 @@ class _Pickler(pickle.Pickler):
         if kind is array.array:
             # An array's own way is to copy itself, and pickle keeps every copy until the end.
             return kind, (obj.typecode, pickle.PickleBuffer(obj))
-        if _is_plain(kind):
+        if isinstance(obj, enum.Enum):
+            return kind, (obj.value,)  # some releases of Python would use ``getattr``
+        if isinstance(obj, type | FunctionType | BuiltinFunctionType):
+            if _find(obj.__module__ or "", obj.__qualname__) is not obj:
+                raise pickle.PicklingError(f"{obj!r} is no part of a core")
+        elif _is_plain(kind):
             self.owed.append(_Filling(obj))
             return _shell, (kind,)
         return NotImplemented
@@ -65,17 +73,29 @@ class _Pickler(pickle.Pickler):
 
 class _Unpickler(pickle.Unpickler):
     def find_class(self, module: str, name: str) -> Any:
-        if (module, name) in _HARMLESS:
-            return _HARMLESS[module, name]
-        if module.startswith(_PURE_PACKAGES):
-            importlib.import_module(module)
-        # Not ``getattr``, and no dotted names: either would lead on to any object at all.
-        found = getattr(sys.modules.get(module), "__dict__", {}).get(name)
-        # The simulator's cores are made of subclasses.
-        bases = found.__mro__ if isinstance(found, type) else ()
-        if not any(base.__module__.startswith(_PURE_PACKAGES) for base in bases):
+        if (found := _find(module, name)) is None:
             raise pickle.UnpicklingError(f"{module}.{name} is no part of a core")
         return found
+
+
+def _find(module: str, name: str) -> object:
+    if (module, name) in _HARMLESS:
+        return _HARMLESS[module, name]
+    if module.startswith(_PURE_PACKAGES):
+        importlib.import_module(module)
+    # Not ``getattr``, and no dotted names: either would lead on to any object at all.
+    found = getattr(sys.modules.get(module), "__dict__", {}).get(name)
+    # The simulator's cores are made of subclasses.
+    bases = found.__mro__ if isinstance(found, type) else ()
+    return found if any(base.__module__.startswith(_PURE_PACKAGES) for base in bases) else None
+
+
+def _member(kind: object, name: str) -> enum.Enum:
+    """All that is left of ``getattr``, for the snapshots that name an enum's members so."""
+    if not isinstance(kind, enum.EnumType) or name not in kind.__members__:
+        raise pickle.UnpicklingError(f"the attribute {name} is no part of a core")
+    member: enum.Enum = kind[name]
+    return member
 
 
 @functools.cache
@@ -96,4 +116,4 @@ def _same(shell: object) -> object:
 _CONTAINERS: Final = (list, dict, set, range, array.array, Counter, OrderedDict, defaultdict, deque)
 _HARMLESS: Final[dict[tuple[str, str], object]] = {
     (maker.__module__, maker.__name__): maker for maker in (*_CONTAINERS, int, float, _shell, _same)
-}
+} | {("builtins", "getattr"): _member}

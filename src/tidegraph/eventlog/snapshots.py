@@ -24,6 +24,10 @@ _TRAILER_BYTES: Final = len(_END) + 8
 _UNPICKLABLE: Final = 255  # the child's other exit statuses are error numbers
 
 
+class Unloadable(LogError):
+    """A snapshot is just as it was written, so the fault is with whoever is reading it."""
+
+
 def start(
     core: object, path: Path, chore: Callable[[], None] = lambda: None, needs: Iterable[int] = ()
 ) -> int:
@@ -54,7 +58,7 @@ def wait(pid: int) -> None:
 
 
 def is_complete(path: Path) -> bool:
-    """Whether the file exists and its writer got to the end."""
+    """Whether the file can be read, and its writer got to the end. No is no proof of damage."""
     try:
         with path.open("rb") as file:
             file.seek(-_TRAILER_BYTES, os.SEEK_END)
@@ -76,8 +80,10 @@ def load(path: Path) -> Any:
         file.seek(0)
         try:
             return flat_pickle.load(file)
+        except (OSError, MemoryError):
+            raise
         except Exception as error:
-            raise LogError(f"{path} does not load in this version: {error!r}") from error
+            raise Unloadable(f"{path} does not load in this version: {error!r}") from error
 
 
 class _Checksummed:

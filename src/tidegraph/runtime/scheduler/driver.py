@@ -51,7 +51,7 @@ from tidegraph.runtime.scheduler.sessions.workers import WorkerSession
 from tidegraph.runtime.scheduler.stalls import StallMeter
 from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder
 from tidegraph.runtime.scheduler.state.ledger import Note
-from tidegraph.runtime.scheduler.state.recovery import Recovered
+from tidegraph.runtime.scheduler.state.recovery import Recovered, keeping_it_on_error
 from tidegraph.runtime.scheduler.state.writer import NoState, StateWriter
 from tidegraph.runtime.scheduler.storage.disk import Disk
 from tidegraph.runtime.scheduler.storage.graphs import Graphs
@@ -163,7 +163,8 @@ class Driver:
         if not isinstance(self.state, StateWriter):
             return
         if recovered is not None:
-            await self._restore_graphs(recovered)
+            with keeping_it_on_error(recovered.path.parent):
+                await self._restore_graphs(recovered)
         await self.state.begin()
         if recovered is not None:
             self._step(self._now(), [Restarted(self.config.settings)])
@@ -182,8 +183,8 @@ class Driver:
             graphs[message.graph].add(message)
             if isinstance(message, BlobPiece) and message.key_names:
                 self.logged.save_names(message.graph, message.blob, message.data)
-            while self.disk.is_behind():
-                await asyncio.sleep(_TIMER_GRAIN)
+            await self.disk.keep_up()
+        await self.disk.keep_up(fully=True)
         for entry in entries:
             if not entry.whole:
                 self.graphs.spool_failed(entry.id, OSError("the state folder lacks its data"))

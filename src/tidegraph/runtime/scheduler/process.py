@@ -131,12 +131,13 @@ def _recover(
 ) -> Recovered | None:
     began, marks = time.monotonic(), Marks(cluster_file, cluster)
     last_epoch = marks.sign(previous.epoch, 0) if previous else None
-    try:
-        about = About.of(cluster)
-        state = recovery.claim_and_recover(folder, cluster.epoch, about, marks, last_epoch)
-    except FileNotFoundError:
-        folder.check()  # most likely, another standby has taken the state meanwhile
-        raise
+    with recovery.keeping_it_on_error(folder.root):
+        try:
+            about = About.of(cluster)
+            state = recovery.claim_and_recover(folder, cluster.epoch, about, marks, last_epoch)
+        except FileNotFoundError:
+            folder.check()  # most likely, another standby has taken the state meanwhile
+            raise
     if state is not None:
         logger.info(
             "resuming %d graphs and %d workers, which took %.1f s to read from %s",

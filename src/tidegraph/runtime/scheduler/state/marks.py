@@ -46,5 +46,5 @@ class Marks:
     def last_left(self) -> Mark | None:
         try:
             return msgspec.json.decode(self._file.read_bytes(), type=Mark)
-        except (OSError, msgspec.DecodeError):
+        except (FileNotFoundError, msgspec.DecodeError):
             return None

@@ -1,4 +1,8 @@
-"""Read a state back: load its snapshot, replay its logs, and check that it is the current one."""
+"""Read a state back: load its snapshot, replay its logs, and check that it is the current one.
+
+Only proof of damage is damage: a missing file, a short one, or a bad checksum. Any other error
+says nothing about the state, so it stops the start, and the files stay as they are.
+"""
 
 import contextlib
 import logging
@@ -17,7 +21,7 @@ from tidegraph.protocol.scheduler_io import SchedulerStimulus
 from tidegraph.protocol.wire import Mark
 from tidegraph.runtime.scheduler.state import files
 from tidegraph.runtime.scheduler.state.files import About, LogFile
-from tidegraph.runtime.scheduler.state.folder import StateFolder, sync_path
+from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder, sync_path
 from tidegraph.runtime.scheduler.state.ledger import Entry, Ledger
 from tidegraph.runtime.scheduler.state.marks import Marks
 from tidegraph.runtime.scheduler.storage.graphs import UserData
@@ -47,7 +51,7 @@ class Recovered:
                         yield _USER_DATA.decode(frame.payload)
                     if count:
                         raise LogError("a file is too short")
-            except (LogError, OSError) as error:
+            except (LogError, FileNotFoundError) as error:
                 logger.error("the saved data of graph %d is damaged: %s", graph.id, error)
                 graph.whole = False
         whole = {graph.id for graph in graphs.values() if graph.whole}
@@ -55,6 +59,19 @@ class Recovered:
             for frame in files.read_frames(files.log_path(self.path, log.number), log.length):
                 if frame.time == files.USER_DATA and frame.mark in whole:
                     yield _USER_DATA.decode(frame.payload)
+
+
+@contextlib.contextmanager
+def keeping_it_on_error(root: Path) -> Iterator[None]:
+    try:
+        yield
+    except StateError:
+        raise
+    except (OSError, MemoryError, LogError) as error:
+        raise StateError(
+            f"cannot resume the state in {root}: {str(error) or 'out of memory'}. "
+            "Its graphs are safe: mend that, and start again"
+        ) from error
 
 
 def claim_and_recover(
@@ -92,9 +109,12 @@ def give_up(folder: StateFolder, why: str) -> None:
 
 def _load(path: Path, about: About) -> Recovered:
     saved = files.numbers(path, "snapshot")
-    if not saved or not snapshots.is_complete(files.snapshot_path(path, saved[-1])):
-        raise LogError("its snapshot is missing or cut short")
-    core, ledger = snapshots.load(files.snapshot_path(path, saved[-1]))
+    if not saved:
+        raise LogError("its snapshot is missing")
+    try:
+        core, ledger = snapshots.load(files.snapshot_path(path, saved[-1]))
+    except snapshots.Unloadable as error:
+        raise files.unreadable(path, str(error), about.release) from error
     state = Recovered(path, core, msgspec.msgpack.decode(ledger, type=Ledger))
     number = saved[-1]
     while _replay(state, number, about):
@@ -140,6 +160,8 @@ def _replay(state: Recovered, number: int, about: About) -> bool:
                         ledger.enter(entry)
             if digest(state.core.step(frame.time, _STIMULI.decode(frame.payload))) != frame.mark:
                 raise ValueError("a step now decides differently")
+        except MemoryError:
+            raise
         except Exception as error:
             why = f"it was not stopped cleanly, and its log does not replay ({error!r})"
             raise files.unreadable(state.path, why, about.release) from error

@@ -30,6 +30,7 @@ logger = logging.getLogger(__name__)
 MEMORY_BYTES: Final = 256 << 10
 _BEHIND_BYTES = 32 << 20
 _RETRY_SECONDS = 0.5
+_POLL_SECONDS = 0.001
 
 
 class Disk:
@@ -39,6 +40,7 @@ class Disk:
         if folder is not None:
             folder.mkdir(parents=True, exist_ok=True)
         self.backlog = 0
+        self.failure: OSError | None = None  # of the latest spool that failed
         self._folder = folder
         self._most_stranded = most_stranded
         self._refused: weakref.WeakSet[Spool] = weakref.WeakSet()
@@ -62,6 +64,14 @@ class Disk:
     def when_caught_up(self, callback: Callable[[], None]) -> None:
         assert self.is_behind()
         self._waiting.append(callback)
+
+    async def keep_up(self, fully: bool = False) -> None:
+        """For filling spools with what must not be lost. Raises ``OSError`` if one has failed."""
+        while self.backlog if fully else self.is_behind():
+            await asyncio.sleep(_POLL_SECONDS)
+        if self.failure is not None:
+            folder = self._folder or tempfile.gettempdir()
+            raise OSError(f"it does not fit in the spool folder, {folder} ({self.failure})")
 
     def write(self, spool: "Spool", start: int, blocks: list[bytearray]) -> None:
         """Write these in order, as far as the disk allows, and then tell the spool."""
@@ -179,7 +189,7 @@ class Spool:
 
     def _claim_memory(self, refusal: OSError) -> None:
         if not self._disk.has_room_in_memory():
-            self.failed = True
+            self.failed, self._disk.failure = True, refusal
             self._disk.forget(self)  # its memory is about to be freed, so no other need fail
             self._on_failure(refusal)
 
