@@ -1,0 +1,144 @@
+"""Run the scripts in ``cases.toml``, each of which shows a bug on the real programs.
+
+A script exits 1 while its bug shows, 0 if the system behaves, and 2 if it could not tell. With
+``--control`` it leaves the trigger out. Choose one bug with ``-k J1-``.
+"""
+
+import contextlib
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import tomllib
+from pathlib import Path
+
+import psutil
+import pytest
+
+HERE = Path(__file__).parent
+BUGS = tomllib.loads((HERE / "cases.toml").read_text())
+PATH = os.pathsep.join([str(Path(sys.executable).parent), os.environ["PATH"], "/usr/sbin"])
+
+
+def succeeds(*command):
+    found = shutil.which(command[0], path=PATH)
+    return found and not subprocess.run([found, *command[1:]], capture_output=True).returncode
+
+
+def may_unshare(flag):
+    return succeeds("unshare", flag, *["--map-root-user"] * bool(os.geteuid()), "true")
+
+
+def has_early_python():
+    probe = "import sys; sys.exit(not (3, 11) <= sys.version_info < (3, 11, 5))"
+    pythons = sys.executable, "/usr/bin/python3", "/usr/bin/python3.11"
+    return sys.version_info < (3, 12) and any(succeeds(name, "-c", probe) for name in pythons)
+
+
+# What some scripts need, how to tell that it is there, and how those scripts' names begin.
+NEEDS = [
+    (
+        "root and a loop device",
+        lambda: not os.geteuid() and may_unshare("--mount") and succeeds("losetup", "--find"),
+        ("power_cut_",),
+    ),
+    (
+        "a mount namespace",
+        lambda: may_unshare("--mount"),
+        ("full_disk_", "full_spill_disk_", "hung_spill_disk_", "restart_on_full_spool_"),
+    ),
+    (
+        "a network namespace",
+        lambda: may_unshare("--net") and succeeds("ip", "-V"),
+        ("relative_zarr_source_",),
+    ),
+    ("FUSE", lambda: os.access("/dev/fuse", os.R_OK | os.W_OK), ("hung_spill_disk_",)),
+    (
+        "a C compiler",
+        lambda: succeeds("cc", "--version"),
+        ("read_error_at_restart_", "refused_submission_runs_on_slow_"),
+    ),
+    ("16 GB of free memory", lambda: psutil.virtual_memory().available > 16e9, ("huge_value_",)),
+    ("a Python from 3.11.0 to 3.11.4", has_early_python, ("restart_loses_everything_on_python_",)),
+    ("40 minutes: set LONG_BUGS=1", lambda: os.environ.get("LONG_BUGS"), ("long_tasks_are_",)),
+]
+
+
+class BugShows(Exception):
+    """The only failure that an open bug is expected to have."""
+
+
+def cases():
+    for name, bug in BUGS.items():
+        marks = []
+        if "open" in bug:
+            strict = "varies" not in bug
+            marks = [pytest.mark.xfail(reason=bug["open"], raises=BugShows, strict=strict)]
+        for command in bug["scripts"]:
+            words = Path(command).name.replace(".py", "").replace(" ", "")
+            yield pytest.param(command, id=f"{name}-{words}", marks=marks)
+
+
+def run(script, arguments, seconds):
+    """Gives the script's status, or None if it took too long, and its output."""
+    # Not tmp_path, which is too long for the sockets that a cluster puts under it.
+    with (
+        tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder,
+        tempfile.TemporaryFile("w+", errors="replace") as output,
+    ):
+        process = subprocess.Popen(
+            [sys.executable, script, *arguments],
+            cwd=folder,
+            env=os.environ | {"PATH": PATH, "PYTHONDONTWRITEBYTECODE": "1"},
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=output,
+            start_new_session=True,
+        )
+        try:
+            status = process.wait(seconds)
+        except subprocess.TimeoutExpired:
+            status = None
+        finally:
+            if process.poll() is None:
+                stop(process)
+        output.seek(0)
+        return status, output.read()
+
+
+def stop(process):
+    family = psutil.Process(process.pid).children(recursive=True)
+    process.send_signal(signal.SIGINT)  # so that it stops its own cluster
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        process.wait(30)
+    for member in [*family, process]:
+        with contextlib.suppress(psutil.Error):
+            member.kill()
+    process.wait()
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(0)  # each script has its own limit
+@pytest.mark.parametrize("command", list(cases()))
+def test_the_system_behaves(command):
+    path, *arguments = command.split()
+    script = HERE / path
+    for need, is_met, names in NEEDS:
+        if script.name.startswith(names) and not is_met():
+            pytest.skip(f"needs {need}")
+    status, output = run(script, arguments, 3000 if os.environ.get("LONG_BUGS") else 600)
+    print(output)
+    # Python exits 1 for an uncaught exception too.
+    crashed = re.search(r"^(Traceback|SyntaxError)", output, re.M) and "BUG" not in output
+    if status == 1 and not crashed:
+        raise BugShows(command)
+    assert status == 0, "the script could not tell"
+
+
+def test_every_open_bug_is_a_known_issue():
+    readme = (HERE.parents[1] / "README.md").read_text()
+    known = set(re.findall(r"^- \*\*([A-Z]\d+)\*\*", readme, re.M))
+    assert {name.partition("-")[0] for name, bug in BUGS.items() if "open" in bug} <= known
