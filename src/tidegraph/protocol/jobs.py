@@ -4,6 +4,9 @@ A submission is ``Submit``, then ``Structure`` chunks, then recipes (see ``wire`
 larger than ``SMALL_GRAPH`` waits for ``Admitted`` before it sends its structure. Tasks start
 once the structure is whole, while later recipes are still on their way.
 
+A client that gives up waiting cannot know whether its ``Submit`` arrived. So it submits the graph
+``tentative``, and sends ``Start`` only once it has had an answer, and will no longer give up.
+
 Columns are little-endian arrays.
 """
 
@@ -54,6 +57,7 @@ class Submit(Record):
     needs: list[dict[str, float]] = []  # the distinct sets of resources that tasks ask for
     needy: bytes = b""  # int32 pairs: a task that is no import, and an index into ``needs``
     in_order: bool = False  # its tasks' order shows priorities, so roots start lowest first
+    tentative: bool = False  # nothing is assigned before a ``Start``
 
 
 class Structure(Record):
@@ -65,6 +69,12 @@ class Structure(Record):
     flags: bytes  # uint8 a task, within ``CLIENT_FLAGS``
     inputs: bytes  # int32 an edge; every task is an output or has a reader
     places: bytes = b""  # uint16 a task, if there is a plan: see ``graph.order.plan``
+
+
+class Start(Record):
+    """The caller will not be told that this graph was refused, so it may run."""
+
+    graph: int
 
 
 class Locate(Record):
@@ -106,7 +116,8 @@ class Outputs(Record):
     The chunks of one announcement arrive together and describe one consistent run. A client
     must return values from a single announcement, though it may reuse any it has fetched
     under the same assignment. With holder ``NO_WORKER``, the value is ``None`` if its size is
-    ``NONE_SIZE``, and otherwise was uploaded to the scheduler.
+    ``NONE_SIZE``, and otherwise was uploaded to the scheduler. With holder ``SHELF``, it is asked
+    for through the relay, from the holder that is the graph's negation.
     """
 
     graph: int
@@ -117,6 +128,7 @@ class Outputs(Record):
     sizes: bytes  # int64
     peers: list[Peer]
     request: int = 0  # of the latest ``Locate``
+    unsaved: str = ""  # why a detached job's results are only on workers, against all expectation
 
 
 class Ending(enum.IntEnum):
@@ -133,6 +145,7 @@ class Ending(enum.IntEnum):
     TIMED_OUT = 11  # ``amount`` is its timeout, in milliseconds
     WRONG_PYTHON = 12  # no worker has the client's; ``amount`` is one that a worker has, as 311
     OVER_CAP = 13  # its user holds more memory than is allowed, which is ``amount`` bytes
+    TOO_WIDE = 14  # ``task`` has ``amount`` inputs, which is more than ``MOST_INPUTS``
 
 
 class GraphFailed(Record):
@@ -202,5 +215,5 @@ class Forget(Record):
     tasks: list[int]
 
 
-ClientMessage = Submit | Structure | Locate | Attach | Retire | Close | Find | Forget
+ClientMessage = Submit | Structure | Start | Locate | Attach | Retire | Close | Find | Forget
 JobMessage = Admitted | Outputs | GraphFailed | Made | CallFailed | Found

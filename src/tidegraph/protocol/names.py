@@ -18,6 +18,8 @@ assignment
     name of the value which that run produces, so workers key everything by it.
 pack
     One file of values on shared storage. Where a holder is named, a pack is by its negation.
+shelf
+    The file that has a finished detached job's results. Only the scheduler reads and writes it.
 bundle
     What one holder's splits have for some merges of an exchange. A worker names those that it
     fetches from ``FIRST_BUNDLE`` up, and keeps them like values. The scheduler never hears of them.
@@ -27,10 +29,13 @@ from typing import Final
 
 import msgspec
 
-PROTOCOL_VERSION: Final = 2
+PROTOCOL_VERSION: Final = 3
 
 NO_WORKER: Final = 0
 """The holder of a value that no worker need hold: a ``None``, or an output already uploaded."""
+
+SHELF: Final = -1
+"""In ``Outputs``, the holder of a detached job's result that is to be read from its shelf."""
 
 NONE_SIZE: Final = 0
 """The size reported for a ``None`` result. Every other value has at least one byte."""
@@ -43,6 +48,9 @@ SMALL_GRAPH: Final = 10_000
 
 CHUNK_ITEMS: Final = 1 << 17
 """The most items in any one column of a ``Structure`` or ``Outputs`` message."""
+
+MOST_INPUTS: Final = 1 << 22
+"""Of one task, counting the splits of each exchange that it reads. One ``Assign`` names them all."""
 
 MOST_CALLS: Final = 2048
 """The most tasks in one ``Find`` or ``Forget``."""

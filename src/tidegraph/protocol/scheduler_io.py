@@ -20,6 +20,7 @@ class SchedulerSettings(Record):
     durable: bool = False  # whether the driver keeps this core's state for a restart
     large_frontier: int = 30_000  # values; graphs that hold so many may have to take turns
     relay_rate: float = 100.0  # bytes a microsecond that the driver can pass between workers
+    shelves: bool = False  # whether the driver has a disk for detached jobs' results
 
 
 # Stimuli.
@@ -90,6 +91,22 @@ class SpoolFailed(Record):
     graph: int
 
 
+class Shelved(Record):
+    """Answers ``Shelve``. With neither a ``place`` nor a ``problem``, a value had been lost."""
+
+    graph: int
+    ticket: int
+    place: str = ""  # where every value now is, synced; only the driver understands it
+    problem: str = ""
+
+
+class ShelfDamaged(Record):
+    """The shelf that was written for this ticket is missing, short, or fails its checksums."""
+
+    graph: int
+    ticket: int
+
+
 class CancelRequested(Record):
     """The driver has checked that the requester may cancel this graph."""
 
@@ -131,6 +148,8 @@ SchedulerStimulus = (
     | ClientLeft
     | RecipesSpooled
     | SpoolFailed
+    | Shelved
+    | ShelfDamaged
     | CancelRequested
     | DrainOrdered
     | UserChanged
@@ -187,6 +206,16 @@ class DeletePacks(Record):
     packs: list[int]
 
 
+class Shelve(Record):
+    """Put these values on disk, in place of any earlier shelf. It goes with ``ForgetGraph``."""
+
+    graph: int
+    ticket: int
+    tasks: bytes  # int32
+    assignments: bytes  # int64
+    sizes: bytes  # int64
+
+
 class Sync(Record):
     """This step cannot be undone. Carry out nothing more until it is durable. It comes first."""
 
@@ -198,5 +227,5 @@ class WakeAt(Record):
 
 
 SchedulerInstruction = (
-    ToWorker | ToClient | Probe | Dismiss | Expel | ForgetGraph | DeletePacks | Sync | WakeAt
+    ToWorker | ToClient | Probe | Dismiss | Expel | ForgetGraph | DeletePacks | Shelve | Sync | WakeAt
 )

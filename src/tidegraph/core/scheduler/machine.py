@@ -26,6 +26,7 @@ from tidegraph.core.scheduler.safety import (
     reports,
     restart,
     rollback,
+    shelving,
     storage,
 )
 from tidegraph.core.scheduler.safety.ingest import MalformedError
@@ -183,6 +184,8 @@ class SchedulerCore(Cluster):
             self.tick_at = NEVER
             membership.tick(self)
             lifecycle.tend_detached(self)
+            for g in self.graphs.values():
+                repair.look_again_at_lingering(self, g)
         if self.tick_at == NEVER and (self.workers or self.detached or self.graphs):
             self.tick_at = self.now + self.tick_seconds
         if self.gone:
@@ -230,6 +233,9 @@ class SchedulerCore(Cluster):
                 self.repairing[g.id] = g  # behind the others
                 continue
             self.changed[g.id] = g
+            if g.closed and g.failure is None and not g.pruning:
+                self.unblocked[g.id] = g
+                reports.grant(self, g)
             if repairs.unneeded:
                 copies.discard_unneeded(self, g, list(dict.fromkeys(repairs.unneeded)))
                 repairs.unneeded = []
@@ -318,6 +324,7 @@ _WORKER_REPORTS: Final[dict[type, Callable[[Cluster, Worker, Any], None]]] = {
 
 _REQUESTS: Final[dict[type, Callable[[Cluster, Graph, Any], None]]] = {
     jobs.Structure: lifecycle.on_structure,
+    jobs.Start: lifecycle.on_start,
     jobs.Locate: _on_locate,
     jobs.Find: calls.on_find,
     jobs.Forget: calls.on_forget,
@@ -333,5 +340,7 @@ _EVENTS: Final[dict[type, Callable[[Cluster, Any, Any], None]]] = {
     io.ClientRejoined: restart.on_client_rejoined,
     io.RecipesSpooled: lifecycle.on_recipes_spooled,
     io.SpoolFailed: lambda s, g, _: s.fail(g, jobs.Ending.NO_SPACE),
+    io.Shelved: shelving.on_shelved,
+    io.ShelfDamaged: shelving.on_damaged,
     io.CancelRequested: lambda s, g, _: s.fail(g, jobs.Ending.CANCELLED),
 }

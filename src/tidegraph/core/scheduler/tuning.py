@@ -56,6 +56,8 @@ SIZING_SECONDS: Final = 0.25
 """Between looks at that rate. A flood can delay small graphs for so long."""
 RUNS_PER_SLOT: Final = range(32, 1025)
 """A slot's part of those. Below this, messages dominate; above it, nothing more is gained."""
+BLOCK_INPUTS: Final = 100_000
+"""A block ends once its widest tasks have so many inputs, all of which its message must name."""
 BLOCK_MEMORY_SHARE: Final = 1 / 16
 """Of a worker's memory, for one block's roots. Their readers may be unable to follow them."""
 UNMEASURED_ROOTS: Final = 4

@@ -16,7 +16,7 @@ from tidegraph.core.scheduler.model.tasks import DONE, TASK_TABLE
 from tidegraph.core.scheduler.policy import cuts, resources, stretches
 from tidegraph.protocol.control import Release, Replicate, Running, SchedulerMessage, Status
 from tidegraph.protocol.jobs import Ending
-from tidegraph.protocol.names import client_of
+from tidegraph.protocol.names import NO_WORKER, client_of
 from tidegraph.protocol.views import ClusterView, GraphView, RunView, TaskView, UserView, WorkerView
 
 _INPUTS_EXAMINED: Final = 10_000
@@ -102,6 +102,14 @@ def is_responsive(s: Cluster, worker: int) -> bool:
     return worker in s.workers and bool(s.responsive[worker])
 
 
+def holder_of(s: Cluster, graph: int, task: int, assignment: int) -> int | None:
+    """A worker to ask for this value, or ``NO_WORKER`` if none is answering. None if it is lost."""
+    g = s.graphs.get(graph)
+    if g is None or g.state[task] != DONE or g.assignment[task] != assignment:
+        return None
+    return next(iter(s.sources(g, task)), NO_WORKER)
+
+
 def leisure(s: Cluster) -> float:
     """Seconds for which reports can gather before a step, at little risk of a slot running dry."""
     if _FEW_IDLE * len(s.pool.idle) >= len(s.accepting):
@@ -130,6 +138,8 @@ def explain(s: Cluster, graph: int, task: int) -> TaskView | None:
             reason = "its graph is rolling back a value that changed when it was recomputed"
         elif g.collecting:
             reason = "its graph's outputs were announced, and the client has not asked again"
+        elif g.tentative:
+            reason = "its client has yet to confirm the submission"
         elif task >= g.spooled:
             reason = "its recipe has not arrived from the client yet"
         elif not s.accepting:
@@ -170,7 +180,7 @@ class GraphWatch:
         if g.failure is not None:
             return "cancelled" if g.failure.ending is Ending.CANCELLED else "failed"
         present = self._s.graphs.get(g.id) is g
-        if g.running and not g.tally.outputs_left:
+        if g.complete or (g.running and not g.tally.outputs_left and not present):
             return "" if present and g.collecting else "done"
         return "" if present else "cancelled"
 
@@ -229,7 +239,7 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
     elif g.repairs.fenced:
         state = "rolling back"
     else:
-        state = "running" if g.tally.outputs_left else "done"
+        state = "done" if g.complete else "running"
     assigned = sum([load.runs for load in g.loads.values()])
     queued = g.queues.count + len(g.fresh) + stretches.roots_left(g)
     return GraphView(
@@ -252,6 +262,7 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
         g.cuts.too_costly,
         g.collecting,
         unmet_needs=resources.unmet(s, g) if g.queues.needy else [],
+        unsaved=g.shelf.problem,
     )
 
 

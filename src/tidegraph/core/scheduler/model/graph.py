@@ -49,6 +49,7 @@ class Copies:
     pinned: set[int] = field(default_factory=set)  # kept, and always backed up
     refusals: dict[int, int] = field(default_factory=dict)  # their copies that never arrived
     exposed: "array[int]" = field(default_factory=_ints)  # to back up or restore, for policy
+    lingering: set[int] = field(default_factory=set)  # copied, yet kept on a worker that drains
     moves: int = 0  # goes up when a copy is taken off the list while its value stays
     # Shared storage.
     saved: "array[int]" = field(default_factory=_ints)  # a column of packs, once there are any
@@ -93,6 +94,7 @@ class Attempts:
     bounces: dict[tuple[int, int], int] = field(default_factory=dict)  # by task and failed holder
     needs_memory: dict[int, int] = field(default_factory=dict)
     granted: set[int] = field(default_factory=set)
+    asking: list[tuple[int, int]] = field(default_factory=list)  # for a grant, with assignments
     interrupted: set[int] = field(default_factory=set)
     losable_writes: bool = False  # a write has returned a value, so remaking that would repeat it
 
@@ -118,6 +120,20 @@ class Lending:
     # Of separate calls. See ``safety.calls``.
     unwanted: set[int] = field(default_factory=set)  # retired, each by itself
     dropped: dict[int, GraphFailed | None] = field(default_factory=dict)  # failed, or cancelled
+
+
+@dataclass(eq=False)
+class Shelf:
+    """A detached job's results on disk. See ``safety.shelving``."""
+
+    ticket: int = 0  # of the latest order
+    writing: bool = False
+    assignments: bytes = b""  # of all the outputs, when that was given
+    saved: bool = False  # no worker is needed for any output
+    place: str = ""
+    problem: str = ""  # why the latest try failed
+    retry_at: float = 0.0
+    alone: set[int] = field(default_factory=set)  # outputs that no worker has any more
 
 
 @dataclass(eq=False)
@@ -156,10 +172,12 @@ class Graph:
         self.submitted_at = 0.0
         self.admitted = False
         self.running = False  # the structure is whole and checked
+        self.tentative = submit.tentative  # its client may yet say that it was refused
         self.closed = False
         self.failure: GraphFailed | None = None
         self.spooled = 0  # tasks below this have recipes
         self.announce = True  # tell the client when no output is left
+        self.reported = False  # that has happened at least once
         self.collecting = False  # the client has been told, and has not asked again
         self.request = 0  # of its latest ``Locate``
         self.unattended = False  # the client has not been heard from since a restart
@@ -194,6 +212,7 @@ class Graph:
         self.repairs = Repairs()
         self.attempts = Attempts(dict(submit.task_retries), dict(submit.task_timeouts))
         self.lending = Lending()
+        self.shelf = Shelf()
         self.barriers: dict[int, Barrier] = {}
         self.tally = Tally()
 
@@ -208,8 +227,19 @@ class Graph:
     @property
     def fully_arrived(self) -> bool:
         """It needs nothing more from its client."""
-        submit = self.submit
-        return self.spooled == len(self.flags) == submit.tasks and len(self.inputs) == submit.edges
+        whole = self.spooled == len(self.flags) == self.submit.tasks
+        return whole and len(self.inputs) == self.submit.edges and not self.tentative
+
+    @property
+    def complete(self) -> bool:
+        """Whether it may be called done. A detached job is not, until its results are safe."""
+        safe = self.reported or not self.submit.keep_seconds
+        return self.running and not self.tally.outputs_left and safe
+
+    @property
+    def pruning(self) -> bool:
+        """It is closed, and may still list tasks that no importer needs. See ``safety.pruning``."""
+        return self.closed and (self.repairs.pending or not self.lending.importers)
 
     def inputs_of(self, task: int) -> "array[int]":
         return self.inputs[self.input_start[task] : self.input_start[task + 1]]
@@ -264,4 +294,5 @@ class Graph:
         A client that is collecting may already have its answer. Remaking an output that has been
         lost since could repeat a write behind its back, so that waits until the client asks.
         """
-        return self.collecting or self.unattended or self.repairs.fenced or bool(self.failure)
+        awaits_client = self.collecting or self.unattended or self.tentative
+        return awaits_client or self.repairs.fenced or self.pruning or bool(self.failure)

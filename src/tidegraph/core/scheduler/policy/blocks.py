@@ -38,7 +38,7 @@ class Block:
         self.tasks: dict[int, int] = {}  # in order, with their estimates
         self.seeds = seeds
         self._unmet: dict[int, int] = {}  # by reader: inputs that neither exist nor are coming
-        self._ahead = self._micros = self._overruns = 0
+        self._ahead = self._micros = self._overruns = self._inputs = 0
         load, window = w.load, windows.window(s, w)
         self._always = min(2 * w.slots - load.runs, most)
         self._empty_slots, self._cap = w.slots - load.runs + load.ahead, most
@@ -134,7 +134,7 @@ class Block:
         plain = quick and not (self._careful or g.attempts.needs_memory or g.needs)
         always, most, window, hot = self._always, self._most, self._window, tuning.HOT_READERS
         count, ahead, micros, seeds_left = len(tasks), self._ahead, self._micros, self.seeds
-        bulky, seed = g.profile.bulky, len(g.state)
+        bulky, seed, wide = g.profile.bulky, len(g.state), g.wide
         horizon = -1  # the last reader, close by, of a large value that the block makes
         while True:
             room = (micros < window and count < most) or count < always
@@ -158,6 +158,8 @@ class Block:
             tasks[task] = cost = estimates[group[task]] or unknown
             micros += cost
             count += 1
+            if wide and task in wide and self._is_full_with(task):
+                always = most = 0
             start, end = reader_start[task], reader_start[task + 1]
             unusual = fingerprint[task] or flags[task]
             if end - start >= hot or (unusual and not commands.may_be_followed(g, task)):
@@ -180,6 +182,13 @@ class Block:
         taken = self.seeds - seeds_left
         self._ahead, self._micros, self.seeds = ahead, micros, seeds_left
         return taken
+
+    def _is_full_with(self, task: int) -> bool:
+        """Count a wide task's inputs. They take time to send, however quick the task is."""
+        self._inputs += self.g.input_start[task + 1] - self.g.input_start[task]
+        if self._inputs >= tuning.BLOCK_INPUTS:
+            self._always = self._most = self._cap = 0
+        return self._inputs >= tuning.BLOCK_INPUTS
 
     def _overrun(self, count: int, micros: int) -> bool:
         """Make room for one more task past the window, if that may save storing a large value."""
@@ -231,6 +240,9 @@ class Block:
         s, g, count = self.s, self.g, len(self.tasks)
         # A report that is held back delays releases, which matters if values are large.
         hold = 0.0 if g.profile.bulky else s.pool.window_micros / 2e6
+        if self._inputs >= tuning.BLOCK_INPUTS:  # or block after block would follow at once
+            self.tasks[next(reversed(self.tasks))] += self._inputs
+            self._micros += self._inputs
         commands.assign(s, self.w, g, self.tasks, hold)
         g.queues.served.add(self.w.id)
         g.crew.members.add(self.w.id)

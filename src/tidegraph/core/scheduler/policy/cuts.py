@@ -67,6 +67,10 @@ def look(s: Cluster, g: Graph) -> None:
     g.cuts.look_at = s.now + s.settings.checkpoint_seconds
     if g.failure is not None:
         return
+    if not s.settings.checkpoint_seconds:  # they were turned off at a restart
+        g.cuts.look_at = NEVER
+        let_all_go(s, g)
+        return
     if g.cuts.held:
         _thin_out(s, g)
         if g.cuts.mended != g.tally.losses and not g.repairs.pending:

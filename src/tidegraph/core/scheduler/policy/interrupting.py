@@ -83,7 +83,8 @@ def _find_waiting(s: Cluster, slots: Counter[User], running: list[_Run]) -> list
 
 def _free_slots(s: Cluster, waiting: list[Graph], slots: Counter[User], runs: list[_Run]) -> None:
     """Take the youngest runs of users who are over their shares. So their oldest still finish."""
-    weights = sum([user.weight for user in {*slots, *(g.user for g in waiting)}])
+    users = dict.fromkeys([*slots, *(g.user for g in waiting)])  # a set's order would sway the sum
+    weights = sum([user.weight for user in users])
     runs.sort(key=lambda run: run[2].seconds)
     for needy in waiting:
         if needy.user.runs:  # they are queued behind long tasks, and must come back first

@@ -5,8 +5,9 @@ from collections import Counter
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
-from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
+from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE
 from tidegraph.core.scheduler.policy import cuts, resources
+from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import PATIENT_TICKS, RESERVED_SHARE, STARVED_SECONDS
 from tidegraph.protocol.control import Status
 from tidegraph.protocol.jobs import Ending
@@ -71,33 +72,53 @@ def enforce(s: Cluster) -> None:
             if task in g.needs:
                 need = g.submit.needs[g.needs[task]]
                 suited = [w for w in suited if resources.covers(w.resources, need)]
-            if suited and all(size > w.memory_limit for w in suited):
+            if suited and g.state[task] < DONE and all(size > w.memory_limit for w in suited):
                 s.fail(g, Ending.TOO_BIG, task, amount=size)
     for user, size in held.items():
         user.share.over_cap_ticks = (
             user.share.over_cap_ticks + 1 if 0 < user.memory_cap < size else 0
         )
         if user.share.over_cap_ticks >= PATIENT_TICKS:
-            user.share.over_cap_ticks = 0
-            newest = [g for g in s.graphs.values() if g.user is user and g.tally.held_bytes][-1]
-            s.fail(newest, Ending.OVER_CAP, amount=user.memory_cap)
+            _enforce_cap(s, user)
         elif user.share.over_cap_ticks >= PATIENT_TICKS // 2:  # our cuts go before their graph does
             for g in s.graphs.values():
                 if g.user is user and g.failure is None:
                     cuts.let_all_go(s, g)
+                    _spare_workers(s, g)
     _relieve_full_cluster(s, held)
 
 
+def _spare_workers(s: Cluster, g: Graph) -> bool:
+    """Take a job's results off the workers, if they are on disk too."""
+    if spare := g.shelf.saved and g.tally.held_bytes > 0 and g.failure is None:
+        commands.free_workers(s, g)
+    return spare
+
+
+def _enforce_cap(s: Cluster, user: User) -> None:
+    """End their newest unfinished graph. While what is finished is too much, each new one goes."""
+    own = [g for g in s.graphs.values() if g.user is user and g.tally.held_bytes]
+    if any([_spare_workers(s, g) for g in own]):
+        return
+    if unfinished := list(filter(commands.may_be_ended, own)):
+        commands.end_for_room(s, unfinished[-1], Ending.OVER_CAP, user.memory_cap)
+    if sum([g.tally.held_bytes for g in own if commands.is_confirmed(g)]) <= user.memory_cap:
+        user.share.over_cap_ticks = 0
+
+
 def _relieve_full_cluster(s: Cluster, held: Counter[User]) -> None:
-    """If no worker can make room, only ending a graph will: one of whoever is most over a share."""
+    """If no worker can make room, end unfinished work: that of whoever is most over a share."""
     statuses = {w.status for w in s.workers.values()}
-    if Status.FULL not in statuses or Status.ACTIVE in statuses:
+    spared = Status.FULL in statuses and any([_spare_workers(s, g) for g in s.graphs.values()])
+    if spared or Status.FULL not in statuses or Status.ACTIVE in statuses:
         s.pool.full_ticks = 0
         return
     s.pool.full_ticks += 1
-    if s.pool.full_ticks >= PATIENT_TICKS and any(g.tally.outputs_left for g in s.graphs.values()):
+    if s.pool.full_ticks < PATIENT_TICKS:
+        return
+    graphs = list(filter(commands.may_be_ended, s.graphs.values()))
+    if any(g.tally.outputs_left for g in graphs):
         s.pool.full_ticks = 0
-        largest = max(
-            s.graphs.values(), key=lambda g: (held[g.user] / g.user.weight, g.tally.held_bytes)
-        )
-        s.fail(largest, Ending.NO_SPACE, amount=largest.tally.held_bytes)
+        largest = max(graphs, key=lambda g: (held[g.user] / g.user.weight, g.tally.held_bytes))
+        amount = largest.tally.held_bytes or max(1, held.total())
+        commands.end_for_room(s, largest, Ending.NO_SPACE, amount)

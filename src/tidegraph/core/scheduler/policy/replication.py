@@ -80,7 +80,10 @@ def place_exposed(s: Cluster, g: Graph) -> None:
 
 
 def _place(s: Cluster, g: Graph, tasks: Ints) -> None:
-    back_up(s, g, held(g, tasks), 1, turn=int(s.now / s.tick_seconds))
+    values, turn = held(g, tasks), int(s.now / s.tick_seconds)
+    back_up(s, g, values, 1, turn)
+    if len(s.accepting) < len(s.workers):
+        _back_up_again(s, g, values[view(s.leaving).take(view(g.holder).take(values)) != 0], turn)
     tasks = tasks[(view(g.state).take(tasks) == RESTORING) & (backups(g, tasks) == 0)]
     if len(tasks) and (workers := s.pool.members):
         targets = [
@@ -89,6 +92,17 @@ def _place(s: Cluster, g: Graph, tasks: Ints) -> None:
         ]
         for target, part in columns.grouped(columns.ints(targets), tasks):
             commands.restore(s, g, s.accepting[target], columns.ints(part))
+
+
+def _back_up_again(s: Cluster, g: Graph, leaving: Ints, turn: int) -> None:
+    """One backup does not let these leave a draining worker, if it is silent or they are pinned."""
+    short = np.isin(leaving, columns.ints(g.copies.pinned))
+    for column in g.copies.backups:
+        short |= view(s.responsive).take(abs(view(column).take(leaving))) == 0
+    workers = s.pool.members
+    for holder, part in by_holder(s, g, leaving[short]):
+        for step in range(min(2, len(workers))):  # one of them may have the first
+            commands.back_up(s, g, holder, workers[(holder.id + turn + step) % len(workers)], part)
 
 
 def top_up(s: Cluster, g: Graph) -> None:

@@ -20,12 +20,13 @@ from tidegraph.core.scheduler.safety import (
     storage,
 )
 from tidegraph.core.scheduler.safety.copies import pin, unpin
+from tidegraph.core.scheduler.safety.keeping import end_for_room, is_confirmed, may_be_ended, may_write_off
+from tidegraph.core.scheduler.safety.shelving import free_workers
 from tidegraph.core.scheduler.safety.moves import TO_UNCHECKED
 from tidegraph.core.scheduler.safety.orders import (
     assign,
     has_inner_values,
     has_sources,
-    is_fragile,
     may_be_followed,
 )
 from tidegraph.core.scheduler.safety.storage import delete_packs
@@ -35,9 +36,14 @@ from tidegraph.protocol.names import NO_WORKER, SIDE_EFFECTS
 __all__ = [
     "assign",
     "delete_packs",
+    "end_for_room",
+    "free_workers",
     "has_inner_values",
     "has_sources",
+    "is_confirmed",
+    "may_be_ended",
     "may_be_followed",
+    "may_write_off",
     "pin",
     "unpin",
 ]
@@ -174,10 +180,6 @@ def stop_waiting_for(s: Cluster, silent: list[int]) -> None:
     for w in s.accepting.values():
         if w.load.runs:
             s.outbox(w.id).append(PeersSilent(silent))
-
-
-def may_write_off(g: Graph) -> bool:
-    return g.submit.speculate and not is_fragile(g)
 
 
 def write_off(s: Cluster, g: Graph, tasks: list[int]) -> None:

@@ -16,6 +16,7 @@ from tidegraph.core.scheduler.model.columns import Ints, view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.tasks import DONE
+from tidegraph.core.scheduler.safety import keeping
 from tidegraph.core.scheduler.safety.moves import TO_ABSENT
 from tidegraph.core.scheduler.tuning import BULKY_BYTES, HOT_READERS, SPREAD_BYTES
 from tidegraph.protocol.control import Replicate
@@ -49,6 +50,18 @@ def discard(s: Cluster, g: Graph, tasks: list[int]) -> None:
                 release_backups(s, g, task)
             g.tally.held_bytes -= g.size[task]
             g.state[task] = TO_ABSENT[g.state[task]]
+
+
+def leave_to_shelf(s: Cluster, g: Graph, task: int) -> None:
+    """Release every copy of an output that is on its job's shelf. It stays ``DONE``."""
+    for worker in _others(g, task):
+        strike_off(s, g, task, worker)
+    g.copies.caches.pop(task, None)
+    g.copies.spreading.discard(task)
+    s.release(g.holder[task], g, [g.assignment[task]])
+    g.holder[task] = NO_WORKER
+    g.tally.held_bytes -= g.size[task]
+    g.shelf.alone.add(task)
 
 
 def _end_hold(s: Cluster, g: Graph, barrier: int) -> None:
@@ -165,47 +178,84 @@ def strike_off(s: Cluster, g: Graph, task: int, worker: int) -> None:
     s.release(worker, g, [g.assignment[task]])
 
 
-def promote(s: Cluster, g: Graph, task: int, even_to_a_leaver: bool) -> bool:
-    """Make a confirmed copy the main one, and release that. False if there is none to be had."""
-    caches = g.copies.caches.get(task, {})
+def _heirs(s: Cluster, g: Graph, task: int) -> list[int]:
+    """The living workers that have confirmed a copy, the most dependable first."""
     heirs = [column[task] for column in g.copies.backups]
-    heirs += [worker for worker, confirmed in caches.items() if confirmed]
-    heir = min(filter(s.workers.__contains__, heirs), key=s.leaving.__getitem__, default=NO_WORKER)
-    if heir == NO_WORKER or (s.leaving[heir] and not even_to_a_leaver):
+    heirs += [worker for worker, confirmed in g.copies.caches.get(task, {}).items() if confirmed]
+    living = filter(s.workers.__contains__, heirs)
+    return sorted(living, key=lambda worker: (not s.responsive[worker], s.leaving[worker]))
+
+
+def promote(s: Cluster, g: Graph, task: int) -> bool:
+    """Make a confirmed copy the main one, and release that. False if there is none to be had."""
+    if not (heirs := _heirs(s, g, task)):
         return False
     s.counters["copies promoted"] += 1
-    g.copies.moves += 1
     s.release(g.holder[task], g, [g.assignment[task]])
+    _make_holder(s, g, task, heirs[0])
+    return True
+
+
+def _make_holder(s: Cluster, g: Graph, task: int, heir: int) -> None:
+    caches = g.copies.caches.get(task, {})
+    g.copies.moves += 1
     g.holder[task] = heir
     for column in g.copies.backups:
         if column[task] == heir:
             column[task] = NO_WORKER
     if caches.pop(heir, False):
         _order_one(s, g, s.workers[heir], task, heir, surplus=False)  # so that it is not dropped
-    return True
+
+
+def _rely_on_a_leaver(s: Cluster, g: Graph, task: int) -> None:
+    """Make a copy on a draining worker the main one, so that it stays until it has been replaced."""
+    holder, backups = g.holder[task], g.copies.backups
+    heir = next(filter(s.leaving.__getitem__, _heirs(s, g, task)), NO_WORKER)
+    if heir == NO_WORKER or (s.leaving[holder] and s.responsive[holder] >= s.responsive[heir]):
+        return
+    if places := [x for x in backups if x[task] == heir] or [x for x in backups if not x[task]]:
+        _make_holder(s, g, task, heir)
+        places[0][task], g.copies.backed_up = holder, True
 
 
 def tend(s: Cluster, g: Graph, task: int) -> bool:
     """Bring a finished task's copies in line with who is alive. False if none is left."""
-    if s.leaving[g.holder[task]]:
-        dead = g.holder[task] not in s.workers
-        if not promote(s, g, task, even_to_a_leaver=dead) and dead:
-            return False
-    others = [abs(column[task]) for column in g.copies.backups]
-    for worker in filter(s.leaving.__getitem__, [*others, *g.copies.caches.get(task, ())]):
-        strike_off(s, g, task, worker)
+    if g.holder[task] == NO_WORKER:
+        return True
+    if g.holder[task] not in s.workers and not promote(s, g, task):
+        return False
+    for worker in _others(g, task):
+        if worker not in s.workers:
+            strike_off(s, g, task, worker)
+    if any(map(s.leaving.__getitem__, [g.holder[task], *_others(g, task)])):
+        if not keeping.may_leave(s, g, task):
+            _rely_on_a_leaver(s, g, task)
+        for worker in filter(s.leaving.__getitem__, _others(g, task)):
+            strike_off(s, g, task, worker)
+        if s.leaving[g.holder[task]] and keeping.may_leave(s, g, task):
+            promote(s, g, task)
+        elif s.leaving[g.holder[task]] and _heirs(s, g, task):
+            g.copies.lingering.add(task)
     if s.leaving[g.holder[task]] or task in g.copies.pinned:
         expose(s, g, [task])
     return True
+
+
+def _others(g: Graph, task: int) -> list[int]:
+    backups = [abs(column[task]) for column in g.copies.backups if column[task]]
+    return [*backups, *g.copies.caches.get(task, ())]
 
 
 def tend_backups(s: Cluster, g: Graph, tasks: Ints) -> None:
     """The routine part of ``tend``, for many values: keep only the sound copies, if any."""
     holder, leaving = view(g.holder), view(s.leaving)
     g.copies.moves += 1
+    if draining := [worker for worker in s.workers if s.leaving[worker]]:
+        tasks = _set_aside_delicate(s, g, tasks, draining)
     for backup in map(view, g.copies.backups):
         heirs = np.maximum(backup.take(tasks), NO_WORKER)
-        promoted = tasks[(leaving.take(holder.take(tasks)) > leaving.take(heirs)) & (heirs > 0)]
+        sound = (heirs > 0) & (view(s.responsive).take(heirs) != 0)
+        promoted = tasks[(leaving.take(holder.take(tasks)) > leaving.take(heirs)) & sound]
         s.counters["backups promoted"] += len(promoted)
         _release_from(s, g, holder, promoted)
         holder[promoted] = backup.take(promoted)
@@ -213,3 +263,15 @@ def tend_backups(s: Cluster, g: Graph, tasks: Ints) -> None:
     tasks = tasks[leaving.take(holder.take(tasks)) == 0]
     for backup in map(view, g.copies.backups):
         _release_from(s, g, backup, tasks[leaving.take(abs(backup.take(tasks))) != 0])
+
+
+def _set_aside_delicate(s: Cluster, g: Graph, tasks: Ints, draining: list[int]) -> Ints:
+    """Leave to ``tend`` those that ``keeping`` must be asked about, and give the others."""
+    places = [abs(view(column).take(tasks)) for column in (g.holder, *g.copies.backups)]
+    delicate = view(s.responsive).take(places[0]) == 0
+    if g.copies.pinned:
+        delicate |= np.isin(tasks, columns.ints(g.copies.pinned))
+    delicate &= np.isin(places, draining).any(axis=0)
+    g.repairs.reviews.fromlist(tasks[delicate].tolist())
+    routine: Ints = tasks[~delicate]
+    return routine

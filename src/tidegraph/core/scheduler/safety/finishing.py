@@ -98,8 +98,8 @@ def _see_to_unusual(
         if flags & AT_MOST_ONCE:
             g.attempts.granted.discard(task)
             copies.pin(g, task)
-        elif flags & OUTPUT and g.holder[task] != NO_WORKER and _keeps_results(s, g):
-            copies.pin(g, task)
+        elif flags & OUTPUT and g.holder[task] != NO_WORKER and g.submit.keep_seconds:
+            copies.pin(g, task)  # it is collected hours later, when it may not be made the same
         if old_fingerprint:
             repeated.add(task)
             if old_fingerprint != g.fingerprint[task]:
@@ -113,11 +113,6 @@ def _see_to_unusual(
         g.tally.recomputed += len(repeated)
         pairs = zip(results.tasks, results.micros, strict=True)
         g.tally.recomputed_micros += sum([micros for task, micros in pairs if task in repeated])
-
-
-def _keeps_results(s: Cluster, g: Graph) -> bool:
-    """A detached job's results are collected hours later, when they may not be made the same."""
-    return bool(g.submit.keep_seconds and s.settings.checkpoint_seconds)
 
 
 def on_output(s: Cluster, g: Graph, task: int) -> None:

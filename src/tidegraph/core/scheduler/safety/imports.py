@@ -4,6 +4,8 @@ An importer *claims* each output that its unfinished tasks read. While the clien
 persisted graph, all its outputs are kept. Once it has none the graph is *retired*: its recipes stay
 for as long as it has importers, but an output that nobody claims is released. Such an output loses
 its ``OUTPUT`` flag, and so is a task like any other, until ``repair`` finds it claimed again.
+
+A source that fails takes with it only what claims its outputs, then or later.
 """
 
 from collections.abc import Iterable
@@ -12,6 +14,7 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.tasks import DONE
 from tidegraph.core.scheduler.safety import copies
+from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import OUTPUT
 
 
@@ -32,6 +35,25 @@ def wake_watchers(s: Cluster, source: Graph, outputs: list[int]) -> None:
                 s.schedule_review(g, task)
 
 
+def fail_if_orphaned(s: Cluster, g: Graph, task: int) -> bool:
+    """Fail a task that reads from a source which has gone. True if it did."""
+    for x in g.imports_read_by(task):
+        if g.lending.imports[x][0].id not in g.lending.sources:
+            s.fail(g, Ending.SOURCE_LOST, task if g.submit.separate else x)
+            return True
+    return False
+
+
+def on_source_removed(s: Cluster, g: Graph, source: Graph) -> None:
+    del g.lending.sources[source.id]
+    lost = [x for x in sorted(g.lending.claiming) if g.lending.imports[x][0] is source]
+    if g.submit.separate and g.running:
+        for call in [call for x in lost for call in g.readers_of(x) if g.state[call] < DONE]:
+            s.fail(g, Ending.SOURCE_LOST, call)
+    elif lost:
+        s.fail(g, Ending.SOURCE_LOST, lost[0])
+
+
 def claim(g: Graph, tasks: Iterable[int]) -> None:
     """Keep the outputs that these imports stand for."""
     for task in tasks:
@@ -49,6 +71,8 @@ def unclaim(s: Cluster, g: Graph, tasks: Iterable[int]) -> None:
             source.lending.claims[output] -= 1
             if source.id in s.graphs:
                 release_unclaimed(s, source, [output])
+                if source.closed and source.running and source.state[output] < DONE:
+                    s.schedule_review(source, output)  # see ``pruning``
 
 
 def on_finished(s: Cluster, g: Graph, tasks: list[int]) -> None:

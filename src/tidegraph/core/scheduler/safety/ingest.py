@@ -194,3 +194,14 @@ def link_imports(g: Graph) -> None:
     for link in tasks[~wanted].tolist():
         woken += g.readers_of(link)
     g.repairs.reviews.frombytes(np.unique(np.array(woken, "i4"))[::-1].tobytes())
+
+
+def widest(g: Graph) -> tuple[int, int]:
+    """The task whose ``Assign`` would name the most values, and how many."""
+    if not (g.wide or g.barriers):
+        return -1, 0
+    counts = np.diff(view(g.input_start)).astype("i8")
+    for barrier in g.barriers:
+        counts[view(g.readers_of(barrier))] += counts[barrier]
+    task = int(counts.argmax())
+    return task, int(counts[task])

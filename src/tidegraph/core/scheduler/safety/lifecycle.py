@@ -9,7 +9,7 @@ from tidegraph.core.scheduler.model.columns import ints, view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Client, User
 from tidegraph.core.scheduler.model.tasks import DONE
-from tidegraph.core.scheduler.safety import calls, exchanges, imports, ingest
+from tidegraph.core.scheduler.safety import calls, exchanges, imports, ingest, keeping, pruning, shelving
 from tidegraph.core.scheduler.safety.ingest import MalformedError, require
 from tidegraph.core.scheduler.tuning import PATIENT_TICKS
 from tidegraph.protocol.control import DropGraph
@@ -21,12 +21,14 @@ from tidegraph.protocol.jobs import (
     Locate,
     Outputs,
     Retire,
+    Start,
     Structure,
     Submit,
 )
 from tidegraph.protocol.names import (
     CHUNK_ITEMS,
     LONGEST_TIMEOUT,
+    MOST_INPUTS,
     NO_WORKER,
     SMALL_GRAPH,
     split_graph_id,
@@ -180,6 +182,10 @@ def build_some(s: Cluster) -> None:
 def _start(s: Cluster, g: Graph) -> None:
     del s.building[g.id]
     exchanges.link(g)
+    task, inputs = ingest.widest(g)
+    if inputs > MOST_INPUTS:
+        s.fail(g, Ending.TOO_WIDE, task, amount=inputs)
+        return
     if g.lending.imports:
         ingest.link_imports(g)
         s.repairing[g.id] = g
@@ -195,6 +201,14 @@ def _start(s: Cluster, g: Graph) -> None:
     g.tally.outputs_left = len(g.outputs)
     s.unblocked[g.id] = g
     imports.wake_watchers(s, g, list(g.lending.watchers))
+    if g.closed:
+        pruning.begin(s, g)
+
+
+def on_start(s: Cluster, g: Graph, _: Start) -> None:
+    g.tentative = False
+    if g.running:
+        s.unblocked[g.id] = g
 
 
 def on_recipes_spooled(s: Cluster, g: Graph, spooled: RecipesSpooled) -> None:
@@ -220,9 +234,11 @@ def _announce_again(s: Cluster, g: Graph) -> None:
 
 
 def close(s: Cluster, g: Graph) -> None:
-    g.closed = True
     if g.lending.importers and not g.fully_arrived:
         s.fail(g, Ending.CANCELLED)
+    elif not g.closed:
+        pruning.begin(s, g)
+    g.closed = True
     _retire(s, g)
 
 
@@ -270,10 +286,12 @@ def settle(s: Cluster) -> None:
 def _announce(s: Cluster, g: Graph) -> None:
     if g.id in s.repairing:
         return  # a holder may be dead; the end of the repair brings us back here
-    if g.submit.keep_seconds and _is_at_risk(s, g):
-        s.counters["announcements that waited for a backup"] += 1
-        return  # each copy brings us back, and each tick
-    g.announce = False
+    if g.submit.keep_seconds and not _is_safe(s, g):
+        return  # each copy brings us back, as do the shelf and each tick
+    if g.submit.persist and g.tally.held_bytes and keeping.is_stuck_over_cap(g) and keeping.may_be_ended(g):
+        keeping.end_for_room(s, g, Ending.OVER_CAP, g.user.memory_cap)  # it could not be, later
+        return
+    g.announce, g.reported = False, True
     s.must_sync = True
     s.admission_due = True
     if g.submit.keep_seconds and g.id not in s.detached:
@@ -289,13 +307,24 @@ def _announce(s: Cluster, g: Graph) -> None:
     for offset in range(0, len(outputs), CHUNK_ITEMS):
         tasks = outputs[offset : offset + CHUNK_ITEMS]
         assert (view(g.state).take(tasks) == DONE).all(), "an output that does not exist"
-        assignments, holders, sizes = (
-            view(column).take(tasks) for column in (g.assignment, g.holder, g.size)
-        )
+        assignments, sizes = (view(column).take(tasks) for column in (g.assignment, g.size))
+        holders = shelving.holders(s, g, tasks)
         named = np.unique(holders).tolist() if holders.any() else []
-        peers = [s.workers[worker].peer for worker in named if worker]
+        peers = [s.workers[worker].peer for worker in named if worker > 0]
         columns = assignments.tobytes(), holders.tobytes(), sizes.tobytes()
-        s.tell_client(g.client, Outputs(g.id, offset, len(outputs), *columns, peers, g.request))
+        chunk = Outputs(g.id, offset, len(outputs), *columns, peers, g.request, g.shelf.problem)
+        s.tell_client(g.client, chunk)
+
+
+def _is_safe(s: Cluster, g: Graph) -> bool:
+    """Whether a detached job's results are as safe as they can be made."""
+    if g.reported and g.shelf.saved:
+        return True
+    shelving.begin(s, g)
+    if _is_at_risk(s, g):
+        s.counters["announcements that waited for a backup"] += 1
+        return False
+    return g.reported or bool(g.shelf.problem) or not shelving.is_wanted(s, g)
 
 
 def _is_at_risk(s: Cluster, g: Graph) -> bool:
@@ -326,9 +355,7 @@ def _remove(s: Cluster, g: Graph) -> None:
         if load.runs:
             s.charge(w, g, -load.runs, -load.ahead, -load.micros)
     for importer in g.lending.importers.values():
-        first = next(task for task, (source, _) in importer.lending.imports.items() if source is g)
-        s.fail(importer, Ending.SOURCE_LOST, first)
-        del importer.lending.sources[g.id]
+        imports.on_source_removed(s, importer, g)
     for source in g.lending.sources.values():
         del source.lending.importers[g.id]
         s.changed[source.id] = source
@@ -373,6 +400,9 @@ def tend_detached(s: Cluster) -> None:
     """Once a tick."""
     unannounced = [g for g in s.graphs.values() if g.announce and not g.tally.outputs_left]
     s.changed.update((g.id, g) for g in unannounced if g.submit.keep_seconds)
+    for g in s.graphs.values():
+        if g.reported and g.failure is None:
+            shelving.begin(s, g)
     for graph in [graph for graph, record in s.detached.items() if record.expires <= s.now]:
         g = s.graphs.get(graph)
         if g is None:

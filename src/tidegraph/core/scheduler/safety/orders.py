@@ -16,6 +16,7 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, WAITING
 from tidegraph.core.scheduler.safety import copies, exchanges, imports
+from tidegraph.core.scheduler.safety.keeping import is_fragile
 from tidegraph.core.scheduler.safety.moves import TO_AHEAD, TO_ASSIGNED
 from tidegraph.protocol.control import Assign
 from tidegraph.protocol.names import AT_MOST_ONCE, INNER, NO_WORKER, SIDE_EFFECTS
@@ -28,15 +29,6 @@ def may_be_followed(g: Graph, task: int) -> bool:
     effect ends its block, so that it is reported before anything is built on it.
     """
     return not (g.flags[task] & SIDE_EFFECTS or (g.fingerprint[task] and g.is_shared(task)))
-
-
-def is_fragile(g: Graph) -> bool:
-    """Whether remaking a value could repeat a write, or fail the graph if it came out differently.
-
-    Such a graph must lose nothing unless a worker does.
-    """
-    sealed = g.submit.persist or g.lending.imports
-    return bool(sealed or g.any_flags & AT_MOST_ONCE or g.attempts.losable_writes)
 
 
 def has_inner_values(g: Graph) -> bool:

@@ -84,6 +84,8 @@ def review(s: Cluster, g: Graph, task: int) -> None:
     state = g.state[task]
     if task in g.lending.dropped:
         _drop(s, g, task)
+    elif g.closed and state < DONE and _is_unwanted(g, task):
+        _abandon(s, g, task)
     elif state == DONE:
         if not copies.tend(s, g, task):
             _record_loss(s, g.holder[task], values=1)
@@ -105,8 +107,22 @@ def review(s: Cluster, g: Graph, task: int) -> None:
 
 def _drop(s: Cluster, g: Graph, task: int) -> None:
     """Stop a call that has failed or been cancelled, free its value, and fail its importers."""
-    state = g.state
     unsave(s, g, task)
+    if g.state[task] < DONE:
+        _skip(s, g, task)
+    if g.state[task] == DONE:
+        forget(s, g, task)
+    if g.flags[task] & OUTPUT:
+        g.flags[task] &= ~OUTPUT
+        g.needed[task] -= 1
+        g.tally.outputs_left -= 1
+    g.lending.released.discard(task)
+    imports.wake_watchers(s, g, [task])
+
+
+def _skip(s: Cluster, g: Graph, task: int) -> None:
+    """Have an active task finish without running, and without a value."""
+    state = g.state
     if state[task] in (ASSIGNED, AHEAD):
         if g.holder[task] in s.workers:
             s.outbox(g.holder[task]).append(Cancel(g.id, s.next_ticket(), [g.assignment[task]]))
@@ -115,21 +131,36 @@ def _drop(s: Cluster, g: Graph, task: int) -> None:
         state[task] = TO_UNCHECKED[PARKED]
     if state[task] in (WAITING, UNCHECKED):
         state[task] = TO_READY[state[task]]
-    if state[task] == READY:  # it finishes without running
-        state[task] = TO_DONE[READY]
-        g.tally.done += 1
-        g.tally.outputs_left -= bool(g.flags[task] & OUTPUT)
-        for link in g.inputs_of(task):
-            g.needed[link] -= 1
-        imports.unclaim(s, g, [link for link in g.inputs_of(task) if not g.needed[link]])
-    if state[task] == DONE:
-        forget(s, g, task)
-    if g.flags[task] & OUTPUT:
+    state[task] = TO_DONE[state[task]]
+    g.tally.done += 1
+    g.tally.outputs_left -= bool(g.flags[task] & OUTPUT)
+    for x in g.inputs_of(task):
+        g.needed[x] -= 1
+    read = g.imports_read_by(task)
+    imports.unclaim(s, g, [x for x in read if x == task or not g.needed[x]])
+
+
+def _is_unwanted(g: Graph, task: int) -> bool:
+    """Of a closed graph: whether no importer needs this. An output is released if it can be."""
+    if g.flags[task] & OUTPUT and not (g.lending.claims.get(task) or task in g.lending.doubted):
+        g.lending.released.add(task)
         g.flags[task] &= ~OUTPUT
         g.needed[task] -= 1
         g.tally.outputs_left -= 1
-    g.lending.released.discard(task)
-    imports.wake_watchers(s, g, [task])
+    reasons = g.copies.kept[task] + (task in g.copies.pinned)
+    return g.needed[task] == reasons
+
+
+def _abandon(s: Cluster, g: Graph, task: int) -> None:
+    """See ``pruning``. If an importer comes to need it after all, it is as if it had been lost."""
+    s.counters["tasks of closed graphs abandoned"] += 1
+    g.attempts.granted.discard(task)
+    _skip(s, g, task)
+    g.state[task] = TO_ABSENT[DONE]
+    g.repairs.unneeded += [task, *g.inputs_of(task)]
+    for x in g.inputs_of(task):
+        if g.state[x] < DONE:
+            s.schedule_review(g, x)
 
 
 def _record_loss(s: Cluster, worker: int, values: int = 0, runs: int = 0) -> None:
@@ -140,6 +171,8 @@ def _record_loss(s: Cluster, worker: int, values: int = 0, runs: int = 0) -> Non
 
 def _check_inputs(s: Cluster, g: Graph, task: int) -> None:
     if g.lending.imports:
+        if imports.fail_if_orphaned(s, g, task):
+            return
         imports.claim(g, g.imports_read_by(task))
         for source, output in g.imported_inputs(task):
             reclaim_output(s, source, output)
@@ -190,6 +223,14 @@ def _park(s: Cluster, g: Graph, task: int) -> None:
     g.repairs.parked.append(task)
 
 
+def look_again_at_lingering(s: Cluster, g: Graph) -> None:
+    """Once a tick, since a silent worker may have spoken, or the last taker have gone."""
+    if g.copies.lingering:
+        g.repairs.reviews.extend(sorted(g.copies.lingering))
+        g.copies.lingering = set()
+        s.repairing[g.id] = g
+
+
 def unpark(s: Cluster, g: Graph) -> None:
     if g.repairs.parked:
         g.repairs.reviews.extend(reversed(g.repairs.parked))
@@ -238,7 +279,9 @@ def lose(s: Cluster, g: Graph, task: int) -> None:
 
 def do_without(s: Cluster, g: Graph, task: int) -> None:
     """As ``lose``, where that is no mishap."""
-    if forget(s, g, task) or g.flags[task] & OUTPUT:
+    if g.shelf.saved and g.flags[task] & OUTPUT:
+        copies.leave_to_shelf(s, g, task)
+    elif forget(s, g, task) or g.flags[task] & OUTPUT:
         activate(s, g, task)
 
 

@@ -50,7 +50,7 @@ def _count_bounce(s: Cluster, g: Graph, task: int, peers: set[int]) -> None:
     useless = [
         (owner, x, peer)
         for owner, x in inputs
-        if owner.state[x] == DONE
+        if owner.state[x] == DONE and owner.id in s.graphs
         for peer in s.sources(owner, x)
         if peer in peers
     ]
@@ -90,11 +90,20 @@ def on_failed(s: Cluster, w: Worker, g: Graph, report: Failed) -> None:
 
 
 def on_may_start(s: Cluster, w: Worker, g: Graph, report: MayStart) -> None:
-    for task, assignment in zip(report.tasks, report.assignments, strict=True):
-        if g.flags[task] & AT_MOST_ONCE:
+    g.attempts.asking += zip(report.tasks, report.assignments, strict=True)
+    if not g.pruning:
+        grant(s, g)
+
+
+def grant(s: Cluster, g: Graph) -> None:
+    """Let the runs that have asked start, if they are still wanted."""
+    asking, g.attempts.asking = g.attempts.asking, []
+    for task, assignment in asking:
+        current = g.assignment[task] == assignment and g.holder[task] in s.workers
+        if current and g.flags[task] & AT_MOST_ONCE:
             g.attempts.granted.add(task)
             s.must_sync = True
-            s.outbox(w.id).append(Grant(assignment))
+            s.outbox(g.holder[task]).append(Grant(assignment))
 
 
 def on_copied(s: Cluster, w: Worker, g: Graph, report: Copied) -> None:
@@ -139,7 +148,7 @@ def remove_copy(s: Cluster, g: Graph, task: int, worker: int) -> None:
     """If the value must have another, policy sees to that at the next tick, and not in a loop."""
     if g.holder[task] != worker:
         copies.strike_off(s, g, task, worker)
-    elif copies.promote(s, g, task, even_to_a_leaver=True):
+    elif copies.promote(s, g, task):
         s.schedule_review(g, task)
     else:
         repair.lose(s, g, task)

@@ -59,7 +59,8 @@ def on_restarted(s: Cluster, restarted: Restarted) -> None:
         membership.on_link_changed(s, w, LinkChanged(w.id, up=False))
     for g in s.graphs.values():
         g.unattended = not g.submit.keep_seconds and bool(g.client)
-        g.copies.saving = {}
+        g.copies.saving, g.shelf.writing, g.shelf.retry_at = {}, False, 0.0
+        g.attempts.asking = []  # they ask again
         for barrier in g.barriers.values():
             barrier.briefed = set()
         _list_by_worker(s, g)
