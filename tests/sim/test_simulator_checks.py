@@ -202,18 +202,23 @@ def test_a_crash_excuses_one_change_and_only_if_it_lost_an_inner_value(size, las
     assert not world.scheduler.losses(bystander.graph)
 
 
+def _hoard(name: str) -> Plan:
+    """It holds 9,000 bytes and never finishes. A finished one would not be ended for a cap."""
+    return Plan(name, [[], [0]], [0.01, NEVER], [9000, 8], [0, 1], persist=True)
+
+
 @pytest.mark.parametrize("enforced", [True, False])
 def test_only_ending_a_graph_buys_time_for_a_user_over_the_cap(monkeypatch, enforced) -> None:
     """Each graph that is ended is replaced at once, and more arrive if none is ended."""
     if not enforced:
         monkeypatch.setattr(limits, "PATIENT_TICKS", 1000)
     world = World(Conditions(memory_cap=5000))
-    world.add_worker(Machine("w0", "host"))
+    world.add_worker(Machine("w0", "host", slots=8))
     early, late = world.add_client(), world.add_client()
 
     def hoard(client: Client) -> Job:
         name = f"hoard{len(world.jobs)}"
-        return client.submit(Plan(name, [[]], [0.01], [9000], [0], persist=True))
+        return client.submit(_hoard(name))
 
     hoard(late)
     world.run_for(0.5)
@@ -296,9 +301,9 @@ def test_a_source_that_was_itself_ended_excuses_no_ending_of_its_importer(monkey
 def test_graphs_that_finish_buy_no_time_for_a_user_who_stays_over_the_cap(monkeypatch) -> None:
     monkeypatch.setattr(limits, "PATIENT_TICKS", 1000)
     world = World(Conditions(memory_cap=5000))
-    world.add_worker(Machine("w0", "host"))
+    world.add_worker(Machine("w0", "host", slots=2))
     client = world.add_client()
-    client.submit(Plan("hoard", [[]], [0.01], [9000], [0], persist=True))
+    client.submit(_hoard("hoard"))
     with pytest.raises(Violation, match="over the cap"):
         for number in range(5):
             client.submit(Plan(f"brief{number}", [[]], [0.01], [8], [0]))

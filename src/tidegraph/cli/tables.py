@@ -41,6 +41,11 @@ def print_status(report: StatusReport, keys: TaskKeys, everything: bool) -> None
         console.print(f"State folder: {driver.state_error}", style="bold red")
     if driver.checkpoint_error:
         console.print(f"Checkpoints on storage: {driver.checkpoint_error}", style="bold red")
+    for graph in [graph for graph in cluster.graphs if graph.unsaved][:ROWS]:
+        job = format_job_id(driver.origin, graph.graph)
+        console.print(
+            f"The results of job {job} are not on disk: {graph.unsaved}", style="bold red"
+        )
     if driver.stranded:
         stranded = amount(driver.stranded)
         console.print(f"The spool disk is full or failing: {stranded} waits.", style="bold red")

@@ -8,6 +8,7 @@ from dask.utils import format_bytes
 from tidegraph.errors import ClusterError, GraphLost, JobCancelled, PythonMismatch, TaskError
 from tidegraph.graph.dask.fusion import Fusion
 from tidegraph.protocol.jobs import Ending, GraphFailed
+from tidegraph.protocol.names import MOST_INPUTS
 from tidegraph.values import decode_failure
 from tidegraph.version import PYTHON
 
@@ -39,6 +40,9 @@ def explain(
             return TaskError(key, f"timed out: it was stopped after {failed.amount / 1000:g} s")
         case Ending.TOO_BIG:
             return TaskError(key, f"does not fit in any worker's memory: its inputs take {size}")
+        case Ending.TOO_WIDE:
+            reason = f"reads {failed.amount:,} values, and no task may read over {MOST_INPUTS:,}"
+            return TaskError(key, f"{reason}; combine them in stages")
         case Ending.NOT_REPEATABLE:
             reason = "is marked at_most_once, but a fault means it must run again"
             return TaskError(key, f"{reason}; whatever it writes may be incomplete")

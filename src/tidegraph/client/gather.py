@@ -9,13 +9,14 @@ from tidegraph.net.transfer.frames import TransferError
 from tidegraph.net.transfer.relay import RelayFetcher
 from tidegraph.protocol.control import Peer
 from tidegraph.protocol.jobs import Outputs
-from tidegraph.protocol.names import NO_WORKER, NONE_SIZE
+from tidegraph.protocol.names import NO_WORKER, NONE_SIZE, SHELF
 from tidegraph.protocol.wire import RelayPull
 
 Blob = bytes | bytearray | memoryview
 
 _DIRECT_PATIENCE: Final = 4.0
 _RELAY_PATIENCE: Final = 10.0
+_SHELF_PATIENCE: Final = 30.0
 _BATCH_BYTES: Final = 64 << 20  # the most that a failed fetch wastes, unless one value is larger
 _CONNECTIONS: Final = 32
 
@@ -33,6 +34,7 @@ class Announcement:
         self.assignments += memoryview(chunk.assignments).cast("q")
         self._holders += memoryview(chunk.holders).cast("i")
         self._sizes += memoryview(chunk.sizes).cast("q")
+        self._peers[SHELF] = Peer(-chunk.graph, "", "")
         for peer in chunk.peers:
             self._peers[peer.worker] = peer
 
@@ -71,6 +73,8 @@ class Gatherer:
         self._direct.close()
 
     async def _fetch_somehow(self, peer: Peer, values: list[int]) -> dict[int, Blob]:
+        if peer.worker < 0:  # a shelf, which only the scheduler can read
+            return await self.relay.fetch(peer, values, _SHELF_PATIENCE)
         if peer.worker not in self._hidden:
             try:
                 return await self._direct.fetch(peer, values, _DIRECT_PATIENCE)

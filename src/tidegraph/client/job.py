@@ -10,7 +10,7 @@ from typing import Any, Final, NamedTuple, NoReturn, Protocol, Self
 
 from tidegraph.client import notices
 from tidegraph.client.call_state import Held, error_behind
-from tidegraph.client.connection import TICK, Connection
+from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.endings import explain
 from tidegraph.client.progress import Bar, Progress, open_bar
 from tidegraph.client.remote_graph import RemoteGraph
@@ -22,7 +22,7 @@ from tidegraph.graph.dask.persisted import Persisted, PersistedKey
 from tidegraph.graph.recipes import blobs
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.views import GraphView
-from tidegraph.protocol.wire import AskProgress, AskSaved
+from tidegraph.protocol.wire import AskProgress
 from tidegraph.values import decode
 
 _BAR_DELAY: Final = 0.5  # quicker graphs get no bar
@@ -123,12 +123,10 @@ class Job:
         remote.settled.wait()
         if remote.detached:  # nothing else would end it if this process exited now
             try:
-                self._connection.ask(AskSaved, remote.graph)
+                self._connection.call(remote.free, Patience())
             except ClusterError as error:
-                if isinstance(error, SchedulerUnavailable) and isinstance(
-                    remote.failure, JobCancelled
-                ):
-                    raise SchedulerUnavailable(f"job {self.id} may still run: {error}") from None
+                fate = "be kept" if remote.failure is None else "run"
+                raise SchedulerUnavailable(f"job {self.id} may still {fate}: {error}") from None
         return self.cancelled()
 
     def progress(self) -> Progress:

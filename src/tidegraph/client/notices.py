@@ -37,6 +37,23 @@ class UnmetResourcesWarning(UserWarning):
     """Tasks need resources that no worker has. They wait for such a worker to join."""
 
 
+class UnsavedResultsWarning(UserWarning):
+    """A detached job's results are not on disk, so losing their workers would lose them."""
+
+
+def unsaved(graph: int, job: str, why: str) -> Printed:
+    text = f"the results of job {job} are only in workers' memory, so collect them soon: {why}"
+    return Printed(graph, -1, "warning", text, f"{__name__}.{UnsavedResultsWarning.__name__}")
+
+
+def warn_of_no_disk() -> None:
+    message = (
+        "this cluster has neither a state folder nor a checkpoint folder, so it can keep a "
+        "detached job's results only in the memory of two workers"
+    )
+    warnings.warn(message, UnsavedResultsWarning, stacklevel=_user_level())
+
+
 def unmet_need(graph: int, job: str, need: dict[str, float]) -> Printed:
     amounts = format_resources(need)
     text = (

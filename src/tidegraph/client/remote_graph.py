@@ -9,7 +9,7 @@ from collections import deque
 from typing import Final, Self
 
 from tidegraph.client.gather import Announcement, Blob
-from tidegraph.client.notices import unmet_need
+from tidegraph.client.notices import unmet_need, unsaved
 from tidegraph.client.session import Session
 from tidegraph.client.upload import Upload
 from tidegraph.errors import ClusterError, GraphLost, JobCancelled
@@ -23,6 +23,7 @@ from tidegraph.protocol.jobs import (
     Locate,
     Outputs,
     Retire,
+    Start,
     Submit,
 )
 from tidegraph.protocol.names import client_of
@@ -59,6 +60,9 @@ class RemoteGraph:
         self.blobs: dict[int, Blob] = {}  # by assignment, from any run
         self.notices: deque[Printed] = deque(maxlen=_MOST_NOTICES)
         self.view: GraphView | None = None
+        self._tentative = False  # the scheduler runs nothing until it hears ``Start``
+        self._withdrawn = self._warned = False
+        self._deciding = threading.Lock()  # between starting it and withdrawing it
         self._asking = False
         self._displaced = False  # another client has attached since we did
         self._announcement: Announcement | None = None
@@ -83,6 +87,7 @@ class RemoteGraph:
             self.fail(session.ended)
             return
         session.graphs[self.graph] = self
+        self._tentative = isinstance(opening[0], Submit) and opening[0].tentative
         try:
             # Nothing else tells a scheduler that took a small graph from one that is frozen.
             session.send(*opening, *self.upload.first_frame(), self._question())
@@ -94,13 +99,27 @@ class RemoteGraph:
         if isinstance(opening[0], Submit) and opening[0].needs:
             session.spawn(self._watch_needs())
 
+    def withdraw(self) -> bool:
+        """For any thread. Make sure that it never runs, unless the scheduler has accepted it."""
+        with self._deciding:
+            self._withdrawn = not self.accepted.is_set()
+        return self._withdrawn
+
+    def _start(self) -> None:
+        if self._tentative and not self._withdrawn and self.failure is None:
+            self._tentative = False
+            self.session.send(Start(self.graph))
+
     def refresh(self) -> None:
         """Bring ``view`` up to date, unless that is already under way."""
         if not self._asking and not self.settled.is_set():
             self.session.send(self._question())
 
     def confirm(self, arrived: threading.Event) -> None:
-        """Set the event once the graph would survive both us and the scheduler, or is refused."""
+        """Set the event once the graph would survive both us and the scheduler, or is refused.
+
+        It is started only once the rest of it is saved, so one that is refused has not run.
+        """
 
         def answered(answer: Answer) -> None:
             why = answer.error
@@ -110,8 +129,13 @@ class RemoteGraph:
                     return
                 if self.settled.is_set() and self.failure is None:  # or ``result`` will raise
                     why = "it ran, but then lost data that it had read"
+            elif self._tentative and not why and self.failure is None:
+                self._start()
+                self.confirm(arrived)
+                return
             if why:
-                self.refusal = ClusterError(f"a detached job cannot be kept: {why}")
+                began = "" if self._tentative else f". Job {self.id} had begun, and is cancelled"
+                self.refusal = ClusterError(f"a detached job cannot be kept: {why}{began}")
                 self.cancel(self.refusal)
             arrived.set()
 
@@ -141,7 +165,7 @@ class RemoteGraph:
         assert self.session.ended is not None
         hope = _STILL_THERE if self.detached else ""
         lost = GraphLost(f"job {self.id} was lost: {reason}{hope}")
-        self.fail(lost if self.accepted.is_set() else self.session.ended)
+        self.fail(self.session.ended if self._tentative else lost)
 
     def fail(self, failure: GraphFailed | Exception) -> None:
         if self.failure is None and (self.persisted or not self.settled.is_set()):
@@ -153,6 +177,17 @@ class RemoteGraph:
         if self.detached:  # only the latest client to attach can close it, and that may not be us
             self.session.send(Attach(self.graph), Close(self.graph))
         self.fail(why or JobCancelled(f"job {self.id} was cancelled"))
+
+    async def free(self, current: Session) -> None:
+        """Return once a detached graph's ``cancel`` is durable. Its own session may have ended."""
+        if current.origin != self.session.origin:
+            return  # it went with the state, and its number may now be another's
+        if current is not self.session:
+            view = (await current.ask(AskProgress, self.graph)).result
+            current.send(Attach(self.graph), Close(self.graph))
+            if isinstance(view, GraphView) and view.state not in ("done", "failed"):
+                self.failure = JobCancelled(f"job {self.id} was cancelled")
+        await current.ask(AskSaved, self.graph)
 
     def retire(self) -> None:
         """Nothing more will be read from this persisted graph, but its failure still matters."""
@@ -174,7 +209,10 @@ class RemoteGraph:
         self._asking = False
         if isinstance(answer.result, GraphView):
             self.view = answer.result
-        self.accepted.set()
+        with self._deciding:
+            self.accepted.set()
+        if not self.detached:
+            self._start()
 
     def _announced(self, chunk: Outputs) -> None:
         if self.persisted:
@@ -183,6 +221,9 @@ class RemoteGraph:
             return
         if chunk.request != self._request:
             return
+        if chunk.unsaved and not self._warned:
+            self._warned = True
+            self.notices.append(unsaved(self.graph, self.id, chunk.unsaved))
         if chunk.offset == 0 or self._announcement is None:
             self._announcement = Announcement()
             if self._gathering is not None:

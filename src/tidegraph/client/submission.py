@@ -12,7 +12,7 @@ from typing import Final
 import cloudpickle
 from msgspec.structs import replace
 
-from tidegraph.client import environment, upload
+from tidegraph.client import environment, notices, upload
 from tidegraph.client.call_state import Held
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.job import PersistedOutputs, Plan
@@ -63,6 +63,7 @@ def launch(
     """Return once the scheduler has accepted the graph, and all of it has been pickled.
 
     The caller may then change its arguments freely. Tasks start running well before that.
+    None starts if this raises ``SchedulerUnavailable``. A detached one starts once it is saved.
     A graph that is not ``refusable`` is left waiting for a silent scheduler, not yet accepted.
     """
     chunks = compiled.recipes()
@@ -73,6 +74,8 @@ def launch(
     patience = Patience()
     session = connection.session(patience, linked=refusable)
     _check_sources(compiled, session)
+    if options.keep_seconds and not session.has_disk:
+        notices.warn_of_no_disk()
     described = surroundings or environment.describe(session.address, options.archive)
     if compiled.files is not None:
         claims = compiled.files.claims
@@ -111,10 +114,11 @@ def launch(
                 speculate=options.speculate,
                 environment=environment_of(library_versions()),
             )
+            submit.tentative = True
             connection.post(remote.open, submit, _description(remote.graph, compiled, options))
         while not remote.accepted.is_set() and patience.wait(remote.accepted):
             pass
-        if refusable and not remote.accepted.is_set():
+        if refusable and remote.withdraw():
             raise connection.unavailable()
         if not whole:
             _stream(connection, remote, rest)
@@ -161,7 +165,9 @@ def is_running(connection: Connection, job: str) -> bool:
     if origin != connection.session(Patience()).origin:
         return False
     view = connection.ask(AskProgress, graph).result
-    return isinstance(view, GraphView) and not (view.announced or view.state in ("done", "failed"))
+    return isinstance(view, GraphView) and not (
+        view.announced or view.state in ("done", "cancelled", "failed")
+    )
 
 
 def _description(graph: int, compiled: CompiledGraph, options: Options) -> Description:

@@ -50,7 +50,7 @@ CHUNK_ITEMS: Final = 1 << 17
 """The most items in any one column of a ``Structure`` or ``Outputs`` message."""
 
 MOST_INPUTS: Final = 1 << 22
-"""Of one task, counting the splits of each exchange that it reads. One ``Assign`` names them all."""
+"""Of one task, counting the splits of each exchange that it reads. An ``Assign`` names them."""
 
 MOST_CALLS: Final = 2048
 """The most tasks in one ``Find`` or ``Forget``."""

@@ -227,5 +227,14 @@ class WakeAt(Record):
 
 
 SchedulerInstruction = (
-    ToWorker | ToClient | Probe | Dismiss | Expel | ForgetGraph | DeletePacks | Shelve | Sync | WakeAt
+    ToWorker
+    | ToClient
+    | Probe
+    | Dismiss
+    | Expel
+    | ForgetGraph
+    | DeletePacks
+    | Shelve
+    | Sync
+    | WakeAt
 )

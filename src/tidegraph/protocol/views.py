@@ -6,7 +6,7 @@ import msgspec
 class GraphView(msgspec.Struct, tag=True):
     graph: int
     user: str
-    state: str  # queued, arriving, running, rolling back, done or failed
+    state: str  # queued, arriving, running, rolling back, done, cancelled or failed
     tasks: int
     done: int = 0  # tasks that have a result, or had one and need not run again
     assigned: int = 0

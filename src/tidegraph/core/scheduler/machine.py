@@ -233,7 +233,8 @@ class SchedulerCore(Cluster):
                 self.repairing[g.id] = g  # behind the others
                 continue
             self.changed[g.id] = g
-            if g.closed and g.failure is None and not g.pruning:
+            if g.closed and g.failure is None and g.lending.importers:
+                repairs.pruning = False
                 self.unblocked[g.id] = g
                 reports.grant(self, g)
             if repairs.unneeded:

@@ -180,9 +180,9 @@ class GraphWatch:
         if g.failure is not None:
             return "cancelled" if g.failure.ending is Ending.CANCELLED else "failed"
         present = self._s.graphs.get(g.id) is g
-        if g.complete or (g.running and not g.tally.outputs_left and not present):
+        if g.complete:
             return "" if present and g.collecting else "done"
-        return "" if present else "cancelled"
+        return "" if present and (g.tally.outputs_left or not g.lending.pruned) else "cancelled"
 
     def runnable(self, ready: int) -> int:
         """How many tasks could be running, if there were slots and the inputs were at hand."""
@@ -238,6 +238,8 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
         state = "arriving" if g.admitted else "queued"
     elif g.repairs.fenced:
         state = "rolling back"
+    elif g.lending.pruned and not g.tally.outputs_left:
+        state = "cancelled"
     else:
         state = "done" if g.complete else "running"
     assigned = sum([load.runs for load in g.loads.values()])

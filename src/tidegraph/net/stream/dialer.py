@@ -108,12 +108,16 @@ class Dialer(Generic[_M]):
         self._outage_timeout = outage_timeout
         self._newest: tuple[bytes, int] = b"", 0  # our key, and the latest epoch that took it
         self._token = secrets.token_bytes(16)
-        self._stream = Stream()
+        self._stream = self._new_stream()
         self._link_lost = asyncio.Event()
         self._progress = asyncio.Event()  # the backlog has shrunk, or the session has ended
         self._closing = False
         self._loop = asyncio.get_running_loop()
         self._task = self._loop.create_task(self._run())
+
+    def _new_stream(self) -> Stream:
+        is_worker = self._outage_timeout is None
+        return Stream(sends_long=is_worker)
 
     @property
     def connected(self) -> bool:
@@ -297,7 +301,7 @@ class Dialer(Generic[_M]):
                 settle(None)
             elif isinstance(reply, Welcome):
                 if self.welcome is not None and reply.epoch != self.welcome.epoch:
-                    self._stream = Stream()
+                    self._stream = self._new_stream()
                 self._newest = cluster.credential.key, reply.epoch
                 self._stream.resume(link, ack)
                 link.on_frames, link.on_lost = self._on_frames, self._on_lost
@@ -374,7 +378,7 @@ class Dialer(Generic[_M]):
         if self._stream.link is not None:
             self._stream.link.close()
         had_session = self.welcome is not None
-        self.welcome, self._stream, self._token = None, Stream(), secrets.token_bytes(16)
+        self.welcome, self._stream, self._token = None, self._new_stream(), secrets.token_bytes(16)
         self._link_lost.set()
         self._progress.set()
         if had_session and not self._closing:

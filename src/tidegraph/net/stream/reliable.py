@@ -6,6 +6,9 @@ On a new connection each end says how far it got, and the other sends the rest a
 
 Frames numbered 0 are about the stream and not part of it. They hold a ``Signal``, or nothing
 but their acknowledgement.
+
+A message that is too long for one frame goes in several, if the other end takes those. All begin
+with a byte that msgpack never uses, and then one that says whether more will follow.
 """
 
 from collections import deque
@@ -20,6 +23,8 @@ from tidegraph.protocol.names import Record
 from tidegraph.protocol.wire import Hello, Mark, Welcome
 
 _ACK_BYTES = 64 << 10  # received bytes that are worth an acknowledgement of their own
+
+_MORE, _LAST = b"\xc1\x01", b"\xc1\x00"
 
 _T = TypeVar("_T")
 
@@ -70,9 +75,22 @@ def send_signal(link: Link, signal: Signal, ack: int = 0) -> None:
 class Stream:
     """One end. Messages may be sent whether or not it has a link."""
 
-    __slots__ = ("_owed", "_unacked", "acked", "backlog", "link", "received")
+    __slots__ = (
+        "_owed",
+        "_parts",
+        "_sends_long",
+        "_takes_long",
+        "_unacked",
+        "acked",
+        "backlog",
+        "link",
+        "received",
+    )
 
-    def __init__(self) -> None:
+    def __init__(self, sends_long: bool = True, takes_long: bool = True) -> None:
+        """A client's messages must each fit a frame, which bounds the memory that it can pin."""
+        self._sends_long, self._takes_long = sends_long, takes_long
+        self._parts: list[bytes] = []
         self.link: Link | None = None
         self.received = 0
         self.backlog = 0  # bytes sent and not yet acknowledged
@@ -82,13 +100,21 @@ class Stream:
 
     def send(self, messages: Sequence[Record | msgspec.Raw]) -> None:
         payload = _encode(messages)
-        if len(payload) > MAX_FRAME:
-            if len(messages) == 1:
-                raise ValueError(f"a {type(messages[0]).__name__} message is too large to send")
+        if len(payload) <= MAX_FRAME:
+            self._send_frame(payload)
+        elif len(messages) > 1:
             half = len(messages) // 2
             self.send(messages[:half])
             self.send(messages[half:])
-            return
+        elif self._sends_long:
+            size = MAX_FRAME // 4
+            for start in range(0, len(payload), size):
+                mark = _MORE if start + size < len(payload) else _LAST
+                self._send_frame(mark + payload[start : start + size])
+        else:
+            raise ValueError(f"a {type(messages[0]).__name__} message is too large to send")
+
+    def _send_frame(self, payload: bytes) -> None:
         self._unacked.append(payload)
         self.backlog += len(payload)
         if self.link is not None:
@@ -121,7 +147,22 @@ class Stream:
         self._owed += sum(map(len, payloads))
         if self._owed >= _ACK_BYTES:
             self.acknowledge()
+        for payload in payloads if self._takes_long else ():
+            if payload and payload[0] == _MORE[0]:
+                return self._joined(payloads)
         return payloads
+
+    def _joined(self, payloads: list[Payload]) -> list[Payload]:
+        whole: list[Payload] = []
+        for payload in payloads:
+            if (mark := bytes(payload[:2])) not in (_MORE, _LAST):
+                whole.append(payload)
+                continue
+            self._parts.append(bytes(payload[2:]))
+            if mark == _LAST:
+                whole.append(b"".join(self._parts))
+                self._parts = []
+        return whole
 
     def acknowledge(self) -> None:
         if self.link is not None:

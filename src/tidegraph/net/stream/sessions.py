@@ -7,7 +7,7 @@ from collections import deque
 from collections.abc import Callable
 
 from tidegraph.net.auth import handshake
-from tidegraph.net.auth.credentials import Principal
+from tidegraph.net.auth.credentials import Principal, Role
 from tidegraph.net.failures import FramesLost, ProtocolError, Rejected
 from tidegraph.net.stream.frames import Link, OnFrames, Payload
 from tidegraph.net.stream.reliable import Beat, End, Open, Stream, decode_signal, send_signal
@@ -28,7 +28,7 @@ class Session(abc.ABC):
     def __init__(self, principal: Principal, welcome: Welcome) -> None:
         self.principal = principal
         self.welcome = welcome
-        self.stream = Stream()
+        self.stream = Stream(takes_long=principal.role is not Role.ANALYST)
         self.over = False
         self.on_end: Callable[[str], None] = lambda reason: None
         self.restored = False  # it began in an earlier epoch

@@ -65,6 +65,22 @@ class Folders:
     def expect(self, graph: int) -> None:
         self._due[graph] = self._loop.call_later(self._delay, self._make, graph)
 
+    def make_now(self, graph: int) -> asyncio.Future[Path]:
+        """Give a graph's folder once it exists, and would outlast a power cut."""
+        self._begun.add(graph)
+
+        def make() -> Path:
+            _make_private(folder := graph_folder(self.root, self._epoch, graph))
+            for above in (self.root, self.root.parent):
+                descriptor = os.open(above, os.O_RDONLY)
+                try:
+                    os.fsync(descriptor)
+                finally:
+                    os.close(descriptor)
+            return folder
+
+        return self._namer.run(make)
+
     def delete_packs(self, graph: int, packs: list[int]) -> None:
         def delete() -> None:
             for pack in packs:

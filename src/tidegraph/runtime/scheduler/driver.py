@@ -32,6 +32,7 @@ from tidegraph.protocol.scheduler_io import (
     Restarted,
     SchedulerInstruction,
     SchedulerStimulus,
+    Shelve,
     Sync,
     ToClient,
     ToWorker,
@@ -47,6 +48,7 @@ from tidegraph.runtime.scheduler.sessions.members import Members
 from tidegraph.runtime.scheduler.sessions.outbox import Outbox
 from tidegraph.runtime.scheduler.sessions.postponing import Postponer
 from tidegraph.runtime.scheduler.sessions.relay import Relay
+from tidegraph.runtime.scheduler.sessions.shelves import Shelves
 from tidegraph.runtime.scheduler.sessions.workers import WorkerSession
 from tidegraph.runtime.scheduler.stalls import StallMeter
 from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder
@@ -118,6 +120,10 @@ class Driver:
         self.outbox = Outbox(self.graphs)
         workers: dict[int, WorkerSession] = {}
         self.relay = Relay(workers, partial(views.is_responsive, self.core), cluster.epoch)
+        kept_in = state_folder.path if state_folder else None
+        self._shelves = Shelves(
+            self.core, self.origin, self.relay, self.inbox.post, folders, kept_in
+        )
         self.jobs = Jobs(
             config, self.origin, self.core, self._tell_worker, self.state.is_superseded
         )
@@ -132,6 +138,7 @@ class Driver:
             self.graphs,
             self.jobs,
             self.relay,
+            self._shelves,
             workers,
             self.status,
             self.logged.save_names,
@@ -175,6 +182,7 @@ class Driver:
         await asyncio.wait([synced, self.stopped], return_when=asyncio.FIRST_COMPLETED)
         if self.stopped.done():
             self.stopped.result()
+        self._shelves.remove_leftovers()
 
     async def _restore_graphs(self, recovered: Recovered) -> None:
         entries = list(recovered.ledger.graphs.values())
@@ -240,6 +248,7 @@ class Driver:
     def close(self) -> None:
         self._hang_up()
         self.state.close()
+        self._shelves.close()
         self._multiplexer.close()
         if self._ticker is not None:
             self._ticker.cancel()
@@ -370,6 +379,8 @@ class Driver:
                 case DeletePacks() if self._folders is not None:
                     delete = self._folders.delete_packs
                     self.state.once_synced(partial(delete, instruction.graph, instruction.packs))
+                case Shelve():
+                    self._shelves.save(instruction)
                 case Probe() if instruction.worker in workers:
                     workers[instruction.worker].probe()
                 case Dismiss() if instruction.worker in workers:
@@ -380,6 +391,7 @@ class Driver:
     def _forget(self, graph: int) -> None:
         self.jobs.forget(graph)
         self.graphs.forget(graph)
+        self.state.once_synced(partial(self._shelves.remove, graph))
         if self._folders is not None:
             self.state.once_synced(partial(self._folders.remove, graph))
         self.outbox.deliveries.pop(graph, None)

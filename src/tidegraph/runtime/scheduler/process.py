@@ -80,6 +80,7 @@ async def scheduler(
         if folders is not None:
             stack.push_async_callback(folders.close)
             config = _with_settings(config, storage=True)
+        config = _with_settings(config, shelves=bool(folders or state_folder))
         driver = Driver(config, cluster, sock, folders, state_folder, recovered)
         driver.checkpoint_error = problem
         stack.push_async_callback(asyncio.sleep, _FAREWELL_SECONDS)

@@ -114,7 +114,9 @@ def _audit_graph(s: Cluster, g: Graph, runs: Holdings, values: Holdings) -> None
     ready, held = [], 0
 
     for task, now in enumerate(state):
-        if now >= DONE and g.flags[task] & AT_MOST_ONCE and task not in g.lending.dropped:
+        abandoned = g.closed and not g.fingerprint[task]
+        ran = now >= DONE and not (abandoned or task in g.lending.dropped)
+        if ran and g.flags[task] & AT_MOST_ONCE:
             check(task in g.copies.pinned, "an at_most_once result is not kept:", task)
         if now in (ABSENT, ROOT, RESTORING):
             continue

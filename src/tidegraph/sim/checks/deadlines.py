@@ -68,9 +68,15 @@ def scheduler_duties(scheduler: JudgedScheduler) -> Iterator[Duty]:
     cap = scheduler.world.conditions.memory_cap
     for user in sorted(set(map(witness.user, histories))) if cap else ():
         own = [history for history in histories if witness.user(history) == user]
-        if witness.bytes_of(own, living=True) > cap:
+        # What has been confirmed stays, unless it is on disk too.
+        spare = [h for h in own if h.secure or h.outputs_left or not _keeps_results(h)]
+        if witness.bytes_of(own, living=True) > cap and witness.bytes_of(spare, living=True):
             respites = witness.respites[user]
             yield _OVER_CAP, "ending a graph of a user over the cap", (user, respites)
+
+
+def _keeps_results(history: History) -> bool:
+    return bool(history.job.plan.persist or history.job.plan.keep_seconds)
 
 
 def _copies_owed(scheduler: JudgedScheduler, histories: list[History]) -> Iterator[Duty]:
@@ -84,9 +90,17 @@ def _copies_owed(scheduler: JudgedScheduler, histories: list[History]) -> Iterat
         listed = any(name in ledgers[other].values for other in ledgers if other != holder)
         return holder in answering and bool(takers - {holder}) and not listed
 
+    def awaits_second(name: int) -> bool:
+        """A pinned value stays until two others have it, if a second has been told to get it."""
+        history, task, _ = witness.runs[name]
+        g, holders = scheduler.core.graphs.get(history.job.graph), witness.holders(name)
+        coming = any(name in ledgers[other].values for other in ledgers.keys() - holders)
+        return bool(g and task in g.copies.pinned) and coming and len(takers & holders) < 2
+
     for worker in sorted(draining):
         for name in ledgers[worker].values:
-            if lacks_copy(name, worker) or not takers.isdisjoint(witness.holders(name)):
+            handed = not takers.isdisjoint(witness.holders(name)) and not awaits_second(name)
+            if lacks_copy(name, worker) or handed:
                 yield _SOON, "moving a value off a draining worker", (name, witness.orders[name])
     for history in histories:
         g = scheduler.core.graphs.get(history.job.graph)  # only it knows which values it has pinned

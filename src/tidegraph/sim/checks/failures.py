@@ -24,6 +24,9 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
     losses = scheduler.losses(job.graph)
     lossy = world.lossy or losses > 0
     failures = job.raised[task] + job.overran[task]
+    history = scheduler.witness.histories[job.graph]
+    if history.secure and not (job.cancelled or job.spool_failed):
+        return False
     match failure.ending:
         case Ending.TIMED_OUT:
             return job.overran[task] > 0 and failures > retries
@@ -52,7 +55,7 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
             user = witness.user(witness.histories[job.graph])
             graphs = [h for h in witness.histories.values() if not h.job.removed or _kept(job, h)]
             held = witness.bytes_of([h for h in graphs if witness.user(h) == user], living=False)
-            return 0 < world.conditions.memory_cap < held
+            return 0 < world.conditions.memory_cap < held and not history.announced
         case Ending.NOT_REPEATABLE:
             only_restarts = not world.lossy and losses == scheduler.lost_suffixes
             return task in job.granted and lossy and (_may_differ(plan, task) or not only_restarts)
@@ -68,13 +71,14 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
             statuses = {witness.statuses.get(w, Status.ACTIVE) for w in scheduler.ledgers}
             full = world.disk_filled and Status.FULL in statuses and Status.ACTIVE not in statuses
             refused = failure.amount > budget and not witness.histories[job.graph].admitted
-            return job.spool_failed or full or refused
+            return job.spool_failed or (full and not history.announced) or refused
         case Ending.CANCELLED:
             return job.cancelled or (job.closed and job.spooled < len(plan.inputs))
         case Ending.SOURCE_LOST:
             source = world.jobs[plan.imports[task][0].name]
             lost = source.removed and (source.failure is not None or job.orphan)
-            return lost or plan.trespassing
+            read = history.has_yet_to_read(task)
+            return (lost and (read or lossy or history.changed)) or plan.trespassing
     return False
 
 

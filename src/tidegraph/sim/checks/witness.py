@@ -14,12 +14,14 @@ from typing import Final
 
 from tidegraph.core.scheduler.model.graph import BYTES_PER_EDGE, BYTES_PER_TASK
 from tidegraph.protocol import control, jobs
+from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.names import (
     ALONE,
     AT_MOST_ONCE,
     INLINE_BYTES,
     NO_WORKER,
     NONE_SIZE,
+    SHELF,
     split_graph_id,
 )
 from tidegraph.sim.checks.oracle import Oracle
@@ -55,6 +57,12 @@ class History:
         self.completed_at = NEVER  # when each output had been made at least once
         self.unreported: dict[int, int] = {}  # each kept output's latest value, until then
         self.admitted = False
+        self.announced = False  # as persisted or detached, so its results are to be kept
+        self.shelving = self.shelf = 0  # tickets: of the order that is unanswered, and of its shelf
+        self.to_shelve: list[int] = []
+        self.shelved: set[int] = set()
+        self.unsaved = False  # no disk would take them, at the last try
+        self.secure = False  # announced, with every result on disk
         self.directories: dict[tuple[int, int], control.Directory] = {}  # by worker and barrier
         self.importers: list[History] = []
         self.versions: tuple[tuple[str, str], ...] | None = None  # of the workers that it keeps to
@@ -86,11 +94,13 @@ class History:
         """Remaking one could not repeat a side effect, or change what another graph has read."""
         plan = self.job.plan
         written = plan.writes.intersection(self.fingerprints)
-        fragile = plan.at_most_once or plan.persist or plan.imports
+        fragile = plan.at_most_once or plan.persist or plan.imports or self.announced
         return not fragile and all(map(self.needs_no_holder, written))
 
     def is_needed(self, task: int) -> bool:
         job = self.job
+        if job.closed and task not in self.wanted_once_closed(again=False):
+            return False
         if self.unread[task] or task in job.plan.at_most_once:
             needed = True
         elif job.retired or job.closed:
@@ -99,13 +109,36 @@ class History:
             needed = task in job.plan.outputs
         return needed and not self.needs_no_holder(task)
 
+    def wanted_once_closed(self, again: bool) -> set[int]:
+        """What its importers wait for, or with ``again`` all that they could ever come to need."""
+        plan = self.job.plan
+        others = [other for other in self.importers if not other.job.removed]
+        read = [(other, x) for other in others for x in other.job.plan.imports.values()]
+        wanted = {
+            output
+            for other, (source, output) in read
+            if source is plan and (again or other.awaits_import(plan, output))
+        }
+        for task in reversed(range(len(plan.inputs))):
+            if task in wanted and (again or task not in self.fingerprints):
+                wanted.update(plan.inputs[task])
+        return wanted
+
+    def has_yet_to_read(self, task: int) -> bool:
+        """Of an import."""
+        is_output = task in self.job.plan.outputs
+        return task not in self.fingerprints if is_output else self.unread[task] > 0
+
     def awaits_import(self, source: Plan, output: int) -> bool:
         plan = self.job.plan
-        return not self.job.removed and any(
-            task not in self.fingerprints if task in plan.outputs else self.unread[task]
+        waiting = [
+            task
             for task, imported in plan.imports.items()
-            if imported == (source, output)
-        )
+            if imported == (source, output) and self.has_yet_to_read(task)
+        ]
+        if waiting and self.job.closed:
+            waiting = list(self.wanted_once_closed(again=False).intersection(waiting))
+        return not self.job.removed and bool(waiting)
 
 
 class Witness:
@@ -243,7 +276,19 @@ class Witness:
             case control.StatusChanged(status):
                 self.note_status(worker, status)
 
+    def note_shelf(self, report: io.Shelved | io.ShelfDamaged) -> None:
+        history = self.histories[report.graph]
+        if type(report) is io.ShelfDamaged:
+            history.shelf, history.shelved, history.secure = 0, set(), False
+            return
+        assert isinstance(report, io.Shelved)
+        history.shelving, history.unsaved = 0, history.unsaved or bool(report.problem)
+        if report.place:
+            history.shelf, history.shelved = report.ticket, set(history.to_shelve)
+
     def note_restart(self) -> None:
+        for history in self.histories.values():
+            history.shelving = 0
         self.returning, self.irrevocable = set(self._scheduler.ledgers), "a restart"
         sessions = self._scheduler.sessions
         self.unattended = {x for x in self.histories if split_graph_id(x)[0] in sessions}
@@ -345,7 +390,7 @@ class Witness:
                 return  # they are strays
             if self._is_suspect(worker) and all(map(self._may_speculate, order.assignments)):
                 self._judge_supersession(worker, order)
-            else:
+            elif not self.histories[order.graph].job.closed:
                 changed = self.histories[order.graph].changed
                 check(changed, "a rollback, but nothing changed:", order)
                 self._tickets.update(dict.fromkeys(order.assignments, order.ticket))
@@ -401,6 +446,10 @@ class Witness:
         check(not (plan.malformed or plan.trespassing), "a graph should have been refused:", plan)
         awaited = assign.graph in self.unattended and not plan.keep_seconds
         check(not awaited, "a graph goes on before its client has rejoined:", plan)
+        check(not history.secure, "a job runs again, though its results are on disk:", plan)
+        if history.job.closed and not history.changed:
+            wanted = history.wanted_once_closed(again=True).issuperset(assign.tasks)
+            check(wanted, "a closed graph starts what no importer needs:", assign)
         self._judge_choice_of_worker(worker, history)
         history.directories.update(((worker, d.barrier), d) for d in assign.directories)
         check(plan.exchanges.keys().isdisjoint(assign.tasks), "a barrier is assigned:", assign)
@@ -535,12 +584,27 @@ class Witness:
 
     def judge_announcement(self, outputs: jobs.Outputs) -> None:
         names, holders = memoryview(outputs.assignments).cast("q"), memoryview(outputs.holders)
-        detached = self.histories[outputs.graph].job.plan.keep_seconds
+        history = self.histories[outputs.graph]
+        detached, exposed = history.job.plan.keep_seconds, []
         for name, holder in zip(names, holders.cast("i"), strict=True):
-            if holder != NO_WORKER and holder not in self._released.get(name, ()):
+            if holder != NO_WORKER and name not in history.shelved:
+                exposed.append(name)
+                check(holder != SHELF, "a value is not on its shelf:", name)
+            if holder > 0 and holder not in self._released.get(name, ()):
                 self._check_holder(name, holder)
-                if detached and self._scheduler.core.settings.checkpoint_seconds:
+                if detached and not (history.announced and name in history.shelved):
                     self._check_copied(name, holder)
+        if detached and self._scheduler.core.settings.shelves:
+            excused = history.announced or (history.unsaved and outputs.unsaved)
+            check(excused or not exposed, "a job is done before its results are on disk:", exposed)
+            history.secure = not (exposed or history.announced) or history.secure
+        history.announced = bool(detached or history.job.plan.persist)
+
+    def judge_shelving(self, order: io.Shelve) -> None:
+        history = self.histories[order.graph]
+        check(not history.shelving, "two writers of one shelf:", order.graph)
+        history.shelving = order.ticket
+        history.to_shelve = memoryview(order.assignments).cast("q").tolist()
 
     def _check_copied(self, name: int, holder: int) -> None:
         takers = filter(self.is_accepting, self._scheduler.ledgers.keys() - {holder})
@@ -596,11 +660,28 @@ class Witness:
             will_end = any(h.outputs_left and not h.job.plan.imports for h in inside)
             check(fits or not will_end, "admitted beyond the memory budget:", plans)
 
+    def _judge_hand_over(self, name: int, workers: set[int]) -> None:
+        """A draining worker keeps a value while its only other copies are on silent ones."""
+        history, task, _ = self.runs[name]
+        left = self.holders(name)
+        if (
+            left
+            and all(x in self.unlinked or self._is_suspect(x) for x in left)
+            and history.is_needed(task)
+        ):
+            for worker in workers.intersection(self._scheduler.ledgers):
+                drains = self.statuses.get(worker) == control.Status.DRAINING
+                sound = drains and self.is_answering(worker) and not self.accused[worker]
+                check(not sound, "a drain gives up the only reachable copy:", name)
+
     def _judge_releases(self) -> None:
         """The last copy of a value that is still needed may go only if it is spoilt or suspect."""
         released, self._released = self._released, {}
         for name, workers in released.items():
             history, task, _ = self.runs[name]
+            if name in history.shelved:
+                continue
+            self._judge_hand_over(name, workers)
             remote = all(self._is_suspect(x) or self.may_be_isolated(x) for x in workers)
             if (
                 remote

@@ -5,8 +5,13 @@ from itertools import chain
 from typing import Any, Final
 
 from tidegraph.protocol import jobs
-from tidegraph.protocol.names import NO_WORKER, NONE_SIZE, graph_id
-from tidegraph.protocol.scheduler_io import ClientJoined, ClientRejoined, RecipesSpooled
+from tidegraph.protocol.names import NO_WORKER, NONE_SIZE, SHELF, graph_id
+from tidegraph.protocol.scheduler_io import (
+    ClientJoined,
+    ClientRejoined,
+    RecipesSpooled,
+    ShelfDamaged,
+)
 from tidegraph.sim.checks.oracle import Oracle
 from tidegraph.sim.model.network import Network
 from tidegraph.sim.model.nodes import ClientNode, Hangup, SchedulerNode
@@ -14,6 +19,7 @@ from tidegraph.sim.model.plans import Datum, Job, Plan
 from tidegraph.sim.model.timeline import check
 
 _DIRECT_PATIENCE, _RELAY_PATIENCE = 4.0, 10.0
+_TENTATIVE_PIECES: Final = 2  # such a graph is started only with its last recipes
 _FIRST_PAUSE: Final = 0.02
 _LONGEST_PAUSE: Final = 2.0
 
@@ -78,7 +84,9 @@ class Client(ClientNode):
             exchanges=[
                 jobs.Exchange(x, list(parts.values())) for x, parts in plan.exchanges.items()
             ],
+            tentative=pieces == _TENTATIVE_PIECES,
         )
+        job.tentative = submit.tentative
         self.up.send([submit])
         if plan.is_small:
             self._upload(subscription)
@@ -159,7 +167,10 @@ class Client(ClientNode):
             )
 
     def _send_recipes(self, spooled: RecipesSpooled) -> None:
-        if spooled.graph in self.subscriptions:
+        if subscription := self.subscriptions.get(spooled.graph):
+            last = spooled.count == len(subscription.job.starts)
+            if last and subscription.pieces == _TENTATIVE_PIECES:
+                self.up.send([jobs.Start(spooled.graph)])
             self.up.send([spooled])
 
     def _receive(self, messages: list[Any]) -> None:
@@ -205,6 +216,8 @@ class Client(ClientNode):
             if holder == NO_WORKER:
                 check(name in job.uploads, "an output was announced but not uploaded:", name)
                 subscription.values[name] = job.uploads[name]
+            elif holder == SHELF:
+                self._read_shelf(subscription, name)
             else:
                 check(holder in peers, "an output's holder has no address:", holder)
                 wanted.setdefault(holder, []).append(name)
@@ -213,6 +226,13 @@ class Client(ClientNode):
             self._fetch(subscription, outputs, holder, names, relay=False)
         if not wanted:
             self._gathered(subscription, outputs)
+
+    def _read_shelf(self, subscription: Subscription, name: int) -> None:
+        job, g = subscription.job, self.scheduler.core.graphs.get(subscription.job.graph)
+        if name in job.shelf:
+            subscription.values[name] = job.shelf[name]
+        elif g is not None and g.shelf.saved and not job.shelf:
+            self.scheduler.post(ShelfDamaged(g.id, g.shelf.ticket))
 
     def _fetch(
         self,

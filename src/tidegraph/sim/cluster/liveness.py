@@ -235,7 +235,7 @@ def _may_hold_roots(world: World, g: Graph) -> bool:
 
 
 def _runnable(world: World, g: Graph, plan: Plan) -> list[int]:
-    if not g.running:
+    if not g.running or g.tentative:
         return []
     roots_held = _may_hold_roots(world, g)
 

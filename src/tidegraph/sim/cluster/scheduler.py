@@ -126,6 +126,12 @@ class Scheduler(JudgedScheduler):
             return type(request) not in (jobs.Submit, jobs.Attach) and self._is_over(request.graph)
         if kind in (io.LinkChanged, io.WorkerExited, io.DrainOrdered):
             return stimulus.worker not in self.ledgers
+        if kind is io.Shelved or kind is io.ShelfDamaged:
+            if self._is_over(stimulus.graph):
+                return True
+            history = self.witness.histories[stimulus.graph]
+            current = history.shelving if kind is io.Shelved else history.shelf
+            return bool(stimulus.ticket != current)
         if kind in (io.RecipesSpooled, io.SpoolFailed, io.CancelRequested):
             return self._is_over(stimulus.graph)
         return kind in (io.ClientLeft, io.ClientRejoined) and stimulus.client not in self.sessions
@@ -191,6 +197,10 @@ class Scheduler(JudgedScheduler):
                 self.jobs[graph].orphan = any(self.world.jobs[s.name].removed for s in sources)
             case io.FromClient(_, [jobs.Close(graph)]):
                 self.jobs[graph].closed = True
+            case io.FromClient(_, [jobs.Start(graph)]):
+                self.jobs[graph].tentative = False
+            case io.Shelved() | io.ShelfDamaged():
+                self.witness.note_shelf(stimulus)
             case io.FromClient(_, [jobs.Retire(graph)]):
                 self.jobs[graph].retired = True
             case io.FromClient(_, [jobs.Attach(graph)]):
@@ -267,6 +277,10 @@ class Scheduler(JudgedScheduler):
                 del self.storage.graphs[instruction.graph]
             elif type(instruction) is io.DeletePacks:
                 self.storage.delete(instruction.graph, instruction.packs)
+            elif type(instruction) is io.Shelve:
+                self.witness.judge_shelving(instruction)
+                seconds = self.storage.seconds_for(sum(memoryview(instruction.sizes).cast("q")))
+                self.after(seconds, self._shelve, instruction, self.restarts)
             elif type(instruction) is io.Expel:
                 self._expel(self.clients[instruction.client], instruction.reason)
         if len(self._graphs) != len(self.core.graphs):
@@ -283,6 +297,17 @@ class Scheduler(JudgedScheduler):
         elif not self._syncing:
             self._synced = Synced(self, self._oracle)
 
+    def _shelve(self, order: io.Shelve, restarts: int) -> None:
+        if restarts != self.restarts or self._is_over(order.graph):
+            return
+        job, report = self.jobs[order.graph], io.Shelved(order.graph, order.ticket)
+        names = memoryview(order.assignments).cast("q")
+        if self.storage.failing:
+            report.problem = "the disk fails"
+        elif all(any(self.workers[x].alive for x in self.witness.holders(name)) for name in names):
+            job.shelf, report.place = {name: job.results[name] for name in names}, "disk"
+        self.post(report)
+
     def _to_worker(self, worker: int, messages: list[control.SchedulerMessage]) -> None:
         ledger = self.ledgers.get(worker)
         if ledger is None:
@@ -296,6 +321,9 @@ class Scheduler(JudgedScheduler):
                 self._tickets.add(ticket)
             if type(message) is control.Assign:
                 check(message.graph in self.spools, "an assignment from a forgotten graph")
+                check(
+                    not self.jobs[message.graph].tentative, "a graph may yet be refused:", message
+                )
                 spooled = self.jobs[message.graph].spooled
                 check(max(message.tasks) < spooled, "an assignment without a recipe:", message)
                 self.assigns.append((worker, message))

@@ -305,6 +305,8 @@ def trouble_storage(nemesis: Nemesis, world: World, rng: Random, victim: Worker)
     """Shared storage loses packs or parts of them, or for a while it fails or is slow."""
     storage, chance = world.scheduler.storage, rng.random()
     if chance < 0.5:
+        for job in world.jobs.values():
+            job.shelf, job.shelf_spoilt = {}, job.shelf_spoilt or bool(job.shelf)
         for packs in storage.graphs.values():
             for pack, values in list(packs.items()):
                 packs[pack] = {name: x for name, x in values.items() if rng.random() < 0.5}

@@ -159,9 +159,10 @@ class Workload:
             slice_size=max(rng.choice((1, 2, 5, 30, 4000, 4000)), self._tasks // slices),
             bulk=rng.choice((1, 3, 8, 64, 64)),
             wide=rng.choice((2, 4, 16, 512, 512)),
-            storage=rng.random() < 0.2 or self.theme == "storage",
+            storage=(storage := rng.random() < 0.2 or self.theme == "storage"),
             checkpoint_seconds=rng.choice((0.0, 0.5, 0.5, 4 * self._seconds, 1e-3)),
             durable=self._durable,
+            shelves=storage or self._durable,
             large_frontier=1 if self._durable and self.theme != "shares" else 30_000,
             relay_rate=1e-6,  # or tasks would be too slow ever to be worth making again
         )

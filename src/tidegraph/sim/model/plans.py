@@ -127,6 +127,9 @@ class Job:
         self.plan = plan
         self.graph = 0  # until it is submitted
         self.outcome = ""  # as its client sees it; empty while the client is waiting
+        self.tentative = False  # the scheduler has yet to hear its ``Start``
+        self.shelf: dict[int, Datum] = {}  # its results on disk, by assignment
+        self.shelf_spoilt = False
 
         # At the scheduler.
         self.spooled = 0

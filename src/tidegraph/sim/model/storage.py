@@ -51,4 +51,7 @@ class Storage:
         return pack in self._deleted
 
     def _seconds(self, values: dict[int, Datum]) -> float:
-        return 1e-3 + sum([value.size for value in values.values()]) / _RATE + self.slowness
+        return self.seconds_for(sum([value.size for value in values.values()]))
+
+    def seconds_for(self, size: int) -> float:
+        return 1e-3 + size / _RATE + self.slowness

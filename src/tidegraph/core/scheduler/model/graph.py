@@ -66,6 +66,7 @@ class Repairs:
     parked: list[int] = field(default_factory=list)
     copied_out: list[int] = field(default_factory=list)  # from holders that are leaving
     sweep_cursor: int = -1  # how far the search for dead and draining holders has come
+    pruning: bool = False  # some of the reviews may find tasks that no importer needs
     unneeded: list[int] = field(default_factory=list)  # to release once nothing is left to mend
     rollback: "array[int]" = field(default_factory=_ints)
     # The changed values that those come from, each with the height at which its part begins.
@@ -116,6 +117,7 @@ class Lending:
     # Those that were then rolled back: its fingerprint, and the changed value that it came from.
     doubted: dict[int, tuple[int, int]] = field(default_factory=dict)
     retired: bool = False  # no further graph will import from it
+    pruned: bool = False  # it was closed, and some output will never be made
     released: set[int] = field(default_factory=set)  # outputs that are not kept, for now
     # Of separate calls. See ``safety.calls``.
     unwanted: set[int] = field(default_factory=set)  # retired, each by itself
@@ -234,12 +236,12 @@ class Graph:
     def complete(self) -> bool:
         """Whether it may be called done. A detached job is not, until its results are safe."""
         safe = self.reported or not self.submit.keep_seconds
-        return self.running and not self.tally.outputs_left and safe
+        return self.running and not (self.tally.outputs_left or self.lending.pruned) and safe
 
     @property
     def pruning(self) -> bool:
         """It is closed, and may still list tasks that no importer needs. See ``safety.pruning``."""
-        return self.closed and (self.repairs.pending or not self.lending.importers)
+        return self.closed and (self.repairs.pruning or not self.lending.importers)
 
     def inputs_of(self, task: int) -> "array[int]":
         return self.inputs[self.input_start[task] : self.input_start[task + 1]]

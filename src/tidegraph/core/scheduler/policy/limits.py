@@ -1,6 +1,7 @@
 """Caps on what one user may take, and ending graphs that can never have what they need."""
 
 from collections import Counter
+from collections.abc import Iterable
 
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
@@ -84,21 +85,22 @@ def enforce(s: Cluster) -> None:
             for g in s.graphs.values():
                 if g.user is user and g.failure is None:
                     cuts.let_all_go(s, g)
-                    _spare_workers(s, g)
+                    _spare_workers(s, [g])
     _relieve_full_cluster(s, held)
 
 
-def _spare_workers(s: Cluster, g: Graph) -> bool:
-    """Take a job's results off the workers, if they are on disk too."""
-    if spare := g.shelf.saved and g.tally.held_bytes > 0 and g.failure is None:
+def _spare_workers(s: Cluster, graphs: Iterable[Graph]) -> bool:
+    """Take off the workers those results that are on disk too. False if there are none."""
+    saved = [g for g in graphs if g.shelf.saved and g.tally.held_bytes and g.failure is None]
+    for g in saved:
         commands.free_workers(s, g)
-    return spare
+    return bool(saved)
 
 
 def _enforce_cap(s: Cluster, user: User) -> None:
     """End their newest unfinished graph. While what is finished is too much, each new one goes."""
     own = [g for g in s.graphs.values() if g.user is user and g.tally.held_bytes]
-    if any([_spare_workers(s, g) for g in own]):
+    if _spare_workers(s, own):
         return
     if unfinished := list(filter(commands.may_be_ended, own)):
         commands.end_for_room(s, unfinished[-1], Ending.OVER_CAP, user.memory_cap)
@@ -109,7 +111,7 @@ def _enforce_cap(s: Cluster, user: User) -> None:
 def _relieve_full_cluster(s: Cluster, held: Counter[User]) -> None:
     """If no worker can make room, end unfinished work: that of whoever is most over a share."""
     statuses = {w.status for w in s.workers.values()}
-    spared = Status.FULL in statuses and any([_spare_workers(s, g) for g in s.graphs.values()])
+    spared = Status.FULL in statuses and _spare_workers(s, s.graphs.values())
     if spared or Status.FULL not in statuses or Status.ACTIVE in statuses:
         s.pool.full_ticks = 0
         return

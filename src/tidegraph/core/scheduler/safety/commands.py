@@ -20,8 +20,12 @@ from tidegraph.core.scheduler.safety import (
     storage,
 )
 from tidegraph.core.scheduler.safety.copies import pin, unpin
-from tidegraph.core.scheduler.safety.keeping import end_for_room, is_confirmed, may_be_ended, may_write_off
-from tidegraph.core.scheduler.safety.shelving import free_workers
+from tidegraph.core.scheduler.safety.keeping import (
+    end_for_room,
+    is_confirmed,
+    may_be_ended,
+    may_write_off,
+)
 from tidegraph.core.scheduler.safety.moves import TO_UNCHECKED
 from tidegraph.core.scheduler.safety.orders import (
     assign,
@@ -29,6 +33,7 @@ from tidegraph.core.scheduler.safety.orders import (
     has_sources,
     may_be_followed,
 )
+from tidegraph.core.scheduler.safety.shelving import free_workers
 from tidegraph.core.scheduler.safety.storage import delete_packs
 from tidegraph.protocol.control import Cancel, PeersSilent, Preempt, Retract, Running, TryLink
 from tidegraph.protocol.names import NO_WORKER, SIDE_EFFECTS

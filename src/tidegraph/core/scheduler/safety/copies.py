@@ -208,7 +208,7 @@ def _make_holder(s: Cluster, g: Graph, task: int, heir: int) -> None:
 
 
 def _rely_on_a_leaver(s: Cluster, g: Graph, task: int) -> None:
-    """Make a copy on a draining worker the main one, so that it stays until it has been replaced."""
+    """Make a copy on a draining worker the main one, so that it stays until it is replaced."""
     holder, backups = g.holder[task], g.copies.backups
     heir = next(filter(s.leaving.__getitem__, _heirs(s, g, task)), NO_WORKER)
     if heir == NO_WORKER or (s.leaving[holder] and s.responsive[holder] >= s.responsive[heir]):

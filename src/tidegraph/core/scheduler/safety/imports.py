@@ -72,7 +72,8 @@ def unclaim(s: Cluster, g: Graph, tasks: Iterable[int]) -> None:
             if source.id in s.graphs:
                 release_unclaimed(s, source, [output])
                 if source.closed and source.running and source.state[output] < DONE:
-                    s.schedule_review(source, output)  # see ``pruning``
+                    source.repairs.pruning = True
+                    s.schedule_review(source, output)
 
 
 def on_finished(s: Cluster, g: Graph, tasks: list[int]) -> None:

@@ -9,7 +9,15 @@ from tidegraph.core.scheduler.model.columns import ints, view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Client, User
 from tidegraph.core.scheduler.model.tasks import DONE
-from tidegraph.core.scheduler.safety import calls, exchanges, imports, ingest, keeping, pruning, shelving
+from tidegraph.core.scheduler.safety import (
+    calls,
+    exchanges,
+    imports,
+    ingest,
+    keeping,
+    pruning,
+    shelving,
+)
 from tidegraph.core.scheduler.safety.ingest import MalformedError, require
 from tidegraph.core.scheduler.tuning import PATIENT_TICKS
 from tidegraph.protocol.control import DropGraph
@@ -288,7 +296,12 @@ def _announce(s: Cluster, g: Graph) -> None:
         return  # a holder may be dead; the end of the repair brings us back here
     if g.submit.keep_seconds and not _is_safe(s, g):
         return  # each copy brings us back, as do the shelf and each tick
-    if g.submit.persist and g.tally.held_bytes and keeping.is_stuck_over_cap(g) and keeping.may_be_ended(g):
+    if (
+        g.submit.persist
+        and g.tally.held_bytes
+        and keeping.is_stuck_over_cap(g)
+        and keeping.may_be_ended(g)
+    ):
         keeping.end_for_room(s, g, Ending.OVER_CAP, g.user.memory_cap)  # it could not be, later
         return
     g.announce, g.reported = False, True
@@ -400,9 +413,8 @@ def tend_detached(s: Cluster) -> None:
     """Once a tick."""
     unannounced = [g for g in s.graphs.values() if g.announce and not g.tally.outputs_left]
     s.changed.update((g.id, g) for g in unannounced if g.submit.keep_seconds)
-    for g in s.graphs.values():
-        if g.reported and g.failure is None:
-            shelving.begin(s, g)
+    for done in [g for g in s.graphs.values() if g.reported and g.failure is None]:
+        shelving.begin(s, done)
     for graph in [graph for graph, record in s.detached.items() if record.expires <= s.now]:
         g = s.graphs.get(graph)
         if g is None:

@@ -144,6 +144,7 @@ def _is_unwanted(g: Graph, task: int) -> bool:
     """Of a closed graph: whether no importer needs this. An output is released if it can be."""
     if g.flags[task] & OUTPUT and not (g.lending.claims.get(task) or task in g.lending.doubted):
         g.lending.released.add(task)
+        g.lending.pruned |= not g.reported
         g.flags[task] &= ~OUTPUT
         g.needed[task] -= 1
         g.tally.outputs_left -= 1

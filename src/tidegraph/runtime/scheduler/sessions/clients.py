@@ -1,5 +1,6 @@
 """One client's session: submissions go to the core, and their user data to the spools."""
 
+import asyncio
 import logging
 from collections.abc import Callable
 from typing import Any, get_args
@@ -14,15 +15,18 @@ from tidegraph.protocol.jobs import (
     Attach,
     ClientMessage,
     Close,
+    Ending,
     Find,
     Forget,
+    GraphFailed,
     JobMessage,
     Locate,
     Retire,
+    Start,
     Structure,
     Submit,
 )
-from tidegraph.protocol.names import graph_id, split_graph_id
+from tidegraph.protocol.names import CHUNK_ITEMS, graph_id, split_graph_id
 from tidegraph.protocol.scheduler_io import ClientLeft, ClientRejoined, FromClient, RecipesSpooled
 from tidegraph.protocol.wire import (
     BlobPiece,
@@ -34,6 +38,7 @@ from tidegraph.protocol.wire import (
     RecipeChunk,
     Rejoin,
     RelayPull,
+    RelayRefused,
     Replayed,
     Synced,
     Welcome,
@@ -52,6 +57,7 @@ _decoder: "msgspec.msgpack.Decoder[list[Any]]" = msgspec.msgpack.Decoder(list[Cl
 _REPLAYED = frozenset(get_args(Replayed))
 _BYTES_PER_COST = 256  # so that a full chunk of structure is a batch by itself
 _SUBMIT_COST = 20
+_MOST_READINGS = 64
 _MOST_BACKLOG = 512 << 20
 
 
@@ -72,6 +78,7 @@ class ClientSession(Party):
         self._last_graph = max(graph_id(self.id, 0), known.last_graph if known else 0)
         self._heard = welcome.heard
         self._confirming = False
+        self._readings: set[asyncio.Task[None]] = set()  # of shelves
 
     # From the client.
 
@@ -99,7 +106,9 @@ class ClientSession(Party):
                     self._tell_core(message, MESSAGE_COST + size // _BYTES_PER_COST)
                 case Preamble() | RecipeChunk() | BlobPiece():
                     self._spool(message)
-                case Close() | Locate() | Retire():
+                case Close() if self._is_anothers(message.graph):
+                    pass
+                case Start() | Close() | Locate() | Retire():
                     self._tell_core(message)
                 case Find() | Forget():
                     self._tell_core(message, MESSAGE_COST + len(message.tasks))
@@ -109,6 +118,8 @@ class ClientSession(Party):
                     self._rejoin(message)
                 case PullBlob():
                     self.pull(message)
+                case RelayPull() if message.holder < 0:
+                    self._read_shelf(message)
                 case RelayPull():
                     self._context.relay.pull(self, message)
                 case Query():
@@ -117,10 +128,30 @@ class ClientSession(Party):
     def _tell_core(self, message: ClientMessage, cost: int = MESSAGE_COST) -> None:
         self._context.inbox.post(FromClient(self.id, [message]), cost)
 
+    def _is_anothers(self, graph: int) -> bool:
+        """The core knows users by name, but a name can be given to other credentials."""
+        data = self._context.graphs.get(graph)
+        return data is not None and not self.principal.may_read(data.owner.id)
+
+    def _read_shelf(self, pull: RelayPull) -> None:
+        async def answer() -> None:
+            self.send([await self._context.shelves.read(pull)])
+
+        if pull.offset < 0 or not 0 < len(pull.assignments) <= CHUNK_ITEMS:
+            raise ProtocolError("a malformed request for a relay")
+        if self._is_anothers(-pull.holder) or len(self._readings) >= _MOST_READINGS:
+            self.send([RelayRefused(pull.ticket)])
+        else:
+            self._readings.add(task := asyncio.create_task(answer()))
+            task.add_done_callback(self._readings.discard)
+
     def _submit(self, submit: Submit) -> None:
         if not self._last_graph < submit.graph < graph_id(self.id + 1, 0):
             raise ProtocolError("a graph's id is not this client's next")
         self._last_graph = submit.graph
+        for listed in submit.imports:
+            if self._is_anothers(listed.source):
+                listed.source = 0  # as if there were no such graph
         about = submit.graph, submit.tasks, self.principal, self.user
         self._delivery_of(self._context.graphs.create(*about))
         self._context.inbox.note(GraphEntry(*about))
@@ -136,6 +167,9 @@ class ClientSession(Party):
             self._context.inbox.post(lambda: self._context.jobs.begin(data))
 
     def _attach(self, attach: Attach) -> None:
+        if self._is_anothers(attach.graph):
+            self.send([GraphFailed(attach.graph, Ending.UNKNOWN)])
+            return
         data = self._context.graphs.get(attach.graph)
         if data is not None and data.user == self.user:
             self._delivery_of(data).rewind()
@@ -175,11 +209,12 @@ class ClientSession(Party):
         self._context.inbox.post(lambda: state.once_synced(confirm))
 
     def _rejoin(self, rejoin: Rejoin) -> None:
-        for graph in rejoin.graphs:
+        graphs = [graph for graph in rejoin.graphs if not self._is_anothers(graph)]
+        for graph in graphs:
             g, data = self._context.core.graphs.get(graph), self._context.graphs.get(graph)
             if g is not None and data is not None and g.client == self.id:
                 self._delivery_of(data)  # so that it hears what the tasks print
-        self._context.inbox.post(ClientRejoined(self.id, rejoin.graphs))
+        self._context.inbox.post(ClientRejoined(self.id, graphs))
 
     def link_changed(self, up: bool) -> None:
         self.absent = 0.0
@@ -203,7 +238,7 @@ class ClientSession(Party):
             by_graph.setdefault(message.graph, []).append(message)
         for graph, news in by_graph.items():
             data = self._context.graphs.get(graph)
-            if data is not None and data.user == self.user:
+            if data is not None and data.user == self.user and not self._is_anothers(graph):
                 self._delivery_of(data).announce(news)
             else:
                 self.send(news)

@@ -22,9 +22,11 @@ _MOST_BACKLOG = 256 << 20
 _HEDGES_AT_ONCE = 40
 _HEDGE_PAUSE = 0.01
 
+_Requester = Party | asyncio.Future[RelayPiece | None]  # the latter is the scheduler itself
+
 
 class _Owed(NamedTuple):
-    requester: Party
+    requester: _Requester
     ticket: int
 
 
@@ -55,6 +57,24 @@ class Relay:
             asyncio.get_running_loop().call_later(_HEDGE_PAUSE, self._pass_hedges_on)
         self._hedges.append((requester, pull))
 
+    async def take(self, pull: RelayPull) -> RelayPiece | None:
+        """Ask a holder on the scheduler's own behalf. Gives nothing if it cannot be reached."""
+        if (holder := self._reachable(pull.holder)) is None:
+            return None
+        answer: asyncio.Future[RelayPiece | None] = asyncio.get_running_loop().create_future()
+        ticket = next(self._tickets)
+        self._owed.setdefault(holder.id, {})[ticket] = _Owed(answer, 0)
+        holder.send([replace(pull, ticket=ticket)])
+        try:
+            return await asyncio.shield(answer)
+        finally:
+            self._owed.get(holder.id, {}).pop(ticket, None)
+
+    def _reachable(self, number: int) -> Party | None:
+        """One that is silent is most likely frozen, and must not keep a slot waiting."""
+        holder = self._workers.get(number)
+        return holder if holder and holder.stream.link and self._responsive(number) else None
+
     def _pass_hedges_on(self) -> None:
         if len(self._hedges) > _HEDGES_AT_ONCE:
             asyncio.get_running_loop().call_later(_HEDGE_PAUSE, self._pass_hedges_on)
@@ -62,13 +82,8 @@ class Relay:
             self._pass_on(*self._hedges.popleft())
 
     def _pass_on(self, requester: Party, pull: RelayPull) -> None:
-        holder = self._workers.get(pull.holder)
-        if (
-            holder is None
-            or holder.stream.link is None
-            or not self._responsive(holder.id)  # frozen, most likely: don't keep a slot waiting
-            or requester.stream.backlog >= _MOST_BACKLOG
-        ):
+        holder = self._reachable(pull.holder)
+        if holder is None or requester.stream.backlog >= _MOST_BACKLOG:
             self._settle(requester, RelayRefused(pull.ticket))
             return
         ticket = next(self._tickets)
@@ -92,7 +107,10 @@ class Relay:
         for owed in self._owed.pop(holder, {}).values():
             self._settle(owed.requester, RelayRefused(owed.ticket))
 
-    def _settle(self, requester: Party, answer: RelayPiece | RelayRefused) -> None:
+    def _settle(self, requester: _Requester, answer: RelayPiece | RelayRefused) -> None:
+        if isinstance(requester, asyncio.Future):
+            requester.set_result(answer if isinstance(answer, RelayPiece) else None)
+            return
         self._pulls[requester] -= 1
         if not self._pulls[requester]:
             del self._pulls[requester]

@@ -1,0 +1,79 @@
+"""The one place that says what may be given up. Every policy asks here, and so does recovery.
+
+Some values cannot be made again: their tasks ran at most once or wrote something, or they are
+sealed, so that another value would fail their graph. Such a value must be lost only if its workers
+are. When room is short, what goes is work of which no user has been told that it is done.
+"""
+
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.tasks import DONE
+from tidegraph.core.scheduler.tuning import PATIENT_TICKS
+from tidegraph.protocol.jobs import Ending
+from tidegraph.protocol.names import AT_MOST_ONCE, INLINE
+
+
+def is_fragile(g: Graph) -> bool:
+    """Whether remaking a value could repeat a write, or fail the graph if it came out differently.
+
+    Such a graph must lose nothing unless a worker does.
+    """
+    sealed = g.submit.persist or g.lending.imports or g.lending.sealed
+    return bool(sealed or g.any_flags & AT_MOST_ONCE or g.attempts.losable_writes)
+
+
+def may_write_off(g: Graph) -> bool:
+    """Whether it may do without workers that are silent or isolated, but alive."""
+    return g.submit.speculate and not is_fragile(g)
+
+
+def is_sound(s: Cluster, worker: int) -> bool:
+    """Whether a copy there can be counted on: the worker answers, and is staying."""
+    return worker > 0 and bool(s.responsive[worker]) and not s.leaving[worker]
+
+
+def may_leave(s: Cluster, g: Graph, task: int) -> bool:
+    """Whether this value can do without its copies on draining workers.
+
+    A worker may have stopped seconds before it is called silent. So a pinned value, which is meant
+    to survive a death, also waits for a second copy if there is one to be had.
+    """
+    first, second = (column[task] for column in g.copies.backups)
+    caches = [worker for worker, sure in g.copies.caches.get(task, {}).items() if sure]
+    sound = sum([is_sound(s, worker) for worker in (g.holder[task], first, second, *caches)])
+    if sound != 1 or task not in g.copies.pinned or g.shelf.saved:
+        return sound > 0
+    if g.copies.refusals.get(task, 0) >= PATIENT_TICKS:
+        return True
+    coming = is_sound(s, -first) or is_sound(s, -second)
+    possible = not (first and second) and any(not g.is_at(task, x) for x in s.accepting)
+    return not (coming or possible)
+
+
+def is_confirmed(g: Graph) -> bool:
+    """Whether its user has been told of values that the cluster is to keep."""
+    return g.submit.separate or (g.reported and bool(g.submit.persist or g.submit.keep_seconds))
+
+
+def may_be_ended(g: Graph) -> bool:
+    """Whether it has work that can be given up for lack of room."""
+    if g.failure is not None or not g.running:
+        return False
+    return bool(_unfinished_calls(g)) if g.submit.separate else not is_confirmed(g)
+
+
+def end_for_room(s: Cluster, g: Graph, ending: Ending, amount: int) -> None:
+    assert may_be_ended(g)
+    for task in _unfinished_calls(g) if g.submit.separate else [-1]:
+        s.fail(g, ending, task, amount=amount)
+
+
+def is_stuck_over_cap(g: Graph) -> bool:
+    """Whether its user has had the time to come back under their cap, and has not."""
+    return g.user.share.over_cap_ticks >= PATIENT_TICKS
+
+
+def _unfinished_calls(g: Graph) -> list[int]:
+    calls = g.outputs if g.tally.outputs_left else ()
+    unreported = [task for task in calls if g.flags[task] & INLINE and g.state[task] < DONE]
+    return [task for task in unreported if task not in g.lending.dropped]

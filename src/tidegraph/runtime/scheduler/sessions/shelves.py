@@ -1,0 +1,225 @@
+"""Save detached jobs' results to disk, and serve them from there. See the core's ``shelving``.
+
+A shelf goes in its graph's checkpoint folder if there is one that works, and otherwise with the
+state. Its values come from the workers through the relay, so they need not see either.
+"""
+
+import asyncio
+import contextlib
+import logging
+import os
+import re
+from collections.abc import AsyncIterator, Callable, Coroutine
+from functools import partial
+from pathlib import Path
+from typing import Any, Final, TypeVar
+
+from tidegraph.core.scheduler import SchedulerCore, views
+from tidegraph.protocol.job_ids import format_job_id
+from tidegraph.protocol.scheduler_io import ShelfDamaged, Shelve, Shelved
+from tidegraph.protocol.wire import RelayPiece, RelayPull, RelayRefused
+from tidegraph.runtime.checkpoints.folders import Folders
+from tidegraph.runtime.checkpoints.threads import DaemonPool
+from tidegraph.runtime.scheduler.sessions.relay import Relay
+from tidegraph.runtime.scheduler.state.shelf_files import Damaged, Reader, Writer
+
+logger = logging.getLogger(__name__)
+
+_WITH_STATE: Final = "state"  # as a place, since that folder is renamed at each start
+_NAME: Final = re.compile(r"results-(\d+)(\.\w+\.part)?")
+_THREADS: Final = 4
+_VALUES_PER_PULL: Final = 4096
+_PAUSE_SECONDS: Final = 0.1
+_LEASES_OF_PATIENCE: Final = 2  # for workers that hand nothing over, and are not given up either
+
+_T = TypeVar("_T")
+
+
+class _Lost(Exception):
+    """One of the values no longer exists."""
+
+
+class _Withheld(Exception):
+    """Its workers do not hand a value over."""
+
+
+class Shelves:
+    def __init__(
+        self,
+        core: SchedulerCore,
+        origin: int,
+        relay: Relay,
+        post: Callable[[Shelved | ShelfDamaged], None],
+        folders: Folders | None,
+        state: Path | None,
+    ) -> None:
+        self._core, self._origin, self._relay, self._post = core, origin, relay, post
+        self._folders, self._state = folders, state
+        # Storage that hangs must not take the threads that the state's disk needs.
+        self._pools = {own: DaemonPool(_THREADS, "tidegraph-shelves") for own in (False, True)}
+        self._places = {g.id: {g.shelf.place} for g in core.graphs.values() if g.shelf.place}
+        self._readers: dict[int, tuple[int, Reader]] = {}  # by graph, with the shelf's ticket
+        self._saving: dict[int, asyncio.Task[None]] = {}
+        self._complained: set[int] = set()
+
+    def close(self) -> None:
+        for task in self._saving.values():
+            task.cancel()
+
+    def remove_leftovers(self) -> None:
+        """Those of graphs whose end a predecessor recorded, but did not live to act on."""
+        if self._state is not None:
+            for name in filter(None, map(_NAME.fullmatch, os.listdir(self._state))):
+                if name[2] or int(name[1]) not in self._core.graphs:
+                    _unlink(self._state / name[0])
+                else:
+                    self._places.setdefault(int(name[1]), set()).add(_WITH_STATE)
+
+    def remove(self, graph: int) -> None:
+        self._readers.pop(graph, None)
+        self._complained.discard(graph)
+        if (task := self._saving.pop(graph, None)) is not None:
+            task.cancel()
+        for place in self._places.pop(graph, ()):
+            self._pools[place == _WITH_STATE].run(partial(_unlink, self._path(place, graph)))
+
+    def _path(self, place: str, graph: int) -> Path:
+        folder = self._state if place == _WITH_STATE else Path(place)
+        assert folder is not None
+        return folder / f"results-{graph}"
+
+    async def _on_disk(self, place: str, work: Callable[[], _T]) -> _T:
+        call = self._pools[place == _WITH_STATE].run(work)
+        # The state is waited for, as it is by everything else.
+        return await (call if place == _WITH_STATE else self._in_time(call))
+
+    async def _in_time(self, call: asyncio.Future[_T]) -> _T:
+        """Counted in ticks, so that a stall of ours is not held against it."""
+        try:
+            for _ in range(int(self._core.settings.lease / _PAUSE_SECONDS)):
+                if (await asyncio.wait([call], timeout=_PAUSE_SECONDS))[0]:
+                    return call.result()
+        finally:
+            call.cancel()
+        raise TimeoutError(f"no answer within {self._core.settings.lease:g} s")
+
+    # Writing.
+
+    def save(self, order: Shelve) -> None:
+        self._saving[order.graph] = asyncio.create_task(self._save(order))
+
+    async def _save(self, order: Shelve) -> None:
+        report, problems = Shelved(order.graph, order.ticket), []
+        ways: list[tuple[object, Callable[[Shelve], Coroutine[Any, Any, str]]]] = []
+        if self._folders is not None:
+            ways.append((self._folders.root, self._save_to_storage))
+        if self._state is not None:
+            ways.append((self._state.parent, partial(self._write, _WITH_STATE)))
+        try:
+            for where, way in ways:
+                try:
+                    report.place = await way(order)
+                    break
+                except OSError as error:
+                    problems.append(f"cannot write to {where}: {error}")
+            else:
+                report.problem = "; ".join(problems) or "there is no folder for them"
+        except _Lost:
+            pass
+        except _Withheld as error:
+            report.problem = str(error)
+        del self._saving[order.graph]
+        if report.problem and order.graph not in self._complained:
+            self._complained.add(order.graph)
+            job = format_job_id(self._origin, order.graph)
+            logger.error("the results of job %s are only on workers: %s", job, report.problem)
+        self._post(report)
+
+    async def _save_to_storage(self, order: Shelve) -> str:
+        assert self._folders is not None
+        folder = await self._in_time(self._folders.make_now(order.graph))
+        return await self._write(str(folder), order)
+
+    async def _write(self, place: str, order: Shelve) -> str:
+        self._places.setdefault(order.graph, set()).add(place)
+        path = self._path(place, order.graph)
+        begin = partial(Writer, path, self._origin, order.graph, order.assignments, order.sizes)
+        writer = await self._on_disk(place, begin)
+        try:
+            async for data in self._pieces(order):
+                await self._on_disk(place, partial(writer.add, data))
+            await self._on_disk(place, writer.finish)
+        finally:
+            self._pools[place == _WITH_STATE].run(writer.close)
+        return place
+
+    async def _pieces(self, order: Shelve) -> AsyncIterator[bytes]:
+        """The values end to end, each from whichever worker has it by then."""
+        tasks = memoryview(order.tasks).cast("i")
+        names, sizes = (memoryview(x).cast("q") for x in (order.assignments, order.sizes))
+        index = offset = tries = 0
+        while index < len(tasks):
+            holder = views.holder_of(self._core, order.graph, tasks[index], names[index])
+            if holder is None:
+                raise _Lost
+            asked = names[index : index + _VALUES_PER_PULL].tolist()
+            try:
+                taking = asyncio.create_task(self._relay.take(RelayPull(0, holder, asked, offset)))
+                piece = await self._in_time(taking)
+            except TimeoutError:  # it answers pings, but its spill disk may hang
+                raise _Withheld(f"worker {holder} does not hand them over") from None
+            used = 0
+            for size in piece.sizes[: len(asked)] if piece else ():
+                assert piece is not None
+                if size != sizes[index]:  # this worker lacks it
+                    break
+                part = min(size - offset, len(piece.data) - used)
+                used, offset = used + part, offset + part
+                if offset < size:
+                    break
+                index, offset = index + 1, 0
+            if used:
+                assert piece is not None
+                tries = 0
+                yield piece.data[:used]
+                continue
+            tries += 1
+            if tries * _PAUSE_SECONDS > _LEASES_OF_PATIENCE * self._core.settings.lease:
+                raise _Withheld(f"worker {holder} does not hand them over")
+            await asyncio.sleep(_PAUSE_SECONDS)
+
+    # Reading.
+
+    async def read(self, pull: RelayPull) -> RelayPiece | RelayRefused:
+        """The requester may have this graph's values."""
+        g = self._core.graphs.get(graph := -pull.holder)
+        if g is None or not (g.shelf.saved and g.shelf.place):
+            return RelayRefused(pull.ticket)
+        place, ticket = g.shelf.place, g.shelf.ticket
+        path, (known, reader) = self._path(place, graph), self._readers.get(graph, (0, None))
+
+        def read() -> tuple[Reader, tuple[list[int], bytes]]:
+            try:
+                own = reader if reader and known == ticket else Reader(path, self._origin, graph)
+                return own, own.piece(pull.assignments, pull.offset)
+            except FileNotFoundError:
+                # If the folder above has gone too, the storage may only be unmounted.
+                (path.parent if place == _WITH_STATE else path.parent.parent).stat()
+                raise Damaged(f"{path} is missing") from None
+
+        try:
+            reader, contents = await self._on_disk(place, read)
+        except OSError as error:
+            job = format_job_id(self._origin, graph)
+            logger.error("cannot read the saved results of job %s: %s", job, error)
+            if isinstance(error, Damaged):
+                self._post(ShelfDamaged(graph, ticket))
+            return RelayRefused(pull.ticket)
+        if graph in self._places:
+            self._readers[graph] = ticket, reader
+        return RelayPiece(pull.ticket, *contents)
+
+
+def _unlink(path: Path) -> None:
+    with contextlib.suppress(OSError):
+        path.unlink()

@@ -1,0 +1,145 @@
+"""A shelf: one file with a finished detached job's results. Everything here can block.
+
+An index of the values' assignments and sizes comes first. The values follow end to end, cut into
+blocks that each begin with a checksum, so that any part can be checked as it is read. The checksums
+depend on the index and on each block's place. So another job's file, or another order, fails them.
+"""
+
+import contextlib
+import errno
+import itertools
+import os
+import secrets
+import struct
+import threading
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Final
+
+import msgspec
+from xxhash import xxh3_64_intdigest
+
+from tidegraph.protocol.wire import MISSING, PIECE_BYTES
+from tidegraph.runtime.scheduler.state.folder import sync_path
+
+_HEAD: Final = struct.Struct("<QQ")  # the index's length and checksum
+_SUM: Final = struct.Struct("<Q")
+_BLOCK: Final = 256 << 10
+_SYNC_BYTES: Final = 32 << 20  # so that no one sync is long, or holds up the state's
+_SPARE_BYTES: Final = 1 << 30  # left free for the state, or a quarter of a smaller disk
+
+
+class Damaged(OSError):
+    """Proof of damage, as opposed to a disk that does not answer just now."""
+
+
+class _Index(msgspec.Struct, array_like=True):
+    origin: int
+    graph: int
+    assignments: bytes
+    sizes: bytes
+
+
+class Writer:
+    def __init__(self, path: Path, origin: int, graph: int, names: bytes, sizes: bytes) -> None:
+        index = msgspec.msgpack.encode(_Index(origin, graph, names, sizes))
+        _check_room(path.parent, len(index) + sum(memoryview(sizes).cast("q")))
+        self._path, self._draft = path, path.with_name(f"{path.name}.{secrets.token_hex(4)}.part")
+        self._seed = xxh3_64_intdigest(index)
+        self._blocks = 0
+        self._lock = threading.Lock()  # it may be closed while a write that was given up goes on
+        self._pending = bytearray()
+        self._file = os.open(self._draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+        self._head = _HEAD.pack(len(index), self._seed) + index
+
+    def add(self, data: bytes) -> None:
+        with self._lock:
+            self._pending += data
+            while len(self._pending) >= _BLOCK:
+                self._write_block()
+
+    def finish(self) -> None:
+        with self._lock:
+            self._write_block()
+            os.fsync(self._file)
+            self._draft.rename(self._path)
+            sync_path(self._path.parent)
+
+    def close(self) -> None:
+        with self._lock:
+            file, self._file = self._file, -1
+            with contextlib.suppress(OSError):
+                os.close(file)
+            with contextlib.suppress(OSError):
+                self._draft.unlink()
+
+    def _write_block(self) -> None:
+        block = self._pending[:_BLOCK]
+        del self._pending[:_BLOCK]
+        data = memoryview(self._head + _checksum(block, self._seed, self._blocks) + block)
+        self._head, self._blocks = b"", self._blocks + 1
+        while data:
+            data = data[os.write(self._file, data) :]
+        if not self._blocks % (_SYNC_BYTES // _BLOCK):
+            os.fsync(self._file)
+
+
+def _check_room(folder: Path, size: int) -> None:
+    disk = os.statvfs(folder)
+    spare = min(_SPARE_BYTES, disk.f_blocks * disk.f_frsize // 4)
+    if disk.f_blocks and disk.f_bavail * disk.f_frsize < size + spare:
+        raise OSError(errno.ENOSPC, f"no room for {size:,} bytes, with {spare:,} to spare")
+
+
+def _checksum(block: bytes | bytearray, seed: int, number: int) -> bytes:
+    return _SUM.pack(xxh3_64_intdigest(block, seed ^ number))
+
+
+class Reader:
+    """It keeps the index, but no descriptor."""
+
+    def __init__(self, path: Path, origin: int, graph: int) -> None:
+        self._path = path
+        length, self._seed = _HEAD.unpack(self._read(0, _HEAD.size))
+        encoded = self._read(_HEAD.size, length)
+        if xxh3_64_intdigest(encoded) != self._seed:
+            raise Damaged(f"the index of {path} is damaged")
+        index = msgspec.msgpack.decode(encoded, type=_Index)
+        if (index.origin, index.graph) != (origin, graph):
+            raise Damaged(f"{path} is another job's")
+        sizes = memoryview(index.sizes).cast("q")
+        spans = zip(itertools.accumulate(sizes, initial=0), sizes, strict=False)
+        self._spans = dict(zip(memoryview(index.assignments).cast("q"), spans, strict=True))
+        self._start, self._total = _HEAD.size + length, sum(sizes)
+
+    def piece(self, values: Sequence[int], offset: int) -> tuple[list[int], bytes]:
+        """The contents of a ``RelayPiece``."""
+        sizes: list[int] = []
+        data, number, block = bytearray(), -1, b""
+        for value in values:
+            start, size = self._spans.get(value, (0, MISSING))
+            sizes.append(size)
+            at, end, offset = start + offset, start + size, 0
+            while at < end and len(data) < PIECE_BYTES:
+                if at // _BLOCK != number:
+                    block = self._block(number := at // _BLOCK)
+                part = block[at % _BLOCK :][: min(end - at, PIECE_BYTES - len(data))]
+                data += part
+                at += len(part)
+            if len(data) >= PIECE_BYTES:
+                break
+        return sizes, bytes(data)
+
+    def _block(self, number: int) -> bytes:
+        size = min(_BLOCK, self._total - number * _BLOCK)
+        data = self._read(self._start + number * (_SUM.size + _BLOCK), _SUM.size + size)
+        if _checksum(block := data[_SUM.size :], self._seed, number) != data[: _SUM.size]:
+            raise Damaged(f"{self._path} fails its checksum")
+        return block
+
+    def _read(self, start: int, size: int) -> bytes:
+        with self._path.open("rb") as file:
+            if start + size > file.seek(0, os.SEEK_END):
+                raise Damaged(f"{self._path} is cut short")
+            file.seek(start)
+            return file.read(size)
