@@ -1,5 +1,6 @@
 """A detached job is confirmed only with the persisted graphs that it reads, however far back."""
 
+import contextlib
 import os
 import resource
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -53,7 +54,7 @@ def test_the_submitter_may_leave_although_a_source_had_to_queue(
     rig.client.job(job).cancel()
 
 
-def test_a_job_that_ends_and_then_loses_a_source_is_not_confirmed(rig, diary):
+def test_a_job_that_loses_a_source_before_it_is_confirmed_fails_without_running(rig, diary):
     rig.start(2, AMPLE, "--memory-budget=1800kB")
     client, (graph, key, _) = rig.client, tree_sum(12_000)
     first = client.submit({**graph, "last": (diary.wait, "room", key)}, "last")
@@ -61,21 +62,21 @@ def test_a_job_that_ends_and_then_loses_a_source_is_not_confirmed(rig, diary):
     owner = rig.connect()
     queued = owner.persist(Delayed(key, graph), wait=False)
     both = client.persist(queued + 1, dask.delayed(abs)(-1), wait=False)
-
-    def has_its_answer() -> bool:
-        arrived = any(view.detached for view in client.status().cluster.graphs)
-        awaited = list(client._connection._session.graphs.values())
-        return arrived and not any(remote.detached for remote in awaited)
+    reader = dask.delayed(diary.note)(both[1], dask_key_name="reader")
 
     with ThreadPoolExecutor(1) as pool:
-        submitted = pool.submit(client.submit, both[1] * 2, detach=True)
+        submitted = pool.submit(client.submit, reader, detach=True)
         try:
-            eventually(has_its_answer)
+            eventually(lambda: any(view.detached for view in client.status().cluster.graphs))
+            assert not wait([submitted], timeout=2).done  # time enough to run, or be confirmed
         finally:
             owner.close()
-        with pytest.raises(ClusterError, match="cannot be kept"):
-            submitted.result(PATIENCE)
+        with pytest.raises(ClusterError):
+            submitted.result(PATIENCE).result(PATIENCE)
+    assert not diary.runs("reader")
     first.cancel()
+    with contextlib.suppress(ClusterError):
+        submitted.result().cancel()
 
 
 @pytest.mark.parametrize("generations", [0, 2])

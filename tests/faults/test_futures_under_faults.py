@@ -129,9 +129,9 @@ def test_futures_end_loudly_with_their_scheduler(rig, diary):
     rig.start(1, AMPLE, NO_STATE)
     small, large = rig.client.map(bytes, [1, LARGE])
     wait([small, large])
-    running = rig.client.submit(diary.wait, "never", key="running")
+    running = rig.client.submit(diary.wait, "never", key="endless")
     reader = rig.client.submit(repr, running)
-    rig.started("running")
+    rig.started("endless")
 
     rig.scheduler.kill()
     with pytest.raises(SchedulerUnavailable):

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import dask
 import pytest
 
-from tests.faults.rig import AMPLE, BRIEF, NO_SPARES, PATIENCE
+from tests.faults.rig import AMPLE, BRIEF, NO_SPARES, NO_STATE, PATIENCE
 from tests.support.waiting import eventually
 from tidegraph import TaskError, wait
 
@@ -79,13 +79,15 @@ def test_only_an_answer_completes_a_steal(rig, diary):
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
 def test_outputs_that_are_lost_before_they_are_fetched_are_recomputed(rig, diary, fault):
-    rig.start(2, 3, NO_SPARES)
+    rig.start(2, 3, NO_SPARES, NO_STATE)  # or they would be on disk
     graph = {("x", i): (diary.note, (bytes, 100_000 + i)) for i in range(6)}
     with rig.connect() as first:
         submitted = first.submit(graph, list(graph), detach=True)
         expected = submitted.result()
     victims = list(rig.workers)
     rig.add_worker()
+    for victim in victims:  # so that the second cannot hand its copies over
+        os.kill(victim.pid, signal.SIGSTOP)
     for victim in victims:
         os.kill(victim.pid, fault)
         time.sleep(0.2)  # time enough to remake its outputs, which nobody has asked for yet

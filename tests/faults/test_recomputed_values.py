@@ -9,7 +9,7 @@ import dask.dataframe as dd
 import numpy as np
 import pandas as pd
 
-from tests.faults.rig import AMPLE, NO_SPARES, PATIENCE
+from tests.faults.rig import AMPLE, NO_SPARES, NO_STATE, PATIENCE
 from tests.support.waiting import eventually
 from tidegraph import TaskError, as_completed, wait
 
@@ -98,7 +98,7 @@ FINISHED = {
 
 
 def test_a_file_that_changes_once_its_reader_is_done_does_not_change_the_answer(rig, tmp_path):
-    rig.start(1, AMPLE, NO_SPARES)
+    rig.start(1, AMPLE, NO_SPARES, NO_STATE)  # or a detached job's result would be on disk
     answers = {}
     for way, changes in itertools.product(FINISHED, [False, True]):
         (path := tmp_path / f"{way}-{changes}").write_bytes(b"old" * 10_000)

@@ -17,6 +17,7 @@ from tidegraph.net.auth.handshake import Door, Identity
 from tidegraph.net.auth.tls import listening_context
 from tidegraph.net.connections import Listener, dial
 from tidegraph.net.sockets import listen
+from tidegraph.net.stream import reliable
 from tidegraph.net.stream.dialer import WINDOW, client_dialer, worker_dialer
 from tidegraph.net.stream.frames import MAX_FRAME, Link, frame_header
 from tidegraph.net.stream.reliable import End, Open, decode, decode_signal, send_signal
@@ -358,3 +359,16 @@ async def test_a_session_is_resumed_only_with_the_credential_that_began_it(tmp_p
                 assert isinstance(answer, End) and not session.links, (owner, caller)
             first.close()
             second.close()
+
+
+def test_a_message_longer_than_a_frame_goes_in_parts(monkeypatch):
+    monkeypatch.setattr(reliable, "MAX_FRAME", 1000)
+    messages = [BlobPiece(1, 1, 0, size, bytes(size)) for size in (10, 5000, 990, 10)]
+    sender, receiver, arrived = reliable.Stream(), reliable.Stream(), []
+    sender.send(messages)
+    for number, payload in enumerate(sender._unacked, 1):
+        assert len(payload) <= 1000
+        arrived += receiver.arrived(number, 0, [payload]) + receiver.arrived(number, 0, [payload])
+    assert [piece for payload in arrived for piece in decode(PIECES, payload)] == messages
+    with pytest.raises(ValueError, match="too large"):
+        reliable.Stream(sends_long=False).send(messages[1:2])

@@ -289,7 +289,7 @@ def test_a_source_that_was_itself_ended_excuses_no_ending_of_its_importer(monkey
     world = World(Conditions(memory_cap=5000))
     world.add_worker(Machine("w0", "host"))
     client = world.add_client()
-    source = Plan("source", [[]], [0.01], [9000], [0], persist=True)
+    source = Plan("source", [[], [0]], [0.01, NEVER], [9000, 8], [0, 1], {0}, persist=True)
     client.submit(source)
     world.run_for(0.5)
     imports = {0: (source, 0)}
