@@ -15,7 +15,7 @@ import pytest
 from tests.faults.rig import AMPLE, PATIENCE, Rig, Stencil
 from tests.faults.tasks import blend
 from tests.support.waiting import eventually
-from tidegraph import ClusterError, GraphLost, at_most_once
+from tidegraph import ClusterError, GraphLost, SchedulerUnavailable, at_most_once
 
 pytestmark = pytest.mark.slow
 
@@ -64,14 +64,16 @@ def test_every_living_graph_is_saved_again_once_the_disk_works(rig, diary, filed
         rig.start_scheduler()
     late, expected_late = gated(rig, "late")
 
-    fail_disk(rig)
-    diary.open("end now")
-    assert ending.result(PATIENCE) == 7
     meanwhile = Stencil(rig, width=2)
+
+    fail_disk(rig)
     meanwhile.reach(2)
-    with pytest.raises(ClusterError, match="cannot be kept"):
+    with pytest.raises(ClusterError, match=r"cannot be kept|no answer"):
         rig.client.submit({"x": (abs, -1)}, "x", detach=True)
+    assert stands_still(rig)
+    diary.open("end now")
     mend_disk(rig)
+    assert ending.result(PATIENCE) == 7
 
     rig.scheduler.kill()
     for worker in rig.workers:  # so that only the state has recipes and results
@@ -104,23 +106,74 @@ def test_a_crash_while_it_fails_costs_nothing_if_no_step_was_irrevocable(rig, di
 
 def test_a_grant_that_could_not_be_written_is_not_given_again(rig, diary, tmp_path):
     rig.start(2)
-    gated(rig, "ballast")
+    rig.client.get({"ballast": (len, os.urandom(3 * LIMIT))}, "ballast")
     graph = {"gate": (diary.wait, "open"), "once": (at_most_once(diary.wait), "never", "gate")}
-    job = rig.client.submit(graph, "once", detach=True)
+    job = rig.client.submit(graph, "once")
     rig.started("gate")
     fail_disk(rig)
     diary.open("open")
     rig.started("once")
-    rig.client.close()
     for node in (rig.scheduler, *rig.workers):  # no witness is left
         node.kill()
+    rig.client.close()
     (tmp_path / "cluster.json.private" / "mark").unlink()
     rig.start_scheduler()
     rig.client = rig.connect()
     rig.add_worker()
+    assert not rig.client.status().cluster.graphs
     with pytest.raises(GraphLost):
         rig.client.job(job.id)
     assert len(diary.runs("once")) == 1
+
+
+def stands_still(rig) -> bool:
+    return "all work waits" in rig.client.status().driver.state_error
+
+
+@pytest.mark.parametrize("ending", [signal.SIGKILL, signal.SIGTERM])
+@pytest.mark.parametrize("step", ["a client", "a graph", "a grant", "the job's end"])
+def test_confirmed_jobs_outlast_a_scheduler_that_ends_while_the_disk_fails(
+    rig, diary, step, ending
+):
+    rig.start(3)
+    drawn = rig.client.submit({"drawn": (at_most_once(diary.draw),)}, "drawn", detach=True)
+    value = drawn.result(PATIENCE)
+    job, expected = gated(rig, "gate")
+    last = at_most_once(diary.note) if step == "a grant" else diary.note
+    graph = {"wait": (diary.wait, "open", 7), "last": (last, "wait")}
+    other = rig.client.submit(graph, "last", detach=True).id
+    fail_disk(rig)
+    if step == "a client":
+        assert rig.connect().status().driver.state_error
+    elif step == "a graph":
+        with contextlib.suppress(SchedulerUnavailable):
+            rig.client.submit({"x": (abs, -1)}, "x")
+    else:
+        diary.open("open")
+    eventually(lambda: stands_still(rig))
+    os.kill(rig.scheduler.pid, ending)
+    rig.scheduler.process.wait(PATIENCE)
+    rig.start_scheduler()
+    diary.open("gate", "open")
+    assert [collect(rig, each) for each in (drawn.id, job, other)] == [value, expected, 7]
+    assert len(diary.runs("drawn")) == 1
+    assert step != "a grant" or len(diary.runs("last")) == 1
+
+
+def test_an_at_most_once_task_that_ends_while_the_disk_fails_still_counts(rig, diary):
+    rig.start(3)
+    gate, _ = gated(rig, "gate")
+    graph = {"once": (at_most_once(diary.wait), "open", 7), "last": (diary.wait, "gate", "once")}
+    job = rig.client.submit(graph, "last", detach=True).id
+    rig.started("once")
+    fail_disk(rig)
+    diary.open("open")
+    time.sleep(7)  # long enough for its worker to forget the report, if it were let
+    rig.restart()
+    diary.open("gate")
+    assert collect(rig, job) == 7
+    assert len(diary.runs("once")) == 1
+    collect(rig, gate)
 
 
 @pytest.fixture
@@ -177,7 +230,7 @@ def test_jobs_confirmed_between_spells_of_a_full_disk_all_survive(small_disk, tm
                 job = client.submit(graph, (name, count), detach=True)
                 confirmed[job.id] = blend(label, 32, data)
             except ClusterError as error:
-                assert "cannot be kept" in str(error)
+                assert "cannot be kept" in str(error) or isinstance(error, SchedulerUnavailable)
                 refused.append(label)
             if enough.wait(0.05):
                 return

@@ -1,10 +1,12 @@
 """Cluster files hold no more than their principal needs, and nobody else can read them."""
 
+import os
 import stat
 
 import pytest
 
 from tests.support.dialing import new_cluster
+from tidegraph.net.auth import users
 from tidegraph.net.auth.clusterfile import ClusterFile
 from tidegraph.net.auth.credentials import WORKER
 from tidegraph.net.auth.handshake import Identity
@@ -68,3 +70,30 @@ def test_a_credential_survives_a_change_of_weight_but_not_a_revocation(path):
 def test_bad_names_and_weights_are_refused(path, name, weight):
     with pytest.raises(ValueError):
         add_user(path, name, weight)
+
+
+@pytest.mark.parametrize("change", ["add", "cap", "revoke", "issue"])
+def test_a_change_to_the_users_is_synced_with_its_name(path, tmp_path, monkeypatch, change):
+    issued, real, synced = users.add_user(path, "ada"), os.fsync, {}
+
+    def sync(fd):
+        name = os.readlink(f"/proc/self/fd/{fd}")
+        synced[name] = (
+            {x.name: x.inode() for x in os.scandir(name)} if os.path.isdir(name) else None
+        )
+        real(fd)
+
+    monkeypatch.setattr(os, "fsync", sync)
+    files = [users.users_path(path)]
+    if change == "add":
+        users.add_user(path, "bob")
+    elif change == "cap":
+        users.cap_user(path, "ada", 1, None)
+    elif change == "revoke":
+        users.revoke_user(path, "ada")
+    else:
+        users.write_issued(issued, tmp_path / "new" / "ada.json", path)
+        files += [tmp_path / "new" / "ada.json", tmp_path / "new"]
+        assert str(files[0].with_name("issued")) in synced
+    for file in files:
+        assert synced[str(file.parent)][file.name] == file.stat().st_ino

@@ -11,6 +11,7 @@ from typing import NoReturn
 import click
 
 from tidegraph.cli import forensics, operate, serve, simulate, slurm, users
+from tidegraph.cli.messages import printable
 from tidegraph.errors import TidegraphError
 from tidegraph.version import VERSION
 
@@ -64,5 +65,5 @@ def main() -> NoReturn:
 
 
 def _fail(message: str, status: int) -> NoReturn:
-    click.echo(f"tidegraph: {' '.join(message.split())}", err=True)
+    click.echo(f"tidegraph: {printable(' '.join(message.split()))}", err=True)
     sys.exit(status)

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import click
 
+from tidegraph.cli.messages import printable
 from tidegraph.cli.remote import Conversation, Refused, converse
 from tidegraph.cli.settings import Job
 from tidegraph.eventlog.keys import KeyNames
@@ -78,13 +79,13 @@ async def _tell_live(scheduler: Conversation, live: _Live, brief: bool) -> None:
 
 
 def _print_story(story: Explanation) -> None:
-    click.secho(story.title, bold=True)
+    click.secho(printable(story.title), bold=True)
     width = max((len(where) for _, where, _ in story.events), default=0)
     for wall, where, what in story.events:
         time = datetime.fromtimestamp(wall).isoformat(" ", "milliseconds")
-        click.echo(f"  {time}  {where:{width}}  {what}")
+        click.echo(printable(f"  {time}  {where:{width}}  {what}"))
     for note in story.notes:
-        click.echo(f"Note: {note}")
+        click.echo(printable(f"Note: {note}"))
 
 
 def _print_state(when: str, view: TaskView, names: KeyNames) -> None:

@@ -11,6 +11,18 @@ FORMATS: Final = ("text", "json")
 _BUILT_IN_FIELDS: Final = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
 
 
+def printable(text: str) -> str:
+    """For whatever a user may have written. A terminal would obey its control characters."""
+    if text.isprintable():
+        return text
+    return "".join(each if each.isprintable() else repr(each)[1:-1] for each in text)
+
+
+class _Lines(logging.Formatter):
+    def format(self, record: logging.LogRecord) -> str:
+        return "\n".join(map(printable, super().format(record).split("\n")))
+
+
 class _JsonLines(logging.Formatter):
     """Whatever a caller passes as ``extra`` becomes a field of its own."""
 
@@ -29,7 +41,7 @@ class _JsonLines(logging.Formatter):
 
 
 def configure(level: str, format: str) -> None:
-    text = logging.Formatter("%(asctime)s %(levelname)-7s [%(process)d] %(message)s")
+    text = _Lines("%(asctime)s %(levelname)-7s [%(process)d] %(message)s")
     handler = logging.StreamHandler()
     handler.setFormatter(_JsonLines() if format == "json" else text)
     logging.basicConfig(handlers=[handler], level=logging.WARNING, force=True)

@@ -9,6 +9,7 @@ from rich.console import Console
 from rich.filesize import decimal as amount
 from rich.table import Column, Table
 
+from tidegraph.cli.messages import printable
 from tidegraph.protocol.job_ids import format_job_id
 from tidegraph.protocol.reports import JobSummary, Usage
 from tidegraph.protocol.resources import format_resources
@@ -107,7 +108,7 @@ def _table(rows: list[_Row]) -> Table:
     ]
     table = Table(*columns, box=None, pad_edge=False, header_style="dim")
     for row in rows:
-        table.add_row(*map(str, row.values()))
+        table.add_row(*(printable(str(cell)) for cell in row.values()))
     return table
 
 

@@ -10,7 +10,7 @@ from typing import Final
 from tidegraph.protocol.names import graph_id, split_graph_id
 
 _DIGITS: Final = "0123456789abcdefghijklmnopqrstuvwxyz"
-_JOB_ID: Final = re.compile(r"(?:([0-9a-z]{1,12})-)?(?:(\d{1,9})\.(\d{1,9})|(\d{1,18}))")
+_JOB_ID: Final = re.compile(r"(?:([0-9a-z]{1,12})-)?(?:(\d{1,10})\.(\d{1,10})|(\d{1,19}))")
 
 
 def format_job_id(origin: int, graph: int) -> str:
@@ -29,4 +29,6 @@ def parse_job_id(job: str | int) -> tuple[int | None, int]:
         raise ValueError(f"{job!r} is not a job id")
     origin, client, submission, number = match.groups()
     graph = int(number) if number else graph_id(int(client), int(submission))
+    if graph >> 63 or (submission and split_graph_id(graph)[1] != int(submission)):
+        raise ValueError(f"{job!r} is not a job id")
     return int(origin, len(_DIGITS)) if origin else None, graph

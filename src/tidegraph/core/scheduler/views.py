@@ -17,6 +17,7 @@ from tidegraph.core.scheduler.policy import cuts, resources, stretches
 from tidegraph.protocol.control import Release, Replicate, Running, SchedulerMessage, Status
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import client_of
+from tidegraph.protocol.resources import fit_to_show
 from tidegraph.protocol.views import ClusterView, GraphView, RunView, TaskView, UserView, WorkerView
 
 _INPUTS_EXAMINED: Final = 10_000
@@ -251,7 +252,7 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
         cuts.exposed_seconds(g),
         g.cuts.too_costly,
         g.collecting,
-        unmet_needs=resources.unmet(s, g) if g.queues.needy else [],
+        unmet_needs=fit_to_show(resources.unmet(s, g)) if g.queues.needy else [],
     )
 
 

@@ -1,6 +1,7 @@
 """The cluster file: where the scheduler is, and one principal's credentials."""
 
 import contextlib
+import errno
 import os
 import tempfile
 from collections.abc import Callable
@@ -117,11 +118,12 @@ def private_folder(cluster_file: Path) -> Path:
 
 def make_private_folder(cluster_file: Path) -> None:
     folder = private_folder(cluster_file)
-    with contextlib.suppress(FileExistsError):
-        folder.mkdir(0o700, parents=True)
+    if not folder.exists():
+        make_folders(folder, 0o700)
         for name in ("users", "https"):  # which release 0.1 kept beside the cluster file
             with contextlib.suppress(FileNotFoundError):
                 cluster_file.with_name(f"{cluster_file.name}.{name}").rename(folder / name)
+                sync_folder(folder)
 
 
 def issued_list(cluster_file: Path) -> Path:
@@ -141,7 +143,7 @@ def _as_json(content: object) -> bytes:
 def write_private(path: Path, content: object, *, make_folder: bool = True) -> None:
     """Write JSON that only the owner can read, and that nobody ever sees half of."""
     if make_folder:
-        path.parent.mkdir(parents=True, exist_ok=True)
+        make_folders(path.parent)
     descriptor, draft = tempfile.mkstemp(prefix=f".{path.name}.", dir=path.parent)
     try:
         with open(descriptor, "wb") as file:
@@ -152,3 +154,28 @@ def write_private(path: Path, content: object, *, make_folder: bool = True) -> N
     except BaseException:
         os.unlink(draft)
         raise
+    sync_folder(path.parent)
+
+
+def make_folders(folder: Path, mode: int = 0o777) -> None:
+    """Like ``mkdir -p``, but a power cut does not undo it."""
+    missing = [each for each in (folder, *folder.parents) if not each.is_dir()]
+    folder.mkdir(mode, parents=True, exist_ok=True)
+    for each in missing:
+        sync_folder(each.parent)
+
+
+def sync_folder(folder: Path) -> None:
+    """Until then, a power cut may bring back the names that it had."""
+    try:
+        descriptor = os.open(folder, os.O_RDONLY)
+    except PermissionError:  # it may be written to, and not listed
+        os.sync()
+        return
+    try:
+        os.fsync(descriptor)
+    except OSError as error:
+        if error.errno not in (errno.EINVAL, errno.ENOTSUP):  # some file systems have no need
+            raise
+    finally:
+        os.close(descriptor)

@@ -95,6 +95,8 @@ def write_issued(issued: ClusterFile, path: Path, cluster_file: Path) -> None:
         issued.write(path)
         with issued_list(cluster_file).open("ab") as listing:
             listing.write(bytes(path.resolve()) + b"\n")
+            listing.flush()
+            os.fsync(listing.fileno())
 
 
 @contextlib.contextmanager

@@ -5,11 +5,12 @@ A thread of its own does all the reading and writing, so a slow or full disk cos
 
 import asyncio
 import concurrent.futures
+import contextlib
 import logging
 import sqlite3
 import time
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, Final, TypeVar
 
@@ -67,8 +68,11 @@ class Archive:
         """Usage is added to what there is. Whatever is read later includes all this."""
         self._writes = [write for write in self._writes if not write.done()]
         if len(self._writes) < _MOST_WAITING:
-            summaries = [report.summary for report in reports]
-            encoded = list(map(msgspec.msgpack.encode, reports))
+            summaries, encoded = [], []
+            for report in reports:
+                with _leaving_out(report.summary):
+                    encoded.append(msgspec.msgpack.encode(report))
+                    summaries.append(report.summary)
             self._writes.append(self._thread.submit(self._write, summaries, encoded, usage))
 
     async def report(self, origin: int, graph: int) -> JobReport | None:
@@ -116,17 +120,31 @@ class Archive:
         try:
             with self._connect() as database:
                 for job, report in zip(summaries, reports, strict=True):
-                    quick = not job.limit and job.state == "done"
-                    row = *parse_job_id(job.job), job.user, job.started, quick
-                    blobs = msgspec.msgpack.encode(job), zlib.compress(report, 1)
-                    database.execute("REPLACE INTO jobs VALUES (?, ?, ?, ?, ?, ?, ?)", row + blobs)
-                    database.execute(_PRUNE, (job.user, quick))
+                    with _leaving_out(job):
+                        _write_job(database, job, report)
                 database.executemany(_ADD_USAGE, map(msgspec.structs.astuple, usage))
             self._failing = False
         except sqlite3.Error as error:
             if not self._failing:
                 logger.error("cannot write the history of jobs to %s: %s", self._path, error)
             self._failing = True
+
+
+@contextlib.contextmanager
+def _leaving_out(job: JobSummary) -> Iterator[None]:
+    """Whatever is wrong with one job costs no other its place."""
+    try:
+        yield
+    except (ValueError, OverflowError, sqlite3.DataError) as error:
+        logger.error("job %s is left out of the history: %s", job.job, error)
+
+
+def _write_job(database: sqlite3.Connection, job: JobSummary, report: bytes) -> None:
+    quick = not job.limit and job.state == "done"
+    row = *parse_job_id(job.job), job.user, job.started, quick
+    blobs = msgspec.msgpack.encode(job), zlib.compress(report, 1)
+    database.execute("REPLACE INTO jobs VALUES (?, ?, ?, ?, ?, ?, ?)", row + blobs)
+    database.execute(_PRUNE, (job.user, quick))
 
 
 def day_of(when: float) -> str:

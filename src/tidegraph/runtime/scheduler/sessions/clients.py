@@ -122,7 +122,9 @@ class ClientSession(Party):
             raise ProtocolError("a graph's id is not this client's next")
         self._last_graph = submit.graph
         about = submit.graph, submit.tasks, self.principal, self.user
-        self._delivery_of(self._context.graphs.create(*about))
+        data = self._context.graphs.create(*about)
+        data.unconfirmed = True
+        self._delivery_of(data)
         self._context.inbox.note(GraphEntry(*about))
         self._tell_core(submit, _SUBMIT_COST)
 

@@ -1,9 +1,11 @@
 """Answer a client's questions, and pass on its orders if it may give them."""
 
 import math
+from collections.abc import Callable
 
 from tidegraph.core.scheduler import views
 from tidegraph.net.auth.credentials import Role
+from tidegraph.protocol.names import client_of
 from tidegraph.protocol.reports import Explanation, History, JobReport
 from tidegraph.protocol.scheduler_io import CancelRequested, DrainOrdered
 from tidegraph.protocol.views import GraphView, TaskView
@@ -45,7 +47,58 @@ def ask(context: Context, client: Party, query: Query) -> None:
         client.send([Answer(query.request, error=str(refusal))])
     else:
         cost = _STATUS_COST if isinstance(query, AskStatus) else _QUERY_COST
-        context.inbox.post(lambda: _answer(context, client, query), cost)
+        reply = _Reply(context, client, query)
+        if not reply.sent:
+            context.inbox.post(lambda: _answer(context, client, query, reply), cost)
+
+
+class _Reply:
+    """Is sent once: in its turn, or as soon as it is clear that the turn may be long in coming."""
+
+    def __init__(self, context: Context, client: Party, query: Query) -> None:
+        self.sent = False
+        self._context, self._client, self._query = context, client, query
+        self._call_off: Callable[[], None] = lambda: None
+        if isinstance(query, AskStatus) or self._new_job():
+            self._call_off = context.state.if_standing_still(self._out_of_turn)
+
+    def _new_job(self) -> GraphData | None:
+        """If this asks for its confirmation. One that follows a cancellation must wait its turn."""
+        query = self._query
+        if not isinstance(query, AskSaved) or client_of(query.graph) != self._client.id:
+            return None
+        data = self._context.graphs.get(query.graph)
+        return data if data is not None and data.unconfirmed else None
+
+    def _out_of_turn(self) -> None:
+        status = isinstance(self._query, AskStatus)
+        result = _look_up(self._context, self._client, self._query) if status else None
+        self.send(Answer(self._query.request, result))
+
+    def send(self, answer: Answer) -> None:
+        if self.sent:
+            return
+        self.sent, state = True, self._context.state
+        self._call_off()
+        if isinstance(self._query, AskSaved) and state.lapse:  # our own sync may have failed
+            answer = Answer(answer.request, error=state.lapse)
+        elif answer.result is None and not answer.error and (job := self._new_job()):
+            job.unconfirmed = False
+        if news := self._client.news_of(state.mark):
+            self._client.send(news)
+        _send(self._client, answer)
+
+
+def _send(client: Party, answer: Answer) -> None:
+    """One that is too large for a frame is cut down, or else refused."""
+    try:
+        client.send([answer])
+    except (ValueError, OverflowError) as error:
+        if isinstance(report := answer.result, StatusReport) and report.cluster.graphs:
+            del report.cluster.graphs[len(report.cluster.graphs) // 2 :]
+            _send(client, answer)
+        else:
+            client.send([Answer(answer.request, error=f"the answer cannot be sent: {error}")])
 
 
 def _order(context: Context, client: Party, query: Query) -> None:
@@ -62,7 +115,7 @@ def _order(context: Context, client: Party, query: Query) -> None:
             context.inbox.post(DrainOrdered(worker, grace))
 
 
-def _answer(context: Context, client: Party, query: Query) -> None:
+def _answer(context: Context, client: Party, query: Query, reply: _Reply) -> None:
     if isinstance(query, AskReport | AskHistory | AskStory):
         if len(client.errands) >= _MOST_ERRANDS:
             client.send([Answer(query.request, error="too many questions at once")])
@@ -75,13 +128,7 @@ def _answer(context: Context, client: Party, query: Query) -> None:
         answer = Answer(query.request, error=str(refusal))
     if isinstance(query, AskSaved | AskCancel) and answer.result is None:
         context.state.hold()
-
-    def send() -> None:
-        lapse = isinstance(query, AskSaved) and context.state.lapse  # our own sync may have failed
-        reply = Answer(query.request, error=lapse) if lapse else answer
-        client.send([*client.news_of(context.state.mark), reply])
-
-    context.state.in_turn(send)
+    context.state.in_turn(lambda: reply.send(answer))
 
 
 async def _answer_slowly(
@@ -98,9 +145,9 @@ async def _answer_slowly(
             case AskStory():
                 result = await jobs.story(principal, query.key, query.job)
     except Unavailable as reason:
-        client.send([Answer(query.request, error=str(reason))])
+        _send(client, Answer(query.request, error=str(reason)))
     else:
-        client.send([Answer(query.request, result)])
+        _send(client, Answer(query.request, result))
 
 
 def _look_up(

@@ -23,6 +23,8 @@ import threading
 from pathlib import Path
 from typing import Final
 
+from tidegraph.net.auth.clusterfile import make_folders
+
 PULSE_SECONDS: Final = 0.25
 
 _CLAIM: Final = re.compile(r"epoch-(\d+)")
@@ -39,7 +41,7 @@ class Superseded(StateError):
 
 class StateFolder:
     def __init__(self, root: Path) -> None:
-        root.mkdir(0o700, parents=True, exist_ok=True)
+        make_folders(root, 0o700)
         if root.stat().st_uid not in (0, os.getuid()):
             raise StateError(f"{root} belongs to another user, who could change the state")
         self.root = root.absolute()

@@ -4,7 +4,8 @@ A step is written before it is acted on, so a killed process loses none. A threa
 many times a second, so a power cut loses few. Snapshots keep the log short.
 
 If the disk fails or fills, durability *lapses*, and work goes on without a log. What is on the disk
-is then as good as after a power cut, until a step that cannot be undone. It is disowned before that
+is then as good as after a power cut, until a step that cannot be undone. If it has a confirmed job,
+that step waits for the disk, and the scheduler *stands still*. If not, it is disowned before the
 step is acted on, so that it cannot pass for current. The next snapshot that succeeds ends the
 lapse, for every graph.
 """
@@ -29,7 +30,7 @@ from tidegraph.net.auth.clusterfile import ClusterFile, write_private
 from tidegraph.net.failures import ClusterFileError
 from tidegraph.protocol.wire import Mark
 from tidegraph.runtime.checkpoints.threads import DaemonPool
-from tidegraph.runtime.scheduler.state import files
+from tidegraph.runtime.scheduler.state import files, stakes
 from tidegraph.runtime.scheduler.state.files import LogFile
 from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder, Superseded, sync_path
 from tidegraph.runtime.scheduler.state.ledger import Entry, Ledger, Note
@@ -46,6 +47,9 @@ _REPLAY_SECONDS: Final = 6.0  # a snapshot is due when the log would take this l
 _LOG_BYTES: Final = 256 << 20  # or is this long, and longer than a snapshot
 _SNAPSHOT_SECONDS: Final = 300.0  # or this old, since it has the data of graphs that have ended
 _RETRY_SECONDS: Final = 5.0
+
+_WORK_GOES_ON: Final = "Work goes on, but a restart before that is mended may lose it"
+_WORK_WAITS: Final = "Detached jobs are safe, but work will wait until that is mended"
 
 _encode: Final = msgspec.msgpack.Encoder().encode
 _T = TypeVar("_T")
@@ -76,6 +80,14 @@ class NoState:
     def may_step(self) -> bool:
         """False while the disk is too far behind, and once a successor has come."""
         return True
+
+    def stands_still(self) -> bool:
+        """Whether everything waits for a disk that has failed."""
+        return False
+
+    def if_standing_still(self, action: Action) -> Action:
+        """Do this if it comes to that, now or later. Gives a way to call it off."""
+        return _nothing
 
     def is_superseded(self) -> bool:
         """Ask before changing any shared file. If so, the scheduler is being stopped."""
@@ -128,6 +140,10 @@ class StateWriter(NoState):
         self._file: int | None = None  # of the last of those; none while durability has lapsed
         self._resumable = recovered is not None  # a step that is synced now would be resumed
         self._left_behind = False  # the folder has a state that lacks the steps since a lapse
+        self._precious = False  # that state has a confirmed job
+        self._unrepeatable = False  # it also has work that a restart could not do again
+        self._impatient: dict[Action, None] = {}
+        self._spoilt: list[LogFile] | None = None  # logs for which the thread has met an error
         self._snapshot: asyncio.Task[None] | None = None
         self._snapshot_at = self._retry_at = 0.0
         self._replay_seconds = 0.0
@@ -167,7 +183,21 @@ class StateWriter(NoState):
         self._stalled = now > min(self._syncing_from, self._unsynced_from) + self._core.tick_seconds
         if self._stalled:
             self._sync()
+        self._stalled |= self.stands_still()
         return not (self._stalled or self.is_superseded())
+
+    def stands_still(self) -> bool:
+        at_stake = self._left_behind and self._precious
+        return at_stake and (self._unrepeatable or bool(self._held) or self.is_behind())
+
+    def if_standing_still(self, action: Action) -> Action:
+        self._impatient[action] = None
+        self._tell_impatient()
+        return lambda: self._impatient.pop(action, None)
+
+    def _tell_impatient(self) -> None:
+        while self._impatient and self.stands_still():
+            self._impatient.popitem()[0]()
 
     def is_superseded(self) -> bool:
         try:
@@ -240,7 +270,7 @@ class StateWriter(NoState):
         if self._timer is not None:
             self._timer.cancel()
             self._timer = None
-        if self._syncing or self._closed:
+        if self._syncing or self._closed or self.stands_still():
             return
         self._syncing, self._syncing_from, self._unsynced_from = True, self._unsynced_from, math.inf
         file, steps, size = self._file, self._steps, self._unsynced_bytes
@@ -254,7 +284,8 @@ class StateWriter(NoState):
             if file is not None:
                 os.fdatasync(file)
             self._check()
-            if mark is not None and mark != self.mark:
+            # A mark of steps that may not be there would condemn the state.
+            if mark is not None and mark != self.mark and (disowning or self._spoilt is not logs):
                 self._marks.leave(mark)
 
         def synced(_: None) -> None:
@@ -299,7 +330,14 @@ class StateWriter(NoState):
                 self._closed = True
                 self._fail(fatal)
 
-        future = self._disk.run(work)
+        def attempt(logs: list[LogFile] = self._logs) -> _T:
+            try:
+                return work()
+            except OSError:
+                self._spoilt = logs
+                raise
+
+        future = self._disk.run(attempt)
         future.add_done_callback(done)
         return future
 
@@ -315,8 +353,9 @@ class StateWriter(NoState):
     # Snapshots, and lapses.
 
     def tick(self) -> None:
-        now = time.monotonic()
-        if self._snapshot is not None or self._closed or now < self._retry_at or self._stalled:
+        self._tell_impatient()
+        now, slow = time.monotonic(), self._stalled and not self.stands_still()
+        if self._snapshot is not None or self._closed or now < self._retry_at or slow:
             return
         if (
             not self._resumable
@@ -402,6 +441,7 @@ class StateWriter(NoState):
         if self.lapse or self.problem:
             logger.info("keeping the state in %s as usual again", self._folder.root)
         self.lapse = self.problem = ""
+        self._sync()  # for whatever has stood still
         del self._logs[:-1]
         for graph in graphs.values():
             self.ledger.graphs[graph.id].filed = graph.filed
@@ -437,9 +477,9 @@ class StateWriter(NoState):
         if self.mark is None and self.ledger.origin != self._epoch:  # starting would cost the state
             self._fail(StateError(f"{reason}. Its graphs are safe: mend that, and start again"))
         elif not self.lapse:
-            logger.error(
-                "%s. Work goes on, but a restart before that is mended may lose it", reason
-            )
+            self._precious = stakes.has_confirmed_job(self._core, self._graphs)
+            self._unrepeatable = stakes.has_unrepeatable_work(self._core)
+            logger.error("%s. %s", reason, _WORK_WAITS if self._precious else _WORK_GOES_ON)
         # A number is skipped, so that no later log seems to carry on. Failed attempts share one.
         self._number += 1 if self._resumable else -len(self._logs)
         self._left_behind |= self._resumable

@@ -56,6 +56,7 @@ class GraphData:
         self.spools = self.recipes.spool, self.blobs.spool, self.uploads.spool
         # How to read each message back. Uploads, which are many and in order, need nothing.
         self._readers: list[Callable[[], UserData] | None] = []
+        self.unconfirmed = False  # it is new, and its client has not been told that it is kept
         self.broken = False  # a spool has failed, and the core has been told
 
     @property
