@@ -158,7 +158,8 @@ class Cluster:
         for name, module in list(sys.modules.items()):
             if name.startswith("tidegraph.") and vars(module).get("clock") is real_clock:
                 patch.setattr(module, "clock", net.time)
-        patch.setattr(dialer, "random", random.Random(seed))
+            if name.startswith("tidegraph.") and vars(module).get("random") is random:
+                patch.setattr(module, "random", random.Random(seed))
         patch.setattr(clusterfile.os, "fsync", lambda _: None)
         patch.setattr("tidegraph.runtime.scheduler.stalls._TICK", 5.0)
         patch.setattr(scheduler_process, "listen", net.listen)

@@ -295,6 +295,21 @@ def test_faults_within_the_lease_cost_nothing_but_time(virtual):
     virtual.run(run())
 
 
+def test_a_seed_runs_the_same_way_each_time(tmp_path_factory, caplog):
+    async def run(virtual):
+        await (analysts := Analysts(virtual)).start()
+        await asyncio.sleep(8)
+        await analysts.finish()
+        ends.append((virtual.net.time(), virtual.net.happened.copy(), virtual.net.rng.random()))
+
+    ends = []
+    for _ in range(2):
+        with pytest.MonkeyPatch.context() as patch:
+            virtual = Cluster(3, tmp_path_factory.mktemp("run"), patch, caplog)
+            virtual.run(run(virtual))
+    assert ends[0] == ends[1]
+
+
 @pytest.mark.parametrize("seed", seeds(2, 2 * len(nemesis.REPEATABLE)))
 def test_faults_within_the_lease_do_not_add_up(virtual, seed):
     fault = nemesis.REPEATABLE[seed // 2 % len(nemesis.REPEATABLE)]
