@@ -11,7 +11,7 @@ EXAMPLES ?= 100
 SEED ?= 0
 MODELS ?= medium small
 
-.PHONY: help demo test lint format test-slow test-dask fuzz soak model-check mutants scenarios chaos bench docs smoke clean
+.PHONY: help demo test lint format test-slow test-bugs test-dask fuzz soak model-check mutants scenarios chaos bench docs smoke clean
 
 help: ## List these targets
 	@grep -E '^[a-z-]+:.*## ' Makefile | sed -E 's/:.*## /\t/' | expand -t 13
@@ -32,8 +32,12 @@ format: $(VENV)/.dev ## Fix what ruff can fix
 	$(BIN)/ruff check --fix-only .
 	$(BIN)/ruff format .
 
-test-slow: $(VENV)/.dev ## The tests that `make test` leaves out
-	$(BIN)/pytest -n $$(( (2 * $(JOBS) + 2) / 3 )) --dist worksteal -m slow --timeout 900 $(ARGS)
+test-slow: $(VENV)/.dev ## The tests that `make test` leaves out, except those of tests/bugs
+	$(BIN)/pytest -n $$(( (2 * $(JOBS) + 2) / 3 )) --dist worksteal -m slow --timeout 900 --ignore tests/bugs $(ARGS)
+
+# These mostly wait. They are handed out one at a time, since the longest come first.
+test-bugs: $(VENV)/.dev ## Show that each known bug is still open, or still fixed
+	$(BIN)/pytest -n $$(( $(CORES) < 4 ? 2 : $(CORES) > 32 ? 16 : $(CORES) / 2 )) --maxschedchunk 1 -m slow tests/bugs $(ARGS)
 
 test-dask: $(VENV)/.dev ## Run Dask's own array, bag and dataframe tests (ARGS=--quick for a part)
 	$(BIN)/python -m tests.compat.dask_suites $(ARGS)

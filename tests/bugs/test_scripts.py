@@ -18,9 +18,12 @@ from pathlib import Path
 import psutil
 import pytest
 
+from tests.bugs.marks import BugShows, open_bug
+
 HERE = Path(__file__).parent
 BUGS = tomllib.loads((HERE / "cases.toml").read_text())
 PATH = os.pathsep.join([str(Path(sys.executable).parent), os.environ["PATH"], "/usr/sbin"])
+LONGEST = "H", "C8", "C9", "T16", "T24", "T25"  # a minute or two each, so they start first
 
 
 def succeeds(*command):
@@ -67,19 +70,19 @@ NEEDS = [
 ]
 
 
-class BugShows(Exception):
-    """The only failure that an open bug is expected to have."""
-
-
 def cases():
-    for name, bug in BUGS.items():
-        marks = []
-        if "open" in bug:
-            strict = "varies" not in bug
-            marks = [pytest.mark.xfail(reason=bug["open"], raises=BugShows, strict=strict)]
+    for name in sorted(BUGS, key=lambda name: not name.startswith(LONGEST)):
+        bug = BUGS[name]
+        marks = [open_bug(bug["open"], varies="varies" in bug)] if "open" in bug else []
         for command in bug["scripts"]:
             words = Path(command).name.replace(".py", "").replace(" ", "")
             yield pytest.param(command, id=f"{name}-{words}", marks=marks)
+
+
+def own_network():
+    """Scripts free ports and take them again, so each is kept from its neighbours' if it can be."""
+    prefix = ["unshare", "--net", "sh", "-c", 'PATH="$0" ip link set lo up && exec "$@"', PATH]
+    return prefix if succeeds(*prefix, "true") else []
 
 
 def run(script, arguments, seconds):
@@ -90,7 +93,7 @@ def run(script, arguments, seconds):
         tempfile.TemporaryFile("w+", errors="replace") as output,
     ):
         process = subprocess.Popen(
-            [sys.executable, script, *arguments],
+            [*own_network(), sys.executable, script, *arguments],
             cwd=folder,
             env=os.environ | {"PATH": PATH, "PYTHONDONTWRITEBYTECODE": "1"},
             stdin=subprocess.DEVNULL,

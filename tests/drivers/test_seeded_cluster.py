@@ -298,16 +298,19 @@ def test_faults_within_the_lease_cost_nothing_but_time(virtual):
 def test_a_seed_runs_the_same_way_each_time(tmp_path_factory, caplog):
     async def run(virtual):
         await (analysts := Analysts(virtual)).start()
-        await asyncio.sleep(8)
+        for _ in range(2000):
+            await asyncio.sleep(0.005)
+            traces[-1].append((virtual.net.time(), virtual.net.happened.total()))
         await analysts.finish()
-        ends.append((virtual.net.time(), virtual.net.happened.copy(), virtual.net.rng.random()))
 
-    ends = []
+    traces = []
     for _ in range(2):
         with pytest.MonkeyPatch.context() as patch:
+            traces.append([])
             virtual = Cluster(3, tmp_path_factory.mktemp("run"), patch, caplog)
             virtual.run(run(virtual))
-    assert ends[0] == ends[1]
+    parted = [first for first, second in zip(*traces, strict=True) if first != second]
+    assert not parted[:1]
 
 
 @pytest.mark.parametrize("seed", seeds(2, 2 * len(nemesis.REPEATABLE)))

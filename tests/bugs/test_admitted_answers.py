@@ -1,0 +1,164 @@
+"""Wrong answers that the documents admit. Where no serial answer can be had, an error will do."""
+
+import contextlib
+import os
+import signal
+import time
+
+import dask
+import dask.array as da
+import numpy as np
+import pandas as pd
+import pytest
+
+from tests.bugs.marks import expect, open_bug
+from tests.faults.rig import PATIENCE
+from tests.faults.test_environments import surroundings
+from tests.support.tasks import count_run, runs
+from tidegraph import ClusterError, GraphError, TaskError
+
+pytestmark = pytest.mark.slow
+
+LOUD = GraphError, TaskError
+
+
+def meeting(folder):
+    """Two tasks that call this are in different processes, if they can run at once."""
+
+    def meet(number):
+        (folder / f"met-{number}").touch()
+        deadline = time.monotonic() + 30
+        while not (folder / f"met-{1 - number}").exists() and time.monotonic() < deadline:
+            time.sleep(0.01)
+
+    return meet
+
+
+def crashing_once(marker):
+    """What follows a call of this runs in a new executor."""
+
+    def crash():
+        if not marker.exists():
+            marker.touch()
+            os._exit(1)
+
+    return crash
+
+
+@open_bug("K8: tasks that share a generator draw the same numbers")
+@pytest.mark.parametrize("way", ["argument", "closure", "global"])
+def test_tasks_that_share_a_generator_draw_different_numbers(client, tmp_path, way):
+    generator, meet = np.random.default_rng(0), meeting(tmp_path)
+    script = {"__name__": "__main__", "generator": generator, "meet": meet}
+    draw, arguments = {
+        "argument": (lambda i, given: meet(i) or given.random(), [generator]),
+        "closure": (lambda i: meet(i) or generator.random(), []),
+        "global": (eval("lambda i: meet(i) or generator.random()", script), []),
+    }[way]
+    with contextlib.suppress(*LOUD):
+        drawn = client.compute(*[dask.delayed(draw)(i, *arguments) for i in range(2)])
+        expect(set(drawn) == set(np.random.default_rng(0).random(2)), f"they drew {drawn}")
+
+
+@open_bug("K9: an object in two tasks' results arrives as two")
+@pytest.mark.parametrize("kind", [list, object])
+def test_an_object_in_two_results_is_one_to_their_reader(client, kind):
+    made = dask.delayed(kind)()
+    same = dask.delayed(lambda one, box: box[0] is one)(made, dask.delayed(lambda x: [x])(made))
+    assert same.compute(scheduler="sync")
+    with contextlib.suppress(*LOUD):
+        expect(same.compute(), "the reader was given two objects")
+
+
+@open_bug("K9: delayed(future) is merged with another Delayed of its name")
+def test_a_delayed_future_is_not_taken_for_a_delayed_of_its_name(client):
+    future = client.submit(abs, -1, key="namesake-of-a-future")
+    namesake = dask.delayed(abs)(-2, dask_key_name=str(future.key))
+    with contextlib.suppress(*LOUD):
+        both = dask.compute(dask.delayed(future), namesake)
+        expect(both == (1, 2), f"they gave {both}")
+
+
+@open_bug("K10: one graph runs two versions of an edited module")
+def test_a_graph_runs_one_version_of_a_module(rig, tmp_path, monkeypatch):
+    (module := tmp_path / "code" / "edited_meanwhile.py").parent.mkdir()
+    module.write_text("VERSION = 'old'")
+    monkeypatch.syspath_prepend(module.parent)
+    crash = crashing_once(tmp_path / "crashed")
+
+    def first():
+        return __import__("edited_meanwhile").VERSION
+
+    def second(earlier):
+        crash()
+        return earlier, __import__("edited_meanwhile").VERSION
+
+    rig.start(1)
+    graph = {"first": (first,), "gate": (rig.diary.wait, "open", "first"), "last": (second, "gate")}
+    job = rig.client.submit(graph, list(graph), retries=1)  # so that no value stays in its executor
+    rig.started("gate")
+    module.write_text("VERSION = 'the new one'")
+    rig.diary.open("open")
+    with contextlib.suppress(*LOUD):
+        versions = job.result(PATIENCE)[-1]
+        expect(len(set(versions)) == 1, f"it ran {versions}")
+
+
+@open_bug("K10: one graph moves between workers with different libraries")
+@pytest.mark.filterwarnings("ignore:a worker differs")
+def test_a_graph_runs_one_version_of_a_library(rig, tmp_path):
+    def version(*earlier):
+        return *earlier, __import__("importlib.metadata").metadata.version("dask")
+
+    metadata = {"dask-9999.dist-info/METADATA": "Name: dask\nVersion: 9999\n"}
+    rig.start(1)
+    graph = {"first": (version,), "gate": (rig.diary.wait, "open", "first")}
+    graph["last"] = (lambda earlier: version(*earlier), "gate")
+    job = rig.client.submit(graph, list(graph), retries=1)
+    old = rig.host_of(rig.started("gate"))
+    rig.add_worker(within=surroundings(tmp_path / "upgraded", metadata))
+    os.kill(old.pid, signal.SIGTERM)
+    rig.await_state(old, "draining")
+    rig.diary.open("open")
+    with contextlib.suppress(*LOUD, ClusterError):
+        versions = job.result(PATIENCE)[-1]
+        expect(len(set(versions)) == 1, f"it ran {versions}")
+
+
+DROPPED = open_bug("K11: Dask drops the annotation, and the task runs twice")
+
+
+@pytest.mark.filterwarnings("ignore:Annotations will be ignored")
+@pytest.mark.parametrize(
+    "way",
+    [
+        "array",
+        pytest.param("dataframe", marks=DROPPED),
+        pytest.param("to_delayed", marks=DROPPED),
+        pytest.param("optimize", marks=DROPPED),
+    ],
+)
+def test_an_annotated_task_starts_at_most_once(client, tmp_path, way):
+    import dask.dataframe as dd
+
+    tally, crash = tmp_path / "tally", crashing_once(tmp_path / "crashed")
+
+    def effect(block):
+        count_run(tally)
+        crash()
+        return block
+
+    array, table = da.ones(2), pd.DataFrame({"n": [1]})
+    frame = dd.from_pandas(table, npartitions=1)
+    with contextlib.suppress(*LOUD):
+        with dask.annotate(at_most_once=True):
+            if way == "dataframe":
+                marked = frame.map_partitions(effect, meta=table[:0])
+            else:
+                marked = array.map_blocks(effect, meta=np.empty(0))
+        if way == "to_delayed":
+            (marked,) = marked.to_delayed()
+        elif way == "optimize":
+            (marked,) = dask.optimize(marked)
+        marked.compute()
+    expect(runs(tally) <= 1, "it started twice")

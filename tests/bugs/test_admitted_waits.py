@@ -1,0 +1,158 @@
+"""Needless waits, needless failures and wrong reports that the documents admit."""
+
+import json
+import os
+import subprocess
+import sys
+import time
+
+import dask
+import pytest
+
+from tests.bugs.marks import expect, open_bug
+from tests.cli.test_cli_confinement import skip_unless_confinable
+from tests.faults.rig import AMPLE, PATIENCE
+from tests.scheduler.stepping import Stepper
+from tests.support.waiting import eventually
+from tidegraph import ClusterError
+from tidegraph.net.sockets import split_address
+from tidegraph.protocol import control
+from tidegraph.protocol import scheduler_io as io
+
+pytestmark = pytest.mark.slow
+
+
+def ask(rig, command):
+    words = [sys.executable, "-m", "tidegraph", command, "--json"]
+    return json.loads(subprocess.check_output([*words, f"--cluster-file={rig.cluster_file}"]))
+
+
+@open_bug("K13: a job of futures shows as done though its call raised")
+def test_the_history_shows_that_a_call_raised(rig):
+    rig.start(1)
+    assert rig.client.submit(lambda: time.sleep(2) or 1 / 0).exception(PATIENCE)
+    (job,) = eventually(lambda: [job for job in ask(rig, "jobs") if job["state"] != "running"])
+    expect(job["state"] != "done", "it shows as done")
+
+
+@open_bug("K13: usage misses detached jobs that are still kept")
+def test_usage_counts_a_detached_job_that_is_done(rig):
+    rig.start(1)
+    rig.client.submit({"x": (abs, -1)}, "x", detach=True).result(PATIENCE)
+    rig.client.get({"x": (abs, -1)}, "x")
+
+    def counted():
+        return sum(row["jobs"] for row in ask(rig, "usage"))
+
+    eventually(counted, PATIENCE)  # the later job, so the earlier one has had its time
+    expect(counted() == 2, "only the job that was not detached is counted")
+
+
+@open_bug("K13: ending a batch fails calls that read nothing of it")
+def test_ending_a_batch_spares_calls_that_do_not_read_it(rig):
+    diary = rig.diary
+    rig.start(0)
+    rig.add_worker("--slots=2")
+    source = rig.client.submit(bytes, 100_000)
+    source.result(PATIENCE)
+    (ended,) = ask(rig, "jobs")
+    _, other = rig.client.map(lambda data: diary.wait("open", len(data)), [source, b"own"])
+    eventually(diary.runs)
+    rig.command("cancel", ended["job"])
+    diary.open("open")
+    expect(not other.exception(PATIENCE), "a call that read nothing of the batch failed")
+
+
+@open_bug("K13: another client is not told which future a detached job lost")
+def test_any_client_is_told_which_future_a_detached_job_lost(rig):
+    rig.start(1, AMPLE, "--checkpoint-seconds=0")
+    drawn = rig.client.submit(os.urandom, 100_000, key="the-draw")
+    drawn.result(PATIENCE)
+    reading = dask.delayed(rig.diary.wait)("open", 1, drawn)
+    job = rig.client.submit(reading, detach=True)
+    rig.host_of(eventually(rig.diary.runs)[0]).kill()
+    rig.diary.open("open")
+    rig.add_worker()
+    try:
+        rig.connect().job(job.id).result(PATIENCE)
+    except Exception as error:
+        assert not isinstance(error, TimeoutError)
+        expect("the-draw" in str(error), repr(error))
+
+
+@pytest.mark.parametrize(
+    "lease",
+    [AMPLE, pytest.param(4.0, marks=open_bug("K14: a failover loses every graph", varies=True))],
+)
+def test_graphs_survive_a_failover_by_name(rig, lease):
+    """A proxy stands for the name. It leads to the new scheduler once that has taken over."""
+    rig.start(0, lease)
+    name, file = rig.proxied_file()
+    worker = rig.add_worker(link=True)
+    job = rig.connect(file).submit({"gate": (rig.diary.wait, "open", 7)}, "gate")
+    rig.started("gate")
+    rig.scheduler.freeze()
+    rig.start_scheduler("--standby")
+    address = json.loads(rig.cluster_file.read_text())["address"]
+    name._target = worker.link._target = split_address(address)
+    rig.diary.open("open")
+    try:
+        assert job.result(PATIENCE) == 7
+    except ClusterError as error:
+        expect(False, repr(error))
+
+
+@open_bug("K15: hung checkpoint storage stops new executors")
+def test_a_new_client_is_served_while_checkpoint_storage_hangs(rig):
+    """The storage is a FUSE mount that nobody serves, in the worker's own namespace."""
+    skip_unless_confinable()
+    if os.geteuid() or not os.path.exists("/dev/fuse") or os.system("unshare --mount true"):
+        pytest.skip("needs root, FUSE and a mount namespace")
+    (store := rig.folder / "store").mkdir()
+    rig.start(0, AMPLE, f"--checkpoint-dir={store}")
+    worker = rig.add_worker(within=["unshare", "--mount"])
+    assert rig.client.get({"x": (abs, -1)}, "x") == 1
+    with open("/dev/fuse", "r+b", buffering=0) as device:
+        options = f"fd={device.fileno()},rootmode=40000,user_id=0,group_id=0,allow_other"
+        mount = ["mount", "-i", "-t", "fuse", "-o", options, "hung", store]
+        within = ["nsenter", f"--target={worker.pid}", "--mount"]
+        subprocess.run([*within, *mount], pass_fds=[device.fileno()], check=True)
+        try:
+            for _ in range(3):  # one may be given an executor that was started beforehand
+                assert rig.connect().submit({"x": (abs, -1)}, "x").result(65) == 1
+        except TimeoutError:
+            expect(False, "a trivial task has waited for 65 s")
+
+
+@pytest.mark.parametrize(
+    "seconds", [230, pytest.param(2300, marks=open_bug("H18: long tasks count as stragglers"))]
+)
+def test_a_long_task_that_is_like_its_kind_is_not_restarted(seconds):
+    """The core alone, in virtual time. Of 22 equal tasks, four start a minute late."""
+    joins = [io.WorkerJoined(control.Peer(n, "", ""), 8, 1 << 32, 0.0) for n in (1, 2, 3)]
+    cluster = Stepper(0, *joins)
+    tasks = {("work", i): (abs, i) for i in range(22)}
+    graph = cluster.submit("ada", tasks, list(tasks)).id
+    core, stimuli, running, ended = cluster.core, cluster.stimuli, {}, 0
+    for now in range(seconds + 120):
+        instructions, stimuli = core.step(now, stimuli), []
+        orders = [(x.worker, m) for x in instructions if type(x) is io.ToWorker for m in x.messages]
+        for worker, order in orders:
+            if isinstance(order, control.Assign):
+                for run, task in enumerate(order.tasks, order.first):
+                    running[task] = worker, run, now + 60 * (task >= 18)
+            elif isinstance(order, control.Ping):
+                busy = [
+                    control.Running(graph, task, run, now - began)
+                    for task, (host, run, began) in running.items()
+                    if host == worker and now > began
+                ]
+                stimuli.append(io.FromWorker(worker, [control.Pong(order.sent, now, 0, 0, busy)]))
+        expect(not core.counters["stragglers restarted"], f"one was restarted after {now} s")
+        for task, (worker, run, began) in list(running.items()):
+            if now >= began + seconds:
+                report = control.Finished(graph, [task], [run], [10_000], [1], [seconds * 10**6])
+                stimuli.append(io.FromWorker(worker, [report]))
+                del running[task]
+                ended += 1
+    assert ended == 22
