@@ -6,6 +6,13 @@ describes it as it is. Most commits after 577b56e that the entries name are [no 
 
 **[Where every gate stands](gates.md)** has the latest figure for each, and says whether it is met.
 
+## Bugs
+
+Each known bug has a file of its own, `bug-ID-words.md`: who found it, how it showed, its cause, its fix or what was tried, and its test.
+The open ones are the README's [known issues](../README.md#known-issues), and [tests/bugs/](../tests/bugs) shows them on the real programs.
+An id's letter is its group: J for lost jobs, T for users' files, V for wrong answers, C for crashes, I for isolation, H for hangs,
+N for needless failures, and K for what had been written down as a limit.
+
 ## The design
 
 - [Splitting state from I/O: what others do, and what we took](state-and-io.md)
