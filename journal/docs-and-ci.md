@@ -25,3 +25,9 @@ Nothing here was a matter of speed. The problem is that such files rot without a
 Run one after another, the stages took 28 minutes on 32 cores, most of which were idle for most of that. `.ci/run` now installs and lints, and then runs three lanes of stages.
 Each lane has a third of the cores to itself, so that the simulator cannot starve a test that times a real cluster. No stage was changed. The first run took 14 minutes,
 with lanes of 732, 722 and 395 s, and stages were then moved to even them out. It still takes 14 minutes, two of them for installing. With fewer than 24 cores the lanes run in turn.
+
+## The bugs' tests
+
+`make test-bugs` runs after the lanes, on every core, sixteen tests at a time. Its scripts mostly wait, for about 80 minutes in all, and use 35 minutes of processor time.
+In one lane they would have had under a core each, and many judge by the clock. The stage took 319 s on a busy machine, and about 33 GB at its peak, most of it for the 200 workers of H12.
+The longest tests take two minutes, and start first.

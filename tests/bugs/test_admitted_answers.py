@@ -128,7 +128,7 @@ def test_a_graph_runs_one_version_of_a_library(rig, tmp_path):
 DROPPED = open_bug("K11: Dask drops the annotation, and the task runs twice")
 
 
-@pytest.mark.filterwarnings("ignore:Annotations will be ignored")
+@pytest.mark.filterwarnings("ignore:Dask annotations")
 @pytest.mark.parametrize(
     "way",
     [
