@@ -153,7 +153,9 @@ class ClientSession(Party):
             if self._is_anothers(listed.source):
                 listed.source = 0  # as if there were no such graph
         about = submit.graph, submit.tasks, self.principal, self.user
-        self._delivery_of(self._context.graphs.create(*about))
+        data = self._context.graphs.create(*about)
+        data.unconfirmed = True
+        self._delivery_of(data)
         self._context.inbox.note(GraphEntry(*about))
         self._tell_core(submit, _SUBMIT_COST)
 
