@@ -254,14 +254,19 @@ def test_a_failed_write_cannot_be_run_again_into_the_previous_file(client, tmp_p
     assert path.read_bytes() == previous
 
 
-def test_a_skeleton_from_before_the_client_is_filled_or_set_aside(cluster, tmp_path):
+def test_a_skeleton_from_before_the_client_is_filled_or_left_as_it_is(cluster, tmp_path):
     good = dataset().to_netcdf(tmp_path / "good.nc", compute=False)
     bad = dataset(failing()).to_netcdf(tmp_path / "bad.nc", compute=False)
+    dataset().to_netcdf(tmp_path / "old.nc")
+    more = dataset(failing()).t.rename("u").to_netcdf(tmp_path / "old.nc", "a", compute=False)
     with Client(cluster):
         good.compute()
         with pytest.raises(ValueError, match="the last chunk"):
             bad.compute()
-    assert sorted(os.listdir(tmp_path)) == ["bad.nc.incomplete", "good.nc"]
+        with pytest.raises(ValueError, match="the last chunk"):
+            more.compute()
+    assert sorted(os.listdir(tmp_path)) == ["bad.nc", "good.nc", "old.nc"]
+    assert (xr.load_dataset(tmp_path / "old.nc").t == -VALUES).all()
     assert (xr.load_dataset(tmp_path / "good.nc").t == -VALUES).all()
 
 

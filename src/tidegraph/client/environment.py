@@ -27,12 +27,12 @@ def describe(address: str, archive: bytes) -> Environment:
     """The environment for a graph. A cluster on loopback can see this machine's folders."""
     digest = xxhash.xxh3_128_hexdigest(archive) if archive else ""
     captured = settings.capture(notices.warn_ignored)
-    if not address.startswith(("127.", "[::1]", "localhost:")):
-        return Environment(modules=digest, settings=captured)
     try:
         cwd = os.getcwd()
     except FileNotFoundError:
         cwd = ""
+    if not address.startswith(("127.", "[::1]", "localhost:")):
+        return Environment(cwd=cwd, modules=digest, settings=captured)
     own, order = _search_path(tuple(sys.path), cwd)
     return Environment(own, cwd, digest, order if own else (), captured)
 

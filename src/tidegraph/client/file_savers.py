@@ -10,17 +10,20 @@ import inspect
 import os
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
+from functools import partial
 from typing import Any, Final
 
 import dask.config
 from dask.base import is_dask_collection
 
 from tidegraph.graph.recipes.library_hooks import Hooks
-from tidegraph.graph.writes import claims, file_targets, skeletons, staging, zarr_identity
+from tidegraph.graph.writes import claims, file_targets, sidecars, skeletons, staging, zarr_identity
 
-_RASTER_SIDECARS: Final = (".aux.xml", ".ovr", ".msk")
+_GDAL_TRUE: Final = ("true", "yes", "on", "1")
 
 _protected: Final = ContextVar("protected", default=False)  # one saver may call another
+# The targets to which the running saver has left something for a graph to store.
+_awaited: Final = ContextVar[list[Any] | None]("awaited", default=None)
 
 
 def protect_files(wanted: bool) -> None:
@@ -28,7 +31,14 @@ def protect_files(wanted: bool) -> None:
 
 
 @contextlib.contextmanager
-def _protecting(named: Any, *, lazy: bool, compute: bool, mode: str = "w") -> Iterator[Any]:
+def _protecting(
+    named: Any,
+    *,
+    lazy: bool,
+    compute: bool,
+    mode: str = "w",
+    beside: Callable[[], list[str]] = list,
+) -> Iterator[Any]:
     """Gives what to save to, instead of ``named``."""
     path = None if _protected.get() else file_targets.local_path(named)
     if path is not None:
@@ -38,23 +48,61 @@ def _protecting(named: Any, *, lazy: bool, compute: bool, mode: str = "w") -> It
         return
     with skeletons.flushing(path):
         file_targets.close_handles(path)
-    if not skeletons.can_swap(path) or (not compute and staging.has_other_names(path)):
-        yield named
-    elif compute:
-        with skeletons.draft(os.fsdecode(named), appending=mode != "w") as drafted:
-            yield drafted
-    else:
-        with skeletons.displacing(path, appending=mode != "w"):
-            try:
-                yield named
-            finally:
-                file_targets.close_handles(path)
+    with _noting_stores() as targets:
+        saving = skeletons.Saving(
+            appending=mode != "w",
+            sidecars=beside,
+            close=partial(file_targets.close_handles, path, for_good=True),
+            is_unfilled=lambda: not compute and path in map(file_targets.skeleton_path, targets),
+        )
+        in_place = not skeletons.can_swap(path) or (not compute and staging.has_other_names(path))
+        if in_place and not _can_put_back(path, saving):
+            yield named
+        elif compute and not in_place:
+            with skeletons.draft(os.fsdecode(named), saving) as drafted:
+                yield drafted
+        else:
+            with skeletons.displacing(path, saving, in_place=in_place):
+                try:
+                    yield named
+                finally:
+                    file_targets.close_handles(path)
+
+
+def _can_put_back(path: str, saving: skeletons.Saving) -> bool:
+    """Not behind a handle that the library may add through: that would go on from what it knew."""
+    is_shared = saving.appending and staging.is_open_to_write(path)
+    return os.path.isfile(path) and os.access(path, os.R_OK | os.W_OK) and not is_shared
+
+
+@contextlib.contextmanager
+def _noting_stores() -> Iterator[list[Any]]:
+    targets = _awaited.get()  # one call may save several files
+    token = _awaited.set(targets := [] if targets is None else targets)
+    try:
+        yield targets
+    finally:
+        _awaited.reset(token)
+
+
+def _store(original: Any, sources: Any, targets: Any, *args: Any, **kwargs: Any) -> Any:
+    if (awaited := _awaited.get()) is not None:
+        pairs = (
+            [(sources, targets)]
+            if is_dask_collection(sources)
+            else zip(sources, targets, strict=False)
+        )
+        awaited += [target for source, target in pairs if source.size]
+    return original(sources, targets, *args, **kwargs)
 
 
 def _call(function: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
     token = _protected.set(True)
     try:
         return function(*args, **kwargs)
+    except RuntimeError as error:
+        file_targets.forget_failed_closes(error)
+        raise
     finally:
         _protected.reset(token)
 
@@ -69,13 +117,18 @@ def _expanded(path: Any) -> Any:
     return os.path.expanduser(path) if isinstance(path, str | os.PathLike) else path
 
 
+def _as_text(path: Any) -> Any:
+    """xarray and Iris cancel ``link/..`` as text, which the system does not."""
+    return path if file_targets.local_path(path) is None else os.path.abspath(path)
+
+
 def _to_netcdf(original: Any, *args: Any, **kwargs: Any) -> Any:
     bound = _bind(original, *args, **kwargs)
     given = bound.arguments
     data, place, *_ = given
     lazy = is_dask_collection(given[data]) or _has_lazy_nodes(given[data])
     compute = given["compute"] and not given.get("multifile")
-    named = _expanded(given[place])
+    named = _as_text(_expanded(given[place]))
     with _protecting(named, lazy=lazy, compute=compute, mode=given["mode"]) as given[place]:
         return _call(original, *bound.args, **bound.kwargs)
 
@@ -94,7 +147,8 @@ def _save_mfdataset(original: Any, *args: Any, **kwargs: Any) -> Any:
     compute, given["compute"] = given["compute"], False
     with contextlib.ExitStack() as stack:
         places: dict[Any, Any] = {}  # several groups may go to one file
-        paths = [(file_targets.local_path(p) or p, p) for p in map(_expanded, given["paths"])]
+        names = map(_as_text, map(_expanded, given["paths"]))
+        paths = [(file_targets.local_path(name) or name, name) for name in names]
         for path, named in paths:
             if path not in places:
                 protection = _protecting(named, lazy=True, compute=compute, mode=given["mode"])
@@ -117,15 +171,13 @@ def _to_hdf5(original: Any, filename: Any, *args: Any, **kwargs: Any) -> Any:
 def _to_raster(original: Any, array: Any, raster_path: Any, *args: Any, **kwargs: Any) -> Any:
     given = _bind(original, array, raster_path, *args, **kwargs).arguments
     lazy = bool(given["lock"]) and is_dask_collection(array._obj)
-    # GDAL deletes the old file's sidecars, but is not going to see the old file.
-    sidecars = [f"{raster_path}{suffix}" for suffix in _RASTER_SIDECARS] if lazy else []
-    stale = {name: os.stat(name) for name in sidecars if os.path.exists(name)}
-    with _protecting(raster_path, lazy=lazy, compute=given["compute"]) as place:
-        result = _call(original, array, place, *args, **kwargs)
-    for name, status in stale.items():
-        if os.path.exists(name) and os.stat(name).st_mtime_ns == status.st_mtime_ns:
-            os.unlink(name)
-    return result
+    options = [name for name, value in kwargs.items() if str(value).lower() in _GDAL_TRUE]
+
+    def beside() -> list[str]:
+        return sidecars.of_raster(os.fsdecode(raster_path), options)
+
+    with _protecting(raster_path, lazy=lazy, compute=given["compute"], beside=beside) as place:
+        return _call(original, array, place, *args, **kwargs)
 
 
 def _to_parquet(original: Any, *args: Any, **kwargs: Any) -> Any:
@@ -163,10 +215,18 @@ def _delayed_close(original: Any, writes: Any, store: Any) -> Any:
     return original(writes, store)
 
 
+def _store_dask(original: Any, *, targets: Any, **kwargs: Any) -> Any:
+    """In a serial run, the targets' own sessions have the changes too."""
+    merged = original(targets=targets, **kwargs)
+    for target in targets if isinstance(targets, list | tuple) else [targets]:
+        target.store.session.merge(merged)
+    return merged
+
+
 def _iris_netcdf_save(original: Any, cube: Any, filename: Any, *args: Any, **kwargs: Any) -> Any:
     compute = _bind(original, cube, filename, *args, **kwargs).arguments["compute"]
     # Any coordinate may be lazy too, so every save is taken to be.
-    with _protecting(filename, lazy=True, compute=compute) as place:
+    with _protecting(_as_text(filename), lazy=True, compute=compute) as place:
         return _call(original, cube, place, *args, **kwargs)
 
 
@@ -196,8 +256,9 @@ _hooks: Final = Hooks(
         },
         "xarray.backends.api": {"delayed_close_after_writes": _delayed_close},
         "dask.dataframe.dask_expr.io.parquet": {"to_parquet": _to_parquet},
-        "dask.array.core": {"to_hdf5": _to_hdf5},
+        "dask.array.core": {"store": _store, "to_hdf5": _to_hdf5},
         "rioxarray.raster_array": {"RasterArray.to_raster": _to_raster},
+        "icechunk.dask": {"store_dask": _store_dask},
         "iris.io": {"find_saver": _iris_find_saver},
         "iris.fileformats.netcdf.saver": {"save": _iris_netcdf_save},
         "iris.fileformats.netcdf._dask_locks": {

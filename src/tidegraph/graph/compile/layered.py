@@ -20,7 +20,7 @@ from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.dask.transposes import inline_transposes
 from tidegraph.graph.edges import Indexes
 from tidegraph.graph.writes.file_writes import FileWrites
-from tidegraph.graph.writes.zarr_arrays import GETTERS
+from tidegraph.graph.writes.zarr_reads import GETTERS
 
 
 class Layered(NamedTuple):
@@ -71,9 +71,9 @@ def read_layers(dsk: Any, keys: Any, finalize_locally: bool, is_special: Wanted)
     for grid, (start, end) in zip(graph.grids, itertools.pairwise(graph.firsts), strict=True):
         if not len(nodes := start + needed[start:end].nonzero()[0]):
             continue
-        if getters := calls_of(grid, scan, GETTERS.__contains__):
-            alike = all(is_constant(getter.arguments.get("a")) for getter in getters)
-            loads.append(nodes[:1] if alike else nodes)
+        getters = calls_of(grid, scan, GETTERS.__contains__)
+        alike = all(is_constant(getter.arguments.get("a")) for getter in getters)
+        loads.append(nodes[:1] if alike else nodes)
         if own := calls_of(grid, scan, is_special):
             whole = as_one_store(grid, own)
             calls += [whole] if whole else find_calls(scan, nodes, is_special)

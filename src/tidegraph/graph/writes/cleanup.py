@@ -6,6 +6,7 @@ which therefore imports nothing of Tidegraph's.
 """
 
 import contextlib
+import filecmp
 import json
 import os
 import shutil
@@ -18,6 +19,9 @@ Signature = list[int] | None
 
 PREVIOUS: Final = "previous"
 """In a staging folder, the file that a skeleton has displaced."""
+COPY: Final = "copy-of-previous"
+"""The same, for a file that a rename cannot replace."""
+SIDECARS: Final = "sidecars"
 
 _lock = threading.RLock()
 _folders: Final[set[str]] = set()
@@ -34,12 +38,48 @@ def signature(path: str) -> Signature:
 
 
 def restore(folder: str, path: str) -> None:
-    """Put the displaced file back. If there was none, leave none."""
+    """Put the displaced file back, and its sidecars. If there was none, leave none."""
+    old, new = sidecars_in(folder)
+    for sidecar in set(new).difference(old):
+        with contextlib.suppress(OSError):
+            os.unlink(sidecar)
+    for number, sidecar in enumerate(old):
+        if os.path.lexists(kept := os.path.join(folder, f"{SIDECARS}-{number}")):
+            shutil.move(kept, sidecar, copy_function=overwrite)
+    if os.path.exists(copy := os.path.join(folder, COPY)):
+        if not os.path.exists(path) or not filecmp.cmp(copy, path, shallow=False):
+            overwrite(copy, path)
+        return
     try:
         os.replace(os.path.join(folder, PREVIOUS), path)
     except FileNotFoundError:
         with contextlib.suppress(FileNotFoundError):
             os.unlink(path)
+    with contextlib.suppress(OSError):
+        descriptor = os.open(os.path.dirname(path), os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
+
+
+def overwrite(source: str, path: str) -> None:
+    """In place, and without first giving up the room that the file has."""
+    with open(source, "rb") as old, open(path, "r+b" if os.path.exists(path) else "wb") as file:
+        shutil.copyfileobj(old, file)
+        file.truncate()
+        file.flush()
+        os.fsync(file.fileno())
+
+
+def sidecars_in(folder: str) -> tuple[list[str], list[str]]:
+    """The paths of the displaced file's, and of the skeleton's."""
+    try:
+        with open(os.path.join(folder, SIDECARS)) as file:
+            old, new = json.load(file)
+    except FileNotFoundError:
+        return [], []
+    return old, new
 
 
 def watch(folder: str, path: str | None = None, skeleton: Signature = None) -> None:

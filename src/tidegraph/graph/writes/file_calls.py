@@ -3,6 +3,7 @@
 from typing import Any, Final
 
 from tidegraph.graph.dask.calls import Call, Name
+from tidegraph.graph.writes import zarr_sessions
 from tidegraph.graph.writes.file_targets import is_netcdf_store, needs_one_writer
 from tidegraph.graph.writes.writers import STORE
 
@@ -27,4 +28,9 @@ def select(calls: list[Call]) -> list[Call]:
 def is_selected(name: Name, arguments: dict[str, Any]) -> bool:
     if name == CLOSE:
         return is_netcdf_store(arguments.get("store"))
-    return uses_target(name) and needs_one_writer(arguments.get("out"), arguments.get("lock"))
+    if not uses_target(name):
+        return False
+    target = arguments.get("out")
+    if name == STORE and zarr_sessions.can_be_merged(arguments):
+        return False
+    return needs_one_writer(target, arguments.get("lock"))

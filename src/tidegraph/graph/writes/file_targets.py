@@ -9,6 +9,7 @@ import copy
 import os
 import sys
 import threading
+import traceback
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any, Final
@@ -18,7 +19,7 @@ import numpy as np
 from tidegraph.errors import GraphError
 from tidegraph.graph.dask.calls import class_names
 from tidegraph.graph.writes import skeletons
-from tidegraph.graph.writes.zarr_identity import is_zarr
+from tidegraph.graph.writes.zarr_identity import arrays_within, is_zarr, layers
 
 Opener = Callable[[str], contextlib.AbstractContextManager[Any]]
 
@@ -31,6 +32,8 @@ _MEMORY_PACKAGES: Final = frozenset({"numpy", "pandas", "scipy", "sparse"})
 _MEMORY_CLASSES: Final = frozenset(
     {"dict", "list", "DataArray", "Variable", "MemoryStore", "KVStore", "MemoryFileSystem"}
 )
+# A write changes the store's own object too, so a copy's would be forgotten or leave it stale.
+_REMEMBERING_STORES: Final = frozenset({"IcechunkStore", "CacheStore"})
 _TIFF: Final = (b"II*\0", b"MM\0*", b"II+\0", b"MM\0+")
 
 
@@ -39,7 +42,11 @@ def needs_one_writer(target: Any, lock: Any) -> bool:
     packages, names = _kinds(target)
     if packages & _SINGLE_FILE_PACKAGES or names & _SINGLE_FILE_CLASSES:
         return True
-    return is_in_memory(target) or (bool(lock) and not is_zarr(target))
+    if is_in_memory(target):
+        return True
+    if is_zarr(target):
+        return not _REMEMBERING_STORES.isdisjoint(class_names(*layers(target.store)))
+    return bool(lock) or any(needs_one_writer(array, None) for array in arrays_within(target))
 
 
 def is_in_memory(target: Any) -> bool:
@@ -103,8 +110,11 @@ def local_path(path: Any) -> str | None:
     return os.path.realpath(text)
 
 
-def close_handles(path: str) -> None:
-    """Close what xarray has open to write this file. It opens it again if it needs to."""
+def close_handles(path: str, *, for_good: bool = False) -> None:
+    """Close what xarray has open to write this file. It opens it again if it needs to.
+
+    Unless nothing more is to be written, a handle that could not be opened again is spared.
+    """
     if "xarray" not in sys.modules:
         return
     from xarray.backends import locks
@@ -115,10 +125,21 @@ def close_handles(path: str) -> None:
         _, arguments, mode, *_ = key
         if mode in ("a", "r+") and arguments and local_path(arguments[0]) == path:
             file = cache.get(key)
-            if file is not None and not _has_records(file):
+            if file is not None and (for_good or not _has_records(file)):
                 with locks.combine_locks([locks.NETCDFC_LOCK, locks.HDF5_LOCK]):
                     del cache[key]
                     file.close()
+
+
+def forget_failed_closes(error: BaseException | None) -> None:
+    """A netCDF3 file that had no room to close is freed, and closing it again would crash."""
+    while error is not None and "netCDF4" in sys.modules:
+        kind = sys.modules["netCDF4"].Dataset
+        for frame, _ in traceback.walk_tb(error.__traceback__):
+            file: Any = frame.f_locals.get("file") if frame.f_code.co_name == "close" else None
+            if type(file) is kind and file.data_model.startswith("NETCDF3"):
+                kind._isopen.__set__(file, 0)
+        error = error.__context__
 
 
 def spoil(target: Any, path: str) -> None:
@@ -153,6 +174,25 @@ def opener(target: Any, path: str) -> Opener | None:
         return None
     variable = type(store), type(target), store._manager._opener, store._group, target.variable_name
     return partial(_xarray_variable, *variable, options)
+
+
+def read_back(target: Any, index: Any) -> Any:
+    """What is stored where a target from an ``opener`` would write."""
+    names = class_names(target)
+    if "RasterioWriter" in names:
+        import rasterio
+
+        *bands, rows, columns = index
+        with rasterio.open(target.raster_path) as raster:
+            wanted = list(raster.indexes[bands[0]]) if bands else 1
+            window = (rows.start, rows.stop), (columns.start, columns.stop)
+            return raster.read(wanted, window=window)
+    if "NetCDFWriteProxy" in names:
+        import netCDF4
+
+        with netCDF4.Dataset(target.path) as file:
+            return file.variables[target.varname][index]
+    return (target if isinstance(target, _Mapped) else target.get_array())[index]
 
 
 def _path_attribute(target: Any) -> str | None:
@@ -201,6 +241,9 @@ class _Mapped:
 
     def __init__(self, mapping: Callable[[], Any]) -> None:
         self._mapping = mapping
+
+    def __getitem__(self, index: Any) -> Any:
+        return np.array(self._mapping()[index])
 
     def __setitem__(self, index: Any, values: Any) -> None:
         self._mapping()[index] = values

@@ -3,7 +3,7 @@
 For a file that can be opened by its path, the stores are replaced by these tasks::
 
     stage     one for each chunk, in parallel: saves it as a piece in the staging folder
-    assemble  copies the skeleton to a name of its own, and writes the pieces in, one at a time
+    assemble  copies the skeleton to a name of its own, and writes the pieces in, and checks them
     commit    renames that onto the file, at most once, on the scheduler's grant
     tidy      discards the staging folder
 
@@ -11,23 +11,31 @@ All but the commit can be repeated, and none waits in a slot. Any other target i
 client (``client_side``), from pieces if the workers can reach its disk.
 """
 
+import functools
 import os
-import shutil
 import tempfile
 from collections import defaultdict
 from collections.abc import Hashable
 from typing import Any, NamedTuple
 
 from tidegraph.graph.dask.adapter import Source
-from tidegraph.graph.dask.calls import Call, Computed, name_of
+from tidegraph.graph.dask.calls import Call, Computed, class_names, name_of
 from tidegraph.graph.dask.editing import after, renamed
 from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.dask.task_spec import DataNode, GraphNode, List, Task, TaskRef
 from tidegraph.graph.dask.unfusing import Unfuser
-from tidegraph.graph.writes import file_targets, pieces, skeletons, staging
+from tidegraph.graph.writes import (
+    assembling,
+    file_targets,
+    pieces,
+    sidecars,
+    skeletons,
+    staging,
+    zarr_arrays,
+)
 from tidegraph.graph.writes.client_side import ClientTasks
 from tidegraph.graph.writes.file_calls import CLOSE, PARAMETERS, is_selected, uses_target
-from tidegraph.graph.writes.file_targets import Opener, is_in_memory
+from tidegraph.graph.writes.file_targets import is_in_memory
 from tidegraph.graph.writes.file_writes import FileWrites
 
 
@@ -125,9 +133,11 @@ class _Planner:
         staged = [List(*[self._stage(use, claim.folder) for use in uses]) for uses in groups]
         first, label = groups[0][0], claim.folder[-16:]
         where = claim.folder, claim.skeleton
-        made = self._add(first, f"assemble-{label}", _assemble, *where, path, openers, *staged)
-        committed = self._add(first, f"commit-{label}", staging.commit, made, path)
-        tidied = self._add(first, f"tidy-{label}", _tidy, *where, committed)
+        made = self._add(
+            first, f"assemble-{label}", assembling.assemble, *where, path, openers, *staged
+        )
+        committed = self._add(first, f"commit-{label}", _commit, claim.folder, made, path)
+        tidied = self._add(first, f"tidy-{label}", _tidy, claim.folder, committed)
         self.commits.append(committed.key)
         for uses in groups:
             for use in uses:
@@ -139,11 +149,13 @@ class _Planner:
 
     def _write_here(self, uses: list[_Use], path: str | None) -> None:
         target = uses[0].known["out"]
+        zarr_arrays.claim_cached(target, self.writes.claims)
         folder = None
         if path is not None and os.access(os.path.dirname(path), os.W_OK):
             folder = self._folder_in(os.path.dirname(path))
         elif path is not None or not is_in_memory(target):
             folder = self._folder_in(tempfile.gettempdir())
+        is_quiet = "RasterioWriter" in class_names(target) and path is not None
         for use in uses:
             arguments = dict(use.arguments)
             self.for_client.append(use.task.key)
@@ -156,7 +168,8 @@ class _Planner:
                     use, renamed("stage", use.task.key), pieces.send, folder, arguments["x"]
                 )
                 arguments["x"] = Task(None, pieces.receive, folder, sent)
-                self._add(use, use.task.key, use.task.func, **arguments)
+                store = functools.partial(_with_room, str(folder), use.task.func)
+                self._add(use, use.task.key, store if is_quiet else use.task.func, **arguments)
 
     def _maker_of(self, key: Hashable) -> Hashable:
         node = self._scan.position(key)
@@ -182,23 +195,17 @@ def _stage(folder: str, chunk: Any, index: Any, region: Any) -> str:
     return pieces.save(folder, (chunk, index, region))
 
 
-def _assemble(
-    folder: str, skeleton: str, path: str, openers: list[Opener], *staged: list[str]
-) -> str:
-    from dask.array.core import load_store_chunk
-
-    own = staging.temporary(folder, os.path.splitext(path)[1])
-    shutil.copyfile(skeleton, own)
-    for open_target, names in zip(openers, staged, strict=True):
-        with open_target(own) as target:
-            for name in names:
-                chunk, index, region = pieces.load(folder, name)
-                load_store_chunk(chunk, target, index, region, False, False, False)
-    staging.finish(own, like=skeleton)
-    return own
+def _with_room(folder: str, store: Any, /, **arguments: Any) -> Any:
+    """GDAL only logs that it could not flush a block."""
+    result = store(**arguments)
+    staging.require_room(folder)
+    return result
 
 
-def _tidy(folder: str, skeleton: str, _: None) -> None:
-    if os.path.exists(skeleton):
-        os.unlink(os.path.realpath(skeleton))  # it may be a link out of the folder
+def _commit(folder: str, finished: str, path: str) -> None:
+    staging.commit(finished, path)
+    sidecars.commit(folder)
+
+
+def _tidy(folder: str, _: None) -> None:
     staging.discard(folder)

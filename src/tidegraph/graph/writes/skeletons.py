@@ -7,29 +7,49 @@ empty, before any graph exists. That is a *skeleton*: it opens without complaint
 - A call with ``compute=False`` must leave its skeleton in place, as on any scheduler. It runs under
   ``displacing``, which keeps the previous file. A graph that fills the skeleton takes a ``Claim``,
   and that puts the previous file back until the new one is complete. So does the process's exit.
+- A file that a rename cannot replace is written in place, under ``displacing`` too, with a copy.
 """
 
 import atexit
 import contextlib
 import os
 import shutil
+import tempfile
 import threading
 import time
 import warnings
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Final, NamedTuple
 
 from tidegraph.errors import GraphError
-from tidegraph.graph.writes import cleanup, staging
-from tidegraph.graph.writes.cleanup import PREVIOUS, Signature, signature
+from tidegraph.graph.writes import cleanup, sidecars, staging
+from tidegraph.graph.writes.cleanup import COPY, PREVIOUS, Signature, signature
 
 _HDF5: Final = b"\x89HDF"
 _COARSEST_TICK: Final = 2.0  # seconds
 SPENT: Final = "was left as it was when an earlier attempt to write it failed: save it afresh"
 
 
-class _Displaced(NamedTuple):
+class Saving(NamedTuple):
+    """What is known of one call of a library's saver."""
+
+    appending: bool = False
+    sidecars: Callable[[], list[str]] = list  # of what is at the path
+    close: Callable[[], None] = lambda: None  # whatever the library still has open on the file
+    is_unfilled: Callable[[], bool] = bool  # whether it has left anything for a graph to store
+
+
+class _Kept(NamedTuple):
     folder: str  # holds the previous file, if there was one
+    saving: Saving
+
+    @property
+    def is_copy(self) -> bool:
+        return os.path.exists(os.path.join(self.folder, COPY))
+
+
+class _Displaced(NamedTuple):
+    kept: _Kept
     skeleton: Signature
     process: int
 
@@ -71,64 +91,102 @@ def can_swap(path: str) -> bool:
 
 
 @contextlib.contextmanager
-def draft(named: str, *, appending: bool) -> Iterator[str]:
+def draft(named: str, saving: Saving) -> Iterator[str]:
     """A path to write instead. If the block succeeds, it replaces the file, with any sidecars."""
     path = os.path.realpath(named)
     folder = open_folder(staging.folder_beside(path))
     try:
         drafted = os.path.join(folder, os.path.basename(named))
         before = signature(path)
-        if appending and before:
+        if saving.appending and before:
             shutil.copyfile(path, drafted)
         yield drafted
-        if appending and signature(path) != before:
+        staging.require_room(folder)
+        if saving.appending and signature(path) != before:
             raise OSError(f"{named} was changed by somebody else while it was being added to")
-        for entry in list(os.scandir(folder)):
-            if entry.path != drafted and entry.is_file():
-                shutil.move(entry.path, os.path.join(os.path.dirname(named), entry.name))
+        old = saving.sidecars()
         if staging.has_other_names(path):
-            shutil.copyfile(drafted, path)
+            with displacing(path, Saving(), in_place=True):
+                cleanup.overwrite(drafted, path)
         else:
             staging.finish(drafted, like=path)
             staging.commit(drafted, path)
+        new = [e.path for e in os.scandir(folder) if e.path != drafted and e.is_file()]
+        sidecars.replace(new, os.path.realpath(os.path.dirname(named)), old)
     finally:
         close_folder(folder)
 
 
 @contextlib.contextmanager
-def displacing(path: str, *, appending: bool) -> Iterator[None]:
-    """Keep the previous file while the block puts a skeleton at this real path."""
-    folder = _take_displaced(path)  # several calls may add to one skeleton
-    adding = folder is not None
-    folder = folder or open_folder(staging.folder_beside(path))
-    previous = os.path.join(folder, PREVIOUS)
-    if not adding and os.path.exists(path):
-        os.rename(path, previous)
-    cleanup.watch(folder, path)
+def displacing(path: str, saving: Saving, *, in_place: bool) -> Iterator[None]:
+    """Keep the previous file while the block writes this real path, and until that is filled."""
+    old = saving.sidecars()
+    earlier = _take_displaced(path)  # several calls may add to one skeleton
+    kept = earlier or _Kept(_keep_previous(path, in_place=in_place), saving)
+    previous = os.path.join(kept.folder, PREVIOUS)
+    cleanup.watch(kept.folder, path)
     try:
-        if appending and not adding and os.path.exists(previous):
-            shutil.copyfile(previous, path)
-        yield
+        if not earlier:
+            if os.path.exists(previous):
+                staging.sync(kept.folder)
+                if saving.appending:
+                    shutil.copyfile(previous, path)
+            sidecars.set_aside(kept.folder, old)
+        try:
+            yield
+        finally:
+            sidecars.note_new(kept.folder, saving.sidecars())
         staging.copy_access(previous, path)
+        if not (is_unfilled := saving.is_unfilled()):
+            saving.close()
+            _make_durable(path, kept)
+        staging.require_room(kept.folder)
     except BaseException:
-        if not adding:
-            cleanup.restore(folder, path)
+        if earlier:
+            _record(path, kept)
+        else:
+            _restore(path, kept)
+        raise
+    if is_unfilled:
+        _record(path, kept)
+    else:  # all its data was in memory, or has been computed: it is a result
+        close_folder(kept.folder)
+
+
+def _keep_previous(path: str, *, in_place: bool) -> str:
+    is_writable = os.access(os.path.dirname(path), os.W_OK | os.X_OK)
+    place = path if is_writable else os.path.join(tempfile.gettempdir(), os.path.basename(path))
+    folder = open_folder(staging.folder_beside(place))
+    try:
+        if in_place:
+            shutil.copyfile(path, partial := staging.temporary(folder))
+            staging.finish(partial, like=path)
+            staging.commit(partial, os.path.join(folder, COPY))
+        elif os.path.exists(path):
+            cleanup.watch(folder, path, [])  # if we die, and the path is empty
+            os.rename(path, os.path.join(folder, PREVIOUS))
+    except BaseException:
+        if not os.path.exists(os.path.join(folder, PREVIOUS)):
             close_folder(folder)
         raise
-    finally:
-        if os.path.isdir(folder):
-            _record(path, folder)
+    return folder
+
+
+def _make_durable(path: str, kept: _Kept | None) -> None:
+    """Before the previous file is let go."""
+    own = cleanup.sidecars_in(kept.folder)[1] if kept else []
+    staging.sync(*filter(os.path.exists, [path, *own]), os.path.dirname(path))
 
 
 @contextlib.contextmanager
 def flushing(path: str) -> Iterator[None]:
     """For a block that only closes handles: a skeleton is still a skeleton afterwards."""
-    folder = _take_displaced(path)
+    kept = _take_displaced(path)
     try:
         yield
     finally:
-        if folder is not None:
-            _record(path, folder)
+        if kept is not None:
+            _record(path, kept)
 
 
 @atexit.register
@@ -136,11 +194,13 @@ def _undo_unfilled() -> None:
     """Until this process ends, a skeleton may yet be filled, by any scheduler or by hand."""
     unfilled = []
     for path in list(_displaced):
-        if (folder := _take_displaced(path)) is not None:
-            os.rename(path, kept := _incomplete_name(path, folder))
-            _restore(folder, path)
-            close_folder(folder)
-            unfilled.append(f"{path} was never filled, and is as it was: its skeleton is {kept}")
+        if (kept := _take_displaced(path)) is not None:
+            news = f"{path} was never filled, and is as it was"
+            with contextlib.suppress(OSError):  # its folder may be read-only
+                _take_away(path, name := _incomplete_name(path, kept.folder), kept)
+                news += f": its skeleton is {name}"
+            _restore(path, kept)
+            unfilled.append(news)
     if unfilled:
         warnings.warn("\n".join(unfilled), RuntimeWarning, stacklevel=1)
 
@@ -150,77 +210,99 @@ def _incomplete_name(path: str, folder: str) -> str:
     return f"{name}-{folder[-8:]}" if os.path.lexists(name) else name
 
 
-def _restore(folder: str, path: str) -> None:
-    cleanup.watch(folder, path, [])  # so that it is not restored twice
-    cleanup.restore(folder, path)
+def _take_away(path: str, name: str, kept: _Kept) -> None:
+    if kept.is_copy:
+        shutil.copyfile(path, name)
+        staging.copy_access(path, name)
+    else:
+        os.rename(path, name)
 
 
-def _record(path: str, folder: str) -> None:
+def _restore(path: str, kept: _Kept) -> None:
+    """If that fails, the folder stays, with the previous file in it."""
+    if kept.is_copy:  # the library's handles are on the very file that is being put back
+        with contextlib.suppress(Exception):
+            kept.saving.close()
+    cleanup.watch(kept.folder, path, None if kept.is_copy else [])  # a rename is not done twice
+    cleanup.restore(kept.folder, path)
+    close_folder(kept.folder)
+
+
+def _record(path: str, kept: _Kept) -> None:
     with contextlib.suppress(OSError):  # a write within one tick of the disk's clock must show too
         os.utime(path, (earlier := time.time() - _COARSEST_TICK, earlier))
-    _displaced[path] = _Displaced(folder, signature(path), os.getpid())
-    cleanup.watch(folder, path, signature(path))
+    _displaced[path] = _Displaced(kept, signature(path), os.getpid())
+    cleanup.watch(kept.folder, path, signature(path))
 
 
-def _take_displaced(path: str) -> str | None:
-    """The folder with the previous file, unless the skeleton has since been written to."""
+def _take_displaced(path: str) -> _Kept | None:
+    """Where the previous file is, unless the skeleton has since been written to."""
     entry = _displaced.pop(path, None)
     if entry is None or entry.process != os.getpid():
         return None
     if entry.skeleton == signature(path):
-        return entry.folder
-    close_folder(entry.folder)
+        return entry.kept
+    close_folder(entry.kept.folder)
     return None
 
 
 class Claim:
-    """One graph's hold on the skeleton at a real path."""
+    """One graph's hold on the skeleton at a real path.
+
+    A skeleton is *disposable* if this process saw it made, and nothing has written to it since.
+    Any other may hold the only copy of some data, so it stays at its path until it is replaced.
+    """
 
     def __init__(self, path: str) -> None:
         self.path = path
         self.folder = staging.folder_beside(path)
         self.skeleton = os.path.join(self.folder, "skeleton")
-        self._withdrawn = False
-        self._is_disposable = False  # whether the skeleton holds nothing that exists only there
+        self._has_begun = self._withdrawn = self._is_disposable = False
         self._before: Signature = None
-        self._displaced: str | None = None
+        self._kept: _Kept | None = None
 
     def begin(self, *, withdraw: bool) -> None:
-        """With ``withdraw``, move the skeleton to ``self.skeleton``. Else it is filled in place."""
+        """With ``withdraw``, workers find it at ``self.skeleton``. Else it is filled in place."""
         path = self.path
         if _restored.get(path, ()) == signature(path):
             raise GraphError(f"{path} {SPENT}")
-        self._displaced = _take_displaced(path)
-        self._is_disposable = self._displaced is not None
+        self._kept = kept = _take_displaced(path)
+        self._has_begun, self._is_disposable = True, kept is not None
+        if kept is not None:
+            cleanup.watch(kept.folder, path)  # half filled, it is still no result
         if withdraw:
             open_folder(self.folder)
-            # What may hold the only copy of other data stays where its owner will find it.
-            kept = self.skeleton if self._is_disposable else _incomplete_name(path, self.folder)
-            if not self._is_disposable:
-                os.symlink(os.path.join(os.pardir, os.path.basename(kept)), self.skeleton)
-            os.rename(path, kept)
-            self._withdrawn = True
-            self._settle_displaced(restore=True)
-        self._before = signature(path)
+            if kept is None:
+                os.symlink(os.path.join(os.pardir, os.path.basename(path)), self.skeleton)
+            else:
+                sidecars.withdraw(kept.folder, self.folder)
+                _take_away(path, self.skeleton, kept)
+                self._kept = None
+                _restore(path, kept)
+            self._withdrawn, self._before = True, signature(path)
+            staging.sync(self.skeleton, self.folder, os.path.dirname(path))
 
     def end(self, *, succeeded: bool) -> bool:
         """Fence the graph's runs and tidy up. Returns whether the skeleton has gone unfilled."""
         close_folder(self.folder)
+        kept, self._kept = self._kept, None
+        unfilled = not succeeded and self._is_disposable
         if self._withdrawn:
-            unfilled = not succeeded and signature(self.path) == self._before
-        else:
-            unfilled = not succeeded and self._is_disposable
-            self._settle_displaced(restore=unfilled)
+            unfilled = unfilled and signature(self.path) == self._before
+        elif succeeded and self._has_begun:
+            try:
+                _make_durable(self.path, kept)
+            except OSError:
+                if kept is not None:
+                    _restore(self.path, kept)
+                raise
+            if kept is not None:
+                close_folder(kept.folder)
+        elif kept is not None:
+            _restore(self.path, kept)
         if unfilled:
             _restored[self.path] = signature(self.path)
         return unfilled
-
-    def _settle_displaced(self, *, restore: bool) -> None:
-        folder, self._displaced = self._displaced, None
-        if folder is not None:
-            if restore:
-                _restore(folder, self.path)
-            close_folder(folder)
 
 
 def reserve(paths: set[str]) -> None:

@@ -6,14 +6,21 @@ fences every run that is still going: their writes and renames fail.
 """
 
 import contextlib
+import errno
 import fcntl
 import os
 import shutil
 import stat
+import struct
+import tempfile
 import uuid
 from collections.abc import Iterator
 
 _LONGEST_HINT = 40  # characters of the target's name, which leaves room for ours
+_PROBE = 1 << 16  # bytes
+_ACCESS_LIST = "system.posix_acl_access"
+_ENTRY, _OWNING_GROUP = struct.Struct("<HHI"), 4  # in an access list, after its version
+_OF_THE_CONTENT = {"security.capability", "security.evm", "security.ima"}
 
 
 def folder_beside(path: str) -> str:
@@ -32,6 +39,10 @@ def create(folder: str) -> None:
         mode |= stat.S_IRWXO if parent & stat.S_IWOTH else 0
     with contextlib.suppress(OSError):  # some file systems have no modes
         os.chmod(folder, mode)
+        if mode & stat.S_IRWXG and (
+            listed := _attributes(os.path.dirname(folder)).get(_ACCESS_LIST)
+        ):
+            os.setxattr(folder, _ACCESS_LIST, listed)  # the group's bits were only its mask
 
 
 def discard(folder: str) -> None:
@@ -50,23 +61,89 @@ def temporary(folder: str, suffix: str = "") -> str:
 def finish(path: str, like: str) -> None:
     """Make a file durable, with the owner and permissions of ``like`` if that exists."""
     with open(path, "rb") as file:
+        copy_access(like, path)
         os.fsync(file.fileno())
-    copy_access(like, path)
+
+
+def sync(*paths: str) -> None:
+    """Make files durable, or the names in folders."""
+    for path in paths:
+        try:
+            descriptor = os.open(path, os.O_RDONLY)
+        except PermissionError:  # one may be allowed to write what one may not read
+            os.sync()
+            continue
+        try:
+            os.fsync(descriptor)
+        except OSError as error:
+            if error.errno not in (errno.EINVAL, errno.ENOTSUP):  # not every kind of folder can
+                raise
+        finally:
+            os.close(descriptor)
+
+
+def require_room(folder: str, size: int = 0) -> None:
+    """Raise if its disk is full, as it is after a write whose failure a library only logged."""
+    with tempfile.TemporaryFile(dir=folder) as probe:
+        for _ in range(1 + size // _PROBE):
+            probe.write(os.urandom(_PROBE))  # a disk may compress
+        probe.flush()
+        os.fsync(probe.fileno())
 
 
 def copy_access(original: str, path: str) -> None:
+    """Its owner, mode, access list and other extended attributes. Nobody else gains access."""
     with contextlib.suppress(FileNotFoundError):
         status = os.stat(original)
         for owner in ((-1, status.st_gid), (status.st_uid, -1)):
             with contextlib.suppress(OSError):  # few users may give a file away
                 os.chown(path, *owner)
+        mode = stat.S_IMODE(status.st_mode)
+        theirs = _attributes(original)
+        if os.stat(path).st_gid != status.st_gid:
+            mode, theirs = _for_another_group(mode, theirs)
+        for name in (_attributes(path).keys() & {_ACCESS_LIST}) - theirs.keys():  # inherited
+            try:
+                os.removexattr(path, name)
+            except OSError:
+                mode &= ~stat.S_IRWXG
+        # The access list goes last, since it may forbid us to set the others.
+        for name in sorted(theirs, key=lambda name: name.startswith("system.")):
+            try:
+                os.setxattr(path, name, theirs[name])
+            except OSError:
+                if name == _ACCESS_LIST:  # the group's bits were only that list's mask
+                    mode &= ~stat.S_IRWXG
         with contextlib.suppress(OSError):
-            os.chmod(path, stat.S_IMODE(status.st_mode))
+            if stat.S_IMODE(os.stat(path).st_mode) != mode:
+                os.chmod(path, mode)
+
+
+def _attributes(path: str) -> dict[str, bytes]:
+    found = {}
+    with contextlib.suppress(OSError, AttributeError):  # not every system has them
+        for name in set(os.listxattr(path)) - _OF_THE_CONTENT:
+            with contextlib.suppress(OSError):
+                found[name] = os.getxattr(path, name)
+    return found
+
+
+def _for_another_group(mode: int, attributes: dict[str, bytes]) -> tuple[int, dict[str, bytes]]:
+    """The file's group could not be kept, so the new one gets no more than everybody."""
+    everybody = mode & stat.S_IRWXO
+    if (listed := attributes.get(_ACCESS_LIST)) is None:
+        return mode & (~stat.S_IRWXG | everybody << 3), attributes
+    entries = (
+        _ENTRY.pack(tag, rights & everybody if tag == _OWNING_GROUP else rights, who)
+        for tag, rights, who in _ENTRY.iter_unpack(listed[4:])
+    )
+    return mode, attributes | {_ACCESS_LIST: listed[:4] + b"".join(entries)}
 
 
 def commit(finished: str, path: str) -> None:
     """Mark a task that calls this ``at_most_once``: it then starts on the scheduler's grant."""
     os.replace(finished, path)
+    sync(os.path.dirname(path))
 
 
 def is_replaceable(path: str) -> bool:

@@ -15,12 +15,12 @@ from collections import defaultdict
 from collections.abc import Hashable
 from typing import Any, Final
 
-from tidegraph.graph.dask.calls import Call, Computed, find_calls
+from tidegraph.graph.dask.calls import Call, Computed
 from tidegraph.graph.dask.editing import Edits, from_here, renamed, with_last_call
 from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.dask.task_spec import Task, TaskRef
 from tidegraph.graph.edges import Indexes
-from tidegraph.graph.writes import zarr_cells
+from tidegraph.graph.writes import zarr_cells, zarr_reads
 from tidegraph.graph.writes.claims import Box, Claims
 from tidegraph.graph.writes.writers import STORE
 from tidegraph.graph.writes.zarr_cells import Cell, Place
@@ -33,10 +33,11 @@ from tidegraph.graph.writes.zarr_identity import (
     is_relative,
     is_zarr,
     local_folder,
+    location,
+    unwrapped,
 )
 
 _QUEUE: Final = "zarr"
-GETTERS: Final = {("dask.array.core", f"getter{kind}") for kind in ("", "_nofancy", "_inline")}
 
 
 class _Array:
@@ -116,7 +117,7 @@ def plan_stores(
         return
     arrays = {identity: _Array(own) for identity, own in direct.items()}
 
-    read = set(map(identities.of, _arrays_read(scan, nodes)))
+    read = _also_read(arrays, zarr_reads.arrays_read(scan, nodes), identities)
     in_turn = {identity for identity, array in arrays.items() if not array.is_planned}
     in_turn |= _possible_aliases(arrays)
     in_turn |= {identities.of(array) for own in held.values() for array in own}
@@ -145,6 +146,12 @@ def plan_stores(
         _claim(own, [], claims)
 
 
+def claim_cached(target: Any, claims: Claims) -> None:
+    """The client writes through a cache of its own, but what lies behind that is shared."""
+    arrays = [array for array in arrays_within(target) if location(unwrapped(array.store))]
+    _claim([array for array in arrays if array.store is not unwrapped(array.store)], [], claims)
+
+
 def _claim(handles: list[Any], box: Box, claims: Claims) -> None:
     for handle in handles:
         claims.has_zarr = True
@@ -154,10 +161,21 @@ def _claim(handles: list[Any], box: Box, claims: Claims) -> None:
             claims.add(folder, "", box)
 
 
-def _arrays_read(scan: Scan, nodes: Indexes) -> list[Any]:
-    """Through ``from_array``, on which ``from_zarr`` and xarray build."""
-    getters = find_calls(scan, nodes, GETTERS.__contains__)
-    return arrays_within(*(getter.arguments.get("a") for getter in getters))
+def _also_read(
+    arrays: dict[Identity, _Array], sources: list[Any], identities: Identities
+) -> set[Identity]:
+    distinct = {identities.of(source): source for source in sources}
+    # Among folders of this machine, identities settle it.
+    unsettled = [source for identity, source in distinct.items() if identity.store is not None]
+    return {
+        identity
+        for identity, array in arrays.items()
+        if identity in distinct
+        or any(
+            zarr_reads.may_be_one(array.handle, source, identities)
+            for source in (unsettled if identity.store is None else distinct.values())
+        )
+    }
 
 
 def _guard_makers(stores: list[Call], scan: Scan, edits: Edits) -> bool:

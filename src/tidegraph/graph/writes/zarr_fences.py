@@ -7,12 +7,11 @@ object holds, and costs nothing when a graph is compiled.
 import asyncio
 import contextlib
 import functools
-import os
 from typing import Any
 
 from tidegraph.graph.recipes.fencing import await_lease, fence_over
 from tidegraph.graph.writes import fences
-from tidegraph.graph.writes.zarr_identity import local_root
+from tidegraph.graph.writes.zarr_identity import absolute, local_root
 
 
 @functools.cache
@@ -51,7 +50,7 @@ def _fenced_path(store: Any, key: str) -> str | None:
     await_lease()
     if store.read_only or (root := local_root(store)) is None:
         return None
-    path = os.path.abspath(os.path.join(root, key))
+    path = absolute(root, key)
     return path if fence_over(path) else None
 
 

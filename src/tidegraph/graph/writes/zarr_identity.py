@@ -4,10 +4,16 @@ import copy
 import os
 from collections.abc import Hashable
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, Final, NamedTuple
 
 from tidegraph.graph.dask.calls import class_names
 from tidegraph.graph.writes.referents import held_by
+
+_BUCKETS: Final = {
+    "S3Store": ("s3", "bucket"),
+    "GCSStore": ("gs", "bucket"),
+    "AzureStore": ("abfs", "container_name"),
+}
 
 
 class Identity(NamedTuple):
@@ -57,34 +63,78 @@ def anchored(array: Any) -> Any:
     """The array by its absolute path, since a worker may have another working directory."""
     if is_relative(array):
         array = copy.deepcopy(array)
-        store = _unwrapped(array.store)
+        store = unwrapped(array.store)
         store.root = store.root.absolute()
     return array
 
 
 def is_relative(array: Any) -> bool:
-    root = getattr(_unwrapped(array.store), "root", None)
+    root = getattr(unwrapped(array.store), "root", None)
     return isinstance(root, Path) and not root.is_absolute()
+
+
+def absolute(root: str, key: str) -> str:
+    """``abspath`` would cancel ``link/..`` as text, whereas the system follows the link."""
+    return str(Path(root, key).absolute())
 
 
 def local_folder(array: Any) -> str | None:
     root = local_root(array.store)
-    return None if root is None else os.path.abspath(os.path.join(root, array.path))
+    return None if root is None else absolute(root, array.path)
 
 
 def address(array: Any) -> str:
     """Of an array that is not in a local folder."""
-    return f"{store_address(array.store)}/{array.path}"
+    return f"{store_address(array.store)}/{array.path}".rstrip("/")
 
 
 def store_address(store: Any) -> str:
     """Its folder, or else its URL."""
     if (root := local_root(store)) is not None:
         return root
-    store = _unwrapped(store)
-    if hasattr(store, "fs"):
-        return str(store.fs.unstrip_protocol(_path_of(store)))
-    return str(store)
+    store = unwrapped(store)
+    if (place := location(store)) is None:
+        return str(store)
+    return f"{place[0]}://{'/'.join(place[1])}"
+
+
+def location(store: Any) -> tuple[str, list[str]] | None:
+    """The scheme and the parts of the path, however they were spelt. ``None`` if it has none."""
+    if (path := local_root(store)) is not None:
+        scheme, path = "file", os.path.realpath(path)
+    elif hasattr(store, "fs"):
+        file_system, path = store.fs, _path_of(store)
+        while inner := _wrapped_by(file_system):
+            if "DirFileSystem" in class_names(file_system):
+                path = file_system._join(path)
+            file_system = inner
+        names = file_system.protocol
+        scheme = names if isinstance(names, str) else names[0]
+        path = file_system._strip_protocol(path)
+    elif "ObjectStore" in class_names(store) and (found := _object_location(store.store)):
+        scheme, path = found
+    else:
+        return None
+    parts = path.rpartition("://")[2].split("/")
+    return scheme, [part for part in parts if part not in ("", ".")]
+
+
+def _wrapped_by(file_system: Any) -> Any:
+    """What a cache, a prefix or an adapter of fsspec's passes its requests to."""
+    if "AsyncFileSystemWrapper" in class_names(file_system):
+        return file_system.sync_fs
+    passes_on = class_names(file_system) & {"CachingFileSystem", "DirFileSystem"}
+    return file_system.fs if passes_on else None
+
+
+def _object_location(store: Any) -> tuple[str, str] | None:
+    """For obstore's stores, in fsspec's terms."""
+    if "HTTPStore" in class_names(store):
+        return "http", store.url
+    for kind, (scheme, setting) in _BUCKETS.items():
+        if kind in class_names(store):
+            return scheme, f"{store.config.get(setting, '')}/{store.prefix or ''}"
+    return None
 
 
 def _path_of(store: Any) -> Any:
@@ -92,16 +142,29 @@ def _path_of(store: Any) -> Any:
     return getattr(store, "path", getattr(store, "root", ""))
 
 
-def _unwrapped(store: Any) -> Any:
+def unwrapped(store: Any) -> Any:
+    """Without Zarr's own wrappers, which leave keys as they are."""
     while type(store).__module__.startswith("zarr.") and hasattr(store, "_store"):
         store = store._store
     return store
 
 
+def layers(store: Any) -> list[Any]:
+    """The store, and each that it wraps."""
+    is_wrapper = "WrapperStore" in class_names(store) or unwrapped(store) is not store
+    return [store, *layers(store._store)] if is_wrapper else [store]
+
+
+def innermost(store: Any) -> Any:
+    return layers(store)[-1]
+
+
 def local_root(store: Any) -> str | None:
-    store = _unwrapped(store)
+    store = unwrapped(store)
     if "LocalStore" in class_names(store):
         return str(store.root)
+    if "ObjectStore" in class_names(store) and "LocalStore" in class_names(store.store):
+        return str(store.store.prefix or "/")
     file_system = getattr(store, "fs", None)
     file_system = getattr(file_system, "sync_fs", file_system)
     if file_system is not None and "LocalFileSystem" in class_names(file_system):

@@ -70,6 +70,7 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
     current.describe = runner.describe
     once.forbid()
     kernels.share(runner.kernel)
+    runner.absent_arrays.install()
     runner.read_ahead.install()
     runner.whole_chunks.install()
 

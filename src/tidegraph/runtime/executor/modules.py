@@ -25,6 +25,7 @@ from tidegraph.runtime.executor import libraries
 from tidegraph.values.segments import write_at
 
 _KEPT: Final = 8
+_NOWHERE: Final = "/proc/self/ns"  # a folder with no data, in which nobody can make a file
 
 
 class Modules:
@@ -154,6 +155,7 @@ class ModuleSwitcher:
         self._home = os.open(".", os.O_PATH)
         self._recent: dict[Environment, Modules] = {}
         self._active: Modules | None = None
+        self.unseen = ""  # the running graph's working folder, if this worker has no such folder
 
     def open(
         self, environment: Environment, archive: Callable[[], bytes | bytearray | memoryview]
@@ -186,11 +188,17 @@ class ModuleSwitcher:
                 self._move_to(modules.cwd)
 
     def _move_to(self, cwd: str) -> None:
-        try:
-            os.chdir(cwd)
-        except OSError:  # it has none, or this worker cannot see it
+        """If this worker cannot see it, relative paths must fail, and not mean other files."""
+        self.unseen = ""
+        if not cwd:
             with contextlib.suppress(OSError):
                 os.fchdir(self._home)
+            return
+        try:
+            os.chdir(cwd)
+        except OSError:
+            self.unseen = cwd
+            os.chdir(_NOWHERE)
 
 
 def _names_in(path: str) -> set[str]:

@@ -13,6 +13,7 @@ from tidegraph.graph.recipes.environment import MODULES_BLOB, Environment, unpac
 from tidegraph.graph.recipes.interpreter import Interpreter, RecipeError, is_private
 from tidegraph.protocol.names import NONE_SIZE, fencing_token
 from tidegraph.runtime.executor import heap, libraries
+from tidegraph.runtime.executor.absent_arrays import AbsentArrays
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.current import CurrentTask
 from tidegraph.runtime.executor.handed import Handed
@@ -86,6 +87,7 @@ class Runner:
         self._runs: tuple[list[int], list[list[int]]] = [], []  # of the batch, and their inputs
         self.read_ahead = ReadAhead(self._has_inputs, self._is_given_only_literals)
         self.whole_chunks = WholeChunks()
+        self.absent_arrays = AbsentArrays()
         heap.tune()
         self.printer = Printer(
             channel.send, lambda: (self._graph.id, self._task, self._graph.allowance)
@@ -244,6 +246,9 @@ class Runner:
 
     def _failure(self, error: BaseException, stage: Stage, position: int) -> bytes:
         opened = self._graph.opened
+        if isinstance(error, OSError) and (unseen := self._switcher.unseen):
+            with contextlib.suppress(Exception):
+                error.add_note(f"This worker cannot see {unseen}, where relative paths start.")
         return encode_failure(error, stage, position, opened[0].take_trail() if opened else b"")
 
     def _enter(self, graph: _Graph) -> Interpreter:
@@ -251,6 +256,7 @@ class Runner:
             self._graph = graph
             self.read_ahead.forget()
             self.whole_chunks.forget()
+            self.absent_arrays.forget()
             graph.classes.enter()
             self.printer.take_over()
             with warnings.catch_warnings():

@@ -1,0 +1,76 @@
+"""Tell whether a graph may read a Zarr array that it writes. In doubt, it does."""
+
+from typing import Any, Final
+
+import numpy as np
+
+from tidegraph.graph.dask.calls import Name, find_calls
+from tidegraph.graph.dask.scan import Scan
+from tidegraph.graph.edges import Indexes
+from tidegraph.graph.writes import file_calls
+from tidegraph.graph.writes.zarr_cells import cell_shape_of
+from tidegraph.graph.writes.zarr_identity import (
+    Identities,
+    arrays_within,
+    innermost,
+    local_root,
+    location,
+    unwrapped,
+)
+
+GETTERS: Final = {("dask.array.core", f"getter{kind}") for kind in ("", "_nofancy", "_inline")}
+
+
+def arrays_read(scan: Scan, nodes: Indexes) -> list[Any]:
+    """Through ``from_array``, on which ``from_zarr`` and xarray build, with any ``getitem``.
+
+    Other functions that are given an array first are discovered from one task of each kind.
+    """
+    samples = nodes[np.unique(scan.kinds[nodes], return_index=True)[1]]
+    chunks = np.array([n for n in samples.tolist() if type(scan.keys[n]) is tuple], np.int64)
+    getters = set(GETTERS)
+    for call in find_calls(scan, chunks, _may_load):
+        if call.name not in getters and arrays_within(_first(call.arguments)):
+            getters.add(call.name)
+    calls = find_calls(scan, nodes, getters.__contains__)
+    return arrays_within(*(call.arguments.get("a", _first(call.arguments)) for call in calls))
+
+
+def _may_load(name: Name) -> bool:
+    return not file_calls.uses_target(name)
+
+
+def _first(arguments: dict[str, Any]) -> Any:
+    return next(iter(arguments.values()), None)
+
+
+def may_be_one(one: Any, other: Any, identities: Identities) -> bool:
+    if identities.of(one) == identities.of(other):
+        return True
+    stores = [innermost(array.store) for array in (one, other)]
+    # Somebody's own wrapper may do anything to keys.
+    is_plain = unwrapped(one.store) is stores[0] and unwrapped(other.store) is stores[1]
+    if is_plain and None not in map(local_root, stores):
+        return False
+    places = [location(store) for store in stores]
+    if places[0] is None or places[1] is None:
+        return type(stores[0]) is type(stores[1]) and _are_alike(one, other)
+    (scheme, root), (other_scheme, other_root) = places[0], places[1]
+    if not is_plain:
+        return _are_alike(one, other) and all(map(str.__eq__, root, other_root))
+    path, other_path = [*root, *_parts(one)], [*other_root, *_parts(other)]
+    if scheme == other_scheme:
+        return path == other_path
+    if {scheme, other_scheme} & {"file", "memory"}:
+        return False
+    # A bucket has addresses on the web too, which differ in how they begin.
+    shorter, longer = sorted((path[1:], other_path[1:]), key=len)
+    return _are_alike(one, other) and longer[len(longer) - len(shorter) :] == shorter
+
+
+def _parts(array: Any) -> list[str]:
+    return list(filter(None, array.path.split("/")))
+
+
+def _are_alike(one: Any, other: Any) -> bool:
+    return bool(cell_shape_of(one) == cell_shape_of(other) and one.dtype == other.dtype)

@@ -1,0 +1,211 @@
+"""A Zarr array is the client's own array, wherever it lives, or using it is an error."""
+
+import operator
+import os
+import shutil
+import uuid
+import warnings
+
+import dask
+import dask.array as da
+import icechunk
+import icechunk.dask
+import icechunk.xarray
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+from zarr.experimental.cache_store import CacheStore
+from zarr.storage import FsspecStore, LocalStore, MemoryStore, WrapperStore
+
+from tidegraph.client import environment
+from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.graph.writes.zarr_identity import address
+
+VALUES = np.arange(1.0, 13.0)
+UNSEEN = "cannot see the Zarr array"
+
+
+def opened(path):
+    is_url = path.startswith("file://")
+    return FsspecStore.from_url(path, storage_options={"auto_mkdir": True}) if is_url else path
+
+
+def test_tasks_run_in_the_clients_folder_off_loopback_too():
+    assert environment.describe("10.0.0.1:8786", b"").cwd == os.getcwd()
+
+
+def test_relative_paths_fail_on_a_worker_that_cannot_see_the_clients_folder(
+    client, tmp_path, monkeypatch
+):
+    theirs = client.submit(os.listdir, ".").result()
+    monkeypatch.setattr(os, "getcwd", lambda: str(tmp_path / "on-a-laptop"))
+    assert not set(theirs) & set(client.submit(os.listdir, ".").result())
+    with pytest.raises(FileNotFoundError, match="on-a-laptop"):
+        client.submit(os.mkdir, "made-by-a-task").result()
+
+
+@pytest.mark.parametrize("layout", [{}, {"zarr_format": 2}, {"shards": (6,)}])
+@pytest.mark.parametrize("name", [None, "a", "0"])
+@pytest.mark.parametrize("scheme", ["", "file://"])
+def test_an_array_that_a_worker_cannot_see_is_an_error(client, tmp_path, scheme, name, layout):
+    store = opened(f"{scheme}{tmp_path}/mount")
+    array = zarr.create_array(store, name=name, shape=12, chunks=(3,), dtype="f8", **layout)
+    array[:3] = 1
+    assert da.from_zarr(array).sum().compute() == 3  # chunks that were never written are no error
+    shutil.rmtree(tmp_path / "mount" / (name or ""))
+    with pytest.raises(OSError, match=UNSEEN):
+        da.from_zarr(array).sum().compute()
+    with pytest.raises(OSError, match=UNSEEN):
+        client.submit(operator.setitem, array, ..., 1).result()
+    assert not (tmp_path / "mount" / (name or "")).exists()
+
+
+def test_a_store_in_memory_is_read_back(client):
+    url = f"memory://{uuid.uuid4().hex}"
+    xr.Dataset({"a": ("t", da.from_array(VALUES, 4))}).to_zarr(url, consolidated=False)
+    np.testing.assert_array_equal(xr.open_zarr(url, consolidated=False).a, VALUES)
+    array = zarr.open_array(url, path="a")
+    da.store(da.from_zarr(array) + 1, array)
+    np.testing.assert_array_equal(da.from_zarr(array).compute(), VALUES + 1)
+
+
+def test_a_store_in_memory_is_filled_through_an_object_that_holds_it(client):
+    class Holder:
+        array = None
+
+        def __setitem__(self, index, values):
+            self.array[index] = values
+
+    (holder := Holder()).array = zarr.zeros(12, chunks=4)
+    da.store(da.from_array(VALUES, 4), holder, lock=False)
+    np.testing.assert_array_equal(holder.array[:], VALUES)
+
+
+def test_a_cache_is_not_stale_after_a_write_through_it(client, tmp_path):
+    store = CacheStore(LocalStore(tmp_path), cache_store=MemoryStore())
+    array = zarr.create_array(store, data=-VALUES, chunks=(4,))
+    da.store(da.from_array(VALUES, 3), array, lock=False)
+    np.testing.assert_array_equal(array[:], VALUES)
+    np.testing.assert_array_equal(da.from_zarr(array).compute(), VALUES)
+    assert sorted(os.listdir(tmp_path)) == ["c", "zarr.json"]
+
+
+@pytest.mark.parametrize("start", ["", "file://", "relative"])
+def test_a_path_is_followed_through_a_link(client, tmp_path, monkeypatch, start):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "far" / "inputs").mkdir(parents=True)
+    (tmp_path / "link").symlink_to("far/inputs")
+    other = zarr.create_array(tmp_path / "a", data=-VALUES, chunks=(4,))
+    path = "link/../a" if start == "relative" else f"{start}{tmp_path}/link/../a"
+    target = zarr.create_array(opened(path), shape=12, chunks=4, dtype="f8")
+    da.store(da.from_array(VALUES, 3), target)
+    np.testing.assert_array_equal(target[:], VALUES)
+    np.testing.assert_array_equal(other[:], -VALUES)
+
+
+def by_store_dask(session, source):
+    target = zarr.open_array(session.fork().store, path="a")
+    session.merge(icechunk.dask.store_dask(sources=[source], targets=[target]))
+
+
+def by_store_dask_in_place(session, source):
+    fork = session.fork()
+    icechunk.dask.store_dask(sources=[source], targets=[zarr.open_array(fork.store, path="a")])
+    session.merge(fork)
+
+
+def by_store_dask_over_changes(session, source):
+    (target := zarr.open_array(session.fork().store, path="a"))[:] = -1
+    session.merge(icechunk.dask.store_dask(sources=[source], targets=[target]))
+
+
+def by_plain_store(session, source):
+    fork = session.fork()
+    da.store(source, zarr.open_array(fork.store, path="a"))
+    session.merge(fork)
+
+
+def by_xarray(session, source):
+    data = xr.Dataset({"a": ("t", source)})
+    icechunk.xarray.to_icechunk(data, session, region={"t": slice(12)}, safe_chunks=False)
+
+
+def by_xarray_with_no_fork(session, source):
+    options = {"mode": "r+", "safe_chunks": False, "consolidated": False}
+    xr.Dataset({"a": ("t", source)}).to_zarr(session.store, **options)
+
+
+@pytest.mark.parametrize("chunks", [4, 3, ((4, 3, 5),)])
+@pytest.mark.parametrize(
+    "write",
+    [
+        by_store_dask,
+        by_store_dask_in_place,
+        by_store_dask_over_changes,
+        by_plain_store,
+        by_xarray,
+        by_xarray_with_no_fork,
+    ],
+)
+def test_an_icechunk_commit_has_every_chunk(client, tmp_path, write, chunks):
+    icechunk.set_logs_filter("error")
+    repository = icechunk.Repository.create(icechunk.local_filesystem_storage(str(tmp_path)))
+    session = repository.writable_session("main")
+    zarr.create_array(session.store, name="a", shape=12, chunks=4, dtype="f8", dimension_names="t")
+    session.commit("the array")
+    session = repository.writable_session("main")
+    write(session, da.from_array(VALUES, chunks))
+    session.commit("its values")
+    stored = zarr.open_array(repository.readonly_session("main").store, path="a", mode="r")
+    np.testing.assert_array_equal(da.from_zarr(stored).compute(), VALUES)
+
+
+class Disguise(WrapperStore):
+    pass
+
+
+def remote(url, path="", read_only=False, wrap=lambda store: store, size=12):
+    """A handle that is never used, so there need be no server."""
+    metadata = zarr.zeros(size, chunks=4).metadata
+    with warnings.catch_warnings(action="ignore"):
+        store = FsspecStore.from_url(url, read_only=read_only)
+    return zarr.Array(zarr.AsyncArray(metadata, zarr.storage.StorePath(wrap(store), path)))
+
+
+def is_repeatable(source, target):
+    stored = da.store(source + 1, target, compute=False)
+    expression = dask.base.collections_to_expr([stored])
+    return not compile_graph(expression, stored.__dask_keys__()).at_most_once
+
+
+@pytest.mark.parametrize(
+    ("source", "is_the_target"),
+    [
+        (("s3://bucket/d.zarr/a", "", True), True),
+        (("s3a://bucket/d.zarr/", "a"), True),
+        (("s3://bucket", "d.zarr/a"), True),
+        (("simplecache::s3://bucket/d.zarr/a",), True),
+        (("https://bucket.example.com/d.zarr/a",), True),
+        (("s3://bucket/d.zarr", "", False, Disguise), True),
+        (("s3://bucket/d.zarr/b",), False),
+        (("s3://other/d.zarr/a",), False),
+        (("https://example.com/e.zarr/a",), False),
+    ],
+)
+def test_an_update_in_place_is_noticed_by_any_address(source, is_the_target):
+    loaded = da.from_zarr(remote(*source))
+    assert is_repeatable(loaded, remote("s3://bucket/d.zarr/a")) != is_the_target
+
+
+def test_a_remote_array_has_one_address():
+    assert address(remote("s3://bucket/d.zarr/a")) == address(remote("s3a://bucket/d.zarr/", "a"))
+
+
+@pytest.mark.parametrize("size", [12, 8000])
+@pytest.mark.parametrize("inline", [False, True])
+@pytest.mark.parametrize("getitem", [operator.getitem, lambda array, index: array[index]])
+def test_an_update_in_place_is_noticed_with_any_getter(tmp_path, getitem, inline, size):
+    array, other = (zarr.zeros(size, chunks=4, store=tmp_path / name) for name in "ab")
+    loaded = da.from_array(array, 4, getitem=getitem, inline_array=inline)
+    assert not is_repeatable(loaded, array) and is_repeatable(loaded, other)
