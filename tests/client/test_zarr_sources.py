@@ -1,5 +1,6 @@
 """A Zarr array is the client's own array, wherever it lives, or using it is an error."""
 
+import contextlib
 import operator
 import os
 import shutil
@@ -8,6 +9,7 @@ import warnings
 
 import dask
 import dask.array as da
+import h5py
 import icechunk
 import icechunk.dask
 import icechunk.xarray
@@ -102,6 +104,21 @@ def test_a_path_is_followed_through_a_link(client, tmp_path, monkeypatch, start)
     da.store(da.from_array(VALUES, 3), target)
     np.testing.assert_array_equal(target[:], VALUES)
     np.testing.assert_array_equal(other[:], -VALUES)
+
+
+def test_an_open_hdf5_file_is_not_taken_for_another_of_its_name(client, tmp_path, monkeypatch):
+    with contextlib.ExitStack() as files:
+        arrays = []
+        for number in range(2):
+            (folder := tmp_path / str(number)).mkdir()
+            monkeypatch.chdir(folder)
+            with h5py.File("a.h5", "w") as file:
+                file["x"] = VALUES * number
+            arrays.append(da.from_array(files.enter_context(h5py.File("a.h5"))["x"], 4))
+        np.testing.assert_array_equal((arrays[1] - arrays[0]).compute(), VALUES)
+        os.replace(tmp_path / "1/a.h5", tmp_path / "0/a.h5")
+        np.testing.assert_array_equal(arrays[1].compute(), VALUES)
+        assert not arrays[0].compute().any()
 
 
 def by_store_dask(session, source):

@@ -1,7 +1,10 @@
 """Pickle a few library objects that Dask graphs often hold, and that pickle badly or never."""
 
+import contextlib
 import functools
 import gc
+import operator
+import os
 import pkgutil
 import sys
 from typing import Any, Final
@@ -12,6 +15,7 @@ _SHARED_GENERATORS: Final = {
     "Random": ("random", "_inst"),
     "RandomState": ("numpy.random.mtrand", "_rand"),
 }
+_MOST_SENT: Final = 1 << 30  # bytes
 
 
 def reduce_foreign(obj: Any) -> Any:
@@ -32,8 +36,25 @@ def reduce_foreign(obj: Any) -> Any:
     elif kind.__module__ == "h5py._hl.dataset" and kind.__name__ == "Dataset":
         file = obj.file
         if file.mode == "r" and file.driver == "sec2":  # an ordinary file, which nobody changes
-            return _open_hdf5, (file.filename, obj.name)
+            if path := _path_of(file):
+                return _open_hdf5, (path, obj.name)
+            if obj.nbytes > _MOST_SENT:
+                raise OSError(f"{file.filename} was replaced or removed after it was opened")
+            return operator.getitem, ([obj[...]], 0)  # which only this process can still read
     return NotImplemented
+
+
+def _path_of(file: Any) -> str:
+    """Where an open HDF5 file is now. Its old name may have come to mean another."""
+    descriptor = file.id.get_vfd_handle()
+    names = [os.fsdecode(file.filename)]
+    with contextlib.suppress(OSError):
+        names.append(os.readlink(f"/proc/self/fd/{descriptor}"))
+    for name in names:
+        with contextlib.suppress(OSError):
+            if os.path.samestat(os.stat(name), os.fstat(descriptor)):
+                return os.path.join(os.getcwd(), name) if not os.path.isabs(name) else name
+    return ""
 
 
 def _open_hdf5(path: str, name: str) -> Any:

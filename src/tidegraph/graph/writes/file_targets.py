@@ -128,18 +128,27 @@ def close_handles(path: str, *, for_good: bool = False) -> None:
             if file is not None and (for_good or not _has_records(file)):
                 with locks.combine_locks([locks.NETCDFC_LOCK, locks.HDF5_LOCK]):
                     del cache[key]
-                    file.close()
+                    try:
+                        file.close()
+                    except RuntimeError:
+                        _take_for_closed(file)
+                        raise
 
 
 def forget_failed_closes(error: BaseException | None) -> None:
-    """A netCDF3 file that had no room to close is freed, and closing it again would crash."""
-    while error is not None and "netCDF4" in sys.modules:
-        kind = sys.modules["netCDF4"].Dataset
+    """For the files that xarray was closing when it raised this."""
+    while error is not None:
         for frame, _ in traceback.walk_tb(error.__traceback__):
-            file: Any = frame.f_locals.get("file") if frame.f_code.co_name == "close" else None
-            if type(file) is kind and file.data_model.startswith("NETCDF3"):
-                kind._isopen.__set__(file, 0)
+            if frame.f_code.co_qualname == "CachingFileManager.close":
+                _take_for_closed(frame.f_locals.get("file"))
         error = error.__context__
+
+
+def _take_for_closed(file: Any) -> None:
+    """A netCDF3 file that had no room to close is freed, and closing it again would crash."""
+    kind: Any = getattr(sys.modules.get("netCDF4"), "Dataset", None)
+    if type(file) is kind and file.data_model.startswith("NETCDF3"):
+        kind._isopen.__set__(file, 0)
 
 
 def spoil(target: Any, path: str) -> None:

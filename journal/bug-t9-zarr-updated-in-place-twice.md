@@ -1,0 +1,13 @@
+# T9: an update in place of Zarr on S3 was applied twice
+
+**Found by:** An independent tester.
+
+**How it showed.** A worker was killed inside a store of `from_zarr(url) + 1` to the same array. The call returned, and some values had 2 added.
+
+**Cause.** The store was taken to be repeatable, because the graph was not seen to read its target. Remote stores were compared with `==`, which tells a read-only one apart, and only Dask's own getters counted as reads.
+
+**Fix.** Arrays are compared by their normalised address, through caches, prefixes and obstore. Where that cannot settle it (a web address, somebody's own wrapper), arrays that look alike are taken for one. Any function that an array's task calls with a Zarr array first counts as a getter (`zarr_reads.py`).
+
+**Test.** In `tests/client/test_zarr_sources.py`: `test_an_update_in_place_is_noticed_by_any_address` and `test_an_update_in_place_is_noticed_with_any_getter`.
+
+**Cost.** A few more stores run at most once, so a death fails their graph.
