@@ -295,6 +295,24 @@ def test_faults_within_the_lease_cost_nothing_but_time(virtual):
     virtual.run(run())
 
 
+def test_a_seed_runs_the_same_way_each_time(tmp_path_factory, caplog):
+    async def run(virtual):
+        await (analysts := Analysts(virtual)).start()
+        for _ in range(2000):
+            await asyncio.sleep(0.005)
+            traces[-1].append((virtual.net.time(), virtual.net.happened.total()))
+        await analysts.finish()
+
+    traces = []
+    for _ in range(2):
+        with pytest.MonkeyPatch.context() as patch:
+            traces.append([])
+            virtual = Cluster(3, tmp_path_factory.mktemp("run"), patch, caplog)
+            virtual.run(run(virtual))
+    parted = [first for first, second in zip(*traces, strict=True) if first != second]
+    assert not parted[:1]
+
+
 @pytest.mark.parametrize("seed", seeds(2, 2 * len(nemesis.REPEATABLE)))
 def test_faults_within_the_lease_do_not_add_up(virtual, seed):
     fault = nemesis.REPEATABLE[seed // 2 % len(nemesis.REPEATABLE)]
