@@ -46,6 +46,7 @@ def run(modules: list[str], jobs: int, *options: str) -> dict[str, Outcome]:
         command += ["-qq", "--tb=no", "-rN", "--disable-warnings", "-p", "no:cacheprovider"]
         command += [f"--rootdir={Path(dask.__file__).parent}"]  # or the report omits modules' names
         command += ["-p", "no:faulthandler", "-p", "tests.compat.last_words"]
+        command += ["-m", "not network"]  # with s3fs installed, one would dial a public bucket
         command += ["--junitxml=report.xml", "--pyargs", *modules]
         if subprocess.run(command, cwd=folder, env=environment).returncode > 1:
             sys.exit("pytest could not run the suites")
