@@ -8,7 +8,7 @@ import pytest
 
 from tests.faults.rig import AMPLE, BRIEF, NO_SPARES, NO_STATE, PATIENCE
 from tests.support.waiting import eventually
-from tidegraph import TaskError, at_most_once
+from tidegraph import ClusterError, TaskError, at_most_once
 from tidegraph.client.notices import UnsavedResultsWarning
 
 pytestmark = pytest.mark.slow
@@ -101,4 +101,19 @@ def test_with_no_room_it_says_so_and_saves_them_later(rig):
     assert not rig.client.status().cluster.graphs[0].unsaved
     for worker in rig.workers:
         worker.kill()
+    assert collect_and_free(rig, job) == drawn
+
+
+def test_storage_that_is_away_at_a_restart_costs_no_job(rig):
+    storage = rig.folder / "storage"
+    rig.start(1, AMPLE, f"--checkpoint-dir={storage}")
+    job, drawn = finished(rig)
+    for node in (rig.scheduler, *rig.workers):
+        node.kill()
+    storage.rename(rig.folder / "unmounted")
+    rig.start_scheduler()
+    rig.add_worker()
+    with pytest.raises(ClusterError, match="keeps its results"):
+        rig.client.job(job).result(PATIENCE)
+    (rig.folder / "unmounted").rename(storage)
     assert collect_and_free(rig, job) == drawn

@@ -46,6 +46,10 @@ class Announcement:
                 wanted.setdefault(holder, {})[value] = size
         return [(self._peers[holder], sizes) for holder, sizes in wanted.items()]
 
+    def awaits_shelf(self, have: dict[int, Blob]) -> bool:
+        pairs = zip(self.assignments, self._holders, strict=True)
+        return any(holder == SHELF and value not in have for value, holder in pairs)
+
     def select(self, have: dict[int, Blob]) -> list[Blob | None]:
         """This run's outputs in task order, leaving out whatever came from other runs."""
         pairs = zip(self.assignments, self._sizes, strict=True)

@@ -33,6 +33,7 @@ from tidegraph.protocol.wire import Answer, AskProgress, AskSaved, Description, 
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 2.0
 _WATCH_SECONDS: Final = 1.0
 _CONFIRM_SECONDS: Final = 0.1
+_MOST_SHELF_FAILURES: Final = 12
 _MOST_NOTICES: Final = 10_000
 _STILL_THERE = ". It is detached, so if only the link failed, Client.job can still collect it"
 
@@ -69,6 +70,7 @@ class RemoteGraph:
         self._gathering: asyncio.Task[None] | None = None
         self._request = 0  # of the latest ``Locate``
         self._pause = _FIRST_PAUSE
+        self._shelf_failures = 0  # in a row
 
     @classmethod
     def empty(cls, session: Session) -> Self:
@@ -242,12 +244,19 @@ class RemoteGraph:
 
     async def _gather(self, announcement: Announcement) -> None:
         fetch, lacking = self.session.gatherer.fetch, announcement.lacking(self.blobs)
+        before = len(self.blobs)
         try:
             await asyncio.gather(*[fetch(peer, sizes, self.blobs) for peer, sizes in lacking])
             if self._deliver(announcement):
                 return
         except Exception as error:  # most likely, the answer does not fit in memory
             self.fail(error)
+            return
+        stuck = len(self.blobs) == before and announcement.awaits_shelf(self.blobs)
+        self._shelf_failures = self._shelf_failures + 1 if stuck else 0
+        if self._shelf_failures >= _MOST_SHELF_FAILURES:
+            why = "the scheduler cannot read them from its disk, and its messages say why"
+            self.fail(ClusterError(f"job {self.id} keeps its results, but {why}"))
             return
         # Until the scheduler learns that a holder has gone, it gives the same answer again.
         await asyncio.sleep(self._pause)

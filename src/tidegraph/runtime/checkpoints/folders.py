@@ -11,7 +11,7 @@ import os
 import re
 import shutil
 import stat
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 from typing import Final
 
@@ -27,13 +27,15 @@ _REMOVED: Final = ".removed"
 _GRAPH_FOLDER: Final = re.compile(r"(\d+)-(\d+)")
 
 
-async def make_root(root: Path) -> Path:
+async def make_root(root: Path, in_use: Collection[Path] = ()) -> Path:
     """Make a cluster's own folder, and give its real path. Raises ``OSError``.
 
     It must exist before any worker joins, because only what exists can be hidden from tasks.
     """
 
     def make() -> Path:
+        if root.resolve() in in_use and not root.exists():
+            raise OSError(f"{root} has detached jobs' results, but is not there")
         root.parent.mkdir(parents=True, exist_ok=True)
         _make_private(root)
         return root.resolve()

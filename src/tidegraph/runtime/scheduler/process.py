@@ -170,7 +170,10 @@ async def _checkpoint_folders(
         return None
     # Clusters may share the folder. Each has its own part, whose name lasts across restarts.
     name = hashlib.blake2b(cluster.credential.key, digest_size=8, person=b"checkpoints").hexdigest()
-    root = await make_root(config.checkpoint_dir / f"tidegraph-{name}")
+    wanted = config.checkpoint_dir / f"tidegraph-{name}"
+    # If it were made anew where storage is not mounted, the results in it would pass for deleted.
+    places = [Path(g.shelf.place) for g in recovered.core.graphs.values()] if recovered else []
+    root = await make_root(wanted, in_use={place.parent for place in places})
     ledger = recovered.ledger if recovered else Ledger(cluster.epoch)
     return Folders(root, ledger.origin, config.settings.checkpoint_seconds / 2, ledger.graphs)
 
