@@ -10,6 +10,6 @@
 
 The tester also saw a client die on a full disk. A netCDF3 file whose closing fails is freed, and netCDF4 closed it again when it was collected. It is now marked as closed.
 
-**Test.** In `tests/client/test_previous_files.py`: `test_a_file_whose_blocks_could_not_be_flushed_replaces_nothing`, `test_lossy_encodings_are_not_taken_for_damage` and `test_a_netcdf3_file_with_no_room_does_not_crash_the_client`.
+**Test.** In `tests/client/test_previous_files.py`: `test_a_file_whose_last_block_could_not_be_flushed_replaces_nothing`, `test_lossy_encodings_are_not_taken_for_damage` and `test_a_netcdf3_file_with_no_room_does_not_crash_the_client`.
 
 **Cost.** The file and its pieces are read once more. A lossy file is written twice, and needs room for that.

@@ -1,5 +1,6 @@
-"""Gaps in confinement that the documents admit."""
+"""Gaps in confinement that the documents admit, or did."""
 
+import asyncio
 import contextlib
 import os
 import shutil
@@ -13,6 +14,7 @@ from tests.bugs.marks import expect, open_bug
 from tests.cli.test_cli_confinement import call, started
 from tests.faults.rig import PATIENCE
 from tests.support.waiting import eventually, is_running
+from tidegraph.runtime.worker import profiler
 
 pytestmark = pytest.mark.slow
 
@@ -48,13 +50,11 @@ def readable_after(lab, change, pattern):
         return job.result(PATIENCE)
 
 
-@open_bug("K16: a running task can read a newly issued cluster file")
 def test_a_running_task_cannot_read_a_newly_issued_file(lab):
     found = readable_after(lab, lambda: lab.shell.succeed("user", "add", "bob"), "bob.json")
     expect(not found, f"it read {found}")
 
 
-@open_bug("K16: a running task can read a moved state folder")
 def test_a_running_task_cannot_read_a_moved_state_folder(lab):
     def move():
         folder = lab.shell.folder
@@ -70,7 +70,6 @@ def test_a_running_task_cannot_read_a_moved_state_folder(lab):
     expect(not found, f"it read {found}")
 
 
-@open_bug("K16: a task's process outlives its author's revocation")
 def test_revoking_an_analyst_ends_the_processes_of_their_tasks(lab):
     length = f"120.{os.getpid()}"
 
@@ -88,3 +87,14 @@ def test_revoking_an_analyst_ends_the_processes_of_their_tasks(lab):
     if survived := is_running(left[0].pid):
         left[0].kill()
     expect(not survived, "it is still running 15 s later")
+
+
+@open_bug("K16: py-spy reads a task's memory unconfined")
+def test_the_profiler_is_confined(tmp_path, monkeypatch):
+    (program := tmp_path / "py-spy").write_text(
+        f"#!/bin/sh\n/bin/readlink /proc/self/ns/mnt > {tmp_path}/seen\n"
+    )
+    program.chmod(0o755)
+    monkeypatch.setattr(profiler, "_program", lambda: str(program))
+    asyncio.run(profiler.profile(1, [os.getpid()]))
+    expect((tmp_path / "seen").read_text().strip() != os.readlink("/proc/self/ns/mnt"), "it is not")

@@ -56,7 +56,10 @@ NEEDS = [
     (
         "a network namespace",
         lambda: may_unshare("--net") and succeeds("ip", "-V"),
-        ("relative_zarr_source_",),
+        (
+            "relative_zarr_source_",
+            "relative_sources_",
+        ),
     ),
     ("FUSE", lambda: os.access("/dev/fuse", os.R_OK | os.W_OK), ("hung_spill_disk_",)),
     (

@@ -173,20 +173,28 @@ def test_the_previous_file_stays_at_its_path_until_a_lazy_save_is_computed(clien
 
 
 @pytest.mark.slow
-def test_a_file_whose_blocks_could_not_be_flushed_replaces_nothing(tmp_path):
+@pytest.mark.parametrize("name", ["a.nc", "a.tif"])
+def test_a_file_whose_last_block_could_not_be_flushed_replaces_nothing(tmp_path, name):
     """A limit on the size of the workers' files stands in for a full disk."""
-    noise = np.random.default_rng(0).integers(0, 1 << 30, (1024, 1024), dtype="i4")
-    grid = xr.DataArray(da.from_array(noise, 256), dict.fromkeys("yx", range(1024)), name="v")
-    tiles = {"driver": "GTiff", "tiled": True, "lock": True, "compress": "deflate"}
-    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
-    with LocalCluster(workers=1) as cluster, Client(cluster) as client:
-        client.submit(resource.setrlimit, resource.RLIMIT_FSIZE, (3_500_000, limits[1])).result()
-        (path := tmp_path / "a").write_text("previous")
-        with pytest.raises(Exception, match="assemble"):
-            grid.rio.to_raster(path, **tiles)
-        with pytest.raises(Exception, match="assemble"):
+    noise = np.random.default_rng(0).integers(0, 1 << 30, (512, 512), dtype="i4")
+    grid = xr.DataArray(da.from_array(noise, 128), dict.fromkeys("yx", range(512)), name="v")
+    path = tmp_path / name
+
+    def write():
+        if name == "a.nc":
             grid.to_netcdf(path, engine="h5netcdf", encoding={"v": {"zlib": True}})
-    assert files_in(tmp_path) == {"a": b"previous"}
+        else:
+            layout = {"tiled": True, "blockxsize": 128, "blockysize": 128}
+            grid.rio.to_raster(path, lock=True, compress="deflate", **layout)
+
+    with LocalCluster(workers=1) as cluster, Client(cluster) as client:
+        write()
+        limits = path.stat().st_size - 1000, resource.getrlimit(resource.RLIMIT_FSIZE)[1]
+        client.submit(resource.setrlimit, resource.RLIMIT_FSIZE, limits).result()
+        path.write_text("previous")
+        with pytest.raises(Exception, match="assemble"):
+            write()
+    assert files_in(tmp_path) == {name: b"previous"}
 
 
 @pytest.mark.slow

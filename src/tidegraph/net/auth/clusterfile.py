@@ -47,8 +47,9 @@ class ClusterFile(msgspec.Struct, frozen=True):
         """
         with contextlib.suppress(OSError):
             status = os.stat(path)
-            private = status.st_uid == os.geteuid() and not status.st_mode & 0o077
-            if private and self.read(path).credential == self.credential:
+            if status.st_uid == os.geteuid() and self.read(path).credential == self.credential:
+                if status.st_mode & 0o077:
+                    os.chmod(path, 0o600)
                 self._overwrite(path)
                 return
         write_private(Path(path), self)

@@ -82,14 +82,19 @@ class Folders:
             self._begun.remove(graph)
             self._discard([graph_folder(self.root, self._epoch, graph)])
 
-    async def close(self) -> None:
-        """What storage is too slow for, a successor does. The root goes only if it is empty."""
+    async def close(self, is_last: Callable[[], bool] = bool) -> None:
+        """What storage is too slow for, a successor does.
+
+        The root goes only if it is empty, and no other scheduler carries on with these workers.
+        Their tasks would see a new root, since only this one is hidden from them.
+        """
         with contextlib.suppress(OSError):
             async with asyncio.timeout(_CLOSE_SECONDS):
                 await self._start
                 if self._cleaning is not None:
                     await self._cleaning
-                await self._namer.run(self.root.rmdir)
+                if await self._namer.run(is_last):
+                    await self._namer.run(self.root.rmdir)
 
     def _make(self, graph: int) -> None:
         def made(making: asyncio.Future[None]) -> None:

@@ -12,13 +12,20 @@ Machines differ in which they allow, so a worker finds out with :func:`probe`. I
 then manage all that it found, or they do not start.
 """
 
+import contextlib
 import os
+import threading
+import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
+from typing import Final
 
 import msgspec
 
 from tidegraph.runtime.confinement import landlock, mounts, privileges
+
+NOWHERE: Final = "/proc/self/ns"
+"""A working folder with no data, in which nobody can make a file."""
 
 
 class Policy(msgspec.Struct, frozen=True):
@@ -29,12 +36,23 @@ class Policy(msgspec.Struct, frozen=True):
     filter_calls: bool = False
     hidden: tuple[str, ...] = ()
     read_only: tuple[str, ...] = ()
+    links: tuple[str, ...] = ()  # symbolic links on the way to those, which must stay as they are
     lists: tuple[str, ...] = ()  # files that name more files to hide, one a line
     needed: tuple[str, ...] = ()  # folders that tasks must be able to work in
 
     @property
     def protects_paths(self) -> bool:
         return self.mounts or self.landlock >= landlock.PATHS_FROM
+
+    @property
+    def can_work_apart(self) -> bool:
+        return self.landlock >= landlock.PATHS_FROM or not self.mounts
+
+    def listed(self) -> list[str]:
+        return [path for file in self.lists for path in _files_named_in(file)]
+
+    def to_hide(self) -> list[Path]:
+        return _outermost([*self.hidden, *filter(self.can_protect, self.listed())])
 
     def can_protect(self, path: str) -> bool:
         """Whether the needed folders would still be of use."""
@@ -55,17 +73,43 @@ def confine(policy: Policy) -> None:
         return
     if len(os.listdir("/proc/self/task")) > 1:
         raise OSError("a process that already has threads cannot be confined")
-    listed = [path for file in policy.lists for path in _files_named_in(file)]
-    hidden = _outermost([*policy.hidden, *filter(policy.can_protect, listed)])
-    read_only = _outermost(policy.read_only)
+    hidden, read_only = policy.to_hide(), _outermost(policy.read_only)
+    links = list(map(Path, policy.links))
     if policy.mounts:
-        mounts.enter(hidden, read_only)
-        hidden = read_only = []
+        mounts.enter(hidden, read_only, links)
+        hidden = read_only = links = []
     privileges.drop()
     if policy.landlock:
-        landlock.enter(policy.landlock, hidden, read_only)
+        free = [link for link in links if not any(map(link.is_relative_to, hidden + read_only))]
+        landlock.enter(policy.landlock, hidden, read_only + free)
     if policy.filter_calls:
         privileges.filter_calls()
+
+
+def apart(policy: Policy, work: Callable[[], None]) -> None:
+    """Do something in a thread that is kept from the policy's paths, though its process is not.
+
+    That guards against what a task has left in files, such as a link in place of some settings.
+    It needs ``policy.can_work_apart``, and raises ``OSError`` if the thread cannot be confined.
+    """
+    if not policy.protects_paths:
+        work()
+        return
+    done = threading.Event()
+
+    def confined() -> None:
+        privileges.drop()
+        landlock.enter(policy.landlock, policy.to_hide(), _outermost(policy.read_only))
+        work()
+        done.set()
+
+    with contextlib.chdir(NOWHERE):
+        (thread := threading.Thread(target=confined)).start()
+        thread.join()
+    while os.path.exists(f"/proc/self/task/{thread.native_id}"):
+        time.sleep(0.001)
+    if not done.is_set():
+        raise OSError("a thread could not be confined")
 
 
 def probe() -> tuple[Policy, list[str]]:

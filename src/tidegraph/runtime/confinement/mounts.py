@@ -13,13 +13,17 @@ from tidegraph.runtime.confinement.kernel import call
 
 _NEW_MOUNTS, _NEW_USERS = 0x20000, 0x10000000  # flags of unshare
 _READ_ONLY, _NO_DEVICES, _BIND, _RECURSIVE, _SLAVE = 1, 4, 0x1000, 0x4000, 0x80000  # of mount
-_MOUNT_SETATTR: Final = 442
+_OPEN_TREE, _MOVE_MOUNT, _MOUNT_SETATTR = 428, 429, 442
+_CLONE, _FROM_DESCRIPTOR = 1, 4  # flags of the first two
 _AT_CWD, _AT_RECURSIVE = -100, 0x8000
 _STAGE: Final = b"/proc"  # any folder would do that holds nothing to be protected
 
 
-def enter(covered: list[Path], frozen: list[Path]) -> None:
-    """Hide the first, and make the second read-only. No path may be below another in its list."""
+def enter(covered: list[Path], frozen: list[Path], links: list[Path]) -> None:
+    """Hide the first, and make the second read-only. No path may be below another in its list.
+
+    The ``links`` can then be neither removed nor replaced.
+    """
     start = os.getcwd()
     _unshare()
     # The machine's later mounts, such as an automounter's, come in, and ours do not go out.
@@ -27,10 +31,8 @@ def enter(covered: list[Path], frozen: list[Path]) -> None:
     for path in frozen:
         _bind(path, path, _READ_ONLY)
     for path in covered:
-        if path.is_dir():
-            _cover_folder(path)
-        else:
-            _bind(Path(os.devnull), path, _READ_ONLY | _NO_DEVICES)  # which nobody can open
+        cover(path)
+    links = [link for link in links if os.path.islink(link)]  # and not hidden
 
     # A task that could rename a folder above one of these could put its own in that place, and
     # the next executor would protect the wrong one. A folder cannot be renamed while anything
@@ -38,12 +40,31 @@ def enter(covered: list[Path], frozen: list[Path]) -> None:
     # So tasks live in a copy of the tree, and those mounts are made in the original.
     _mount(b"/", _STAGE, _BIND | _RECURSIVE)
     os.chdir(_STAGE)
-    above = {folder for path in frozen + covered for folder in path.parents[:-1]}
+    for link in sorted(links, reverse=True):
+        if not link.is_relative_to(os.fsdecode(_STAGE)):
+            _cover_link(link)
+    above = {folder for path in frozen + covered + links for folder in path.parents[:-1]}
     for folder in sorted(above, reverse=True):
         if not folder.is_relative_to(os.fsdecode(_STAGE)):
             _cover_folder(folder)
     os.chroot(".")  # after which the kernel also refuses us any new user namespace
     os.chdir(start)
+
+
+def cover(path: Path) -> None:
+    if path.is_dir():
+        _cover_folder(path)
+    else:
+        _bind(Path(os.devnull), path, _READ_ONLY | _NO_DEVICES)  # which nobody can open
+
+
+def _cover_link(link: Path) -> None:
+    """``mount`` would follow it."""
+    copy = call("syscall", _OPEN_TREE, _AT_CWD, os.fsencode(os.devnull), _CLONE)
+    try:
+        call("syscall", _MOVE_MOUNT, copy, b"", _AT_CWD, bytes(link), _FROM_DESCRIPTOR)
+    finally:
+        os.close(copy)
 
 
 def _unshare() -> None:

@@ -15,6 +15,7 @@ from typing import Final, NoReturn
 
 import msgspec
 
+from tidegraph.runtime import confinement
 from tidegraph.runtime.executor import libraries
 from tidegraph.runtime.executor import main as executor
 from tidegraph.runtime.executor.messages import Descriptors, Start
@@ -23,9 +24,14 @@ SET_PARENT_DEATH_SIGNAL: Final = 1
 _MOST_REQUEST_BYTES: Final = 1 << 17
 
 
-def preload(names: frozenset[str]) -> None:
+def preload(names: frozenset[str], policy: confinement.Policy | None = None) -> None:
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # an import may run a program
-    libraries.preload(names)
+    if policy is None:
+        libraries.preload(names)
+    else:  # libraries read their settings from files that tasks can write
+        confinement.apart(policy, lambda: libraries.preload(names))
+        if tempfile := sys.modules.get("tempfile"):  # which may have found /tmp closed to it
+            vars(tempfile)["tempdir"] = None
     if names and len(os.listdir("/proc/self/task")) > 1:  # one might hold a lock as we fork
         os._exit(1)
     gc.freeze()  # or each executor's first collection would copy every page that they share
@@ -49,7 +55,7 @@ def serve(requests: socket.socket) -> NoReturn:
             os._exit(0)
         start, wanted = msgspec.msgpack.decode(request, type=tuple[Start, frozenset[str]])
         if wanted != loaded:
-            preload(loaded := wanted)
+            preload(loaded := wanted, start.policy)
         # Forking twice makes the executor an orphan, which the worker then adopts as its child.
         if not os.fork():
             try:

@@ -24,7 +24,10 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, Final
 
+import msgspec
+
 from tidegraph.graph.recipes.library_hooks import Hooks
+from tidegraph.runtime.confinement import NOWHERE, Policy, confine
 
 _SET_PARENT_DEATH_SIGNAL: Final = 1
 _LONGEST_WAIT: Final = 20.0  # for another worker's compiler, which may be frozen
@@ -56,9 +59,13 @@ def share(ask: Callable[[bytes], bytes | None]) -> Hooks:
 
 
 def main() -> None:
-    """Read a description, and write its code. A folder, if given, is shared with other workers."""
+    """Read a policy and a description, and write its code. Other workers share the folder."""
     ctypes.CDLL(None).prctl(_SET_PARENT_DEATH_SIGNAL, signal.SIGKILL)
-    description, folder = sys.stdin.buffer.read(), sys.argv[1]
+    request, folder = sys.stdin.buffer.read(), sys.argv[1]
+    policy, description = msgspec.msgpack.decode(request, type=tuple[Policy, bytes])
+    if policy != Policy():
+        os.chdir(NOWHERE)  # numba takes settings from its working folder, where tasks can write
+    confine(policy)
     if not folder:
         sys.stdout.buffer.write(_compile(description))
     elif description == AHEAD:

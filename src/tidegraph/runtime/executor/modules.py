@@ -21,11 +21,11 @@ from typing import Final
 import msgspec
 
 from tidegraph.graph.recipes.environment import Environment
+from tidegraph.runtime.confinement import NOWHERE
 from tidegraph.runtime.executor import libraries
 from tidegraph.values.segments import write_at
 
 _KEPT: Final = 8
-_NOWHERE: Final = "/proc/self/ns"  # a folder with no data, in which nobody can make a file
 
 
 class Modules:
@@ -198,7 +198,7 @@ class ModuleSwitcher:
             os.chdir(cwd)
         except OSError:
             self.unseen = cwd
-            os.chdir(_NOWHERE)
+            os.chdir(NOWHERE)
 
 
 def _names_in(path: str) -> set[str]:

@@ -78,7 +78,7 @@ async def scheduler(
             problem = f"{error}; there will be none until the scheduler is restarted"
             logger.error("cannot keep checkpoints on storage: %s", problem)
         if folders is not None:
-            stack.push_async_callback(folders.close)
+            stack.push_async_callback(folders.close, lambda: _is_last(config, cluster))
             config = _with_settings(config, storage=True)
         driver = Driver(config, cluster, sock, folders, state_folder, recovered)
         driver.checkpoint_error = problem
@@ -147,6 +147,14 @@ def _recover(
             folder.root,
         )
     return state
+
+
+def _is_last(config: SchedulerConfig, cluster: ClusterFile) -> bool:
+    """Whether this scheduler leaves nothing to resume, and has no successor yet."""
+    if config.state_dir is not None:
+        return False
+    exists = config.cluster_file.exists()
+    return not exists or ClusterFile.read(config.cluster_file).epoch <= cluster.epoch
 
 
 def _with_settings(config: SchedulerConfig, **changes: object) -> SchedulerConfig:

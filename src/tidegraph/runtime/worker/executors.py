@@ -222,8 +222,8 @@ class ExecutorPool:
         self.segments = segments
         self.blobs = blobs
         self.printed = printed
-        self.server = ForkServer(memory_limit >= PRELOAD_FROM, popular)
-        self.kernels = Kernels(spill_dir, policy)
+        self.server = ForkServer(memory_limit >= PRELOAD_FROM and policy.can_work_apart, popular)
+        self.kernels = Kernels(spill_dir, lambda: self.start.policy)
         self.closed = False
         self._living: set[Executor] = set()
         self._idle: list[Executor] = []  # in the order in which they were put back
@@ -264,6 +264,10 @@ class ExecutorPool:
     def pids_of(self, graph: int) -> list[int]:
         """Of the executors whose latest batch was this graph's."""
         return [e.child.pid for e in self._living if e.graph == graph and not e.child.dying]
+
+    def pids(self) -> list[int]:
+        """Of all that it has started. That of an executor which has yet to say is 0."""
+        return [*(executor.child.pid for executor in self._living), *self.kernels.pids]
 
     def retire(self, client: int) -> None:
         """The client has ended, and so have all its graphs."""

@@ -168,6 +168,9 @@ class Incarnation:
             self._executors.start = Start(self.epoch, policy)
         self._executors.retire_all()
 
+    def pids(self) -> list[int]:
+        return self._executors.pids()
+
     def _client_of(self, value: int) -> int:
         graph = graph_of(self._core.core, value)
         return UNKNOWN_CLIENT if graph is None else client_of(graph)

@@ -9,6 +9,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Final
 
+import msgspec
+from msgspec.structs import replace
+
 from tidegraph.net.spawn import python_command
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.kernels import AHEAD
@@ -20,9 +23,12 @@ _LONGEST_DESCRIPTION: Final = 1 << 16
 
 
 class Kernels:
-    def __init__(self, spill_dir: Path | None, policy: Policy) -> None:
+    def __init__(self, spill_dir: Path | None, policy: Callable[[], Policy]) -> None:
         """Workers share kernels through their spill folder, unless a confined task can reach it."""
-        is_safe = policy == Policy() or os.path.abspath(spill_dir or "") in policy.hidden
+        spill_dir = spill_dir and spill_dir.resolve()
+        is_safe = policy() == Policy() or str(spill_dir) in policy().hidden
+        self._policy = policy
+        self.pids: set[int] = set()  # of the compilers that are running
         self._folder = spill_dir / "tidegraph-kernels" if spill_dir and is_safe else None
         self._known: dict[bytes, asyncio.Task[bytes]] = {}
         self._is_ahead = False
@@ -50,9 +56,13 @@ class Kernels:
             code.cancel()
 
     async def _compile(self, description: bytes) -> bytes:
+        """The compiler is confined as a task is, but has the folder of kernels."""
+        policy, folder = self._policy(), self._private_folder()
+        if folder is not None:
+            policy = replace(policy, hidden=tuple(set(policy.hidden) - {str(folder.parent)}))
         try:
             process = subprocess.Popen(
-                python_command(_PROGRAM, self._private_folder() or ""),
+                python_command(_PROGRAM, folder or ""),
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 stderr=subprocess.DEVNULL,
@@ -61,9 +71,12 @@ class Kernels:
             )
         except OSError:
             return b""
+        self.pids.add(process.pid)
         try:
-            return (await asyncio.to_thread(process.communicate, description))[0]
+            request = msgspec.msgpack.encode((policy, description))
+            return (await asyncio.to_thread(process.communicate, request))[0]
         finally:
+            self.pids.discard(process.pid)
             process.kill()
 
     def _private_folder(self) -> Path | None:

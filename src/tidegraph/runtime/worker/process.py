@@ -7,8 +7,9 @@ import os
 import signal
 import socket
 import weakref
+from collections.abc import Coroutine
 from dataclasses import replace
-from typing import Final
+from typing import Any, Final
 
 import uvloop
 
@@ -22,7 +23,9 @@ from tidegraph.net.stream.dialer import worker_dialer
 from tidegraph.net.transfer.server import TransferServer
 from tidegraph.protocol.wire import Roster, SchedulerToWorker, Unconfined, Welcome, WorkerHello
 from tidegraph.protocol.worker_io import DrainRequested
+from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.journal import clock
+from tidegraph.runtime.worker import guarding
 from tidegraph.runtime.worker.child import adopt_orphans
 from tidegraph.runtime.worker.config import WorkerConfig
 from tidegraph.runtime.worker.incarnation import Incarnation
@@ -55,6 +58,10 @@ class _Worker:
         self.holdings: Incarnation | None = None
         self._config = config
         self._protection = Protection(config)
+        self._policy = Policy()
+        self._packs = guarding.Folder()
+        self._guards: set[asyncio.Task[None]] = set()
+        self._roster: set[str] = set()  # the latest, from any incarnation
         self._gaps: list[str] = []
         self._servers: weakref.WeakKeyDictionary[TransferServer, Principal]
         self._servers = weakref.WeakKeyDictionary()
@@ -78,11 +85,18 @@ class _Worker:
             logger.error("Cannot start a worker: %s", error)
             return 1
         self._dialer = worker_dialer(self._config.cluster_file, self)
+        if self._config.confine:
+            self._guard(guarding.watch(self._protection.is_outdated, self._protect_again))
+            self._guard(guarding.watch(self._packs.is_new, self._protect_again))
         status = await self._status
         self._dialer.retire()  # or it could join as new while its executors are ending
         self._end_incarnation()
         if self._closing:
             await asyncio.wait(self._closing, timeout=_EXIT_SECONDS)
+        for guard in self._guards:
+            guard.cancel()
+        if self._policy.mounts:
+            guarding.end_strays([])
         await self._dialer.close()
         self._listener.close()
         return status
@@ -111,11 +125,37 @@ class _Worker:
 
     def _heed(self, roster: Roster) -> None:
         self._analysts = set(roster.analysts)
-        if self.holdings is not None and self._protection.has_more_to_hide():
-            self.holdings.replace_executors()
+        if self._policy.mounts and self._roster - self._analysts:
+            self._guard(guarding.sweep(lambda: self.holdings.pids() if self.holdings else []))
+        self._roster = self._analysts
+        if self._protection.is_outdated():
+            self._protect_again()
         for server, principal in list(self._servers.items()):
             if not self._is_welcome(principal):
                 server.hang_up()
+
+    def _guard(self, work: Coroutine[Any, Any, None]) -> None:
+        self._guards.add(task := asyncio.create_task(work))
+        task.add_done_callback(self._guards.discard)
+
+    def _protect_again(self) -> None:
+        if self.holdings is None:
+            return
+        try:
+            policy, gaps = self._protection.policy(self._welcome, self._log_folder)
+            self.holdings.replace_executors(policy)
+        except Exception as error:
+            self._broke(error)
+            return
+        self._adopt(policy, self._welcome)
+        if gaps != self._gaps:
+            self._report_gaps(gaps)
+
+    def _adopt(self, policy: Policy, welcome: Welcome) -> None:
+        if self._policy.mounts:  # so there may be processes that have an older one
+            self._guard(guarding.hide_from_running(policy))
+        self._policy = policy
+        self._packs.path = welcome.checkpoint_dir if policy.protects_paths else ""
 
     def _serve(self, principal: Principal) -> TransferServer:
         server = TransferServer(self, principal.id if principal.role is Role.ANALYST else "")
@@ -198,6 +238,7 @@ class _Worker:
         self.holdings, self._has_joined = holdings, True
         logger.info("Joined as worker %d, at %s", welcome.id, self._address)
         self._welcome, self._log_folder = welcome, log.folder
+        self._adopt(policy, welcome)
         self._report_gaps(gaps)
 
     def rejoined(self, welcome: Welcome) -> None:
@@ -206,9 +247,10 @@ class _Worker:
             return
         self._complaint, gaps = "", self._gaps
         try:
-            if _paths_in(welcome) != _paths_in(self._welcome):
+            if _paths_in(welcome) != _paths_in(self._welcome) or self._protection.is_outdated():
                 policy, gaps = self._protection.policy(welcome, self._log_folder)
                 self.holdings.replace_executors(policy)
+                self._adopt(policy, welcome)
             self.holdings.rejoin(welcome)
         except Exception as error:
             self._broke(error)
@@ -220,9 +262,9 @@ class _Worker:
         self._report_gaps(gaps)
 
     def _report_gaps(self, gaps: list[str]) -> None:
-        if gaps:
+        if gaps or self._gaps:
             self._dialer.send([Unconfined(gaps)])
-            if self._config.confine and gaps != self._gaps:
+            if self._config.confine and gaps and gaps != self._gaps:
                 logger.warning("Not confined: tasks can %s", "; and can ".join(gaps))
         self._gaps = gaps
 

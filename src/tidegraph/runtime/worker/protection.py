@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from tidegraph.net.auth.clusterfile import issued_list, private_folder
 from tidegraph.protocol.wire import Welcome
 from tidegraph.runtime import confinement
+from tidegraph.runtime.confinement import paths
 from tidegraph.runtime.worker.config import WorkerConfig
 
 # These would start a process for a task, unconfined, because it has the worker's user id.
@@ -27,6 +28,7 @@ _LAUNCHERS: Final = (
     "/run/containerd",
     "/tmp/tmux-{user}",
 )
+_PYTHONS: Final = ".pyenv"  # which would take a folder named ``lib`` for one more version
 _OWN_PROGRAMS: Final = "~/.local/bin"
 _RUN_AT_LOGIN: Final = (
     *("~/.bashrc", "~/.bash_profile", "~/.bash_login", "~/.profile"),
@@ -44,9 +46,12 @@ class Protection:
 
     def __init__(self, config: WorkerConfig) -> None:
         self._config = config
+        self._places: dict[str, set[str]] = {}  # the real paths that each name has had
         self._cluster_file = config.cluster_file.resolve()  # before a task can move a link
         self._available = confinement.Policy()
+        self._needed = os.getcwd(), os.path.realpath(tempfile.gettempdir())
         self._gaps = ["do all that the worker can (confinement is off)"]
+        self._seen: dict[str, paths.Identity] = {}  # as the latest policy was made
         self._listed: dict[str, int] = {}  # each list of issued files, and its length
         if config.confine:
             self._available, self._gaps = confinement.probe()
@@ -67,31 +72,57 @@ class Protection:
         logs = [log_folder, config.log.ship_to, welcome.log_dir, welcome.log_ship_dir]
         launchers = [path.format(user=os.geteuid()) for path in _LAUNCHERS]
         ways_out = [os.path.expanduser(_LOGIN_KEYS), *launchers, *_disks()]
-        needed = os.getcwd(), os.path.realpath(tempfile.gettempdir())
-        policy = replace(self._available, needed=needed)
-        hidden, exposed = _divide(policy, [*secrets, *logs, *ways_out, *config.hide])
-        if packs := welcome.checkpoint_dir:  # which may hang, so only executors look at it
+        to_hide = _named([*secrets, *logs, *ways_out, *config.hide])
+        to_freeze = _named([*_code(), config.settings_file])
+        lists = sorted(self._real(_named(map(issued_list, files))))
+        policy = replace(self._available, needed=self._needed, lists=tuple(lists))
+        self._listed = {file: _length(file) for file in lists}
+        issued = policy.listed()
+        watched = {*to_hide, *to_freeze, *self._real(to_hide), *issued}
+        self._seen = {path: paths.identity(path) for path in watched if path[:6] != "/proc/"}
+
+        hidden, exposed = _divide(policy, self._real(to_hide))
+        exposed += _divide(policy, issued)[1]  # each executor reads the lists for itself
+        if packs := welcome.checkpoint_dir:  # which may hang, so it is not looked at here
             if policy.can_protect_real(Path(packs)):
                 hidden += (packs,)
             else:
                 exposed.append(packs)
-        read_only, writable = _divide(policy, [*_code(), config.settings_file])
+        read_only, writable = _divide(policy, self._real(to_freeze))
+        links = sorted(set().union(*map(paths.links_in, [*to_hide, *to_freeze])))
+        pinned = tuple(
+            link for link in links if policy.mounts or policy.can_protect_real(Path(link))
+        )
+        writable += [link for link in links if link not in pinned]
         why = "it holds" if policy.mounts else "no mount namespace, and it holds or is in"
         gaps = [
-            f"{verb} {', '.join(paths)} ({why} their working or temporary folder)"
-            for verb, paths in (("reach", exposed), ("alter", writable))
-            if paths
+            f"{verb} {', '.join(dict.fromkeys(names))} ({why} their working or temporary folder)"
+            for verb, names in (("reach", exposed), ("alter", writable))
+            if names
         ]
         if not policy.mounts and (sockets := list(filter(os.path.exists, launchers))):
             gaps.append(f"connect to sockets in {', '.join(sockets)} (no mount namespace)")
-        lists = tuple({str(issued_list(file).absolute()) for file in files})
-        self._listed = {file: _length(file) for file in lists}
-        return replace(policy, hidden=hidden, read_only=read_only, lists=lists), self._gaps + gaps
+        return replace(policy, hidden=hidden, read_only=read_only, links=pinned), self._gaps + gaps
 
-    def has_more_to_hide(self) -> bool:
-        """Whether a cluster file has been issued since this was last asked."""
-        before, self._listed = self._listed, {file: _length(file) for file in self._listed}
-        return before != self._listed
+    def _real(self, names: Iterable[str]) -> set[str]:
+        """What a name has once led to stays protected, whoever moves a link."""
+        real: set[str] = set()
+        for name in names:
+            self._places.setdefault(name, set()).add(os.path.realpath(name))
+            real |= self._places[name]
+        return real
+
+    def is_outdated(self) -> bool:
+        """Whether a file has been issued since the latest policy, or a path has something new.
+
+        A mount lasts only as long as what it is on, and there is none on what is not there.
+        """
+        seen = self._seen
+        for path, before in seen.items():
+            if (now := paths.identity(path)) not in (before, None):
+                return True
+            seen[path] = now
+        return any(_length(file) != length for file, length in self._listed.items())
 
 
 def _length(file: str) -> int:
@@ -110,10 +141,30 @@ def _user_site() -> list[str]:
     return [site.getusersitepackages()] if site.ENABLE_USER_SITE else []
 
 
+def _above_python() -> set[Path]:
+    programs = sys.executable, getattr(sys, "_base_executable", sys.executable)
+    places = [*programs, *map(os.path.realpath, programs)]
+    return {folder for place in places for folder in Path(place).parents[:-1]}
+
+
+def _landmarks() -> list[str]:
+    """A starting Python takes its library from the first of these that is a file.
+
+    Those that tasks could make are taken by read-only folders.
+    """
+    name = "python{}{}.zip".format(*sys.version_info)
+    frozen = [os.path.realpath(path) for path in (sys.prefix, sys.base_prefix, *_SYSTEM)]
+    return [
+        str(folder / sys.platlibdir / name)
+        for folder in _above_python()
+        if _PYTHONS not in folder.parts and not any(map(folder.resolve().is_relative_to, frozen))
+    ]
+
+
 def _make_missing_folders() -> None:
     """Otherwise a task could make one of these, and what it put there would be run or obeyed."""
     imported_from = [p for p in sys.path if os.path.isabs(p) and not p.endswith(".zip")]
-    for path in (*imported_from, *_user_site(), _OWN_PROGRAMS, _LOGIN_KEYS):
+    for path in (*imported_from, *_user_site(), *_landmarks(), _OWN_PROGRAMS, _LOGIN_KEYS):
         with contextlib.suppress(OSError):
             os.makedirs(os.path.expanduser(path), 0o700 if path == _LOGIN_KEYS else 0o755)
 
@@ -121,15 +172,18 @@ def _make_missing_folders() -> None:
 def _code() -> list[str]:
     """What other clients' executors, the worker or the machine itself will run."""
     python = [sys.prefix, sys.base_prefix, *sys.path, str(Path(__file__).parents[2])]
-    python += _user_site()
+    python += [sys.executable, *_user_site(), *_landmarks()]
+    python += [str(folder) for folder in _above_python() if folder.name == _PYTHONS]
     system = _SYSTEM if os.geteuid() == 0 else ()
     return [*python, *map(os.path.expanduser, _RUN_AT_LOGIN), *system, "/sys/fs/cgroup"]
 
 
-def _divide(
-    policy: confinement.Policy, paths: Iterable[Path | str | None]
-) -> tuple[tuple[str, ...], list[str]]:
+def _named(names: Iterable[Path | str | None]) -> list[str]:
+    return [str(Path(name).absolute()) for name in names if name]
+
+
+def _divide(policy: confinement.Policy, real: Iterable[str]) -> tuple[tuple[str, ...], list[str]]:
     """The paths that can be protected, and those that exist and cannot."""
-    named = sorted({os.path.abspath(path) for path in paths if path})
-    protected = tuple(filter(policy.can_protect, named))
+    named = sorted(set(real))
+    protected = tuple(path for path in named if policy.can_protect_real(Path(path)))
     return protected, [path for path in named if path not in protected and os.path.exists(path)]

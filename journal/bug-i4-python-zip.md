@@ -1,0 +1,13 @@
+# I4: a task ran code unconfined by planting a zip file above Python
+
+**Found by:** An independent tester.
+
+**How it showed.** A task made `lib/python311.zip` in a folder above Python's prefix, and the next Python to start imported from it.
+
+**Cause.** Python looks for that file in every folder above its program, and only the prefix was read-only.
+
+**Fix.** Telling our own subprocesses where their library is would leave the next worker, or the scheduler, open to it. So the worker takes each such name with an empty folder, which Python passes over, and makes it read-only. pyenv would list a folder named `lib` as a version, so `.pyenv` is read-only as a whole.
+
+**Test.** In `tests/cli/test_cli_protected_paths.py`: `test_no_library_can_be_planted_above_python`.
+
+**Cost.** An empty `lib/python3X.zip` folder appears in each writable folder above Python, such as the home folder.

@@ -1,0 +1,70 @@
+"""Hide more paths from processes that are already confined: ``python -c 'main()'``.
+
+A worker runs this, with its policy on standard input. It enters the mount namespace of each of the
+worker's other children, which are its executors and whatever their tasks have left behind.
+"""
+
+import contextlib
+import os
+import signal
+import sys
+from pathlib import Path
+from typing import Final
+
+import msgspec
+import psutil
+
+from tidegraph.runtime.confinement import Policy, mounts
+from tidegraph.runtime.confinement.kernel import call
+
+_MAY_MOUNT: Final = 1 << 21  # CAP_SYS_ADMIN
+
+
+def main() -> None:
+    policy = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=Policy)
+    found = {}
+    for path in policy.to_hide():
+        with contextlib.suppress(OSError):
+            found[path] = path.stat()
+    for child in psutil.Process(os.getppid()).children():
+        if not (helper := os.fork()):
+            try:
+                _hide_from(child.pid, found)
+            finally:
+                os._exit(0)
+        os.waitpid(helper, 0)
+
+
+def _hide_from(pid: int, found: dict[Path, os.stat_result]) -> None:
+    process = os.open(f"/proc/{pid}", os.O_RDONLY)  # which goes on meaning this one
+    if not _is_confined(process):  # if it is about to be, it will look for itself
+        return
+    try:
+        users, space, root = (
+            os.open(name, os.O_RDONLY, dir_fd=process) for name in ("ns/user", "ns/mnt", "root")
+        )
+    except PermissionError:  # it has made itself undumpable, so it cannot be left to run
+        signal.pidfd_send_signal(process, signal.SIGKILL)
+        return
+    # One that has its namespace and can still mount has not yet parted that from the machine's.
+    if _is_ours(space, "mnt") or not _is_confined(process):
+        return
+    if not _is_ours(users, "user"):
+        call("setns", users, 0)
+    call("setns", space, 0)
+    os.fchdir(root)
+    os.chroot(".")
+    for path, status in found.items():
+        with contextlib.suppress(OSError):
+            if os.path.samestat(path.stat(), status):
+                mounts.cover(path)
+
+
+def _is_confined(process: int) -> bool:
+    with open(os.open("status", os.O_RDONLY, dir_fd=process), errors="replace") as file:
+        status = {name: rest.strip() for name, _, rest in (line.partition(":") for line in file)}
+    return status["NoNewPrivs"] == "1" and not int(status["CapPrm"], 16) & _MAY_MOUNT
+
+
+def _is_ours(namespace: int, kind: str) -> bool:
+    return os.path.samestat(os.fstat(namespace), os.stat(f"/proc/self/ns/{kind}"))

@@ -1,0 +1,93 @@
+"""Keep tasks confined as things change: hide what is new, and end what is left behind."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import subprocess
+from collections.abc import Callable
+from typing import Final
+
+import msgspec
+import psutil
+
+from tidegraph.net.spawn import python_command
+from tidegraph.runtime.checkpoints.threads import DaemonPool
+from tidegraph.runtime.confinement import Policy, paths
+
+logger = logging.getLogger(__name__)
+
+_PROGRAM: Final = "tidegraph.runtime.confinement.later"
+_LOOK_SECONDS: Final = 0.5
+_HIDING_SECONDS: Final = 60.0
+_SWEEPS: Final = 60  # a second apart, since a revoked analyst's executors take a while to end
+
+
+async def watch(has_changed: Callable[[], bool], changed: Callable[[], None]) -> None:
+    """The question is asked in a thread, since storage may hang."""
+    pool = DaemonPool(1, "tidegraph-guard")
+    while True:
+        await asyncio.sleep(_LOOK_SECONDS)
+        with contextlib.suppress(RuntimeError):  # there is no thread to be had just now
+            if await pool.run(has_changed):
+                changed()
+
+
+class Folder:
+    """Tells when a folder has been made again."""
+
+    def __init__(self) -> None:
+        self.path = ""
+        self._seen: dict[str, paths.Identity] = {}
+
+    def is_new(self) -> bool:
+        if not (path := self.path):
+            return False
+        now = paths.identity(path)
+        before, self._seen = self._seen.get(path, now), {path: now}
+        return now not in (before, None)
+
+
+async def hide_from_running(policy: Policy) -> None:
+    """New executors have the new policy, but tasks that are running may have hours to go."""
+
+    def run() -> None:
+        request = msgspec.msgpack.encode(policy)
+        subprocess.run(python_command(_PROGRAM), input=request, timeout=_HIDING_SECONDS)
+
+    try:
+        await DaemonPool(1, "tidegraph-guard").run(run)
+    except (OSError, RuntimeError, subprocess.TimeoutExpired) as error:
+        logger.warning("Cannot hide new paths from the tasks that are running: %s", error)
+
+
+async def sweep(known: Callable[[], list[int]]) -> None:
+    for _ in range(_SWEEPS):
+        end_strays(known())
+        await asyncio.sleep(1)
+
+
+def end_strays(known: list[int]) -> None:
+    """Kill the confined processes that have outlived their executors. The worker adopted them."""
+    if not all(known):  # one that is starting cannot be told from them
+        return
+    with contextlib.suppress(OSError, psutil.Error):
+        living = {_namespace(pid) for pid in (os.getpid(), *known)} - {None}
+        for child in psutil.Process().children():
+            if child.pid not in known and _namespace(child.pid) not in living:
+                _end_family(child)
+
+
+def _end_family(child: psutil.Process) -> None:
+    with contextlib.suppress(psutil.Error):
+        child.suspend()
+        for process in (*child.children(recursive=True), child):
+            with contextlib.suppress(psutil.Error):
+                process.kill()
+
+
+def _namespace(pid: int) -> str | None:
+    try:
+        return os.readlink(f"/proc/{pid}/ns/mnt")
+    except (FileNotFoundError, ProcessLookupError, PermissionError):
+        return None
