@@ -1,10 +1,15 @@
 """The parts of scaling that need no Slurm."""
 
+import threading
+from pathlib import Path
+
 import pytest
 
-from tidegraph.deploy import SlurmJob
+from tests.support.waiting import eventually
+from tidegraph import LocalCluster
+from tidegraph.deploy import SlurmJob, fleet, slurm
 from tidegraph.deploy.demand import Demand
-from tidegraph.deploy.slurm import parse_duration
+from tidegraph.deploy.slurm import SlurmError, parse_duration
 from tidegraph.protocol.views import ClusterView, GraphView
 
 
@@ -61,3 +66,39 @@ def test_walltimes(text, seconds):
 def test_a_walltime_must_be_readable_and_leave_time_to_work(walltime):
     with pytest.raises(ValueError, match="walltime"):
         SlurmJob(walltime=walltime)
+
+
+def test_graphs_that_have_not_begun_are_taken_to_be_like_the_others():
+    graphs = [GraphView(n, "ada", "running", 1, ready=n > 0, assigned=n == 0) for n in range(100)]
+    gauge, view = demand(), ClusterView(0.0, [], graphs, [], [], {})
+    assert [gauge.jobs(now, view) for now in (0, 24)] == [1, 10]
+
+
+@pytest.mark.parametrize(("saved", "jobs"), [(False, 2), (True, 1)])
+def test_results_that_are_not_on_disk_keep_a_second_job(saved, jobs):
+    assert demand().jobs(0, cluster("done", held_bytes=1, detached=True, saved=saved)) == jobs
+
+
+def test_jobs_are_submitted_as_soon_as_slurm_answers_again(monkeypatch):
+    answering, submitted = threading.Event(), []
+
+    def queued(_):
+        if not answering.is_set():
+            raise SlurmError("Slurm is away")
+        return []
+
+    monkeypatch.setattr(slurm, "queued", queued)
+    monkeypatch.setattr(slurm, "submit", lambda *_: submitted.append(1) or "1")
+    monkeypatch.setattr(slurm, "check", lambda *_: None)
+    monkeypatch.setattr(slurm, "cancel_all", lambda *_: None)
+    with LocalCluster(1, dashboard_address=None) as local:
+        answering.set()
+        jobs = fleet._Fleet(Path(local.cluster_file), SlurmJob(), demand(), range(1, 2), 0.01)
+        try:
+            answering.clear()
+            eventually(lambda: jobs.failures > 20)
+            submitted.clear()
+            answering.set()
+            eventually(lambda: submitted)
+        finally:
+            jobs.close()

@@ -40,6 +40,7 @@ PATIENCE: Final = 4.0
 """Seconds for which the scheduler may be silent before a submission or a query is refused."""
 
 TICK: Final = 0.1
+_BULK_BYTES: Final = 64 << 10  # in one tick: more than questions and their answers come to
 _PULL_PATIENCE: Final = 60.0
 _REPORT_PATIENCE: Final = 15.0
 
@@ -50,13 +51,22 @@ class Patience:
     """A time limit that is spent a tick at a time, so that our own stalls use little of it."""
 
     def __init__(self, seconds: float = PATIENCE) -> None:
-        self._left = seconds
+        self._left = self._seconds = seconds
+        self._moved: int | None = None
 
-    def wait(self, event: threading.Event) -> bool:
-        """Wait one tick for the event, and say whether there is patience for another."""
+    def wait(self, event: threading.Event, session: Session | None = None) -> bool:
+        """Wait one tick for the event, and say whether there is patience for another.
+
+        It begins again while the session carries bulk data, which an answer must queue behind.
+        """
         began = time.monotonic()
         event.wait(TICK)
         self._left -= min(time.monotonic() - began, 3 * TICK)
+        if session is not None:
+            moved = session.dialer.moved
+            if self._moved is not None and moved >= self._moved + _BULK_BYTES:
+                self._left = self._seconds
+            self._moved = moved
         return self._left > 0 or event.is_set()
 
 
@@ -131,7 +141,7 @@ class Connection:
 
         self.post(start)
         while not over.is_set():
-            if not patience.wait(over):
+            if not patience.wait(over, session):
                 self.post(lambda: outcome.result().cancel())
                 raise self.unavailable()
         if outcome.result().cancelled():  # its session ended, and there may be a new one by now

@@ -18,6 +18,7 @@ _DIRECT_PATIENCE: Final = 4.0
 _RELAY_PATIENCE: Final = 10.0
 _SHELF_PATIENCE: Final = 30.0
 _BATCH_BYTES: Final = 64 << 20  # the most that a failed fetch wastes, unless one value is larger
+_RELAYS_AT_ONCE: Final = 8
 _CONNECTIONS: Final = 32
 
 
@@ -61,7 +62,7 @@ class Gatherer:
 
     def __init__(self, cluster: ClusterFile, epoch: int, send: Callable[[RelayPull], None]) -> None:
         landing = PrivateMemory(epoch)
-        self.relay = RelayFetcher(send, landing)
+        self.relay = RelayFetcher(send, landing, _RELAYS_AT_ONCE)
         self._direct = Fetcher(cluster.worker_ticket(), epoch, landing, connections=_CONNECTIONS)
         self._hidden: set[int] = set()  # workers that answered only through the scheduler
 

@@ -181,7 +181,9 @@ class Job:
                     self._result = (self._plan.result(self._values()),)
                 except Exception as error:
                     self._error = error
-                self._remote.outputs, self._compiled = [], None
+                if not self._remote.shared:
+                    self._remote.outputs = []
+                self._compiled = None
                 self._sources, self._batches = [], set()
 
     def _lighten(self) -> Self:
@@ -275,6 +277,8 @@ class Job:
         values = []
         for task, blob in zip(self._plan.outputs, self._remote.outputs, strict=True):
             try:
+                if blob is not None and self._remote.shared:
+                    blob = bytearray(blob)
                 values.append(None if blob is None else decode(blob))
             except Exception as error:
                 reason = f"returned a value that the client cannot unpickle: {error!r}"

@@ -56,6 +56,7 @@ class RemoteGraph:
         self.accepted = threading.Event()  # the scheduler has the graph, or it has failed
         self.settled = threading.Event()  # ``outputs`` or ``failure`` is set
         self.outputs: list[Blob | None] = []
+        self.shared = False  # by several handles, each of which decodes its own copy of those
         self.failure: GraphFailed | Exception | None = None  # a persisted graph may fail later
         self.refusal: ClusterError | None = None  # to keep a detached one, even if it has settled
         self.blobs: dict[int, Blob] = {}  # by assignment, from any run

@@ -116,9 +116,9 @@ def launch(
             )
             submit.tentative = True
             connection.post(remote.open, submit, _description(remote.graph, compiled, options))
-        while not remote.accepted.is_set() and patience.wait(remote.accepted):
+        while not remote.accepted.is_set() and patience.wait(remote.accepted, session):
             pass
-        if refusable and remote.withdraw():
+        if (refusable or connection.closed) and remote.withdraw():
             raise connection.unavailable()
         if not whole:
             _stream(connection, remote, rest)
@@ -150,7 +150,9 @@ def attach(connection: Connection, job: str | int) -> tuple[RemoteGraph, Plan]:
     plan: Plan = pickle.loads(checked_for_this_python(bytes(pickled), f"job {job}", "this client"))
 
     async def follow(_: Session) -> RemoteGraph:
-        if not isinstance(remote := session.graphs.get(graph), RemoteGraph):
+        if isinstance(remote := session.graphs.get(graph), RemoteGraph):
+            remote.shared = True
+        else:
             remote = RemoteGraph(session, graph, detached=True)
             remote.accepted.set()
             remote.open(Attach(graph))

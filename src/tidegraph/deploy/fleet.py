@@ -119,6 +119,7 @@ class _Fleet:
         self._retired: set[str] = set()
         self._empty_since: dict[str, float] = {}  # running jobs that have no workers
         self._submit_after = 0.0
+        self._unheard = 0  # of the failures, the rounds in which Slurm did not answer at all
         self._pid = os.getpid()
 
         ClusterFile.read(cluster_file)
@@ -160,7 +161,14 @@ class _Fleet:
             self._stop.wait(self._poll_seconds)
 
     def _adjust(self, now: float) -> None:
-        self._queue = slurm.queued(self.name)
+        try:
+            self._queue = slurm.queued(self.name)
+        except SlurmError:
+            self._unheard += 1
+            raise
+        if self._unheard:  # that says nothing about our jobs, and some may be ending
+            self.failures = max(0, self.failures - self._unheard)
+            self._unheard, self._submit_after = 0, 0.0
         report = self._connection.status()
         workers_by_job = self.workers_by_job(report)
         self._review_starts(now, workers_by_job)

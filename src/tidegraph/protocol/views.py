@@ -23,6 +23,7 @@ class GraphView(msgspec.Struct, tag=True):
     cuts_too_costly: bool = False  # so that time will keep growing
     announced: bool = False  # an output lost since then is made again only when a client asks
     unmet_needs: list[dict[str, float]] = []  # resources that ready tasks wait for, and nobody has
+    saved: bool = False  # a detached job's results are on disk
     unsaved: str = ""  # why a finished detached job's results could not be put on disk
     # The scheduler's driver fills these in.
     name: str = ""

@@ -14,6 +14,10 @@ PATIENT_TICKS: Final = 10
 """How long a graph may lack room or a worker before it fails, or a detached job retry a copy."""
 MAX_STRIKES: Final = 3
 """Crashes before a task is blamed, and failed fetches before a living holder's copy is."""
+PRECIOUS_STRIKES: Final = 9
+"""Failed fetches before the last copy of what may not come back the same is given up."""
+PRECIOUS_LEASES: Final = 4
+"""Or fewer, over this long. A fetch is given more time after each failure, up to as much."""
 MAX_MISMATCHES: Final = 8
 """A value is pinned and copied at its first mismatch, so each further one needs a double loss."""
 

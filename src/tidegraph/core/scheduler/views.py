@@ -265,6 +265,7 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
         g.cuts.too_costly,
         g.collecting,
         unmet_needs=fit_to_show(resources.unmet(s, g)) if g.queues.needy else [],
+        saved=g.shelf.saved,
         unsaved=g.shelf.problem,
     )
 

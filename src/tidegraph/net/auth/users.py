@@ -45,11 +45,15 @@ def users_path(cluster_file: Path) -> Path:
 
 
 def list_users(cluster_file: Path) -> list[User]:
-    path = users_path(cluster_file)
     try:
-        return msgspec.json.decode(path.read_bytes(), type=list[User])
+        return read_users(users_path(cluster_file))
     except FileNotFoundError:
         return []
+
+
+def read_users(path: Path) -> list[User]:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=list[User])
     except msgspec.DecodeError as error:
         raise ClusterFileError(f"{path} is not a list of users: {error}") from None
 

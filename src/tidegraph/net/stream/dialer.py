@@ -128,14 +128,19 @@ class Dialer(Generic[_M]):
         """Bytes sent that the scheduler has not acknowledged."""
         return self._stream.backlog
 
+    @property
+    def moved(self) -> int:
+        """Bytes that the stream has carried, either way."""
+        return self._stream.moved
+
     def send(self, messages: Sequence[Record]) -> None:
         """Send one frame, now or when the link is back. Between sessions it is dropped."""
         if self.welcome is not None:
             self._stream.send(messages)
 
-    async def writable(self) -> None:
-        """Wait until the backlog is below ``WINDOW``, as it also is when the session ends."""
-        await self._until(lambda: self._stream.backlog < WINDOW)
+    async def writable(self, window: int = 0) -> None:
+        """Wait until the backlog is below this or ``WINDOW``, as it is when the session ends."""
+        await self._until(lambda: self._stream.backlog < (window or WINDOW))
 
     async def flush(self) -> None:
         """Wait until the scheduler has everything sent so far, or the session ends."""

@@ -84,6 +84,7 @@ class Stream:
         "acked",
         "backlog",
         "link",
+        "moved",
         "received",
     )
 
@@ -95,6 +96,7 @@ class Stream:
         self.received = 0
         self.backlog = 0  # bytes sent and not yet acknowledged
         self.acked = 0
+        self.moved = 0  # bytes that have arrived, at either end
         self._unacked: deque[bytes] = deque()
         self._owed = 0  # bytes received and not yet acknowledged
 
@@ -135,7 +137,8 @@ class Stream:
             if ack > self.acked + len(unacked):
                 raise ProtocolError("acknowledgement of a frame that was never sent")
             for _ in range(ack - self.acked):
-                self.backlog -= len(unacked.popleft())
+                self.backlog -= (size := len(unacked.popleft()))
+                self.moved += size
             self.acked = ack
         if not number:
             return []
@@ -144,7 +147,8 @@ class Stream:
         if number <= self.received:
             payloads = payloads[self.received + 1 - number :]
         self.received += len(payloads)
-        self._owed += sum(map(len, payloads))
+        self._owed += (size := sum(map(len, payloads)))
+        self.moved += size
         if self._owed >= _ACK_BYTES:
             self.acknowledge()
         for payload in payloads if self._takes_long else ():

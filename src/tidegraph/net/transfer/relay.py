@@ -4,6 +4,7 @@ One piece is in flight at a time, so a relay never crowds out the control messag
 """
 
 import asyncio
+import contextlib
 import itertools
 from collections.abc import Callable, Sequence
 from typing import Final, Generic
@@ -20,7 +21,12 @@ _VALUES_PER_PULL: Final = 4096
 class RelayFetcher(Generic[V]):
     """Give it the stream's ``send``, and pass every relay answer to :meth:`answered`."""
 
-    def __init__(self, send: Callable[[RelayPull], object], landing: Landing[V]) -> None:
+    def __init__(
+        self, send: Callable[[RelayPull], object], landing: Landing[V], at_once: int = 0
+    ) -> None:
+        """With ``at_once``, so many pieces share a link that may be slow. Only silence counts."""
+        self._turns = asyncio.Semaphore(at_once) if at_once else None
+        self._pieces = 0
         self.bytes_received = 0
         self._send = send
         self._landing = landing
@@ -28,6 +34,7 @@ class RelayFetcher(Generic[V]):
         self._owed: dict[int, asyncio.Future[RelayPiece | RelayRefused]] = {}
 
     def answered(self, answer: RelayPiece | RelayRefused) -> None:
+        self._pieces += isinstance(answer, RelayPiece)
         if (future := self._owed.pop(answer.ticket, None)) is not None:
             future.set_result(answer)
 
@@ -46,7 +53,8 @@ class RelayFetcher(Generic[V]):
         while index < len(values):
             asked = list(values[index : index + _VALUES_PER_PULL])
             pull = RelayPull(next(self._tickets), peer.worker, asked, offset, "", hedge, bundle)
-            piece = await self._pull(pull, patience)
+            async with self._turns or contextlib.nullcontext():
+                piece = await self._pull(pull, patience)
             data, before = memoryview(piece.data), (index, offset)
             self.bytes_received += len(data)
             for value, size in zip(asked, piece.sizes, strict=False):
@@ -68,14 +76,16 @@ class RelayFetcher(Generic[V]):
     async def _pull(self, pull: RelayPull, patience: float) -> RelayPiece:
         ticket, holder = pull.ticket, pull.holder
         self._owed[ticket] = asyncio.get_running_loop().create_future()
-        owed = self._owed[ticket]
+        owed, left, pieces = self._owed[ticket], patience, self._pieces
         try:
             self._send(pull)
             while not owed.done():
-                if patience <= 0:
+                if self._turns and pieces != self._pieces:
+                    left, pieces = patience, self._pieces
+                if left <= 0:
                     raise TransferError(f"worker {holder} is silent", timed_out=True)
                 await asyncio.wait([owed], timeout=TICK)
-                patience -= TICK
+                left -= TICK
         finally:
             self._owed.pop(ticket, None)
         answer = owed.result()

@@ -420,6 +420,9 @@ class Incarnation:
             parts = await self.read(values, pull.offset)
         else:
             parts = await self.read_bundle(pull.slice, pull.offset)
+        if sum([len(data) for _, data in parts]) > wire.PIECE_BYTES // 16:
+            # Or on a slow link our pongs would wait behind them all.
+            await self._dialer.writable(wire.PIECE_BYTES)
         data = b"".join([data for _, data in parts])
         self.bytes_sent += len(data)
         self._send(wire.RelayPiece(pull.ticket, [size for size, _ in parts], data))

@@ -88,7 +88,8 @@ def _copies_owed(scheduler: JudgedScheduler, histories: list[History]) -> Iterat
 
     def lacks_copy(name: int, holder: int) -> bool:
         listed = any(name in ledgers[other].values for other in ledgers if other != holder)
-        return holder in answering and bool(takers - {holder}) and not listed
+        able = any(witness.could_hold(worker, name) for worker in takers - {holder})
+        return holder in answering and able and not listed
 
     def awaits_second(name: int) -> bool:
         """A pinned value stays until two others have it, if a second has been told to get it."""

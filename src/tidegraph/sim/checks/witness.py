@@ -175,6 +175,10 @@ class Witness:
     def holders(self, name: int) -> set[int]:
         return self.copies.get(name, set()) & self._scheduler.ledgers.keys()
 
+    def could_hold(self, worker: int, name: int) -> bool:
+        history, task, _ = self.runs[name]
+        return history.job.plan.sizes[task] <= self._scheduler.workers[worker].memory_limit
+
     def is_saved(self, name: int, pack: int) -> bool:
         names, saved = self._packs[pack]
         return saved and name in names and not self._scheduler.storage.was_deleted(pack)
@@ -331,6 +335,9 @@ class Witness:
         history, task, worker = self.runs[name]
         plan = history.job.plan
         self.copies[name] = {worker}
+        for counts in (history.raised, history.crashed):
+            if task in counts:
+                counts[task] = 0
         if task in history.fingerprints:
             if history.fingerprints[task] != fingerprint and not history.changed:
                 history.changed, self.irrevocable = True, "a changed value"
@@ -608,6 +615,7 @@ class Witness:
 
     def _check_copied(self, name: int, holder: int) -> None:
         takers = filter(self.is_accepting, self._scheduler.ledgers.keys() - {holder})
+        takers = filter(lambda worker: self.could_hold(worker, name), takers)
         able = any(self.is_answering(x) and not self.may_be_isolated(x) for x in takers)
         if able and self._refusals[name] < _FAILED_COPIES:
             copies = self.copies[name].union(self._released.get(name, ()))

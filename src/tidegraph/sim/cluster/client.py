@@ -19,7 +19,6 @@ from tidegraph.sim.model.plans import Datum, Job, Plan
 from tidegraph.sim.model.timeline import check
 
 _DIRECT_PATIENCE, _RELAY_PATIENCE = 4.0, 10.0
-_TENTATIVE_PIECES: Final = 2  # such a graph is started only with its last recipes
 _FIRST_PAUSE: Final = 0.02
 _LONGEST_PAUSE: Final = 2.0
 
@@ -33,7 +32,7 @@ class Subscription:
         self.upload_seconds = upload_seconds
         self.values: dict[int, Datum] = {}  # by assignment, from any announcement
         self.announcement: jobs.Outputs | None = None
-        self.retired = self.admitted = False
+        self.retired = self.admitted = self.tentative = False
         self.fetching = self.request = 0
         self.pause = _FIRST_PAUSE
 
@@ -50,8 +49,13 @@ class Client(ClientNode):
         caps = self.world.conditions.slot_cap, self.world.conditions.memory_cap
         scheduler.post(ClientJoined(self.id, user, weight, *caps))
 
-    def submit(self, plan: Plan, pieces: int = 1, upload_seconds: float = 0.0) -> Job:
-        """Send the structure, and then the recipes, each in so many pieces."""
+    def submit(
+        self, plan: Plan, pieces: int = 1, upload_seconds: float = 0.0, tentative: bool = False
+    ) -> Job:
+        """Send the structure, and then the recipes, each in so many pieces.
+
+        A ``tentative`` graph is started only with the last of those.
+        """
         job = self.world.jobs[plan.name] = Job(plan)
         self.submitted.append(job)
         job.graph = graph_id(self.id, len(self.submitted))
@@ -84,9 +88,9 @@ class Client(ClientNode):
             exchanges=[
                 jobs.Exchange(x, list(parts.values())) for x, parts in plan.exchanges.items()
             ],
-            tentative=pieces == _TENTATIVE_PIECES,
+            tentative=tentative,
         )
-        job.tentative = submit.tentative
+        job.tentative = subscription.tentative = tentative
         self.up.send([submit])
         if plan.is_small:
             self._upload(subscription)
@@ -169,7 +173,7 @@ class Client(ClientNode):
     def _send_recipes(self, spooled: RecipesSpooled) -> None:
         if subscription := self.subscriptions.get(spooled.graph):
             last = spooled.count == len(subscription.job.starts)
-            if last and subscription.pieces == _TENTATIVE_PIECES:
+            if last and subscription.tentative:
                 self.up.send([jobs.Start(spooled.graph)])
             self.up.send([spooled])
 

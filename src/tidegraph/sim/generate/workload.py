@@ -346,7 +346,8 @@ class Workload:
         if "far_clients" in self.features:
             client.up.lag = log_uniform(rng, 0.01, 3.0)
         if client.alive:
-            client.submit(plan, rng.choice((1, 1, 2, 5)), upload_seconds)
+            pieces = rng.choice((1, 1, 2, 5))
+            client.submit(plan, pieces, upload_seconds, tentative=pieces == 2)
         to_come = [
             s for other in self.plans if other.name not in world.jobs for s in other.sources()
         ]

@@ -93,6 +93,7 @@ class Attempts:
     crashes: dict[int, int] = field(default_factory=dict)
     mismatches: dict[int, int] = field(default_factory=dict)
     bounces: dict[tuple[int, int], int] = field(default_factory=dict)  # by task and failed holder
+    bounced_at: dict[tuple[int, int], float] = field(default_factory=dict)  # the first of those
     needs_memory: dict[int, int] = field(default_factory=dict)
     granted: set[int] = field(default_factory=set)
     asking: list[tuple[int, int]] = field(default_factory=list)  # for a grant, with assignments

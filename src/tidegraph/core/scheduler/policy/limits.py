@@ -20,7 +20,7 @@ def most_runs(s: Cluster, w: Worker, g: Graph) -> int:
     user, cap = g.user, g.user.slot_cap or s.slots
     most = _beside_loans(s, w, user) if s.pool.lent or user.share.waiting else 1 << 30
     spare = cap - user.slots
-    if cap >= s.slots or user.runs.get(w.id, 0) + max(0, spare) >= w.slots:
+    if cap >= s.slots or (spare >= 0 and user.runs.get(w.id, 0) + spare >= w.slots):
         return most  # more would only queue for the slots that it has
     s.counters["refusals at a cap"] += spare <= 0
     s.pool.held_back = True
@@ -76,6 +76,10 @@ def enforce(s: Cluster) -> None:
             if suited and g.state[task] < DONE and all(size > w.memory_limit for w in suited):
                 s.fail(g, Ending.TOO_BIG, task, amount=size)
     for user, size in held.items():
+        if 0 < user.slot_cap < user.slots:  # it has been lowered, so what is queued must not start
+            for worker, runs in user.runs.items():
+                if runs > 1 and (w := s.accepting.get(worker)) and w.load.runs > w.slots:
+                    commands.retract(s, w, whole=True)
         user.share.over_cap_ticks = (
             user.share.over_cap_ticks + 1 if 0 < user.memory_cap < size else 0
         )

@@ -36,9 +36,10 @@ def by_holder(s: Cluster, g: Graph, tasks: Ints) -> list[tuple[Worker, Ints]]:
 def back_up(s: Cluster, g: Graph, tasks: Ints, count: int, turn: int = 0) -> None:
     """Bring each of these held values up to ``count`` backups. ``turn`` varies the buddies."""
     for holder, part in by_holder(s, g, tasks[backups(g, tasks) < count]):
-        size = int(view(g.size).take(part).sum())
+        sizes = view(g.size).take(part)
+        size, largest = int(sizes.sum()), int(sizes.max())
         for attempt in range(count + 1):
-            target = _buddy(s, holder, size, count * turn + attempt, count)
+            target = _buddy(s, holder, size, largest, count * turn + attempt, count)
             if target is not None:
                 commands.back_up(s, g, holder, target, part)
                 s.budget -= 8 + len(part) // 8
@@ -46,14 +47,17 @@ def back_up(s: Cluster, g: Graph, tasks: Ints, count: int, turn: int = 0) -> Non
                 break
 
 
-def _buddy(s: Cluster, holder: Worker, size: int, turn: int, count: int) -> Worker | None:
+def _buddy(
+    s: Cluster, holder: Worker, size: int, largest: int, turn: int, count: int
+) -> Worker | None:
     """One of a few workers far round the ring, preferring another machine, then spare memory."""
     workers = s.pool.members
     start = s.pool.positions.get(holder.id, holder.id + s.last_ticket)
-    best, best_rank = None, -1
+    best, best_rank = None, -5
     for step in range(turn, turn + BUDDIES) if workers else ():
         w = workers[_candidate(start, len(workers), step % BUDDIES, count)]
         rank = 2 * (w.peer.host != holder.peer.host) + (w.memory + size < w.memory_limit // 2)
+        rank -= 4 * (largest > w.memory_limit)  # it can be given only the smaller ones
         if w is not holder and rank > best_rank:
             best, best_rank = w, rank
             if rank == 3:

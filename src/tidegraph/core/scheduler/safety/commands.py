@@ -130,6 +130,7 @@ def back_up(s: Cluster, g: Graph, holder: Worker, target: Worker, tasks: Ints) -
     assert _are_held_by(g, holder, tasks)
     first, second = (abs(view(column).take(tasks)) for column in g.copies.backups)
     tasks = tasks[(first != target.id) & (second != target.id) & ((first == 0) | (second == 0))]
+    tasks = tasks[view(g.size).take(tasks) <= target.memory_limit]
     if len(tasks):
         s.counters["backups ordered"] += len(tasks)
         copies.order(s, g, target, tasks, np.full(len(tasks), holder.id))

@@ -31,6 +31,10 @@ def on_finished(s: Cluster, g: Graph, results: Results) -> None:
     unneeded = counted.unneeded
     if counted.unusual:
         _see_to_unusual(s, g, results, counted.unusual, unneeded)
+    if g.attempts.failures or g.attempts.crashes:  # a recomputation has all its tries again
+        for counts in (g.attempts.failures, g.attempts.crashes):
+            for task in filter(counts.__contains__, tasks):
+                del counts[task]
     if g.submit.separate:
         calls.on_finished(s, g, tasks)
     if g.copies.pinned and (pinned := g.copies.pinned.intersection(tasks)):

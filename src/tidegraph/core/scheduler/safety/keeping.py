@@ -5,10 +5,20 @@ sealed, so that another value would fail their graph. Such a value must be lost 
 are. When room is short, what goes is work of which no user has been told that it is done.
 """
 
+import heapq
+
+import numpy as np
+
 from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.columns import Ints, Mask
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.tasks import DONE
-from tidegraph.core.scheduler.tuning import PATIENT_TICKS
+from tidegraph.core.scheduler.tuning import (
+    MAX_STRIKES,
+    PATIENT_TICKS,
+    PRECIOUS_LEASES,
+    PRECIOUS_STRIKES,
+)
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import AT_MOST_ONCE, INLINE
 
@@ -27,9 +37,28 @@ def may_write_off(g: Graph) -> bool:
     return g.submit.speculate and not is_fragile(g)
 
 
+def is_precious(s: Cluster, g: Graph, task: int) -> bool:
+    """Whether it has only one copy to be had, and doing without that could fail its graph."""
+    return is_fragile(g) and len(s.sources(g, task)) < 2
+
+
+def may_condemn(s: Cluster, precious: bool, strikes: int, seconds: float) -> bool:
+    """Whether a holder that answers pings has failed a reader so often that its copy is no use."""
+    lasting = strikes >= PRECIOUS_STRIKES or seconds >= PRECIOUS_LEASES * s.settings.lease
+    return strikes >= MAX_STRIKES and (lasting or not precious)
+
+
 def is_sound(s: Cluster, worker: int) -> bool:
     """Whether a copy there can be counted on: the worker answers, and is staying."""
     return worker > 0 and bool(s.responsive[worker]) and not s.leaving[worker]
+
+
+def have_takers(s: Cluster, holders: Ints, sizes: Ints) -> Mask:
+    """For each value, whether some worker besides its holder is there to take a copy."""
+    largest = heapq.nlargest(2, [(w.memory_limit, w.id) for w in s.accepting.values()])
+    (most, worker), (second, _), *_ = *largest, (0, 0), (0, 0)
+    fits: Mask = sizes <= np.where(holders == worker, second, most)
+    return fits
 
 
 def may_leave(s: Cluster, g: Graph, task: int) -> bool:
@@ -46,7 +75,8 @@ def may_leave(s: Cluster, g: Graph, task: int) -> bool:
     if g.copies.refusals.get(task, 0) >= PATIENT_TICKS:
         return True
     coming = is_sound(s, -first) or is_sound(s, -second)
-    possible = not (first and second) and any(not g.is_at(task, x) for x in s.accepting)
+    takers = (w.id for w in s.accepting.values() if g.size[task] <= w.memory_limit)
+    possible = not (first and second) and any(not g.is_at(task, x) for x in takers)
     return not (coming or possible)
 
 

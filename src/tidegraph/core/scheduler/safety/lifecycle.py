@@ -350,7 +350,7 @@ def _is_at_risk(s: Cluster, g: Graph) -> bool:
     for column in g.copies.backups:
         backups = view(column).take(tasks)  # negative until they are confirmed
         lone &= (backups <= NO_WORKER) | (responsive.take(abs(backups)) == 0)
-    return any(s.accepting.keys() - {holder} for holder in np.unique(holders[lone]).tolist())
+    return bool((lone & keeping.have_takers(s, holders, view(g.size).take(tasks))).any())
 
 
 def _remove(s: Cluster, g: Graph) -> None:

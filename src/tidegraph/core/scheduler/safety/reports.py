@@ -4,7 +4,7 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
-from tidegraph.core.scheduler.safety import copies, exchanges, finishing, repair, storage
+from tidegraph.core.scheduler.safety import copies, exchanges, finishing, keeping, repair, storage
 from tidegraph.core.scheduler.tuning import MAX_STRIKES
 from tidegraph.protocol.control import (
     Copied,
@@ -41,10 +41,10 @@ def on_unreachable(s: Cluster, w: Worker, report: Unreachable) -> None:
         on_returned(s, w, g, returned)
         for task, assignment in zip(returned.tasks, returned.assignments, strict=True):
             if answering and not (assignment <= s.last_before_stall and s.now <= s.excusing_until):
-                _count_bounce(s, g, task, answering)
+                _count_bounce(s, w, g, task, answering)
 
 
-def _count_bounce(s: Cluster, g: Graph, task: int, peers: set[int]) -> None:
+def _count_bounce(s: Cluster, w: Worker, g: Graph, task: int, peers: set[int]) -> None:
     own = dict.fromkeys([*g.inputs_of(task), *exchanges.splits_at(g, task, peers)])
     inputs = [(g, x) for x in own] + g.imported_inputs(task)
     useless = [
@@ -54,11 +54,15 @@ def _count_bounce(s: Cluster, g: Graph, task: int, peers: set[int]) -> None:
         for peer in s.sources(owner, x)
         if peer in peers
     ]
-    bounces, condemned = g.attempts.bounces, set()
+    bounces, bounced_at, condemned = g.attempts.bounces, g.attempts.bounced_at, set()
+    precious = {peer for owner, x, peer in useless if keeping.is_precious(s, owner, x)}
     for peer in dict.fromkeys(peer for _, _, peer in useless):
-        bounces[task, peer] = bounces.get((task, peer), 0) + 1
-        if bounces[task, peer] >= MAX_STRIKES:
-            del bounces[task, peer]
+        if peer in precious and (w.lag or s.workers[peer].lag):
+            continue  # a fetch times out on a late link, through no fault of the holder's
+        bounces[task, peer] = strikes = bounces.get((task, peer), 0) + 1
+        seconds = s.now - bounced_at.setdefault((task, peer), s.now)
+        if keeping.may_condemn(s, peer in precious, strikes, seconds):
+            del bounces[task, peer], bounced_at[task, peer]
             condemned.add(peer)
     for owner, x, peer in useless:
         if peer in condemned and owner.state[x] == DONE and owner.is_at(x, peer):

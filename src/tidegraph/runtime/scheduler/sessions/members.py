@@ -9,7 +9,7 @@ from collections import Counter
 import psutil
 
 from tidegraph.net.auth.credentials import ADMIN, WORKER, Principal, Role
-from tidegraph.net.auth.users import User, list_users, users_path
+from tidegraph.net.auth.users import User, read_users, users_path
 from tidegraph.net.failures import Rejected
 from tidegraph.net.sockets import is_loopback, split_address
 from tidegraph.net.stream.reliable import Open
@@ -192,11 +192,13 @@ class Members:
         cluster_file = self._config.cluster_file
         path = users_path(cluster_file)
         try:
-            status = path.stat() if path.exists() else None
-            stamp = (status.st_ino, status.st_mtime_ns) if status else None
+            status = path.stat()
+            stamp = status.st_ino, status.st_mtime_ns
             if stamp == self._users_stamp and not restored:
                 return
-            users = {user.principal: user for user in list_users(cluster_file)}
+            users = {user.principal: user for user in read_users(path)}
+        except FileNotFoundError:
+            return  # revoking never removes it, so nobody has been added yet, or its disk is away
         except OSError as error:
             logger.warning("keeping the old list of users: %s", error)
             return
