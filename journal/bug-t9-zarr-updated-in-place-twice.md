@@ -6,7 +6,7 @@
 
 **Cause.** The store was taken to be repeatable, because the graph was not seen to read its target. Remote stores were compared with `==`, which tells a read-only one apart, and only Dask's own getters counted as reads.
 
-**Fix.** Arrays are compared by their normalised address, through caches, prefixes and obstore. Where that cannot settle it (a web address, somebody's own wrapper), arrays that look alike are taken for one. Any function that an array's task calls with a Zarr array first counts as a getter (`zarr_reads.py`).
+**Fix.** Arrays are compared by their normalised address, through caches, prefixes and obstore. Where that cannot settle it (a web address, somebody's own wrapper), arrays that look alike are taken for one. Any function of an array's task that holds a Zarr array, or is given one, counts as a getter (`zarr_reads.py`).
 
 **Test.** In `tests/client/test_zarr_sources.py`: `test_an_update_in_place_is_noticed_by_any_address` and `test_an_update_in_place_is_noticed_with_any_getter`.
 

@@ -70,6 +70,7 @@ def test_a_store_in_memory_is_read_back(client):
     array = zarr.open_array(url, path="a")
     da.store(da.from_zarr(array) + 1, array)
     np.testing.assert_array_equal(da.from_zarr(array).compute(), VALUES + 1)
+    assert client.submit(operator.getitem, client.scatter(array), 0).result() == 2
 
 
 def test_a_store_in_memory_is_filled_through_an_object_that_holds_it(client):
@@ -226,3 +227,14 @@ def test_an_update_in_place_is_noticed_with_any_getter(tmp_path, getitem, inline
     array, other = (zarr.zeros(size, chunks=4, store=tmp_path / name) for name in "ab")
     loaded = da.from_array(array, 4, getitem=getitem, inline_array=inline)
     assert not is_repeatable(loaded, array) and is_repeatable(loaded, other)
+
+
+@pytest.mark.parametrize("size", [12, 8000])
+def test_an_update_in_place_is_noticed_in_a_function_that_has_the_array(tmp_path, size):
+    array, other = (zarr.zeros(size, chunks=4, store=tmp_path / name) for name in "ab")
+    numbers = da.arange(size, chunks=4)
+    for loaded in (
+        numbers.map_blocks(lambda at: array[at], meta=VALUES[:0]),
+        numbers.map_blocks(lambda at, source: source[at], source=array, meta=VALUES[:0]),
+    ):
+        assert not is_repeatable(loaded, array) and is_repeatable(loaded, other)

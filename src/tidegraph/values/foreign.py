@@ -9,6 +9,8 @@ import pkgutil
 import sys
 from typing import Any, Final
 
+from tidegraph.values import memory_stores
+
 # ``random.random`` and ``numpy.random.normal`` are methods of one generator in each process. Given
 # a copy of the client's, every task would draw the same numbers.
 _SHARED_GENERATORS: Final = {
@@ -33,6 +35,9 @@ def reduce_foreign(obj: Any) -> Any:
         module, name = _SHARED_GENERATORS[kind.__name__]
         if obj is getattr(sys.modules.get(module), name, None):
             return pkgutil.resolve_name, (f"{module}:{name}",)
+    elif kind.__name__ == "FsspecStore" and kind.__module__.startswith("zarr."):
+        if contents := memory_stores.contents(obj):
+            return memory_stores.rebuild, (contents,)
     elif kind.__module__ == "h5py._hl.dataset" and kind.__name__ == "Dataset":
         file = obj.file
         if file.mode == "r" and file.driver == "sec2":  # an ordinary file, which nobody changes

@@ -13,7 +13,7 @@ from typing import Any, Final, NamedTuple
 
 from xxhash import xxh3_128
 
-from tidegraph.graph.recipes import blobs, entangled, memory_stores
+from tidegraph.graph.recipes import blobs, entangled
 from tidegraph.graph.recipes import instructions as op
 from tidegraph.graph.recipes.interpreter import has_state, load_copy, load_shared
 from tidegraph.values.arrays import is_plain
@@ -284,6 +284,4 @@ class _Pickler(ValuePickler):
             return reduced
         elif obj is not self._root and is_plain(obj) and obj.nbytes > _PAGED_BYTES:
             return load_shared, (self._pool.share(obj),)
-        elif type(obj).__name__ == "FsspecStore" and (contents := memory_stores.contents(obj)):
-            return memory_stores.rebuild, (contents,)
         return super().reducer_override(obj)

@@ -4,7 +4,7 @@ from typing import Any, Final
 
 import numpy as np
 
-from tidegraph.graph.dask.calls import Name, find_calls
+from tidegraph.graph.dask.calls import Call, Name, find_calls
 from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.edges import Indexes
 from tidegraph.graph.writes import file_calls
@@ -24,24 +24,26 @@ GETTERS: Final = {("dask.array.core", f"getter{kind}") for kind in ("", "_nofanc
 def arrays_read(scan: Scan, nodes: Indexes) -> list[Any]:
     """Through ``from_array``, on which ``from_zarr`` and xarray build, with any ``getitem``.
 
-    Other functions that are given an array first are discovered from one task of each kind.
+    Other functions that hold an array, or are given one, are discovered from one task of each kind.
     """
     samples = nodes[np.unique(scan.kinds[nodes], return_index=True)[1]]
     chunks = np.array([n for n in samples.tolist() if type(scan.keys[n]) is tuple], np.int64)
     getters = set(GETTERS)
     for call in find_calls(scan, chunks, _may_load):
-        if call.name not in getters and arrays_within(_first(call.arguments)):
+        if call.name not in getters and arrays_within(*_given(call)):
             getters.add(call.name)
     calls = find_calls(scan, nodes, getters.__contains__)
-    return arrays_within(*(call.arguments.get("a", _first(call.arguments)) for call in calls))
+    return arrays_within(*(part for call in calls for part in _given(call)))
 
 
 def _may_load(name: Name) -> bool:
     return not file_calls.uses_target(name)
 
 
-def _first(arguments: dict[str, Any]) -> Any:
-    return next(iter(arguments.values()), None)
+def _given(call: Call) -> list[Any]:
+    if call.name in GETTERS:
+        return [call.arguments.get("a")]
+    return [call.function, *call.arguments.values()]
 
 
 def may_be_one(one: Any, other: Any, identities: Identities) -> bool:
