@@ -25,18 +25,27 @@ from tidegraph.client.local import LocalCluster
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.writing import WritingJob
 from tidegraph.errors import GraphError
-from tidegraph.graph.compile.compiler import CompiledGraph, Timeout, compile_graph, seconds_allowed
+from tidegraph.graph.compile.compiler import (
+    CompiledGraph,
+    Timeout,
+    compile_graph,
+    retries_allowed,
+    seconds_allowed,
+    whole_priority,
+)
 from tidegraph.graph.dask.adapter import HONOURED
 from tidegraph.graph.dask.collections import Arguments
 from tidegraph.graph.dask.scan import Unfinished
 from tidegraph.graph.recipes import frozen
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.net.stream.dialer import OUTAGE_TIMEOUT
-from tidegraph.protocol.names import SMALL_GRAPH
+from tidegraph.protocol.names import LONGEST_TIMEOUT, SMALL_GRAPH
 from tidegraph.protocol.wire import AskProgress, StatusReport
-from tidegraph.values.computed import AMBIGUOUS, Computed
+from tidegraph.values.computed import AMBIGUOUS, Computed, ComputedList
 
 _DAY: Final = 24 * 3600.0
+_LONGEST_NAME: Final = 1000
+_PLAIN: Final = (list, tuple, set, frozenset)
 _STOPPING_SECONDS: Final = 1.0  # for a worker that has heard of a graph's end to kill its runs
 _NO_ADDRESSES: Final = "pass the path of the file that `tidegraph scheduler` wrote, as Client(path)"
 
@@ -136,8 +145,15 @@ class Client:
             raise unsupported.missing(self, name)
 
     def close(self) -> None:
-        """Cancel unfinished jobs, except detached ones, and free what was persisted."""
-        self._close()
+        """Cancel unfinished jobs, except detached ones, and free what was persisted.
+
+        It first waits for whatever was given to ``fire_and_forget``.
+        """
+        try:
+            if self._close.alive:
+                self._dispatcher.chores.warn_of_unfinished()
+        finally:
+            self._close()
 
     def get(
         self,
@@ -176,11 +192,15 @@ class Client:
         """Like ``dask.compute``: a tuple of the arguments, in order, with collections computed.
 
         It always waits. For one argument, Dask distributed's ways of getting the bare value work
-        too: ``sync=True``, ``gather(compute(x))`` and ``compute(x).result()``.
+        too: ``sync=True``, ``gather(compute(x))`` and ``compute(x).result()``. As there, one
+        list, tuple or set of collections gives a list with an item for each, but of their values.
         """
-        found = _collections_in(arguments, optimize_graph)
+        is_several = len(arguments) == 1 and type(arguments[0]) in _PLAIN
+        found = _collections_in(tuple(arguments[0]) if is_several else arguments, optimize_graph)
         options = self._options(retries, timeout, speculate, priority, modules, name)
         values = found.restore(self._start(*found.graph(), options).result())
+        if is_several:
+            return list(values) if sync else ComputedList(values)
         if len(values) != 1:
             return values
         return values[0] if sync else Computed(values)
@@ -202,6 +222,7 @@ class Client:
         All take ``modules`` and ``speculate``. ``detach=True`` gives a ``Job`` that outlives this
         process, and ``Client.job`` can collect it until ``keep`` seconds after it ends, or by
         default a day. That time starts again whenever a client asks for the result.
+        ``keep=math.inf`` is about thirty years.
         """
         if not calls.is_call(arguments, keywords):
             return self._submit(arguments, retries, priority, **keywords)
@@ -240,21 +261,23 @@ class Client:
         """Send data once, and return a future for it, which no worker's death can lose.
 
         A list, tuple, set or dictionary gives one of the same shape, with a future for each item.
+        An instance of a subclass of one of those is sent whole, like anything else.
         Workers fetch a value when they need it, so ``broadcast`` makes no difference.
         """
         notices.check_keywords(dict.fromkeys(ignored.keys() - {"hash", "direct", "timeout"}))
         names: Any = "data"
+        data = list(data) if type(data) is ComputedList else data
         request = calls.Request(frozen.same, {}, None, {}, {})
         if isinstance(data, range | Iterator):
             return self._call(request, zip(data), names, None, 0)
-        if isinstance(data, dict):
+        if type(data) is dict:
             items, names = list(data.values()), list(data)
         else:
-            items = list(data) if type(data) in (list, tuple, set, frozenset) else [data]
+            items = list(data) if type(data) in _PLAIN else [data]
         futures = self._call(request, [(item,) for item in items], names, None, 0)
-        if isinstance(data, dict):
+        if type(data) is dict:
             return dict(zip(data, futures, strict=True))
-        return type(data)(futures) if type(data) in (list, tuple, set, frozenset) else futures[0]
+        return type(data)(futures) if type(data) in _PLAIN else futures[0]
 
     def gather(self, futures: Any, errors: str = "raise", direct: bool | None = None) -> Any:
         """The values of futures, which may be nested in lists, tuples, sets and dictionaries.
@@ -280,7 +303,7 @@ class Client:
             request = calls.Request(function, keywords, None, annotations, template.options)
             return self._call(request, [row], None, retries, priority)[0]
 
-        return ClientExecutor(start)
+        return ClientExecutor(start, self._dispatcher.chores)
 
     def _call(
         self,
@@ -314,7 +337,7 @@ class Client:
         detach: bool = False,
         keep: float = _DAY,
     ) -> Job:
-        if detach and not keep > 0:
+        if detach and not float(keep) > 0:
             raise ValueError("a detached job must be kept for some time")
         options = self._options(
             retries,
@@ -323,7 +346,7 @@ class Client:
             priority,
             modules,
             name,
-            keep_seconds=keep if detach else 0.0,
+            keep_seconds=min(float(keep), LONGEST_TIMEOUT) if detach else 0.0,
         )
         if calls.is_plain_graph(arguments):
             return self._start(arguments[0], arguments[1], options)._lighten()
@@ -413,14 +436,13 @@ class Client:
         name: str | None,
         **kind: Any,
     ) -> submission.Options:
-        retries = self.retries if retries is None else int(retries)
-        if retries < 0:
-            raise ValueError(f"retries cannot be {retries}")
+        retries = retries_allowed(self.retries if retries is None else retries)
         archive = archive_modules([*self._modules, *modules]) if modules else self._archive
         seconds = seconds_allowed(self.timeout if timeout is None else timeout)
         speculate = bool(self.speculate if speculate is None else speculate)
-        kind["name"] = str(name or self.name)
-        return submission.Options(int(priority), retries, seconds, archive, speculate, **kind)
+        kind["name"] = str(name or self.name)[:_LONGEST_NAME]
+        rank = whole_priority(priority)
+        return submission.Options(rank, retries, seconds, archive, speculate, **kind)
 
     def _start(
         self,

@@ -33,7 +33,8 @@ def describe(address: str, archive: bytes) -> Environment:
         cwd = os.getcwd()
     except FileNotFoundError:
         cwd = ""
-    own, order = _search_path(tuple(sys.path), cwd)
+    candidates, order = _search_path(tuple(sys.path), cwd)
+    own = tuple(filter(os.path.exists, candidates))  # each time, since a folder may be made later
     return Environment(own, cwd, digest, order if own else (), captured)
 
 
@@ -42,18 +43,23 @@ def _search_path(path: tuple[str, ...], cwd: str) -> tuple[tuple[str, ...], tupl
     """The entries of ``sys.path`` that a worker would not have of its own accord, and all."""
     installed = [sysconfig.get_path("stdlib"), site.getusersitepackages(), *site.getsitepackages()]
     ours = Path(__file__).parents[2]
-    entries = dict.fromkeys(Path(os.path.normpath(os.path.join(cwd, entry))) for entry in path)
+    entries = dict.fromkeys(_normalised(Path(cwd, entry)) for entry in path)
     own = tuple(
         str(entry)
         for entry in entries
-        if entry != ours and entry.exists() and not any(map(entry.is_relative_to, installed))
+        if entry != ours and not any(map(entry.is_relative_to, installed))
     )
     return own, tuple(map(str, entries))
 
 
+def _normalised(entry: Path) -> Path:
+    """After a link, ``..`` is the parent of its target."""
+    return entry.resolve() if ".." in entry.parts else entry
+
+
 def archive_modules(modules: Iterable[Module]) -> bytes:
     """A zip archive of these modules' files. Equal files give equal bytes."""
-    files = dict(file for module in modules for file in _files(_locate(module)))
+    files = dict(file for module in modules for root in _locate(module) for file in _files(root))
     if not files:
         return b""
     buffer = io.BytesIO()
@@ -64,8 +70,8 @@ def archive_modules(modules: Iterable[Module]) -> bytes:
     return buffer.getvalue()
 
 
-def _locate(module: Module) -> Path:
-    """The file or folder to ship. A submodule brings its whole package."""
+def _locate(module: Module) -> list[Path]:
+    """The file or folders to ship, of which later ones prevail. A submodule brings its package."""
     if isinstance(module, ModuleType):
         name = module.__name__
     else:
@@ -73,21 +79,30 @@ def _locate(module: Module) -> Path:
         if not isinstance(module, str) or os.sep in name or name.endswith(".py"):
             if not os.path.exists(name):
                 raise GraphError(f"cannot ship {name}: there is no such file or folder")
-            return Path(name).resolve()
+            path = Path(name).absolute()  # a link goes by its own name, as it does in an import
+            return [path.resolve() if path.name == ".." else path]
     top = name.partition(".")[0]
     spec = getattr(sys.modules.get(top), "__spec__", None)
     if top not in sys.modules:
         spec = importlib.util.find_spec(top)
     if spec is not None and spec.submodule_search_locations:
-        return Path(next(iter(spec.submodule_search_locations)))
+        return list(map(Path, spec.submodule_search_locations))[::-1]
     if spec is None or not (spec.origin or "").endswith(".py"):
         raise GraphError(f"cannot ship module {name!r}: its Python source cannot be found")
-    return Path(str(spec.origin))
+    return [Path(str(spec.origin))]
 
 
-def _files(root: Path) -> Iterator[tuple[str, Path]]:
+def _files(
+    path: Path, within: str = "", above: tuple[Path, ...] = ()
+) -> Iterator[tuple[str, Path]]:
+    """Links are followed, as an import follows them."""
+    if not path.is_dir():
+        yield within + path.name, path
+        return
+    if (real := path.resolve()) in above:
+        raise GraphError(f"cannot ship {path}: it is a link to a folder that holds it")
     # Folders get entries too, without which a namespace package cannot be imported from a zip.
-    for path in [root, *root.rglob("*")]:
-        parts = path.relative_to(root.parent).parts
-        if not any(part == "__pycache__" or part.startswith(".") for part in parts):
-            yield "/".join(parts) + ("/" if path.is_dir() else ""), path
+    yield (name := f"{within}{path.name}/"), path
+    for entry in path.iterdir():
+        if entry.name != "__pycache__" and not entry.name.startswith("."):
+            yield from _files(entry, name, (*above, real))

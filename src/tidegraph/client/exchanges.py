@@ -5,7 +5,8 @@ Asking for one gives an exchange too. Each rewrite is imported when it is first 
 imports Dask's arrays or dataframes, which is slow.
 
 The rewrites of arrays and dataframes copy what Dask's own code does, so a release of Dask that we
-do not know builds its own tasks instead.
+do not know builds its own tasks instead. They must leave a dataframe's expression as it is, since
+its name seeds the sample from which ``set_index`` and ``sort_values`` choose their divisions.
 """
 
 import inspect
@@ -98,11 +99,7 @@ def _shuffle_frame(original: Any, *arguments: Any, **keywords: Any) -> Any:
 def _lower_merge(original: Any, merge: Any) -> Any:
     if merge.shuffle_method in ("p2p", "disk"):
         merge = merge.substitute_parameters({"shuffle_method": "tasks"})
-    if not installed_is_known():
-        return original(merge)
-    from tidegraph.graph.rewrites.shuffle import spare_indexes
-
-    return spare_indexes(merge, original(merge))
+    return original(merge)
 
 
 def _lower_shuffle(original: Any, shuffle: Any) -> Any:

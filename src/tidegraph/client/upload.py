@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from typing import Final, NamedTuple
 
 from tidegraph.client.session import Session
+from tidegraph.errors import GraphError
 from tidegraph.graph.compile.compiler import CompiledGraph, RecipeChunk
 from tidegraph.graph.recipes import blobs
 from tidegraph.graph.recipes.environment import Environment, pack_preamble
@@ -37,6 +38,11 @@ def structure_parcels(graph: int, compiled: CompiledGraph) -> Iterator[Parcel]:
 def preamble_parcel(graph: int, environment: Environment, first: RecipeChunk) -> Parcel:
     assert first.preamble is not None
     data = pack_preamble(first.preamble, environment)
+    if len(data) > wire.ITEM_BYTES:  # for which the scheduler would end the session
+        raise GraphError(
+            f"the settings and paths that tasks are to see take {len(data):,} bytes, which is too "
+            "many: pass large values as arguments, and not in Dask's configuration"
+        )
     return Parcel(wire.Preamble(graph, data), len(data))
 
 

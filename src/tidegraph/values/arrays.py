@@ -28,8 +28,7 @@ _X87_MANTISSA, _X87_BYTES = 63, 10
 
 def is_plain(value: Any) -> bool:
     """Whether this is a non-empty ``ndarray`` whose type is wholly described by ``dtype.str``."""
-    numpy = sys.modules.get("numpy")
-    if numpy is None or type(value) is not numpy.ndarray:
+    if type(value) is not getattr(sys.modules.get("numpy"), "ndarray", None):
         return False
     dtype = value.dtype
     return (
@@ -50,8 +49,8 @@ def is_writeable(array: Any) -> bool:
 
 def flatten_number(value: Any) -> bytes | None:
     """A numpy number's type code and bytes, or ``None`` for anything else."""
-    numpy = sys.modules.get("numpy")
-    if numpy is None or not isinstance(value, numpy.generic):
+    generic: Any = getattr(sys.modules.get("numpy"), "generic", ())  # it may be half imported
+    if not isinstance(value, generic):
         return None
     dtype = value.dtype
     if dtype.char not in "?bBhHiIlLqQefdFD" or type(value) is not dtype.type:
@@ -167,6 +166,9 @@ def reduce_array(array: Any) -> Any:
         if dtype.metadata is not None or dtype.isbuiltin == 2:
             header = dtype, *header[1:]
         return rebuild, (header, pickle.PickleBuffer(elements))
+    if not array.size and dtype.kind in "fiubcMmO" and not (dtype.metadata or dtype.isbuiltin == 2):
+        # A pickle would show whether its dtype is the same object as another's.
+        return sys.modules["numpy"].empty, (array.shape, dtype.str)
     if not (array.size or dtype.isnative):  # its own pickle would change the byte order
         return sys.modules["numpy"].empty, (array.shape, dtype)
     if array.flags.forc:

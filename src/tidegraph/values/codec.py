@@ -64,6 +64,13 @@ class Parts:
         return b"".join(self.parts)
 
 
+class Verbatim:
+    """Encodes as these bytes. Decoding and encoding them again might give others each time."""
+
+    def __init__(self, blob: bytes) -> None:
+        self.blob = blob
+
+
 class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Sends every array of plain elements out of band, whatever its strides or type."""
 
@@ -84,11 +91,9 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.skips_pandas = False  # in a pass that only looks for other arrays
 
     def reducer_override(self, obj: Any) -> Any:
-        numpy = sys.modules.get("numpy")
-        if numpy is not None and isinstance(obj, numpy.ndarray):
-            return (
-                self._reduce_array(obj) if type(obj) is numpy.ndarray else arrays.reduce_array(obj)
-            )
+        ndarray = getattr(sys.modules.get("numpy"), "ndarray", None)  # it may be half imported
+        if ndarray is not None and isinstance(obj, ndarray):
+            return self._reduce_array(obj) if type(obj) is ndarray else arrays.reduce_array(obj)
         if "pyarrow" in sys.modules and sharing.is_arrow_buffer(obj):
             if self.shared and sharing.identity(view := sharing.bytes_of(obj)) in self.shared:
                 return sys.modules["pyarrow"].py_buffer, (view,)
@@ -172,6 +177,8 @@ def encode(
     if type(value) is bytes:
         size = len(value) + 1
         return b"B" + value if size < LARGE else Parts([b"B", value], size)
+    if type(value) is Verbatim:
+        return _join([value.blob], [])
     if kind is str or is_short_and_flat(value):
         return _join([pickle.dumps(value, 5)], [])
     if (number := arrays.flatten_number(value)) is not None:

@@ -13,3 +13,13 @@ class Computed(tuple[Any, ...]):
 
     def result(self, timeout: float | None = None) -> Any:
         return self[0]
+
+
+class ComputedList(list[Any]):
+    """What it returns for one list, tuple or set. Its items serve wherever their futures would."""
+
+    def result(self, timeout: float | None = None) -> list[Any]:
+        return list(self)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return list, (), None, iter(self)

@@ -245,6 +245,11 @@ def literal_place(value: Any) -> Place | None:
     return (0, os.getpid(), _serials[key][0]), _start(value, owner), value.strides
 
 
+def new_name(_array: Any, _number: int) -> Origin:
+    """In a client: the origin of an array within a value that it supplies ready encoded."""
+    return ((0, os.getpid(), next(_numbers)),)
+
+
 def is_watched(array: Any) -> bool:
     """Whether one of the weak references to it is ours."""
     return current is not None and array in current

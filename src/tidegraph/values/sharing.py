@@ -122,8 +122,8 @@ def with_arrow(pickler: Any) -> list[Any]:
 
 
 def is_arrow_buffer(obj: Any) -> bool:
-    pyarrow = sys.modules.get("pyarrow")
-    return pyarrow is not None and isinstance(obj, pyarrow.Buffer) and obj.is_cpu
+    kind = getattr(sys.modules.get("pyarrow"), "Buffer", None)  # it may be half imported
+    return kind is not None and isinstance(obj, kind) and obj.is_cpu
 
 
 def _shared_with_pandas(plain: list[Any], theirs: list[Any]) -> Shared:

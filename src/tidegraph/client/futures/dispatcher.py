@@ -17,7 +17,6 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Final, NamedTuple
 
 from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
@@ -26,6 +25,7 @@ from tidegraph.client import environment, notices, submission
 from tidegraph.client.call_state import Call, Held
 from tidegraph.client.connection import Connection, Patience
 from tidegraph.client.futures.batch import Batch
+from tidegraph.client.futures.chores import Chores
 from tidegraph.client.futures.freezing import Frozen, freeze
 from tidegraph.client.futures.future import Deadline, Future, Key, as_settled
 from tidegraph.client.job import Plan
@@ -69,7 +69,7 @@ class Unsent:
 
 class Dispatcher:
     def __init__(self, connection: Connection) -> None:
-        self.callbacks = ThreadPoolExecutor(1, "tidegraph-callbacks")
+        self.chores = Chores()
         self._awaited: dict[Call, Key] = {}
         self._connection = connection
         self._notices: deque[Printed] = deque(maxlen=_MOST_NOTICES)
@@ -147,9 +147,9 @@ class Dispatcher:
         key.call.watch(lambda call: self._awaited.pop(call, None))
 
     def finish_awaited(self) -> None:
-        keys = list(self._awaited.values())
-        if keys and not self._connection.is_forked:
-            list(as_settled(keys, Deadline(None)))
+        if not self._connection.is_forked:
+            list(as_settled(list(self._awaited.values()), Deadline(None)))
+            self.chores.finish()
 
     def close(self) -> None:
         """After the connection has closed, which ends every call that was sent."""

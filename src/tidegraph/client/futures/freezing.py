@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 from tidegraph.client.futures.future import Future, Key
 from tidegraph.errors import GraphError
 from tidegraph.graph.recipes import entangled, frozen
+from tidegraph.values import origins
 from tidegraph.values.codec import ATOMS, ValuePickler, encode
 
 
@@ -38,6 +39,9 @@ def freeze(
     allowance, is_always_whole = entangled.Allowance(), False
     for key, row in rows:
         try:
+            if function is frozen.same and (supplied := _supplied(*row)) is not None:
+                yield key, Frozen(frozen.SUPPLIED, b"", supplied, ())
+                continue
             if named is None:
                 named = entangled.state_of(*keywords.values())
                 is_always_whole = bool(named) and not entangled.are_apart(named, own())
@@ -65,6 +69,13 @@ def freeze(
         yield key, Frozen(head, shared, arguments, tuple(inputs))
 
 
+def _supplied(value: object) -> bytes | None:
+    """Scattered data as a task would have left it, unless it holds futures."""
+    inputs: dict[Key, int] = {}
+    encoded = encode(value, origins.new_name, _DataPickler, (inputs,))
+    return None if inputs else bytes(encoded)
+
+
 def _encode(value: object, inputs: dict[Key, int]) -> bytes:
     return bytes(encode(value, None, _Pickler, (inputs,)))
 
@@ -80,3 +91,7 @@ class _Pickler(ValuePickler):
         if not isinstance(obj, Future):
             return super().reducer_override(obj)
         return frozen.input_at, (self._inputs.setdefault(obj.key, len(self._inputs)),)
+
+
+class _DataPickler(_Pickler):
+    redefines_classes = False

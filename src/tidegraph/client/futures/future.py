@@ -6,13 +6,13 @@ import math
 import queue
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Final, NoReturn, Protocol, Self
 
 from tidegraph import unsupported
 from tidegraph.client.call_state import Call, Graph, Held, Status
 from tidegraph.client.connection import TICK
+from tidegraph.client.futures.chores import Chores
 from tidegraph.errors import FutureCancelled, task_error
 from tidegraph.graph.compile.compiler import collector_paused
 from tidegraph.graph.dask.persisted import FutureKey, PersistedKey
@@ -28,7 +28,7 @@ _GLANCE_SECONDS: Final = 1.0  # for the scheduler to answer a caller that did no
 class Owner(Protocol):
     """What a future needs of its client's dispatcher."""
 
-    callbacks: ThreadPoolExecutor
+    chores: Chores
 
     def attend(self) -> None: ...
 
@@ -46,15 +46,13 @@ class Key(FutureKey):
         self.call, self.owner, self.client = call, owner, client
         return self
 
-    def source(self) -> PersistedKey | Encoded | None:
+    def source(self) -> PersistedKey | Encoded | Exception | None:
         outcome = self.call.outcome
         if isinstance(outcome, Held):
             return PersistedKey(outcome.graph.graph, outcome.task, outcome)
         if isinstance(outcome, bytes):
             return Encoded(outcome)
-        if (error := self.call.error()) is not None:
-            raise error
-        return None
+        return self.call.error()
 
 
 class Future(TaskRef):
@@ -150,11 +148,9 @@ class Future(TaskRef):
             except BaseException:
                 logger.exception("a callback of %r raised", self)
 
-        def enqueue(_: Call) -> None:
-            with contextlib.suppress(RuntimeError):  # the interpreter is exiting
-                self.key.owner.callbacks.submit(run)
-
-        self.key.call.watch(enqueue)
+        callbacks = self.key.owner.chores.callbacks
+        callbacks.prepare()
+        self.key.call.watch(lambda _: callbacks.put(run))
 
 
 class Deadline:

@@ -2,15 +2,23 @@
 
 import concurrent.futures
 import contextlib
-import itertools
+import contextvars
 import weakref
 from collections.abc import Callable
 from typing import Any, Final
 
 from dask.sizeof import sizeof
 from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
+from xxhash import xxh3_128
+
+from tidegraph.client import notices
+from tidegraph.graph.recipes import settings
+from tidegraph.values import Parts, encode
 
 _WORTH_SCATTERING: Final = 1 << 20  # bytes
+
+_caller: Final[contextvars.ContextVar[tuple[object, bytes]]] = contextvars.ContextVar("caller")
+"""One call of a ``Parallel``, and the settings that were in force when it began."""
 
 
 class TidegraphBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
@@ -23,8 +31,9 @@ class TidegraphBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[
         super().__init__(nesting_level=nesting_level)
         self._client = client
         self._executor = client.get_executor()
+        self._executor.awaited = set()  # joblib may have abandoned its calls
         self._running: set[concurrent.futures.Future[Any]] = set()
-        self._met: dict[int, tuple[weakref.ref[Any], Any]] = {}  # by id, with any future
+        self._met: dict[int, tuple[weakref.ref[Any], bytes, Any]] = {}  # by id: a digest, a future
 
     def effective_n_jobs(self, n_jobs: int | None) -> int:
         """At least two unless one is asked for, since with one joblib makes the calls itself."""
@@ -35,15 +44,19 @@ class TidegraphBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[
         return max(2, sum(self._client.nthreads().values()) + 1 + (n_jobs or -1))
 
     def submit(self, func: Any, callback: Callable[[Any], object]) -> Any:
-        func.items = list(itertools.starmap(self._with_futures, func.items))
+        """Later batches come from the callbacks of earlier ones, which pass their context on."""
+        context = contextvars.copy_context()
+        call = getattr(callback, "parallel_call_id", None)
+        if (known := context.get(_caller)) is None or known[0] != call:
+            context.run(_caller.set, (call, settings.capture(notices.warn_ignored)))
         try:
-            future = self._executor.submit(func)
+            future = context.copy().run(self._submit, func)
         except Exception as error:  # in a callback's thread, nobody would hear of it
             future = concurrent.futures.Future()
             future.set_exception(error)
         self._running.add(future)
         future.add_done_callback(self._running.discard)
-        future.add_done_callback(callback)
+        future.add_done_callback(lambda done: context.run(callback, done))
         return future
 
     def retrieve_result_callback(self, out: concurrent.futures.Future[Any]) -> Any:
@@ -59,19 +72,38 @@ class TidegraphBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[
     def terminate(self) -> None:
         self.reset_batch_stats()
 
-    def _with_futures(self, called: Any, args: Any, named: dict[str, Any]) -> tuple[Any, ...]:
-        distinct = {id(value): value for value in (*args, *named.values())}
-        sent = {name: self._shared(value) for name, value in distinct.items()}
-        return called, tuple(sent[id(v)] for v in args), {k: sent[id(v)] for k, v in named.items()}
+    def _submit(self, batch: Any) -> Any:
+        settings.pinned.set(_caller.get()[1])
+        given = {id(v): v for _, args, named in batch.items for v in (*args, *named.values())}
+        sent = {name: self._shared(value) for name, value in given.items()}
+        batch.items = [
+            (called, tuple(sent[id(v)] for v in args), {k: sent[id(v)] for k, v in named.items()})
+            for called, args, named in batch.items
+        ]
+        return self._executor.submit(batch)
 
     def _shared(self, value: Any) -> Any:
+        """A future for it, if an earlier batch had the same object with the same contents."""
         if not hasattr(value, "shape") or sizeof(value) < _WORTH_SCATTERING:
             return value
-        met, name = self._met, id(value)
-        if (known := met.get(name)) is None:
-            with contextlib.suppress(TypeError):
-                met[name] = weakref.ref(value, lambda _: met.pop(name, None)), None
+        if (digest := _digest(value)) is None:
             return value
-        if known[1] is None:
-            known = met[name] = known[0], self._client.scatter([value])[0]
-        return known[1]
+        met, name = self._met, id(value)
+        if (known := met.get(name)) is None or known[1] != digest:
+            with contextlib.suppress(TypeError):
+                met[name] = weakref.ref(value, lambda _: met.pop(name, None)), digest, None
+            return value
+        if known[2] is None:
+            known = met[name] = known[0], digest, self._client.scatter([value])[0]
+        return known[2]
+
+
+def _digest(value: Any) -> bytes | None:
+    try:
+        encoded = encode(value)
+    except Exception:  # it may hold a future, and otherwise its call will say what is wrong
+        return None
+    state = xxh3_128()
+    for part in encoded.parts if isinstance(encoded, Parts) else [encoded]:
+        state.update(part)
+    return state.digest()

@@ -1,9 +1,10 @@
 """Wait for many futures, or for whatever holds them."""
 
+import copy
 import queue
 import threading
 from collections import deque
-from collections.abc import Iterable, Iterator, KeysView, ValuesView
+from collections.abc import Callable, Iterable, Iterator, KeysView, ValuesView
 from concurrent.futures import ALL_COMPLETED, FIRST_COMPLETED, FIRST_EXCEPTION
 from typing import Any, Final, NamedTuple, Self
 
@@ -22,15 +23,31 @@ from tidegraph.client.futures.future import (
 from tidegraph.client.job import Job, PersistedOutputs
 from tidegraph.client.progress import Progress, open_bar
 from tidegraph.errors import FutureCancelled
-from tidegraph.graph.dask.persisted import PersistedKey
-from tidegraph.values.computed import AMBIGUOUS, Computed
+from tidegraph.graph.dask.persisted import Persisted, PersistedKey
+from tidegraph.values.computed import AMBIGUOUS, Computed, ComputedList
 
 _CONTAINERS: Final = (dict, list, tuple, set, frozenset, Iterator, KeysView, ValuesView)
 _SKIPPED: Final = object()
 
 
+class Chunk(NamedTuple):
+    """Stands for a chunk of a persisted collection, among those that ``wait`` says are done."""
+
+    key: PersistedKey
+    status: str = "finished"
+
+    def done(self) -> bool:
+        return True
+
+    def exception(self, timeout: float | None = None) -> None:
+        return None
+
+    def result(self, timeout: float | None = None) -> Any:
+        return Persisted(self.key.graph, self.key.task, self.key.owner).result()
+
+
 class DoneAndNotDone(NamedTuple):
-    done: set[Future]
+    done: set[Future | Job | Chunk]
     not_done: set[Future]
 
 
@@ -51,18 +68,30 @@ def futures_in(holder: Any) -> list[Future]:
 
 
 def handles_in(holder: Any) -> Iterator[Future | Job]:
-    if isinstance(holder, Future | Job):
+    for item in _leaves(holder):
+        yield item if isinstance(item, Future) else _job_of(item)
+
+
+def _leaves(holder: Any) -> Iterator[Future | Job | Chunk]:
+    if isinstance(holder, Future | Job | Chunk):
         yield holder
     elif isinstance(holder, _CONTAINERS):
         for item in holder.values() if isinstance(holder, dict) else holder:
-            yield from handles_in(item)
+            yield from _leaves(item)
     elif is_dask_collection(holder):
         for task in holder.__dask_graph__().values():
             if isinstance(task, Future):
                 yield task
             for key in getattr(task, "dependencies", None) or [getattr(task, "key", None)]:
                 if isinstance(key, PersistedKey) and isinstance(key.owner, PersistedOutputs):
-                    yield key.owner.job
+                    yield Chunk(key)
+
+
+def _job_of(item: Job | Chunk) -> Job:
+    if isinstance(item, Job):
+        return item
+    assert isinstance(item.key.owner, PersistedOutputs)
+    return item.key.owner.job
 
 
 def wait(
@@ -76,9 +105,10 @@ def wait(
     """
     if return_when not in (ALL_COMPLETED, FIRST_COMPLETED, FIRST_EXCEPTION):
         raise ValueError(f"return_when cannot be {return_when!r}")
-    deadline, found = Deadline(timeout), dict.fromkeys(handles_in(futures))
+    deadline, found = Deadline(timeout), dict.fromkeys(_leaves(futures))
     waited = [item for item in found if isinstance(item, Future)]
-    for job in [item for item in found if isinstance(item, Job)]:
+    others = [item for item in found if not isinstance(item, Future)]
+    for job in dict.fromkeys(map(_job_of, others)):
         if return_when != ALL_COMPLETED:
             raise ValueError(f"{return_when} is only for futures, which submit(function) returns")
         job.wait(deadline.left)
@@ -92,7 +122,7 @@ def wait(
     seal([future.key for future in done], deadline)
     if cancelled := [str(future.key) for future in done if future.cancelled()]:
         raise FutureCancelled(f"{len(cancelled)} futures were cancelled, such as {cancelled[0]}")
-    return DoneAndNotDone(done, set(waited) - done)
+    return DoneAndNotDone({*done, *others}, set(waited) - done)
 
 
 def progress(*futures: Any, **_: Any) -> None:
@@ -111,43 +141,67 @@ def progress(*futures: Any, **_: Any) -> None:
 
 
 def fire_and_forget(futures: Any) -> None:
-    """Have these calls run to their end: closing their client, or exiting, waits for them."""
-    for future in futures_in(futures):
-        future.key.owner.await_at_close(future.key)
+    """Have these futures, jobs or persisted collections run to their end.
+
+    Closing their client, or exiting, waits for them. A detached job needs no such thing.
+    """
+    for item in _leaves(futures):
+        if isinstance(item, Future):
+            item.key.owner.await_at_close(item.key)
+        elif not ((job := _job_of(item)).done() or job._remote.detached):
+            client: Any = job._client
+            client._dispatcher.chores.await_at_close(job, item)
 
 
 def gather(holder: Any, errors: str) -> Any:
     if errors not in ("raise", "skip"):
         raise ValueError(f"errors cannot be {errors!r}")
-    found: dict[Key, None] = {}
-
-    def note(future: Future) -> Future:
-        found[future.key] = None
-        return future
-
-    shape, keys = _replace(holder, note), list(found)  # with lists in place of iterators
-    values = results(keys, Deadline(None), _SKIPPED if errors == "skip" else None)
-    by_key = dict(zip(keys, values, strict=True))
-    gathered = _replace(shape, lambda future: by_key[future.key])
-    return None if gathered is _SKIPPED else gathered
-
-
-def _replace(holder: Any, replace: Any) -> Any:
-    """A copy with each future replaced, and without those that are skipped."""
-    if isinstance(holder, Future):
-        return replace(holder)
-    if isinstance(holder, Job | Computed):
-        return holder.result()
-    if isinstance(holder, dict):
-        pairs = ((key, _replace(item, replace)) for key, item in holder.items())
-        return {key: item for key, item in pairs if item is not _SKIPPED}
-    if not isinstance(holder, _CONTAINERS):
+    by_key: dict[Key, Any] = {}
+    if (make := _maker(holder, by_key)) is None:
         return holder
-    items = [new for item in holder if (new := _replace(item, replace)) is not _SKIPPED]
+    keys = list(by_key)
+    values = results(keys, Deadline(None), _SKIPPED if errors == "skip" else None)
+    by_key.update(zip(keys, values, strict=True))
+    return None if (gathered := make()) is _SKIPPED else gathered
+
+
+def _maker(holder: Any, by_key: dict[Key, Any]) -> Callable[[], Any] | None:
+    """A way to copy it with values in place of handles, or None if it can stay as it is.
+
+    The futures' keys are added to ``by_key``, for the caller to fill in. No value is looked into.
+    """
+    if isinstance(holder, Future):
+        by_key[key := holder.key] = None
+        return lambda: by_key[key]
+    if isinstance(holder, Job | Chunk | Computed | ComputedList):
+        return holder.result
+    if not isinstance(holder, _CONTAINERS):
+        return None
+    items = list(holder.values() if isinstance(holder, dict) else holder)
+    makers = [_maker(item, by_key) for item in items]
+    if not any(makers) and not isinstance(holder, Iterator | KeysView | ValuesView):
+        return None
+    return lambda: _like(holder, [m() if m else x for m, x in zip(makers, items, strict=True)])
+
+
+def _like(holder: Any, items: list[Any]) -> Any:
+    """A container of the same type with these items, less those that are skipped."""
+    if isinstance(holder, dict):
+        made = copy.copy(holder)
+        for key, item in zip(holder, items, strict=True):
+            if item is _SKIPPED:
+                del made[key]
+            else:
+                made[key] = item
+        return made
+    items = [item for item in items if item is not _SKIPPED]
+    if isinstance(holder, list):
+        listed = copy.copy(holder)
+        listed[:] = items
+        return listed
     if isinstance(holder, tuple) and hasattr(holder, "_make"):
         return holder._make(items)
-    kind: Any = type(holder)
-    return kind(items) if kind in (tuple, set, frozenset) else items
+    return type(holder)(items) if isinstance(holder, tuple | set | frozenset) else items
 
 
 class as_completed:
@@ -173,7 +227,7 @@ class as_completed:
         self.update(futures or ())
 
     def update(self, futures: Iterable[Future]) -> None:
-        if isinstance(futures, Computed):
+        if isinstance(futures, Computed | ComputedList):
             raise TypeError(AMBIGUOUS)
         for future in futures:
             self.add(future)

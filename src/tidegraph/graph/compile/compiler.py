@@ -50,13 +50,16 @@ __all__ = [
     "Timeout",
     "collector_paused",
     "compile_graph",
+    "retries_allowed",
     "seconds_allowed",
+    "whole_priority",
 ]
 
 Timeout = float | str | timedelta | None
 """Seconds, or a length of time as Dask writes it, such as ``"10 minutes"``."""
 
 _WORTH_PACKING: Final = 10_000  # tasks
+_LARGEST: Final = 2**63 - 1  # of the integers that a message can hold
 
 
 def compile_graph(dsk: Any, keys: Any, *, finalize_locally: bool = True) -> "CompiledGraph":
@@ -101,7 +104,7 @@ def compile_graph(dsk: Any, keys: Any, *, finalize_locally: bool = True) -> "Com
             edges, number = scan.edges.renumbered(nodes)
         compiled = CompiledGraph(scan, nodes, edges, number, number[roots], answer, safe, files)
         compiled.priority, compiled.in_order = (
-            int(max(ranks.values(), default=0)),
+            whole_priority(max(ranks.values(), default=0)),
             better is not None,
         )
         return compiled
@@ -150,6 +153,19 @@ def seconds_allowed(timeout: Timeout) -> float:
     if not timeout > 0:
         raise ValueError(f"a task's timeout must be above zero, not {timeout}")
     return float(timeout) if timeout <= LONGEST_TIMEOUT else 0.0
+
+
+def retries_allowed(retries: Any) -> int:
+    """As the scheduler wants them. More than it can count are as good as that many."""
+    if not float(retries) >= 0:
+        raise ValueError(f"retries cannot be {retries}")
+    return _LARGEST if float(retries) >= _LARGEST else int(retries)
+
+
+def whole_priority(priority: Any) -> int:
+    if not abs(float(priority)) > _LARGEST:
+        return int(priority)
+    return _LARGEST if priority > 0 else -_LARGEST
 
 
 def _needs_a_look(name: Name) -> bool:
@@ -299,6 +315,8 @@ class CompiledGraph:
             from tidegraph.graph.compile.chain_writer import ChainWriter
 
             writer = ChainWriter(chains, private)
+        if scan.literals:
+            writer.outputs = scan.literals.intersection(nodes[self.outputs].tolist())
         return write_recipes(writer, scan, nodes, private)
 
     def let_go(self) -> None:
@@ -355,7 +373,7 @@ class CompiledGraph:
 
     def _annotate(self, scan: Scan, number: Indexes, annotations: adapter.Annotations) -> None:
         tasks_with = functools.partial(_annotated, scan, number, annotations)
-        retries = {task: int(value) for task, value in tasks_with("retries") if value is not None}
+        retries = {task: retries_allowed(n) for task, n in tasks_with("retries") if n is not None}
         self.task_retries = sorted(retries.items())
         timeouts = {task: seconds_allowed(value) for task, value in tasks_with("timeout")}
         self.task_timeouts = sorted(timeouts.items())

@@ -59,6 +59,7 @@ def read_layers(dsk: Any, keys: Any, finalize_locally: bool, is_special: Wanted)
     except GraphError:  # Dask leaves some chunks of an empty array out, and then manages without
         return None
     needed = reachable(scan.edges, roots)
+    scan.require_futures(needed)
 
     if inline_transposes(graph, scan):
         return None
@@ -79,15 +80,18 @@ def read_layers(dsk: Any, keys: Any, finalize_locally: bool, is_special: Wanted)
             calls += [whole] if whole else find_calls(scan, nodes, is_special)
             stores.append(nodes)
     written = np.concatenate(stores)
-    files = None
-    if calls:
-        planned = np.union1d(np.concatenate(loads), scan.find([call.key for call in calls]))
-        if (files := writes.duties_if_safe(calls, scan, planned)) is None:
-            return None
 
     # A barrier must be found as a task, and an annotation speaks of one step.
     alone = [call.key for call in exchanges if call.name == BARRIER]
     alone += [key for values in source.annotations.values() for key in values]
     apart = [node for node in map(scan.position, alone) if node is not None]
     chains = Chains(scan, needed, [*roots, *written.tolist()], apart)
+    if not chains.merges_slices_as_dask:
+        return None
+
+    files = None
+    if calls:
+        planned = np.union1d(np.concatenate(loads), scan.find([call.key for call in calls]))
+        if (files := writes.duties_if_safe(calls, scan, planned)) is None:
+            return None
     return Layered(source, answer, chains, roots, files, written, exchanges)

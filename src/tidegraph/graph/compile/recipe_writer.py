@@ -12,6 +12,8 @@ from tidegraph.graph.order.streaming import Mask
 from tidegraph.graph.recipes import blobs
 from tidegraph.graph.recipes import instructions as op
 from tidegraph.graph.recipes.literals import LiteralPool
+from tidegraph.values.arrays import is_plain
+from tidegraph.values.codec import ATOMS
 
 if TYPE_CHECKING:
     from tidegraph.graph.dask.translate import Translator
@@ -62,6 +64,7 @@ class RecipeWriter:
 
     def __init__(self, scan: Scan, protected: set[int], private: Mask) -> None:
         self.pool = LiteralPool()
+        self.outputs: set[int] = set()  # the literals among them, which may be lost and remade
         self._scan = scan
         self._protected = protected
         self._private = private
@@ -117,7 +120,10 @@ class RecipeWriter:
         elif node in scan.imports:
             return _IDENTITY
         elif node in scan.literals:
-            recipe = marshal.dumps((op.EXPRESSION, self.pool.literal(scan.tasks[node])), MARSHAL)
+            value = scan.tasks[node]
+            may_vary = node in self.outputs and not (type(value) in ATOMS or is_plain(value))
+            expression = self.pool.verbatim(value) if may_vary else self.pool.literal(value)
+            recipe = marshal.dumps((op.EXPRESSION, expression), MARSHAL)
         else:
             if self._translator is None:
                 from tidegraph.graph.dask.translate import Translator

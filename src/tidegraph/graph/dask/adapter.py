@@ -72,11 +72,15 @@ def _with_recorded_annotations(dsk: Any, keys: Any) -> Source:
         return Source(graph, _delayed_annotations(delayed), True, Fusion(), True, ignored)
     layered = list(map(layered_graph, parts))
     if any(_honoured(layer.annotations) for part in layered for layer in part.layers.values()):
-        graph = _keeping_annotations(parts, keys)
+        from tidegraph.graph.dask.slices import merge_slices
+
+        kept = _keeping_annotations(parts, keys)
+        graph, annotations = ensure_dict(kept, copy=True), _annotations([kept])
+        merge_slices(graph, annotations, dsk)
     else:
-        graph = dsk.__dask_graph__()
-    annotations, ignored = _annotations([graph]), _ignored(layered)
-    return Source(ensure_dict(graph), annotations, True, Fusion(layered), ignored=ignored)
+        kept = dsk.__dask_graph__()
+        graph, annotations = ensure_dict(kept), _annotations([kept])
+    return Source(graph, annotations, True, Fusion(layered), ignored=_ignored(layered))
 
 
 def _ignored(graphs: Iterable[Any]) -> frozenset[str]:
@@ -114,7 +118,12 @@ def _keeping_annotations(parts: list[Any], keys: Any) -> Any:
     apart = [
         x for name, read in merged.dependencies.items() for x in read if needs.get(x) != needs[name]
     ]
-    return optimize_blockwise(merged, keys=flatten_keys(keys) + apart)  # type: ignore[no-untyped-call]
+    wanted = flatten_keys(keys)
+    fused = optimize_blockwise(merged, keys=wanted + apart)  # type: ignore[no-untyped-call]
+    # As Dask's optimiser of arrays would, before it makes the tasks of what may be vast layers.
+    of_arrays = getattr(sys.modules.get("dask.array.optimization"), "optimize", object)
+    has_arrays = any(part.low_level_optimizer is of_arrays for part in parts)
+    return fused.cull(set(wanted)) if has_arrays else fused
 
 
 def _annotations(graphs: Iterable[Any]) -> dict[str, dict[Hashable, Any]]:

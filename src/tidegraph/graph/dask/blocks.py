@@ -4,6 +4,7 @@ Layers are long, so nearly every block is all flat calls, or else all Dask's tas
 Any other block is declined, and left to the loop.
 """
 
+import importlib
 import sys
 from collections.abc import Callable, Set
 from itertools import chain
@@ -15,6 +16,8 @@ from numpy.typing import NDArray
 
 from tidegraph.graph.dask.key_table import KeyTable, Objects, addresses, objects
 from tidegraph.graph.edges import Indexes
+
+_SPEC = "dask._task_spec"
 
 
 class Block(NamedTuple):
@@ -46,7 +49,8 @@ class BlockReader:
 
     def read(self, first: int, keys: list[Any], tasks: list[Any]) -> Block | None:
         forms = set(map(type, tasks))
-        spec = sys.modules.get("dask._task_spec")
+        # Importing it waits for any other thread that is halfway through.
+        spec = importlib.import_module(_SPEC) if _SPEC in sys.modules else None
         try:
             if forms == {tuple} and all(tasks):
                 return self._read_calls(objects(map(itemgetter(0), keys), len(keys)), tasks)

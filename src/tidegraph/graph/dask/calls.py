@@ -13,7 +13,7 @@ from typing import Any, Final, NamedTuple
 
 import numpy as np
 
-from tidegraph.graph.dask.scan import Scan
+from tidegraph.graph.dask.scan import Scan, reads
 from tidegraph.graph.edges import Indexes
 
 Name = tuple[str, str]  # a module, and a qualified name
@@ -191,13 +191,17 @@ def calls_in(key: Hashable, task: Any, wanted: Wanted, lookup: _Lookup) -> list[
         known = dict(zip(parameters, given, strict=False))
 
         def inner(step: Hashable) -> Any:
-            if step not in known:
-                known[step] = Computed()  # in case it is on a cycle
-                known[step] = value_of(subgraph.get(step, Computed()), inner)
-            return known[step]
+            return known.get(step, Computed())
 
-        for step in subgraph:
-            inner(step)
+        # There may be thousands of steps in a row, so this is no place for recursion.
+        pending, entered = list(subgraph)[::-1], set(known)
+        while pending:
+            if (step := pending[-1]) not in entered:
+                entered.add(step)
+                needs = reads(subgraph[step]) if hasattr(subgraph[step], "dependencies") else []
+                pending += [k for k in reversed(needs) if k in subgraph and k not in entered]
+            elif pending.pop() not in known:
+                known[step] = value_of(subgraph[step], inner)
         return inner(result)
 
     value_of(task, lookup)

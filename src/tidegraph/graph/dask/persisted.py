@@ -31,7 +31,7 @@ class FutureKey(OutsideKey):
     __slots__ = ()
 
     def source(self) -> object:
-        """A ``PersistedKey``, a literal, or None if it is pending. Raises the future's error."""
+        """A ``PersistedKey``, a literal, the future's error, or None if it is pending."""
         raise NotImplementedError
 
 

@@ -76,6 +76,7 @@ class Scan:
         # Numbers need not be looked up unless some key could equal one.
         self._never_keys = ATOMS - {str}
         self._futures: dict[int, Any] = {}  # their keys, by node
+        self._unready: dict[int, Exception | None] = {}  # those that have failed, or are pending
         if persisted := sys.modules.get("tidegraph.graph.dask.persisted"):  # or there is no future
             persisted.refuse_namesakes(self.keys, self._graph)
         self._adopt(self._read())
@@ -111,6 +112,15 @@ class Scan:
                 raise GraphError(f"{key!r} is not a key of the graph", key) from None
             nodes.append(self._aliases.get(node, node))
         return nodes
+
+    def require_futures(self, needed: NDArray[np.bool_]) -> None:
+        """Raise unless the futures among the needed nodes have values. No others matter."""
+        unready = {node: error for node, error in self._unready.items() if needed[node]}
+        for error in unready.values():
+            if error is not None:
+                raise error
+        if unready:
+            raise Unfinished(*map(self._futures.get, unready))
 
     def literal_objects(self) -> dict[Hashable, Any]:
         """The literals that are more than a number or a string, by key."""
@@ -300,11 +310,11 @@ class Scan:
         return node
 
     def _take_in_futures(self) -> None:
-        sources = {node: key.source() for node, key in self._futures.items()}
-        if pending := [self._futures[node] for node, found in sources.items() if found is None]:
-            raise Unfinished(*pending)
-        for node, source in sources.items():
-            if isinstance(source, str):
+        for node, key in self._futures.items():
+            source = key.source()
+            if source is None or isinstance(source, Exception):
+                self._unready[node] = source
+            elif isinstance(source, str):
                 self.imports[node] = cast("PersistedKey", source)
             else:
                 self.tasks[node] = source

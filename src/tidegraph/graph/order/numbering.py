@@ -29,6 +29,7 @@ def order_tasks(scan: Scan, roots: list[int]) -> tuple[Indexes, Edges, Indexes]:
     if nodes is None:
         nodes = _search(scan, roots)
     edges, number = scan.edges.renumbered(nodes)
+    scan.require_futures(number >= 0)
     for node in scan.missing:
         if number[node] >= 0:
             raise _dangling(scan, node, nodes)

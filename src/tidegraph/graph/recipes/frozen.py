@@ -9,7 +9,10 @@ from contextvars import ContextVar
 from typing import Any, Final
 
 from tidegraph.values import origins
-from tidegraph.values.codec import decode, recode
+from tidegraph.values.codec import Verbatim, decode, recode
+
+SUPPLIED: Final = b"="
+"""In place of a function: the call's value is its arguments, encoded as the client sent them."""
 
 _inputs: Final[ContextVar[list[Any]]] = ContextVar("inputs")
 
@@ -22,6 +25,8 @@ def run(
     ``arguments`` is a tuple, or else a list of that and the keywords, if those are its own, and
     perhaps the function too.
     """
+    if function == SUPPLIED:
+        return Verbatim(arguments)
     rest = iter(imported or ())
     blobs = marshal.loads(small) if small else ()
     inputs = [next(rest) if blob is None else decode(blob) for blob in blobs]

@@ -17,8 +17,8 @@ from tidegraph.graph.recipes import blobs, entangled
 from tidegraph.graph.recipes import instructions as op
 from tidegraph.graph.recipes.interpreter import has_state, load_copy, load_shared
 from tidegraph.values.arrays import is_plain
-from tidegraph.values.codec import SCALARS, Parts, ValuePickler, encode
-from tidegraph.values.origins import literal_place
+from tidegraph.values.codec import SCALARS, Parts, ValuePickler, Verbatim, encode
+from tidegraph.values.origins import literal_place, new_name
 
 _SHORT_STRING: Final = 256
 _SHORT_SEQUENCE: Final = 32
@@ -89,6 +89,11 @@ class LiteralPool:
         if self._noted is not None and id(value) not in self.importable:
             self._noted.append((value, pickled))
         return pickled if place is None else [op.PLACED, place, pickled]
+
+    def verbatim(self, value: Any) -> Any:
+        """An expression for a task's whole result, which then has the same bytes in every run."""
+        blob = bytes(encode(value, new_name, _DataPickler))
+        return [op.CALL, self.literal(Verbatim), self.literal(blob)]
 
     def call(
         self,
@@ -257,6 +262,10 @@ class _Twin(NamedTuple):
 
     def __reduce__(self) -> Any:
         return load_copy, tuple(self)
+
+
+class _DataPickler(ValuePickler):
+    names_sentinels = True
 
 
 class _Pickler(ValuePickler):

@@ -15,6 +15,8 @@ from typing import Any, Final, NamedTuple
 
 import cloudpickle
 
+from tidegraph.values import set_keys
+
 Values = dict[str, Any]
 
 # These say where the client's own graphs run. A task that computes uses Dask's local schedulers.
@@ -34,8 +36,14 @@ class Library(NamedTuple):
     per_thread: bool = False  # otherwise its settings are the whole process's
 
 
+pinned: Final = contextvars.ContextVar("pinned", default=b"")
+"""An earlier capture, while the rest of the work that it was made for is being submitted."""
+
+
 def capture(warn: Callable[[str], None]) -> bytes:
     """The settings now in force, as a pickle of each library's ``Values`` by its name."""
+    if captured := pinned.get():
+        return captured
     found = {}
     for name, library in LIBRARIES.items():
         if _is_imported(module := sys.modules.get(name)) and (values := library.read(module)):
@@ -95,6 +103,14 @@ def _fill_in(config: Values, defaults: Values) -> None:
             config[name] = copy.deepcopy(default)
         elif isinstance(default, dict) and isinstance(config[name], dict):
             _fill_in(config[name], default)
+
+
+def _read_dataframes(_: Any) -> Values:
+    return {} if set_keys.HASHES_AS_EXECUTORS else {"settles_keys": True}
+
+
+def _dataframes_applied(dataframes: Any, _: Values) -> Any:
+    return set_keys.settling(dataframes)
 
 
 def _read_numpy(numpy: Any) -> Values:
@@ -172,6 +188,7 @@ def _time_applied(time: Any, values: Values) -> Iterator[None]:
 
 LIBRARIES: Final = {
     "dask": Library(_read_dask, _config_applied),
+    "dask.dataframe": Library(_read_dataframes, _dataframes_applied),
     "zarr": Library(_read_zarr, _config_applied),
     "numpy": Library(_read_numpy, _numpy_applied, per_thread=True),
     "pandas": Library(_read_pandas, _pandas_applied),

@@ -13,6 +13,7 @@ from tidegraph.graph.exchange.pieces import Gathered, Pieces
 from tidegraph.graph.rewrites import buffers
 from tidegraph.graph.rewrites.layer import Layer, add_exchange
 from tidegraph.graph.rewrites.stages import USUAL_BRANCH, Stages
+from tidegraph.values import set_keys
 from tidegraph.values.codec import decode
 
 Digest = Callable[[Any], int]
@@ -21,11 +22,11 @@ Digest = Callable[[Any], int]
 def group_as_tasks(bag: Any, grouper: Any, digest: Digest | None, max_branch: int | None) -> Any:
     """As many partitions as Dask's stages end with, which decides the order of the groups."""
     partitions = Stages.of(bag.npartitions, max_branch or USUAL_BRANCH).reaches[-1]
-    return _group(bag, grouper, partitions, digest or _digest, 1, max_branch)
+    return _group(bag, grouper, partitions, digest or _usual_digest(), 1, max_branch)
 
 
 def group_as_on_disk(bag: Any, grouper: Any, partitions: int | None, block: int) -> Any:
-    return _group(bag, grouper, partitions or bag.npartitions, _digest, block)
+    return _group(bag, grouper, partitions or bag.npartitions, _usual_digest(), block)
 
 
 def _group(bag: Any, grouper: Any, partitions: int, digest: Digest, block: int, *salt: Any) -> Any:
@@ -64,6 +65,14 @@ def join(gathered: Gathered, grouper: Any) -> list[tuple[Any, list[Any]]]:
         for item in decode(blob):
             groups.setdefault(key_of(item), []).append(item)
     return list(groups.items())
+
+
+def _usual_digest() -> Digest:
+    return _digest if set_keys.HASHES_AS_EXECUTORS else _digest_settled
+
+
+def _digest_settled(key: Any) -> int:
+    return _digest(set_keys.settled(key))
 
 
 def _digest(key: Any) -> int:

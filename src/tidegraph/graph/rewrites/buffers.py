@@ -26,6 +26,12 @@ def as_bytes(array: NDArray[Any]) -> Bytes:
     return np.ascontiguousarray(array).reshape(-1).view(np.uint8)
 
 
+def require_fit(fits: object) -> None:
+    """A piece is read exactly to its end, so that a misreading is an error and never a number."""
+    if not fits:
+        raise ValueError("a piece of an exchange is not as long as its description says")
+
+
 def pickled(value: object) -> bytes:
     """The same bytes each time, as the engine's other values are."""
     return bytes(encode(value))

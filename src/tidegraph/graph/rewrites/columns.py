@@ -49,8 +49,10 @@ def sections(column: Any, rows: Offsets, counts: Offsets) -> list[Section] | Non
     elif type(dtype) is pd.DatetimeTZDtype:
         flat = [values.view("i8").view("M8[s]")]  # of any unit: they are too wide to narrow
     elif type(dtype) is pd.CategoricalDtype:
+        if values.codes.dtype != _codes_type(dtype):  # as after renaming to fewer categories
+            return None
         flat = [values.codes]
-    elif type(values) in _MASKED:
+    elif type(values) in _MASKED and values._data.dtype == dtype.numpy_dtype:
         flat = [values._data, values._mask]
     elif _is_arrow(dtype):
         chunked = values.take(rows).__arrow_array__()
@@ -82,11 +84,14 @@ def assemble(dtype: Any, counts: Offsets, read: Reader) -> Any:
     if type(dtype) is pd.DatetimeTZDtype:
         return pd.array(numbers(f"M8[{dtype.unit}]")).tz_localize("UTC").tz_convert(dtype.tz)
     if type(dtype) is pd.CategoricalDtype:
-        codes = numbers(pd.Categorical([], dtype=dtype).codes.dtype)
-        return pd.Categorical.from_codes(codes, dtype=dtype, validate=False)
+        return pd.Categorical.from_codes(numbers(_codes_type(dtype)), dtype=dtype, validate=False)
     if _is_arrow(dtype):
         return _assemble_arrow(dtype, counts, read)
     return dtype.construct_array_type()(numbers(dtype.numpy_dtype), numbers(bool))
+
+
+def _codes_type(dtype: Any) -> Any:
+    return pd.Categorical([], dtype=dtype).codes.dtype
 
 
 def _can_narrow(dtype: np.dtype[Any]) -> bool:

@@ -232,7 +232,8 @@ def _read(gathered: Gathered, headers: Offsets, usual: bytes, reach: int) -> Ite
         else:
             sender, depth = gathered.splits[run[0]], depths[run].max()
             run = run[counts[run] > 0] if counts[run].any() else run[:1]
-            frame = _assemble(decode(schema), data, starts[run] + lengths[run], counts[run])
+            bounds = starts[run] + lengths[run], gathered.ends[run]
+            frame = _assemble(decode(schema), data, *bounds, counts[run])
             yield _Joined(sender, depth, frame)
 
 
@@ -251,12 +252,13 @@ def _concatenate(found: list[_Joined], depth: int, reach: int) -> Iterator[_Join
         yield _Joined(group[0].sender, greatest, concat(frames, uniform=True))
 
 
-def _assemble(schema: Any, data: Bytes, starts: Offsets, counts: Offsets) -> Any:
-    """One frame from pieces of one schema, whose sections begin at ``starts``."""
+def _assemble(schema: Any, data: Bytes, starts: Offsets, ends: Offsets, counts: Offsets) -> Any:
+    """One frame from pieces of one schema, whose sections lie from ``starts`` to ``ends``."""
 
     def read(sizes: Offsets) -> Bytes:
         nonlocal starts
         starts = starts + sizes
+        buffers.require_fit((starts <= ends).all())
         return buffers.concatenate_ranges(data, starts - sizes, sizes)
 
     labels, described, dtypes, constant = schema
@@ -271,6 +273,7 @@ def _assemble(schema: Any, data: Bytes, starts: Offsets, counts: Offsets) -> Any
         )
         for place, dtype in enumerate(dtypes)
     }
+    buffers.require_fit((starts == ends).all())
     frame = pd.DataFrame(arrays, index, copy=len(arrays) > _MANY_COLUMNS)
     if type(labels) is tuple:
         labels = pd.Index(labels[0], labels[1], name=labels[2], tupleize_cols=False)

@@ -68,8 +68,8 @@ def rechunk(array: Any, steps: Sequence[Chunks]) -> Any:
     """To the last of Dask's steps. It has the name that those would give, since xarray shows it."""
     name, chunks = array.name, steps[-1]
     for step in steps:
-        token = tokenize(name, step)
-        name = f"rechunk-merge-{token}"
+        name = f"rechunk-merge-{tokenize(name, step)}"
+    token = tokenize(array.name, name)  # another array may reach that name by fewer steps
     layer: Layer = {}
     for number, spans in enumerate(product(*map(_spans, array.chunks, chunks))):
         inputs = _blocks(array.name, [span.old for span in spans], array.dtype)

@@ -142,7 +142,9 @@ def join(gathered: Gathered, arrangement: Arrangement, axis: int, shape: tuple[i
     if names[0] and (names == names[0]).all():
         sizes = gathered.ends - starts - _NAME
         data = buffers.concatenate_ranges(gathered.data, starts + _NAME, sizes)
-        block = _rows(data, names[0], axis, shape).take(arrangement.order, axis)
+        rows = _rows(data, names[0], axis, shape)
+        buffers.require_fit(rows.shape[axis] == len(arrangement.order))
+        block = rows.take(arrangement.order, axis)
         return block.astype(block.dtype.newbyteorder("="), copy=False)  # as numpy concatenates
     pieces = [
         _rows(blob[_NAME:], name, axis, shape) if name else decode(blob[_NAME:])

@@ -13,7 +13,7 @@ stage, and rejoins its columns at the end. A frame with Arrow numbers goes that 
 
 from collections.abc import Callable
 from dataclasses import replace
-from typing import Any, Final
+from typing import Any
 
 import numpy as np
 import pandas as pd
@@ -25,27 +25,6 @@ from tidegraph.graph.rewrites import frames
 from tidegraph.graph.rewrites.frames import TARGETS, Plan
 from tidegraph.graph.rewrites.layer import Layer, add_exchange
 from tidegraph.graph.rewrites.stages import USUAL_BRANCH, Stages
-
-_UNREAD_INDEX: Final = "unread_index"  # among a shuffle's options, where Dask overlooks it
-
-
-def spare_indexes(merge: Any, lowered: Any) -> Any:
-    """A merge on columns makes a new index, so the shuffles that it added need not send theirs."""
-    if type(lowered).__name__ != "BlockwiseMerge" or merge.left_index or merge.right_index:
-        return lowered
-    sides = {"left": merge.left_on, "right": merge.right_on}
-    for side, on in sides.items():
-        labels = on if isinstance(on, list | tuple) else [on]
-        if not all(type(x) in (str, int) and x in merge.operand(side).columns for x in labels):
-            return lowered
-    changes = {"ignore_index": True, "options": {_UNREAD_INDEX: True}}
-    return lowered.substitute_parameters(
-        {
-            side: lowered.operand(side).substitute_parameters(changes)
-            for side in sides
-            if lowered.operand(side)._name != merge.operand(side)._name
-        }
-    )
 
 
 def can_exchange(shuffle: Any) -> bool:
@@ -80,8 +59,6 @@ def _stages(shuffle: Any) -> Stages | None:
 
 def _index_shows(shuffle: Any, stages: Stages) -> bool:
     """After ``_cut_again`` even an ignored one does, in the class of an empty output's index."""
-    if _option(shuffle, _UNREAD_INDEX):
-        return False
     return bool(not shuffle.ignore_index or shuffle.npartitions_out != stages.inputs)
 
 
@@ -99,10 +76,9 @@ def _add_one_pass(
     """``indexes`` are the keys of frames that have each output's index, if that goes apart."""
     frame, parts = shuffle.frame, list(map(int, shuffle._partitions))
     keeps_index = not (shuffle.ignore_index or indexes)
-    if indexes or _option(shuffle, _UNREAD_INDEX):
-        numbered_together = frame.npartitions
-    else:  # an ignored index counts from 0 in each piece of Dask's last stage
-        numbered_together = stages.reaches[-2] if stages else 1
+    # An ignored index counts from 0 in each piece of Dask's last stage.
+    last_pieces = stages.reaches[-2] if stages else 1
+    numbered_together = frame.npartitions if indexes else last_pieces
     plan = Plan(
         shuffle.npartitions_out,
         np.unique(np.array(parts, np.int64)),

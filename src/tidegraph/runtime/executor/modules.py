@@ -10,10 +10,12 @@ import contextlib
 import linecache
 import os
 import pkgutil
+import site
 import sys
+import sysconfig
 import weakref
 import zipimport
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from importlib.machinery import ModuleSpec, PathFinder
 from types import ModuleType
 from typing import Final
@@ -25,6 +27,13 @@ from tidegraph.runtime.executor import libraries
 from tidegraph.values.segments import write_at
 
 _KEPT: Final = 8
+_LIBRARY_ROOTS: Final = (
+    sysconfig.get_path("stdlib"),
+    site.getusersitepackages(),
+    *site.getsitepackages(),
+)
+
+_Version = tuple[int, ...]
 
 
 class Modules:
@@ -36,16 +45,21 @@ class Modules:
         folders: list[str],
         archive: bytes | bytearray | memoryview | None,
         essential: set[str],
+        installed: set[str],
     ) -> None:
         """``essential`` names what the executor itself runs on, which nothing can replace."""
         self.cwd = environment.cwd
         self._order = environment.order
         self._paths = self._folders = folders
         self._essential = essential
+        self._installed = installed
+        self._met: set[str] = set()  # other folders whose modules are private
+        self._aliases: list[str] = []  # of its paths, which its modules added to the search path
+        self._missed: set[str] = set()  # top-level names that were not found
         self._aside: dict[str, ModuleType] = {}
-        self._versions: dict[str, int] = {}  # when each file had last changed, as it was imported
+        self._versions: dict[str, _Version] = {}  # of what was imported, or would have come first
         self._origins: dict[str, str] = {}  # the file of each top-level name that was imported
-        self._listings: dict[str, tuple[int, set[str]]] = {}  # by path: its version, and its names
+        self._listings: dict[str, tuple[_Version, set[str]]] = {}  # by path, with its names
         self._before: set[str] = set()
         self._displaced: dict[str, ModuleType] = {}
         if archive is not None:
@@ -54,12 +68,13 @@ class Modules:
             weakref.finalize(self, _forget_archive, fd, path)
             write_at(fd, archive, 0)
             self._paths = [path, *folders]
-            self._listings[path] = 0, _names_in(path) - essential
+            self._listings[path] = (), _names_in(path) - essential
 
     def enter(self) -> None:
         if not self._paths:
             return
         self._extend_path()
+        sys.path[:0], self._aliases = self._aliases, []
         if rivals := self.rivals() | (sys.modules.keys() & self._aside.keys()):
             names = [name for name in list(sys.modules) if name.partition(".")[0] in rivals]
             self._displaced = {name: sys.modules.pop(name) for name in names}
@@ -75,7 +90,9 @@ class Modules:
         self._aside = {name: sys.modules.pop(name) for name in private}
         sys.modules.update(self._displaced)
         self._displaced = {}
-        sys.path[:] = [path for path in sys.path if path not in self._paths]
+        others = [path for path in sys.path if path not in self._paths and self._owns(path)]
+        self._aliases = list(filter(self._is_alias, others))
+        sys.path[:] = [path for path in sys.path if path not in (*self._paths, *self._aliases)]
         sys.meta_path[:] = [finder for finder in sys.meta_path if finder is not self]
 
     def rivals(self) -> set[str]:
@@ -85,36 +102,55 @@ class Modules:
 
     def is_outdated(self) -> bool:
         """Whether the analyst has edited a file since it was imported, or put another ahead."""
-        if any(_changed_at(file) != version for file, version in self._versions.items()):
+        if any(_version_of(file) != version for file, version in self._versions.items()):
             return True
-        if all(_changed_at(folder) == self._listings[folder][0] for folder in self._folders):
+        changed = [x for x in self._folders if _version_of(x) != self._listings[x][0]]
+        if not changed:
             return False
-        return any(
+        return any(self._missed & _names_in(folder) for folder in changed) or any(
             getattr(PathFinder.find_spec(name, self._paths), "origin", None) != origin
             for name, origin in self._origins.items()
         )
+
+    def folders_met(self) -> list[str]:
+        return [*self._met, *self._folders]
 
     def refresh(self) -> None:
         """Before a new graph: see which modules the folders now hold."""
         for folder in self._folders:
             sys.path_importer_cache.pop(folder, None)
-            version = _changed_at(folder)
+            version = _version_of(folder)
             if folder not in self._listings or self._listings[folder][0] != version:
+                _forget_listings(folder)
                 self._listings[folder] = version, _names_in(folder) - self._essential
 
     def find_spec(
         self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
     ) -> None:
         """Find nothing, but note a file's version before it is read. Afterwards may be too late."""
-        if path is None or self._is_private(name.partition(".")[0]):
-            spec = PathFinder.find_spec(name, path)
-            if spec is not None and spec.origin and (path is not None or self._holds(spec)):
-                version = _changed_at(spec.origin)
-                self._versions.setdefault(spec.origin, version)
-                if path is None:
+        if path is not None and not self._is_private(name.partition(".")[0]):
+            return
+        spec = PathFinder.find_spec(name, path)
+        if path is None and spec is None:
+            self._missed.add(name)
+        elif path is not None or (spec and self._holds(spec)):
+            folders = [x for x in sys.path if self._owns(x)] if path is None else path
+            self._note_places(name.rpartition(".")[2], folders, spec.origin if spec else None)
+            if spec is not None and spec.origin:
+                self._versions.setdefault(spec.origin, _version_of(spec.origin))
+                if path is None and _folder_of(spec) in self._paths:
                     self._origins.setdefault(name, spec.origin)
                 if spec.cached and spec.origin.endswith(".py"):
-                    _drop_if_older(spec.cached, version)
+                    _drop_if_older(spec.cached, spec.origin)
+
+    def _note_places(self, name: str, folders: Iterable[str], origin: str | None) -> None:
+        """A file that is put in any of these would be imported instead."""
+        for folder in folders:
+            for place in (f"{name}/__init__.py", f"{name}.py"):
+                file = os.path.join(folder, place)
+                self._versions.setdefault(file, _version_of(file))
+                if file == origin:
+                    return
 
     def _extend_path(self) -> None:
         """Put each path behind whatever is ahead of it for the client, and the archive first."""
@@ -142,7 +178,29 @@ class Modules:
 
     def _holds(self, spec: ModuleSpec) -> bool:
         places = spec.submodule_search_locations or [spec.origin or ""]
-        return any(os.path.dirname(place) in self._paths for place in places)
+        return any(self._owns(os.path.dirname(place)) for place in places)
+
+    def _owns(self, folder: str) -> bool:
+        """Whether it is one of the paths, however it is spelt, or one that a module has added."""
+        if folder in self._paths or folder in self._met:
+            return True
+        if not isinstance(folder, str) or not folder or folder in self._installed:
+            return False
+        real = os.path.realpath(folder)
+        if not (self._is_alias(folder) or self._was_added(real)):
+            return False
+        if os.path.isabs(folder):
+            self._met.add(folder)
+        return True
+
+    def _is_alias(self, folder: str) -> bool:
+        return os.path.realpath(folder) in map(os.path.realpath, self._paths)
+
+    def _was_added(self, real: str) -> bool:
+        if any(f"{real}/".startswith(f"{os.path.realpath(root)}/") for root in _LIBRARY_ROOTS):
+            return False
+        searched = (os.path.realpath(path) for path in sys.path if path not in self._installed)
+        return real in searched and real not in map(os.path.realpath, self._installed)
 
 
 class ModuleSwitcher:
@@ -162,10 +220,12 @@ class ModuleSwitcher:
         environment = msgspec.structs.replace(environment, settings=b"", fences=None)
         modules = self._recent.pop(environment, None)
         if modules is None or modules.is_outdated():  # graphs under way keep the old ones
+            for folder in modules.folders_met() if modules else ():
+                _forget_listings(folder)
             paths = [os.path.normpath(path) for path in environment.paths]
             paths = [path for path in paths if path not in self._installed]
             shipped = archive() if environment.modules else None
-            modules = Modules(environment, paths, shipped, self._essential)
+            modules = Modules(environment, paths, shipped, self._essential, self._installed)
         modules.refresh()
         if modules is self._active and not modules.rivals():
             self._move_to(modules.cwd)  # leaving and entering again would change nothing else
@@ -204,25 +264,41 @@ def _names_in(path: str) -> set[str]:
     return {name for entry in entries if (name := entry.partition(".")[0]).isidentifier()}
 
 
-def _changed_at(file: str) -> int:
+def _folder_of(spec: ModuleSpec) -> str:
+    return os.path.dirname(next(iter(spec.submodule_search_locations or [spec.origin or ""])))
+
+
+def _version_of(file: str) -> _Version:
+    """More than its time of writing, which a copy may keep. A zip's member has the zip's."""
     try:
-        return os.stat(file).st_mtime_ns
+        status = os.stat(file)
+    except NotADirectoryError:
+        return _version_of(os.path.dirname(file))
     except OSError:
-        return 0
+        return ()
+    return status.st_ctime_ns, status.st_mtime_ns, status.st_size, status.st_ino
 
 
-def _drop_if_older(bytecode: str, source_version: int) -> None:
+def _drop_if_older(bytecode: str, source: str) -> None:
     """Python compares only sizes and whole seconds, and so can miss a quick edit."""
-    if 0 < _changed_at(bytecode) <= source_version:
-        with contextlib.suppress(OSError):
+    with contextlib.suppress(OSError):
+        status = os.stat(source)
+        if os.stat(bytecode).st_mtime_ns <= max(status.st_mtime_ns, status.st_ctime_ns):
             os.unlink(bytecode)
+
+
+def _forget_listings(path: str) -> None:
+    """Make Python look afresh into a folder or a zip file."""
+    for cached in list(sys.path_importer_cache):
+        if cached == path or str(cached).startswith(path + "/"):
+            del sys.path_importer_cache[cached]
+    zips = getattr(zipimport, "_zip_directory_cache", {})
+    for archive in [archive for archive in zips if f"{path}/".startswith(archive + "/")]:
+        del zips[archive]
 
 
 def _forget_archive(fd: int, path: str) -> None:
     """The next archive may get the same descriptor, and so the same path."""
-    for cached in list(sys.path_importer_cache):
-        if cached == path or cached.startswith(path + "/"):
-            del sys.path_importer_cache[cached]
-    getattr(zipimport, "_zip_directory_cache", {}).pop(path, None)
+    _forget_listings(path)
     linecache.clearcache()
     os.close(fd)

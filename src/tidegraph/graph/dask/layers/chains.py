@@ -28,20 +28,27 @@ class Chains:
         """The nodes in ``ends`` must each be a last step, and those in ``apart`` a whole task."""
         self.scan = scan
         edges = scan.edges
-        sole = np.bincount(edges.inputs[needed.repeat(edges.counts)], minlength=len(edges)) == 1
+        uses = np.bincount(edges.inputs[needed.repeat(edges.counts)], minlength=len(edges))
+        sole = uses == 1
         sole[ends] = False
         sole[len(scan.graph) :] = False  # outside the graph
         examples = _examples(scan)
         free = np.array([not getattr(task, "block_fusion", False) for task in examples])[scan.kinds]
         free[apart] = False
-        readers = (needed & free & (edges.counts == 1)).nonzero()[0]
+        is_getter = np.array(list(map(_is_getter, examples)))[scan.kinds]
+        readers = (needed & (edges.counts == 1)).nonzero()[0]
         sources = edges.inputs[edges.bounds[readers]]
-        linked = (sole & free)[sources]
+        linked = free[readers] & (sole & free)[sources]
+
+        may_merge = is_getter[readers] & (is_getter & sole)[sources]
+        np.add.at(uses, ends, 1)
+        self.merges_slices_as_dask = bool(linked[may_merge].all()) and self._are_always_merged(
+            sources[may_merge], readers[may_merge], uses
+        )
         readers, sources = readers[linked], sources[linked]
 
         self._before = np.full(len(edges), -1, np.int32)  # the step before each, if it has one
         self._before[readers] = sources
-        is_getter = np.array(list(map(_is_getter, examples)))[scan.kinds]
         self.reslices = np.zeros(len(edges), bool)  # it slices the step before, itself a slice
         self.reslices[readers] = is_getter[readers] & is_getter[sources]
         picks = np.array(list(map(_is_pick, examples)))[scan.kinds]
@@ -93,6 +100,23 @@ class Chains:
     def follows(self, earlier: int, step: int) -> bool:
         """Whether Dask would see one step read the other, and not an alias or a literal too."""
         return bool(self._as_task(step).dependencies == {self.scan.keys[earlier]})
+
+    def _are_always_merged(self, loads: Indexes, slices: Indexes, uses: Indexes) -> bool:
+        """Whether Dask would fuse each of these pairs, in whichever order it met their tasks.
+
+        It fuses a task with nothing once it has found it to be the end of another chain. That can
+        befall a slice with several readers, and a load with several inputs. A slice that is merged
+        has other strides, and so sums over it have other last bits.
+        """
+        scan, edges = self.scan, self.scan.edges
+        if not len(slices):
+            return True
+        read_twice = edges.of_each(np.fromiter(scan.repeats, np.int64)).inputs  # by two names
+        if (uses[slices] > 1).any() or np.isin(slices, read_twice).any():
+            return False
+        read = edges.of_each(loads)
+        ending_chains = loads[np.unique(read.readers()[uses[read.inputs] == 1])]
+        return all(len(self._as_task(node).dependencies) == 1 for node in ending_chains.tolist())
 
     def _as_task(self, node: int) -> Any:
         scan = self.scan
