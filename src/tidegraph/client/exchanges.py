@@ -118,6 +118,14 @@ def _shuffle_layer(original: Any, shuffle: Any) -> Any:
     return shuffle_layer(shuffle) if can_exchange(shuffle) else original(shuffle)
 
 
+def _calculate_divisions(original: Any, frame: Any, column: Any, *others: Any, **named: Any) -> Any:
+    if installed_is_known():
+        from tidegraph.graph.rewrites.serial_names import as_named_serially
+
+        column = as_named_serially(column, lambda owner: owner.job._client.get)
+    return original(frame, column, *others, **named)
+
+
 def _group_bag(original: Any, *arguments: Any, **keywords: Any) -> Any:
     """A bag's two methods give different groups, so the default is that of a serial run."""
     call = inspect.signature(original).bind(*arguments, **keywords)
@@ -156,6 +164,7 @@ _BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
     "dask.dataframe.dask_expr._shuffle": {
         "Shuffle._lower": _lower_shuffle,
         "TaskShuffle._layer": _shuffle_layer,
+        "_calculate_divisions": _calculate_divisions,
     },
     "dask.bag.core": {
         "Bag.groupby": _group_bag,
