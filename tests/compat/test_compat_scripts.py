@@ -70,7 +70,7 @@ def test_compute_can_be_taken_for_a_future(client):
     ids=["argument", "nested", "map", "scatter", "delayed", "as_completed"],
 )
 def test_what_compute_gave_is_refused_where_dask_would_give_its_value(client, use):
-    computed = client.compute([dask.delayed(abs)(-1), dask.delayed(abs)(-2)])
+    computed = client.compute(dask.delayed(list)((1, 2)))
     with pytest.raises((TypeError, tidegraph.GraphError), match=r"pass its result\(\)"):
         use(client, computed)
     assert pickle.loads(pickle.dumps(computed)) == ([1, 2],)

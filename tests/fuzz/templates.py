@@ -44,7 +44,7 @@ CHOICES = {
     "reduction": ["sum", "mean", "std", "min", "max", "prod"],
     "column": [
         "'<<float|float32|int8|uint64|bool|complex128|object|decimal>>'",
-        "'<<Int64|Float32|boolean|string[python]|str|category|ordered|sparse>>'",
+        "'<<Int64|Float32|boolean|string[python]|str|category|ordered|recoded|sparse>>'",
         "'<<int32[pyarrow]|double[pyarrow]|string[pyarrow]|list>>'",
         "'<<naive|zoned|timedelta|period|interval>>'",
     ],
@@ -59,6 +59,7 @@ CHOICES = {
         "<<[$atom, $atom]|{2: $atom, 1: [$atom]}|Pair($atom, $ndarray)|Box($ndarray)>>",
         "<<bytearray(70000)|range(5)|collections.deque([1], 2)|collections.Counter('abb')>>",
     ],
+    "annotation": ["<<retries=2|priority=1|timeout=600>>"],
     "set": ["worn_set(<<3|40|300>>, $seed)"],
     "error": ["<<ValueError('no', 1)|KeyError(('x', 0))|OSError(2, 'gone', 'f')|LookupError()>>"],
 }
@@ -69,6 +70,7 @@ ARRAYS = Family(
     chunked(elements($shape, 'f8', $seed), $seed)
     da.random.default_rng($seed).normal(size=(<<30|150>>, 150), chunks=(<<20|100>>, <<40|150>>))
     da.<<ones|zeros>>($shape, dtype=$dtype, chunks=<<-1|100>>)
+    stored($seed)
     """),
     _lines("""
     $array <<+|-|*|/|==>> <<$array|2|-0.0|1.1>>
@@ -105,6 +107,10 @@ ARRAYS = Family(
     da.<<fft.fft($array.rechunk({-1: -1}))|linalg.qr($array.rechunk({1: -1}))[1]>>
     da.<<apply_along_axis(np.sort, $axis, $array)|gradient($array, axis=0)|linalg.norm($array)>>
     assigned($array, <<0|slice(None, None, -2)|[2, 0]>>, <<0|NAN>>)
+    annotated(lambda: <<$array + 1|$array[$slice]|$array.sum(axis=$axis)>>, $annotation)
+    annotated(lambda: stored($seed)[:, :, <<:90|::2>>].sum((1, 2)), $annotation)
+    (lambda a: a - a.mean((1, 2), keepdims=True))(stored($seed)[:, :, <<:90|::2>>])
+    stepped($array, <<3|150>>)
     $array.persist()
     dask.persist($array, $array + 1)[<<0|1>>]
     """),
@@ -129,6 +135,8 @@ FRAMES = Family(
     $frame.shuffle(<<'k'|on_index=True>>, ignore_index=$flag, max_branch=2)
     $frame.<<set_index|sort_values>>('<<k|x|y>>')
     $frame.merge($frame.drop_duplicates('k'), on='k', how='<<inner|outer>>', broadcast=$flag)
+    readings($seed).merge(readings($seed), on='k').<<set_index|sort_values>>('t_x').partitions[0]
+    dd.from_pandas(table(60, $seed, 'recoded', $column), $parts).shuffle('k')
     dd.concat([$frame, $frame])
     $frame.groupby('<<k|y>>', dropna=$flag).x.$reduction(<<|split_out=2>>)
     $frame.groupby(<<'k'|['k', 'y']>>).<<first()|count()|x.cumsum()|agg({'x': ['sum', 'var']})>>

@@ -50,11 +50,14 @@ def test_a_few_programs_of_each_family():
 
 
 @by_make_fuzz
-@pytest.mark.parametrize("name", [name for name in FAMILIES if name != "mixed"])
-def test_every_template(name):
+@pytest.mark.parametrize(
+    ("name", "path"),
+    [*((name, "shared-memory") for name in FAMILIES if name != "mixed"), ("array", "layers")],
+)
+def test_every_template(name, path):
     """Chance might miss a template, and one with a mistake in it would be dropped silently."""
     family, random, problems = FAMILIES[name], Random(SEED), []
-    with both_ways("shared-memory") as outcomes:
+    with both_ways(path) as outcomes:
         for step in (choice for template in family.steps for choice in alternatives(template)):
             source = program_ending_in(step, family, random)
             expected, actual = outcomes(source)

@@ -74,6 +74,32 @@ def chunked(array, seed, empty=False):
     return da.from_array(array, cuts(array.shape, seed, empty), asarray=False)
 
 
+@dataclasses.dataclass
+class _Stored:
+    """Like a variable in a file, it gives a new array of just what is asked for."""
+
+    seed: int
+    shape, dtype, ndim = (4, 100, 120), np.dtype("f8"), 3
+
+    def __getitem__(self, index):
+        return np.array(numbers(self.shape, self.seed)[index])
+
+
+def stored(seed):
+    return da.from_array(_Stored(seed), (1, -1, -1), meta=np.empty((0, 0, 0)))
+
+
+def annotated(build, **annotations):
+    with dask.annotate(**annotations):
+        return build()
+
+
+def stepped(array, steps):
+    for _ in range(steps):
+        array = array * 0.9 + 1
+    return array
+
+
 def assigned(array, index, value):
     array = array.copy()
     array[index] = value
@@ -86,12 +112,14 @@ def column(kind, rows, seed):
     words = small.map(dict(enumerate(["", "a", "é", "b\0", "long " * 9]))).astype(object)
     times = pd.Timestamp("2021-03-27") + pd.to_timedelta(small * 13, unit="h")
     lists = pd.ArrowDtype(pa.list_(pa.int8()))
+    many = pd.CategoricalDtype(range(200))  # whose codes stay wide when they are renamed to few
     makers = {
         "float": lambda: pd.Series(numbers(rows, seed, awkward=True)),
         "object": lambda: small.map([1, "a", 2.5, (1, 2), None].__getitem__).astype(object),
         "decimal": lambda: small.map(decimal.Decimal).astype(object),
         "category": lambda: words.astype("category"),
         "ordered": lambda: small.astype(pd.CategoricalDtype([4, 9, 3, 2, 1, 0], ordered=True)),
+        "recoded": lambda: small.astype(many).cat.set_categories(range(9), rename=True),
         "naive": lambda: times.astype("M8[s]"),
         "zoned": lambda: times.dt.tz_localize("UTC").dt.tz_convert("Europe/Oslo"),
         "timedelta": lambda: times - times.min(),
@@ -119,6 +147,14 @@ def table(rows, seed, first, second, index="range"):
     elif index == "words":
         frame.index = pd.Index([f"w{row // 2:05}" for row in range(rows)])
     return frame
+
+
+def readings(seed):
+    """Enough rows that ``set_index`` looks at only a sample, and keys that are all different."""
+    random = np.random.default_rng(seed)
+    return dd.from_pandas(
+        pd.DataFrame({"k": random.permutation(2000), "t": random.random(2000)}), 4
+    )
 
 
 def field(shape, dtype, seed, awkward, layout):

@@ -12,6 +12,7 @@ import pytest
 from dask.blockwise import Blockwise
 from dask.highlevelgraph import HighLevelGraph
 
+from tests.fuzz.observing import first_difference, observe
 from tests.graph.serial_runner import Run
 from tidegraph import Client, GraphError, LocalCluster, at_most_once
 from tidegraph.graph import once
@@ -324,3 +325,55 @@ def test_an_empty_array_whose_graph_lacks_a_chunk_is_left_to_dask(any_size):
             compiled(lacking)
     else:
         assert not by_layers(compiled(lacking))
+
+
+SLICED = {
+    "one reader": lambda: loaded()[1:, 1:3].sum(1),
+    "twice": lambda: loaded()[1:, 1:3][:, 1].sum(),
+    "two readers": lambda: (x := loaded()[1:, 1:3]) - x.sum(1, keepdims=True),
+    "a reader and an output": lambda: [x := loaded()[1:, 1:3], x.sum(1)],
+    "a scalar": lambda: [x := loaded()[1, 1], x + 1, x * 2],
+    "also whole": lambda: [(x := loaded())[1:, 1:3], dask.delayed(np.sum)(x)],
+    "with a lock": lambda: loaded(lock=dask.utils.SerializableLock("a"))[1:, 1:3].sum(1),
+}
+
+
+@pytest.mark.parametrize("annotations", [{}, {"retries": 2}, {"priority": 1}])
+@pytest.mark.parametrize("fewest", [0, 1000])
+@pytest.mark.parametrize("name", SLICED)
+def test_slices_are_merged_into_loads_just_where_dask_merges_them(
+    monkeypatch, name, fewest, annotations
+):
+    monkeypatch.setattr(selection, "_FEWEST_TASKS", fewest)
+    with dask.annotate(**annotations):
+        built = SLICED[name]()
+    dsk, keys = Arguments([built], True).graph()
+    graph = compile_graph(dsk, keys)
+    assert first_difference(observe(dask.get(dsk, keys)), observe(Run(graph).answer)) is None
+    assert bool(graph.task_retries) == ("retries" in annotations)
+
+
+def test_a_merged_load_keeps_its_annotations():
+    with dask.annotate(at_most_once=True, retries=3):
+        x = loaded()
+    graph = compiled(x[1:3, 1:3])
+    assert graph.outputs[0] in graph.at_most_once
+    assert dict(graph.task_retries)[graph.outputs[0]] == 3
+    assert np.array_equal(Run(graph).answer[0], Stored()[1:3, 1:3])
+
+
+def test_an_annotation_does_not_stop_a_vast_layer_being_culled():
+    seen = []
+    with dask.annotate(retries=lambda key: seen.append(key) or 1):
+        x = da.ones(5000, chunks=1)
+    assert compiled(x[:2]).task_retries
+    assert len(seen) < 10
+
+
+@pytest.mark.parametrize("fewest", [0, 10**6])
+def test_any_number_of_elementwise_steps_may_be_fused(monkeypatch, fewest):
+    monkeypatch.setattr(selection, "_FEWEST_TASKS", fewest)
+    x, expected = da.from_array(DATA, 6), DATA
+    for _ in range(200):
+        x, expected = x * 0.9 + 1, expected * 0.9 + 1
+    assert np.array_equal(Run(compiled(x)).answer[0], expected)

@@ -203,3 +203,15 @@ def test_indexing_by_an_array_and_a_new_axis_works_where_dask_does(client):
     rows = np.concatenate([np.arange(20), np.random.default_rng(0).permutation(np.arange(20, 400))])
     chosen = da.arange(400, chunks=20)[rows, None].blocks[0]
     assert chosen.compute().ravel().tolist() == list(range(20))
+
+
+def test_rechunks_that_reach_one_name_by_different_steps_do_not_mix():
+    values = np.arange(40_000.0).reshape(200, 200)
+    with exchanging(), dask.config.set({"array.chunk-size": "32kB"}):
+        x = da.from_array(values, (2, 200))
+        direct, in_two = x.rechunk((200, 2)), x.rechunk((20, 200)).rechunk((200, 2))
+        assert direct.name == in_two.name
+        apart = [list(each.to_delayed().ravel()) for each in (direct + 1, in_two * 2)]
+        plus, times = map(np.hstack, dask.compute(*apart))
+    assert np.array_equal(plus, values + 1)
+    assert np.array_equal(times, values * 2)

@@ -13,7 +13,7 @@ import pytest
 from tests.fuzz.observing import first_difference, observe
 from tests.rewrites.comparing import barriers, both_ways, chunks_of, exchanging
 from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.rewrites import frames
+from tidegraph.graph.rewrites import columns, frames
 
 STAGED_SEEDS = 9
 
@@ -188,13 +188,45 @@ def test_arrow_numbers_that_were_not_declared_cannot_skip_the_stages():
 
 
 @pytest.mark.parametrize("inputs", [5, 33])
-def test_a_merge_on_columns_sends_nothing_but_its_columns(inputs):
+def test_a_merge_keeps_its_name_and_sends_no_more_than_its_two_shuffles(inputs):
     rows = pd.DataFrame({"k": np.arange(10**6) / 1, "x": 1.0})
     frame = dd.from_pandas(rows, inputs)
-    with exchanging():
-        graph = dict(frame.merge(frame + 1, on="k").optimize().dask)
+
+    def sent(collection):
+        graph = dict(collection.optimize().dask)
         splits = dask.get(graph, [key for key in graph if "-split-" in key[0]])
-    assert sum(len(pieces.data) for pieces in splits) < 1.01 * 2 * 16 * len(rows)
+        return sum(len(pieces.data) for pieces in splits)
+
+    with exchanging(False):
+        name = frame.merge(frame + 1, on="k").optimize(fuse=False)._name
+    with exchanging():
+        merged = frame.merge(frame + 1, on="k")
+        assert merged.optimize(fuse=False)._name == name
+        assert 0 < sent(merged) <= sent(frame.shuffle("k")) + sent((frame + 1).shuffle("k"))
+
+
+@pytest.mark.parametrize(("before", "after"), [(200, 100), (100, 200)])
+def test_codes_need_not_be_as_wide_as_their_categories_imply(before, after):
+    station = pd.Categorical.from_codes(np.arange(300) % 100, range(before))
+    rows = pd.DataFrame({"k": np.arange(300) % 7, "station": station, "x": np.arange(300) / 7})
+
+    def build():
+        frame = dd.from_pandas(rows, 3)
+        frame["station"] = frame.station.cat.set_categories(range(after), rename=True)
+        return frame.shuffle("k")
+
+    for ours, theirs in both_ways(build):
+        assert first_difference(observe(theirs), observe(ours)) is None
+
+
+@pytest.mark.parametrize("width", ["i1", "i4"])
+def test_a_piece_that_is_not_read_exactly_to_its_end_is_an_error(monkeypatch, width):
+    rows = pd.DataFrame({"k": np.arange(90) % 7, "x": np.arange(90, dtype="f2")})
+    assemble = columns.assemble
+    wrong = {"<f2": {"i1": "i1", "i4": "<f4"}[width]}
+    monkeypatch.setattr(columns, "assemble", lambda d, *rest: assemble(wrong.get(d, d), *rest))
+    with exchanging(), pytest.raises(ValueError, match="not as long as its description"):
+        chunks_of(dd.from_pandas(rows[["k", "x"]], 3).shuffle("k"))
 
 
 ARROW_SHUFFLES = {

@@ -13,7 +13,7 @@ from dask.base import annotate, get_annotations
 from dask.utils import funcname
 
 from tidegraph import unsupported
-from tidegraph.client import calls, current, dask_defaults, notices, submission
+from tidegraph.client import calls, current, dask_defaults, kept_classes, notices, submission
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.environment import Module, archive_modules
 from tidegraph.client.futures import waiting
@@ -378,6 +378,7 @@ class Client:
 
         def keep(dsk: Any, keys: Any) -> Any:
             job = self._start(dsk, keys, options)._lighten()
+            kept_classes.note_kept()
             if job._plan.answer.client_tasks is not None:
                 return job.result()  # values that were made here stay here
             outputs = PersistedOutputs(job)

@@ -11,6 +11,7 @@ import dask.config
 
 from tidegraph.client.exchanges import use_exchanges
 from tidegraph.client.file_savers import protect_files
+from tidegraph.client.kept_marks import keep_marks
 from tidegraph.graph.dask.collections import keep_argument_order
 
 TASK_BASED: Final = {"array.rechunk.method": "tasks"}
@@ -28,6 +29,7 @@ def claim(claimant: object, settings: dict[str, Any]) -> None:
             _originals.setdefault(name, dask.config.set({name: value}))
         keep_argument_order(True)
         use_exchanges(True)
+        keep_marks(True)
         protect_files(True)
 
 
@@ -42,4 +44,5 @@ def withdraw(claimant: object) -> None:
                 _originals.pop(name).__exit__(None, None, None)  # type: ignore[no-untyped-call]
         keep_argument_order(bool(_originals))
         use_exchanges(bool(_originals))
+        keep_marks(bool(_originals))
         protect_files(bool(_originals))

@@ -9,6 +9,7 @@ import sys
 import sysconfig
 import zipfile
 from collections.abc import Iterable, Iterator
+from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from types import ModuleType
 
@@ -35,14 +36,38 @@ def describe(address: str, archive: bytes) -> Environment:
         cwd = ""
     candidates, order = _search_path(tuple(sys.path), cwd)
     own = tuple(filter(os.path.exists, candidates))  # each time, since a folder may be made later
-    return Environment(own, cwd, digest, order if own else (), captured)
+    homes = _homes(order, len(sys.modules))
+    return Environment(own, cwd, digest, order if own else (), captured, homes=homes)
+
+
+@functools.lru_cache(maxsize=1)
+def _homes(order: tuple[str, ...], _imported: int) -> tuple[tuple[str, str], ...]:
+    """The analyst's modules that an import would now find elsewhere, as after a ``chdir``."""
+    installed, homes = tuple(f"{folder}/" for folder in _installed()), []
+    for name, module in sys.modules.copy().items():
+        spec = vars(module).get("__spec__") if type(module) is ModuleType else None
+        if "." in name or not isinstance(spec, ModuleSpec) or spec.name != name:
+            continue
+        if spec.origin and spec.origin.endswith(".py") and not spec.origin.startswith(installed):
+            found, home = PathFinder.find_spec(name, order), _folder_of(spec)
+            if found is not None and found.origin and _folder_of(found) != home:
+                homes.append((name, home))
+    return tuple(homes)
+
+
+def _folder_of(spec: ModuleSpec) -> str:
+    folder = os.path.dirname(str(spec.origin))
+    return os.path.realpath(os.path.dirname(folder) if spec.submodule_search_locations else folder)
+
+
+def _installed() -> list[str]:
+    return [sysconfig.get_path("stdlib"), site.getusersitepackages(), *site.getsitepackages()]
 
 
 @functools.lru_cache(maxsize=1)
 def _search_path(path: tuple[str, ...], cwd: str) -> tuple[tuple[str, ...], tuple[str, ...]]:
     """The entries of ``sys.path`` that a worker would not have of its own accord, and all."""
-    installed = [sysconfig.get_path("stdlib"), site.getusersitepackages(), *site.getsitepackages()]
-    ours = Path(__file__).parents[2]
+    installed, ours = _installed(), Path(__file__).parents[2]
     entries = dict.fromkeys(_normalised(Path(cwd, entry)) for entry in path)
     own = tuple(
         str(entry)

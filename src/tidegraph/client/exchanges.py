@@ -120,7 +120,7 @@ def _shuffle_layer(original: Any, shuffle: Any) -> Any:
 
 def _calculate_divisions(original: Any, frame: Any, column: Any, *others: Any, **named: Any) -> Any:
     if installed_is_known():
-        from tidegraph.graph.rewrites.serial_names import as_named_serially
+        from tidegraph.graph.dask.serial_names import as_named_serially
 
         column = as_named_serially(column, lambda owner: owner.job._client.get)
     return original(frame, column, *others, **named)

@@ -2,17 +2,15 @@
 
 import itertools
 import os
-import pickle
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Final
 
-import cloudpickle
 from msgspec.structs import replace
 
-from tidegraph.client import environment, upload
+from tidegraph.client import environment, kept_classes, upload
 from tidegraph.client.call_state import Held
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.job import PersistedOutputs, Plan
@@ -32,6 +30,8 @@ from tidegraph.protocol.jobs import Attach
 from tidegraph.protocol.names import SMALL_GRAPH, graph_id
 from tidegraph.protocol.views import GraphView
 from tidegraph.protocol.wire import AskProgress, Description, RecipeChunk
+from tidegraph.values.classes import OfScript
+from tidegraph.values.codec import SuppliedPickler, decode, encode
 from tidegraph.version import environment_of, library_versions
 
 _PLAN_BLOB: Final = 2
@@ -74,6 +74,8 @@ def launch(
     session = connection.session(patience, linked=refusable)
     _check_sources(compiled, session)
     described = surroundings or environment.describe(session.address, options.archive)
+    if compiled.reads_kept and surroundings is None:
+        described = replace(described, classes=kept_classes.changed())
     if compiled.files is not None:
         claims = compiled.files.claims
         fences = {os.path.dirname(fence): fence for fence in claims.fences}
@@ -143,7 +145,8 @@ def attach(connection: Connection, job: str | int) -> tuple[RemoteGraph, Plan]:
     if pickled is None:
         raise GraphLost(f"there is no detached job {job}: it has expired, or is not yours")
 
-    plan: Plan = pickle.loads(checked_for_this_python(bytes(pickled), f"job {job}", "this client"))
+    decoded = decode(checked_for_this_python(bytes(pickled), f"job {job}", "this client"))
+    plan: Plan = decoded if isinstance(decoded, Plan) else decoded[1]
 
     async def follow(_: Session) -> RemoteGraph:
         if not isinstance(remote := session.graphs.get(graph), RemoteGraph):
@@ -174,7 +177,7 @@ def _description(graph: int, compiled: CompiledGraph, options: Options) -> Descr
 
 def _pickle_plan(plan: Plan) -> bytes:
     try:
-        return for_this_python(cloudpickle.dumps(plan))
+        return for_this_python(bytes(encode([OfScript(), plan], None, SuppliedPickler)))
     except Exception as error:
         raise GraphError(f"a detached job's arguments cannot be pickled: {error}") from error
 

@@ -52,6 +52,10 @@ def at_most_once(function: Callable[P, R]) -> Callable[P, R]:
     return _AtMostOnce(function)
 
 
+def is_marked(function: object) -> bool:
+    return type(function) is _AtMostOnce
+
+
 def forbid() -> None:
     """From now on, marked functions run in this process only where they are ``permitted``."""
     global _forbidden

@@ -5,6 +5,8 @@ a copy arrives. Left alone, a later graph would change the methods of one that i
 and a result would replace the methods of the analyst's own class with stale copies.
 """
 
+import collections
+import sys
 import weakref
 from collections.abc import Callable
 from typing import Any, Final
@@ -12,6 +14,10 @@ from typing import Any, Final
 from cloudpickle import cloudpickle
 
 _defined: Final["weakref.WeakSet[type]"] = weakref.WeakSet()
+sent: Final["weakref.WeakSet[type]"] = weakref.WeakSet()
+"""Those that have been pickled since somebody last emptied this."""
+
+_namesakes: Final[dict[str, str]] = {}  # by the id that another process gave: a name in the script
 
 
 class Namespace:
@@ -29,9 +35,59 @@ def guard(kind: type, reduced: tuple[Any, ...], *, redefine: bool) -> tuple[Any,
     if len(reduced) < 6:  # not a definition
         return reduced
     _defined.add(kind)
+    sent.add(kind)
     make, arguments, state, _, _, set_state = reduced
     state[0].pop("__slotnames__", None)  # a cache, there once an instance has been pickled
-    return make, arguments, (set_state, state, redefine), None, None, _define
+    made = cloudpickle._get_or_create_tracker_id(kind), make, arguments
+    return _find_or_make, made, (set_state, state, redefine), None, None, _define
+
+
+def name_by_fields(kind: Any) -> None:
+    """Give a new named tuple that has nothing but its fields an id that is not random."""
+    fields, by_class = vars(kind).get("_fields"), cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
+    if kind.__bases__ != (tuple,) or type(fields) is not tuple or kind in by_class:
+        return
+    bare = collections.namedtuple("bare", fields, rename=True)  # type: ignore[misc]
+    if vars(kind).keys() - {"__slotnames__"} == vars(bare).keys() and not kind._field_defaults:
+        by_class[kind] = tracker = f"{kind.__module__}.{kind.__qualname__}{fields}"
+        cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.setdefault(tracker, kind)
+
+
+class OfScript:
+    """Tells another process that the classes of its script stand for those of this one's.
+
+    So a job that is collected after a restart gives objects of the classes that then have the same
+    names, as a pickle in a file would.
+    """
+
+    def __reduce__(self) -> Any:
+        holders: list[tuple[str, Any]] = [("", sys.modules["__main__"])]
+        for prefix, holder in holders:  # which grows
+            for name, value in vars(holder).copy().items():
+                if _is_scripts(value, f"{prefix}{name}"):
+                    holders.append((f"{prefix}{name}.", value))
+        ids = {cloudpickle._get_or_create_tracker_id(x): x.__qualname__ for _, x in holders[1:]}
+        return _note_namesakes, (ids,)
+
+
+def _is_scripts(value: Any, path: str) -> bool:
+    is_class = issubclass(type(value), type)
+    return is_class and value.__module__ == "__main__" and value.__qualname__ == path
+
+
+def _note_namesakes(names: dict[str, str]) -> None:
+    _namesakes.update(names)
+
+
+def _find_or_make(tracker: str, make: Callable[..., type], arguments: tuple[Any, ...]) -> Any:
+    if tracker in _namesakes and tracker not in cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID:
+        found: Any = sys.modules["__main__"]
+        for name in _namesakes[tracker].split("."):
+            found = getattr(found, name, None)
+        if _is_scripts(found, _namesakes[tracker]):
+            _defined.add(found)
+            return found
+    return make(*arguments)
 
 
 def _define(kind: type, definition: tuple[Callable[[type, Any], Any], Any, bool]) -> None:

@@ -14,7 +14,8 @@ The first byte tells the layout:
     A pickle with out-of-band buffers: how many sections there are (uint32) and their lengths
     (uint64), the pickle, then each aligned buffer.
 ``S``
-    The same, but the pickle's persistent ids are the objects that they stand for: see ``sets``.
+    The same, but the pickle's persistent ids are the objects that they stand for: see ``sets``
+    and ``nans``.
 ``X``
     The value of an exchange's split: see ``pieces``.
 """
@@ -31,10 +32,11 @@ from typing import Any, Final
 
 import cloudpickle
 
-from tidegraph.values import arrays, classes, frames, origins, sentinels, sets, sharing
+from tidegraph.values import arrays, classes, frames, nans, origins, sentinels, sets, sharing
 from tidegraph.values.computed import AMBIGUOUS, Computed
 from tidegraph.values.foreign import reduce_foreign
 from tidegraph.values.headers import PIECES
+from tidegraph.values.process_ids import reduce_without_ids
 from tidegraph.values.segments import LARGE
 
 ALIGNMENT: Final = 64
@@ -114,6 +116,11 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return frames.reduce_pandas(obj)
         if (reduced := reduce_foreign(obj)) is not NotImplemented:
             return reduced
+        if not self.names_sentinels:  # it is a task's result, and may be made again
+            if (reduced := reduce_without_ids(obj)) is not NotImplemented:
+                return reduced
+            if isinstance(obj, type):
+                classes.name_by_fields(obj)
         reduced = super().reducer_override(obj)
         if isinstance(obj, type) and reduced is not NotImplemented:
             return classes.guard(obj, reduced, redefine=self.redefines_classes)
@@ -148,6 +155,12 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         return id(sharing.owner(array)) in self._pandas_owners
 
 
+class SuppliedPickler(ValuePickler):
+    """For a value that a client supplies."""
+
+    names_sentinels = True
+
+
 @functools.cache
 def _with_stand_ins(pickler: Any) -> Any:
     """A slower kind of this pickler, which is asked about every object."""
@@ -171,7 +184,7 @@ def encode(
     ``extra`` arguments go to the pickler, ahead of its usual ones.
     """
     kind = type(value)
-    if kind in SCALARS:
+    if kind in SCALARS and not (kind is float and nans.stand_in(value)):
         blob = pickle.dumps(value, 5)
         return blob if len(blob) < LARGE else Parts([blob], len(blob))
     if type(value) is bytes:
@@ -180,7 +193,9 @@ def encode(
     if type(value) is Verbatim:
         return _join([value.blob], [])
     if kind is str or is_short_and_flat(value):
-        return _join([pickle.dumps(value, 5)], [])
+        blob = pickle.dumps(value, 5)
+        if kind is str or nans.PICKLED not in blob:
+            return _join([blob], [])
     if (number := arrays.flatten_number(value)) is not None:
         return b"N" + number
     if arrays.is_plain(value):
@@ -198,7 +213,7 @@ def encode(
     first.dump(value)
     pickled, layout = file.getvalue(), BUFFERED
     shared = sharing.find_shared(first, functools.partial(_outside_pandas, value, pickler, extra))
-    if sets.were_met(first, pickled):
+    if nans.PICKLED in pickled or sets.were_met(first, pickled):
         pickler, layout = _with_stand_ins(pickler), WITH_SETS
     if shared or layout == WITH_SETS:
         file, found = io.BytesIO(), []

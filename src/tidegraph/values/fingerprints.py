@@ -10,6 +10,7 @@ from typing import Final
 
 from xxhash import xxh3_64, xxh3_64_intdigest
 
+from tidegraph.values import nans
 from tidegraph.values.codec import Parts, is_short_and_flat
 
 _CONTAINERS: Final = frozenset({tuple, list, dict})
@@ -25,5 +26,8 @@ def fingerprint(value: object, encoded: bytes | Parts) -> int:
         return state.intdigest()
     if type(value) in _CONTAINERS and is_short_and_flat(value):
         # Its pickle would tell whether equal strings are one object or two.
-        return xxh3_64_intdigest(marshal.dumps(value, _UNSHARED_MARSHAL), 1)  # type: ignore[arg-type]
+        flat = marshal.dumps(value, _UNSHARED_MARSHAL)  # type: ignore[arg-type]
+        if nans.MARSHALLED in flat:
+            flat += nans.names_in(value)
+        return xxh3_64_intdigest(flat, 1)
     return xxh3_64_intdigest(encoded)

@@ -33,6 +33,9 @@ def reduce_foreign(obj: Any) -> Any:
         file = obj.file
         if file.mode == "r" and file.driver == "sec2":  # an ordinary file, which nobody changes
             return _open_hdf5, (file.filename, obj.name)
+    elif kind.__name__ == "Quantity" and hasattr(kind, "_REGISTRY") and "pint" in sys.modules:
+        make, arguments = obj.__reduce__()
+        return _checked_quantity, (make, arguments, _in_base_units(obj))
     return NotImplemented
 
 
@@ -40,3 +43,20 @@ def _open_hdf5(path: str, name: str) -> Any:
     import h5py
 
     return h5py.File(path, "r")[name]
+
+
+def _in_base_units(quantity: Any) -> str:
+    factor, units = quantity._REGISTRY.get_base_units(quantity._units)
+    powers = sorted((name, float(power)) for name, power in units._units.items())
+    return f"{float(factor or 0):.12g} {powers}"
+
+
+def _checked_quantity(make: Any, arguments: tuple[Any, ...], meaning: str) -> Any:
+    """Pint's pickles name only the units, which each process looks up in its own registry."""
+    quantity = make(*arguments)
+    if (here := _in_base_units(quantity)) != meaning:
+        raise ValueError(
+            f"the unit {quantity.units} was {meaning} where this quantity was made, and is {here} "
+            "here. Set up pint's application registry in a module that the task's function imports"
+        )
+    return quantity

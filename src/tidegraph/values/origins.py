@@ -168,13 +168,12 @@ class Origins:
 
     def _together(self, met: list[tuple[Any, Place]]) -> list[tuple[Any, Any]]:
         """Each of these arrays that overlaps another, with a view to use instead."""
-        numpy = sys.modules["numpy"]
         extents = sorted(itertools.starmap(_extent, met))
         if all(before[1] <= after[0] for before, after in itertools.pairwise(extents)):
             return []
         low, high = extents[0][0], max(end for _, end in extents)
         low -= low % _ALIGNMENT
-        blank = numpy.zeros(high - low, "u1")  # which takes no pages until it is written
+        blank = sharing.blank(high - low, sum(array.nbytes for array, _ in met))
         views = [_lay(array, place, blank, low) for array, place in met]
         by_view = dict(zip(map(id, views), met, strict=True))
         joined = []

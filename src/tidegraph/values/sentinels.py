@@ -1,7 +1,8 @@
 """Keep the identity of a sentinel such as ``MISSING = object()``, which is all that it has.
 
-One that is a module's global goes by that name. Any other that a client sends is given a token,
-which stands for one object in each process. One that a task makes is simply copied.
+One that is a module's global, or an attribute of its class, goes by that name. Any other that a
+client sends is given a token, which stands for one object in each process. One that a task makes is
+simply copied.
 """
 
 import functools
@@ -21,13 +22,11 @@ def reduce_sentinel(sentinel: object, invent: bool) -> Any:
     """A reduction, or ``NotImplemented`` if it has no name and we may not ``invent`` one."""
     name = _names.get(id(sentinel))
     if name is None:
-        found = _globals(tuple(map(id, sys.modules.copy().values()))).get(id(sentinel))
-        if found is not None:
-            name = found[0]
-        elif invent:
-            _register(name := ("", secrets.token_hex(8)), sentinel)
-        else:
+        name = _global_name(sentinel, thorough=invent)
+    if name is None:
+        if not invent:
             return NotImplemented
+        _register(name := ("", secrets.token_hex(8)), sentinel)
     return revive, name
 
 
@@ -35,7 +34,7 @@ def revive(module: str, name: str) -> object:
     if (module, name) in _by_name:
         return _by_name[module, name]
     try:
-        found = vars(importlib.import_module(module)).get(name) if module else None
+        found = _look_up(importlib.import_module(module), name) if module else None
     except ImportError:
         found = None
     return found if type(found) is object else _register((module, name), object())
@@ -47,13 +46,41 @@ def _register(name: Name, sentinel: object) -> object:
     return sentinel
 
 
+def _global_name(sentinel: object, thorough: bool) -> Name | None:
+    """A module may have been reloaded, or a name bound again, since the last search."""
+    loaded = tuple(map(id, sys.modules.copy().values()))
+    found = _globals(loaded).get(id(sentinel))
+    if found is not None and _look_up(sys.modules.get(found[0][0]), found[0][1]) is sentinel:
+        return found[0]
+    if found is not None or thorough:
+        _globals.cache_clear()
+        found = _globals(loaded).get(id(sentinel))
+    return None if found is None else found[0]
+
+
+def _look_up(holder: Any, path: str) -> Any:
+    for name in path.split("."):
+        holder = getattr(holder, "__dict__", {}).get(name)
+    return holder
+
+
 @functools.lru_cache(1)
 def _globals(_loaded: tuple[int, ...]) -> dict[int, tuple[Name, object]]:
     """By id. The module that was first to finish loading is the one that defined it."""
     found: dict[int, tuple[Name, object]] = {}
     for module_name, module in sys.modules.copy().items():
         if type(module) is types.ModuleType and module_name not in ("__main__", "__mp_main__"):
-            for name, value in vars(module).copy().items():
-                if type(value) is object:
-                    found.setdefault(id(value), ((module_name, name), value))
+            holders: list[tuple[str, Any]] = [("", module)]
+            for prefix, holder in holders:  # which grows
+                for name, value in vars(holder).copy().items():
+                    if type(value) is object:
+                        found.setdefault(id(value), ((module_name, f"{prefix}{name}"), value))
+                    elif issubclass(type(value), type) and _is_at(
+                        value, module_name, f"{prefix}{name}"
+                    ):
+                        holders.append((f"{prefix}{name}.", value))
     return found
+
+
+def _is_at(kind: type, module: str, path: str) -> bool:
+    return vars(kind).get("__module__") == module and kind.__qualname__ == path

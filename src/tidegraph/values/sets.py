@@ -12,7 +12,7 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Final
 
-from tidegraph.values import set_tables
+from tidegraph.values import nans, set_tables
 from tidegraph.values.set_tables import Table
 
 Members = tuple[Any, ...]
@@ -134,13 +134,15 @@ for _name in ("update", "difference_update", "symmetric_difference_update"):
 
 
 class StandingIn:
-    """Mixed into a pickler, so that it writes a ``StandIn`` for each set."""
+    """Mixed into a pickler, so that it writes a ``StandIn`` for each set, and names each NaN."""
 
     @functools.cached_property
     def _stand_ins(self) -> dict[int, "StandIn"]:
         return {}
 
-    def persistent_id(self, obj: Any) -> "StandIn | None":
+    def persistent_id(self, obj: Any) -> "StandIn | nans.Named | None":
+        if type(obj) is float:
+            return nans.stand_in(obj)
         if type(obj) not in _KINDS or not _needs_stand_in(obj):
             return None
         if id(obj) not in self._stand_ins:

@@ -7,10 +7,12 @@ If a plain array beside them has the same memory, both arrive read-only, so that
 """
 
 import array as typed
+import contextlib
 import ctypes
 import gc
 import io
 import itertools
+import mmap
 import pickle
 import sys
 from collections.abc import Callable, Hashable, Iterator
@@ -18,7 +20,9 @@ from typing import Any, Final, NamedTuple
 
 from tidegraph.values import arrays, layouts
 
-_MOST_COMPARED: Final = 64  # more arrays than this are joined unasked, which only costs a copy
+_MOST_COMPARED: Final = 64  # more arrays than this are not compared by pairs
+_SPARSE: Final = 4  # times their own bytes, beyond which views leave most of their memory untouched
+_HUGE_PAGE: Final = 2 << 20
 _MOST_WORK: Final = 10_000  # for numpy to decide whether two arrays have an element in common
 # The writable ones that pickle by value.
 _BUFFERS: Final = (bytearray, typed.array, io.BytesIO, ctypes.Array, ctypes.Structure)
@@ -37,11 +41,12 @@ class Memory:
         start = spans[0].start
         self._start = start - start % max(span.array.dtype.alignment for span in spans)
         self._end = max(span.end for span in spans)
+        self._used = sum(span.array.nbytes for span in spans)
         self._whole = next((span.array for span in spans if self._is_filled_by(span)), None)
 
     def __reduce__(self) -> Any:
         if self._whole is None:
-            return sys.modules["numpy"].zeros, (self._end - self._start, "u1")
+            return blank, (self._end - self._start, self._used)
         return arrays.reduce_array(self._whole.ravel("K").view("u1"))
 
     def reduce_view(self, array: Any) -> Any:
@@ -151,8 +156,37 @@ def overlapping(met: list[Any]) -> Iterator[list[_Span]]:
         end = max(end, span.end)
     for group in groups:
         pairs = itertools.combinations([span.array for span in group], 2)
-        if len(group) > _MOST_COMPARED or any(itertools.starmap(_may_share, pairs)):
+        if len(group) > _MOST_COMPARED:
+            if _many_may_share(group):
+                yield group
+        elif any(itertools.starmap(_may_share, pairs)):
             yield group
+
+
+def _many_may_share(group: list[_Span]) -> bool:
+    """Dense ones are joined unasked, which only costs a copy. Others are compared by element."""
+    numpy = sys.modules["numpy"]
+    views = [arrays.without_repeats(span.array) for span in group]
+    if max(span.end for span in group) - group[0].start <= _SPARSE * sum(x.nbytes for x in views):
+        return True
+    starts = []
+    for view in views:
+        axes = zip(numpy.indices(view.shape, sparse=True), view.strides, strict=True)
+        starts.append(numpy.ravel(address(view) + sum(at * stride for at, stride in axes)))
+    ordered = numpy.sort(numpy.concatenate(starts))
+    return bool((numpy.diff(ordered) < max(view.itemsize for view in views)).any())
+
+
+def blank(size: int, used: int) -> Any:
+    """Zeros, of which so many will be written. In huge pages, a few would take up the whole."""
+    import numpy
+
+    if size < max(_SPARSE * used, _HUGE_PAGE) or not hasattr(mmap, "MADV_NOHUGEPAGE"):
+        return numpy.zeros(size, "u1")
+    memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+    with contextlib.suppress(OSError):  # the kernel has no huge pages
+        memory.madvise(mmap.MADV_NOHUGEPAGE)
+    return numpy.frombuffer(memory, "u1")
 
 
 def _may_share(first: Any, second: Any) -> bool:

@@ -20,8 +20,9 @@ from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from typing import Any, Final, NamedTuple
 
 from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
+from msgspec.structs import replace
 
-from tidegraph.client import environment, notices, submission
+from tidegraph.client import environment, kept_classes, notices, submission
 from tidegraph.client.call_state import Call, Held
 from tidegraph.client.connection import Connection, Patience
 from tidegraph.client.futures.batch import Batch
@@ -118,6 +119,11 @@ class Dispatcher:
             raise ValueError(f"there are {len(names)} keys for {len(drawn)} calls")
         if any(key.owner is not self for item in unsent for key in item.frozen.inputs):
             raise GraphError("a future of another client cannot be an argument: pass its result()")
+        if any(item.frozen.inputs for item in unsent) and (changed := kept_classes.changed()):
+            terms = terms._replace(environment=replace(terms.environment, classes=changed))
+            for item in unsent:
+                item.terms = terms
+        kept_classes.note_kept()
         if once.in_use():
             marked = terms._replace(annotations=annotations | {"at_most_once": True})
             for index in once.find_marked([(function, row, keywords) for row in drawn]):

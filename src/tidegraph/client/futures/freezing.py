@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 from tidegraph.client.futures.future import Future, Key
 from tidegraph.errors import GraphError
-from tidegraph.graph.recipes import entangled, frozen
+from tidegraph.graph.recipes import draws, entangled, frozen
 from tidegraph.values import origins
 from tidegraph.values.codec import ATOMS, ValuePickler, encode
 
@@ -37,8 +37,11 @@ def freeze(
     own = functools.cache(lambda: entangled.state_of(function))
     named: entangled.State | None = None
     allowance, is_always_whole = entangled.Allowance(), False
+    given = _Generators()
     for key, row in rows:
         try:
+            if given.next_call():  # whose function and keywords must be other copies
+                head = b""
             if function is frozen.same and (supplied := _supplied(*row)) is not None:
                 yield key, Frozen(frozen.SUPPLIED, b"", supplied, ())
                 continue
@@ -46,8 +49,8 @@ def freeze(
                 named = entangled.state_of(*keywords.values())
                 is_always_whole = bool(named) and not entangled.are_apart(named, own())
             if not head:
-                head = _encode(function, common)
-                shared = _encode(keywords, common) if keywords and not alone else b""
+                head = _encode(function, common, given)
+                shared = _encode(keywords, common, given) if keywords and not alone else b""
             is_whole = is_always_whole
             if not is_whole and not ATOMS.issuperset(map(type, row)):
                 others = [state for state in (own(), {} if alone else named) if state]
@@ -58,11 +61,13 @@ def freeze(
                 inputs: dict[Key, int] = {}
                 yield (
                     key,
-                    Frozen(b"", b"", _encode([row, keywords, function], inputs), tuple(inputs)),
+                    Frozen(
+                        b"", b"", _encode([row, keywords, function], inputs, given), tuple(inputs)
+                    ),
                 )
                 continue
             inputs = common.copy()
-            arguments = _encode([row, keywords] if alone else row, inputs)
+            arguments = _encode([row, keywords] if alone else row, inputs, given)
         except Exception as error:
             reason = f"task {key.call.name!r} cannot be pickled: {type(error).__name__}: {error}"
             raise GraphError(reason, key.call.name) from error
@@ -72,22 +77,44 @@ def freeze(
 def _supplied(value: object) -> bytes | None:
     """Scattered data as a task would have left it, unless it holds futures."""
     inputs: dict[Key, int] = {}
-    encoded = encode(value, origins.new_name, _DataPickler, (inputs,))
+    encoded = encode(value, origins.new_name, _DataPickler, (inputs, _Generators()))
     return None if inputs else bytes(encoded)
 
 
-def _encode(value: object, inputs: dict[Key, int]) -> bytes:
-    return bytes(encode(value, None, _Pickler, (inputs,)))
+class _Generators:
+    """The random generators that the calls of a ``map`` are given, in each state: see ``draws``."""
+
+    def __init__(self) -> None:
+        self._calls = 0
+        self._firsts: dict[tuple[int, bytes], tuple[int, object]] = {}
+
+    def next_call(self) -> bool:
+        """Whether it is the second, and the first had some."""
+        self._calls += 1
+        return self._calls == 2 and bool(self._firsts)
+
+    def is_late(self, generator: Any) -> bool:
+        name = id(generator), draws.state_of(generator)
+        return self._firsts.setdefault(name, (self._calls, generator))[0] != self._calls
+
+
+def _encode(value: object, inputs: dict[Key, int], given: _Generators) -> bytes:
+    return bytes(encode(value, None, _Pickler, (inputs, given)))
 
 
 class _Pickler(ValuePickler):
     redefines_classes = names_sentinels = True
 
-    def __init__(self, inputs: dict[Key, int], *arguments: Any) -> None:
+    def __init__(self, inputs: dict[Key, int], given: _Generators, *arguments: Any) -> None:
         super().__init__(*arguments)
+        self._given = given
         self._inputs = inputs
 
     def reducer_override(self, obj: Any) -> Any:
+        if draws.is_method(obj):
+            return obj.__reduce__()
+        if draws.is_generator(obj) and self._given.is_late(obj):
+            return draws.reduce_refusing(obj)
         if not isinstance(obj, Future):
             return super().reducer_override(obj)
         return frozen.input_at, (self._inputs.setdefault(obj.key, len(self._inputs)),)

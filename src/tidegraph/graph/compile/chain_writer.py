@@ -86,6 +86,7 @@ class ChainWriter(RecipeWriter):
         number = bisect_right(scan.graph.firsts, node) - 1
         if (recipe := self._recipes.get(number)) is None:
             grid = scan.graph.grids[number]
+            self.begin(node)
             try:
                 recipe = self._finished(self._translator.task(*self._bound(grid, node)))
             except Exception as error:
@@ -137,6 +138,7 @@ class ChainWriter(RecipeWriter):
 
     def _write_run(self, run: list[int]) -> bytes:
         scan, task = self._scan, self._chains.slices_merged(run)
+        self.begin(run[0])
         places = {scan.keys[source]: at for at, source in enumerate(scan.edges.of(run[0]))}
         scope: dict[Hashable, Any] = {}
         for key in task.dependencies:

@@ -210,6 +210,7 @@ class CompiledGraph:
     outputs: list[int]  # the tasks flagged ``OUTPUT``, ascending
     answer: Answer
     owners: list[object]  # of the ``Persisted`` handles that it reads
+    reads_kept: bool  # persisted data, or any future
     imports: list[Imports]
     exchanges: list[Exchange]
     task_retries: list[tuple[int, int]]
@@ -355,6 +356,7 @@ class CompiledGraph:
                 owners[id(key.owner)] = key.owner
         self.imports = list(by_source.values())
         self.owners = list(owners.values())
+        self.reads_kept = bool(owners or scan.futures)
 
     def _find_needs(self, annotated: Iterator[tuple[int, Any]]) -> None:
         never_run = {exchange.barrier for exchange in self.exchanges}

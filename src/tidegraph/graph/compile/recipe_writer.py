@@ -12,6 +12,7 @@ from tidegraph.graph.order.streaming import Mask
 from tidegraph.graph.recipes import blobs
 from tidegraph.graph.recipes import instructions as op
 from tidegraph.graph.recipes.literals import LiteralPool
+from tidegraph.values import nans
 from tidegraph.values.arrays import is_plain
 from tidegraph.values.codec import ATOMS
 
@@ -75,7 +76,7 @@ class RecipeWriter:
     def write(self, nodes: Indexes) -> list[bytes]:
         """Recipes for these nodes, or for the first few if they hold a lot of data."""
         scan, references, dumps = self._scan, self._references, marshal.dumps
-        slots, wrapped = scan.slots, self._wrapped
+        slots, wrapped, nan = scan.slots, self._wrapped, nans.MARSHALLED
         starts, ends = scan.slot_bounds[nodes].tolist(), scan.slot_bounds[nodes + 1].tolist()
         recipes: list[bytes] = []
         node = -1
@@ -88,7 +89,7 @@ class RecipeWriter:
                         call[0] = reference
                         try:
                             recipe = dumps(call, MARSHAL)
-                            if len(recipe) <= _MAX_RECIPE:
+                            if len(recipe) <= _MAX_RECIPE and nan not in recipe:
                                 recipes.append(recipe)
                                 continue
                         except ValueError:  # a string of over 2 GB
@@ -100,12 +101,18 @@ class RecipeWriter:
             raise self.unpicklable(node, error) from error
         return recipes
 
+    def begin(self, node: int) -> None:
+        """Say whose literals the pool is about to be given."""
+        users = self.pool.users
+        users.task, users.kind = node, self._scan.kinds.item(node)
+
     def unpicklable(self, node: int, error: Exception) -> GraphError:
         key = self._scan.keys[node]
         return GraphError(f"task {key!r} cannot be pickled: {type(error).__name__}: {error}", key)
 
     def _write_slowly(self, node: int, call: list[Any]) -> bytes:
         scan = self._scan
+        self.begin(node)
         if call:
             function = call[0]
             call[0] = self._references[id(function)] = self.pool.share(function)
@@ -115,7 +122,10 @@ class RecipeWriter:
                 del self._references[id(function)]
             else:
                 recipe = marshal.dumps(call, MARSHAL)
-            if not 0 < len(recipe) <= _MAX_RECIPE:  # its literals may be in many other tasks too
+            if id(function) in self.pool.generators:  # later tasks get another copy
+                self._references.pop(id(function), None)
+            # Long literals may be in many other tasks too, and a NaN may have a name.
+            if not 0 < len(recipe) <= _MAX_RECIPE or nans.MARSHALLED in recipe:
                 recipe = marshal.dumps((op.EXPRESSION, self._spell_out(node, call)), MARSHAL)
         elif node in scan.imports:
             return _IDENTITY

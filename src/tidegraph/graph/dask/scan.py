@@ -75,12 +75,12 @@ class Scan:
         self._kind_numbers: dict[tuple[int, Hashable], int] = {}
         # Numbers need not be looked up unless some key could equal one.
         self._never_keys = ATOMS - {str}
-        self._futures: dict[int, Any] = {}  # their keys, by node
+        self.futures: dict[int, Any] = {}  # their keys, by node
         self._unready: dict[int, Exception | None] = {}  # those that have failed, or are pending
         if persisted := sys.modules.get("tidegraph.graph.dask.persisted"):  # or there is no future
             persisted.refuse_namesakes(self.keys, self._graph)
         self._adopt(self._read())
-        if self._futures:
+        if self.futures:
             self._take_in_futures()
         if self._aliases:
             self._skip_aliases()
@@ -120,7 +120,7 @@ class Scan:
             if error is not None:
                 raise error
         if unready:
-            raise Unfinished(*map(self._futures.get, unready))
+            raise Unfinished(*map(self.futures.get, unready))
 
     def literal_objects(self) -> dict[Hashable, Any]:
         """The literals that are more than a number or a string, by key."""
@@ -304,13 +304,13 @@ class Scan:
         if isinstance(key, PersistedKey):
             self.imports[node] = key
         elif isinstance(key, FutureKey):
-            self._futures[node] = key
+            self.futures[node] = key
         else:
             self.missing.add(node)
         return node
 
     def _take_in_futures(self) -> None:
-        for node, key in self._futures.items():
+        for node, key in self.futures.items():
             source = key.source()
             if source is None or isinstance(source, Exception):
                 self._unready[node] = source

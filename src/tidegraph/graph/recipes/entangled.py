@@ -5,6 +5,7 @@ be pickled together, or a change through one would not show in the other. What a
 found by pickling it to nowhere, without its arrays' elements, and reading the pickler's memo.
 """
 
+import contextlib
 import dis
 import enum
 import functools
@@ -87,6 +88,15 @@ class Allowance:
                 f"tasks, so {size:,} bytes would be sent again for each. If none changes that "
                 "object, pass a copy.deepcopy of the smaller argument, or scatter the larger"
             )
+
+
+def named_by(function: Any) -> list[Any]:
+    """What it has in its closure and its defaults, and the globals that it names."""
+    found = [*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()]
+    for cell in function.__closure__ or ():
+        with contextlib.suppress(ValueError):  # it is empty
+            found.append(cell.cell_contents)
+    return found + list(map(function.__globals__.get, _globals(function)))
 
 
 def travels_by_value(code: Any) -> bool:

@@ -22,6 +22,8 @@ class Environment(msgspec.Struct, array_like=True, frozen=True):
     order: tuple[str, ...] = ()  # the client's whole search path, if ``paths`` are among it
     settings: bytes = b""  # of Dask and other libraries, from ``settings.capture``
     fences: Fences | None = None
+    homes: tuple[tuple[str, str], ...] = ()  # modules, with folders that are no longer found first
+    classes: tuple[bytes, ...] = ()  # encoded, that have changed since the data it reads was made
 
 
 def pack_preamble(recipes_preamble: bytes, environment: Environment) -> bytes:

@@ -13,11 +13,12 @@ from typing import Any, Final, NamedTuple
 
 from xxhash import xxh3_128
 
-from tidegraph.graph.recipes import blobs, entangled
+from tidegraph.graph.recipes import blobs, draws, entangled
 from tidegraph.graph.recipes import instructions as op
 from tidegraph.graph.recipes.interpreter import has_state, load_copy, load_shared
+from tidegraph.values import nans
 from tidegraph.values.arrays import is_plain
-from tidegraph.values.codec import SCALARS, Parts, ValuePickler, Verbatim, encode
+from tidegraph.values.codec import SCALARS, Parts, SuppliedPickler, ValuePickler, Verbatim, encode
 from tidegraph.values.origins import literal_place, new_name
 
 _SHORT_STRING: Final = 256
@@ -29,6 +30,7 @@ _MOST_STATES: Final = 1024
 _LARGE_STATE: Final = 64  # objects
 
 _SIMPLE: Final = SCALARS | {str, bytes, slice, tuple}
+_EXACT: Final = SCALARS - {float}  # a NaN may have a name
 _DEFINITIONS: Final = (types.FunctionType, type)
 _CODE: Final = frozenset({types.FunctionType, types.BuiltinFunctionType, type})
 
@@ -56,6 +58,10 @@ class LiteralPool:
         self._grouped: set[int] = set()
         self._groups: dict[tuple[int, ...], int] = {}  # references, by their members' ids
         self._allowance = entangled.Allowance()
+        self.users = draws.Users()
+        self.generators: dict[int, list[Any]] = {}  # the random ones in a literal, by its id
+        self._variants: dict[tuple[int, ...], int] = {}  # references, with some of those refusing
+        self._encoding: list[list[Any]] = []  # of each literal under way: its generators so far
 
     def flush(self) -> tuple[bytes | None, list[tuple[int, bytes]]]:
         """The preamble, the first time, and the blobs that are new."""
@@ -68,6 +74,8 @@ class LiteralPool:
     def literal(self, value: Any) -> Any:
         """An expression for a value that is passed as it is."""
         kind = type(value)
+        if kind is float and nans.stand_in(value):
+            return [op.SHARED, self.share(value)]
         if kind in SCALARS or ((kind is str or kind is bytes) and len(value) <= _SHORT_STRING):
             return value
         if kind is slice:
@@ -75,7 +83,7 @@ class LiteralPool:
             if SCALARS.issuperset(map(type, parts)):
                 return [op.SLICE, *parts]
         elif kind is tuple and len(value) <= _SHORT_SEQUENCE:
-            if SCALARS.issuperset(map(type, value)):
+            if _EXACT.issuperset(map(type, value)):
                 return value
             if _SIMPLE.issuperset(map(type, value)):
                 items = list(map(self.literal, value))
@@ -92,7 +100,7 @@ class LiteralPool:
 
     def verbatim(self, value: Any) -> Any:
         """An expression for a task's whole result, which then has the same bytes in every run."""
-        blob = bytes(encode(value, new_name, _DataPickler))
+        blob = bytes(encode(value, new_name, SuppliedPickler))
         return [op.CALL, self.literal(Verbatim), self.literal(blob)]
 
     def call(
@@ -177,22 +185,30 @@ class LiteralPool:
         return state
 
     def _group(self, members: dict[int, Any]) -> int:
-        if (name := tuple(members)) not in self._groups:
+        name = tuple(members)
+        if self.generators:
+            name += tuple(late for member in members.values() for late in self._refused(member))
+        if name not in self._groups:
             for member in self._grouped.intersection(name):
                 self._allowance.repeat(self._sizes.get(member, 0))
             self._grouped.update(name)
             self._met.update(members)
-            encoded = encode(group := tuple(members.values()), None, _Pickler, (self, group, True))
+            group, refused = tuple(members.values()), frozenset(name[len(members) :])
+            self._encoding.append([])
+            encoded = encode(group, None, _Pickler, (self, group, True, refused))
+            self._encoding.pop()
             self._groups[name] = self._put(encoded)
         return self._groups[name]
 
     def _pickled(self, value: Any) -> list[Any]:
         reference = self._references.get(id(value))
-        if reference is not None:
+        if reference is not None and id(value) not in self.generators:
             return [op.SHARED, reference]
         if id(value) in self._met or type(value) in _CODE:
             return [op.SHARED, self.share(value)]
         encoded = self._encode(value)
+        if id(value) in self.generators and self._refused(value):
+            return [op.SHARED, self.share(value)]
         if len(encoded) <= _INLINE_BYTES:
             return [op.PICKLED, encoded]
         reference = self._references[id(value)] = self._put(encoded)
@@ -209,15 +225,35 @@ class LiteralPool:
             if is_twin and type(value) is types.FunctionType and has_state(value):
                 reference = self._put(pickle.dumps(_Twin(reference, known), 5))
             self._references[id(value)] = reference
+        if id(value) in self.generators:
+            for met in self._encoding[-1:]:
+                met += self.generators[id(value)]
+            if refused := self._refused(value):
+                if (name := (id(value), *refused)) not in self._variants:
+                    self._variants[name] = self._put(self._encode(value, frozenset(refused)))
+                return self._variants[name]
         return reference
+
+    def meet(self, generator: Any) -> None:
+        self._encoding[-1].append(generator)
+
+    def _refused(self, value: object) -> list[int]:
+        """The ids of its generators that an earlier task was given: see ``draws``."""
+        held = self.generators.get(id(value), ())
+        return [id(generator) for generator in held if self.users.is_late(value, generator)]
 
     def store(self, data: bytes) -> int:
         """Put some bytes in the pool."""
         return self._put(encode(data))
 
-    def _encode(self, value: object) -> bytes | Parts:
+    def _encode(self, value: object, refused: frozenset[int] = frozenset()) -> bytes | Parts:
         self._met[id(value)] = value
-        encoded = encode(value, None, _Pickler, (self, value, isinstance(value, _DEFINITIONS)))
+        self._encoding.append([])
+        encoded = encode(
+            value, None, _Pickler, (self, value, isinstance(value, _DEFINITIONS), refused)
+        )
+        if met := self._encoding.pop():
+            self.generators[id(value)] = list({id(each): each for each in met}.values())
         if len(encoded) > _PAGED_BYTES and not is_plain(value):  # an array is never repeated
             self._sizes[id(value)] = len(encoded)
         return encoded
@@ -264,17 +300,16 @@ class _Twin(NamedTuple):
         return load_copy, tuple(self)
 
 
-class _DataPickler(ValuePickler):
-    names_sentinels = True
-
-
 class _Pickler(ValuePickler):
     """Sends apart the functions, classes and large arrays that small objects may have in common."""
 
     redefines_classes = names_sentinels = True
 
-    def __init__(self, pool: LiteralPool, root: object, whole: bool, *arguments: Any) -> None:
+    def __init__(
+        self, pool: LiteralPool, root: object, whole: bool, refused: frozenset[int], *arguments: Any
+    ) -> None:
         super().__init__(*arguments)
+        self._refused = refused  # generators, by id
         self._pool = pool
         self._root = root
         # Functions and classes that are pickled by value may refer to each other in cycles, and
@@ -293,4 +328,10 @@ class _Pickler(ValuePickler):
             return reduced
         elif obj is not self._root and is_plain(obj) and obj.nbytes > _PAGED_BYTES:
             return load_shared, (self._pool.share(obj),)
+        elif draws.is_method(obj):
+            return obj.__reduce__()
+        elif draws.is_generator(obj):
+            self._pool.meet(obj)
+            if id(obj) in self._refused:
+                return draws.reduce_refusing(obj)
         return super().reducer_override(obj)

@@ -69,9 +69,12 @@ class Modules:
             write_at(fd, archive, 0)
             self._paths = [path, *folders]
             self._listings[path] = (), _names_in(path) - essential
+        taken = essential.union(*(names for _, names in self._listings.values()))
+        self._homes = {name: home for name, home in environment.homes if name not in taken}
+        self._met.update(self._homes.values())
 
     def enter(self) -> None:
-        if not self._paths:
+        if not (self._paths or self._homes):
             return
         self._extend_path()
         sys.path[:0], self._aliases = self._aliases, []
@@ -83,7 +86,7 @@ class Modules:
         sys.meta_path.insert(0, self)
 
     def leave(self) -> None:
-        if not self._paths:
+        if not (self._paths or self._homes):
             return
         new = sys.modules.keys() - self._before
         private = [name for name in new if self._is_private(name.partition(".")[0])]
@@ -98,7 +101,8 @@ class Modules:
     def rivals(self) -> set[str]:
         """While its paths are searched: the imported modules that stand in the way of its own."""
         taken = (sys.modules.keys() & names for _, names in self._listings.values())
-        return {n for names in taken for n in names if not self._is_private(n) and self._beats(n)}
+        found = {n for names in taken for n in names if not self._is_private(n) and self._beats(n)}
+        return found | {n for n in sys.modules.keys() & self._homes if not self._is_private(n)}
 
     def is_outdated(self) -> bool:
         """Whether the analyst has edited a file since it was imported, or put another ahead."""
@@ -126,10 +130,16 @@ class Modules:
 
     def find_spec(
         self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
-    ) -> None:
-        """Find nothing, but note a file's version before it is read. Afterwards may be too late."""
-        if path is not None and not self._is_private(name.partition(".")[0]):
-            return
+    ) -> ModuleSpec | None:
+        """Find only what has a home. But note any file's version, before it is read."""
+        if path is None and name in self._homes:
+            self._note(name, [self._homes[name]])
+            return PathFinder.find_spec(name, [self._homes[name]])
+        if path is None or self._is_private(name.partition(".")[0]):
+            self._note(name, path)
+        return None
+
+    def _note(self, name: str, path: Sequence[str] | None) -> None:
         spec = PathFinder.find_spec(name, path)
         if path is None and spec is None:
             self._missed.add(name)
@@ -217,7 +227,7 @@ class ModuleSwitcher:
         self, environment: Environment, archive: Callable[[], bytes | bytearray | memoryview]
     ) -> Modules:
         # These are no matter to imports.
-        environment = msgspec.structs.replace(environment, settings=b"", fences=None)
+        environment = msgspec.structs.replace(environment, settings=b"", fences=None, classes=())
         modules = self._recent.pop(environment, None)
         if modules is None or modules.is_outdated():  # graphs under way keep the old ones
             for folder in modules.folders_met() if modules else ():

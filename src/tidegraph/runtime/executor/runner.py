@@ -64,6 +64,7 @@ class _Graph:
         self.preamble = preamble
         self.allowance = Allowance()
         self.classes = Namespace()
+        self.changed: list[Any] = []  # the current classes of kept objects, ahead of their own
         self.environment = Environment()
         self.opened: tuple[Interpreter, Modules] | None = None
 
@@ -268,6 +269,8 @@ class Runner:
                 zarr_fences.install()
             graph.opened, graph.environment = (interpreter, modules), environment
         self._switcher.switch(graph.opened[1])
+        if len(graph.changed) < len(graph.environment.classes):
+            graph.changed = list(map(_defined, graph.environment.classes))
         self._settings.switch(graph.environment.settings, graph.opened[1])
         fencing.switch(graph.environment.fences, self._await_lease)
         return graph.opened[0]
@@ -347,6 +350,14 @@ _LOADING: Final = Stage.LOADING_RECIPE
 _DECODING: Final = Stage.DECODING_INPUT
 _RUNNING: Final = Stage.RUNNING
 _ENCODING: Final = Stage.ENCODING_RESULT
+
+
+def _defined(encoded: bytes) -> Any:
+    """A class that cannot be loaded here has no objects that can."""
+    try:
+        return decode(encoded)
+    except Exception:
+        return None
 
 
 def _read(handed: Handed, value: int, place: Any) -> bytearray | memoryview:

@@ -51,7 +51,7 @@ def layered_source(expression: Any) -> adapter.Source | None:
     fused = optimize_blockwise(parts[0].hlg, keys=keys)  # type: ignore[no-untyped-call]
     if not annotated & adapter.HONOURED:
         fused = fuse_roots(fused, keys=keys)
-    marks: dict[str, dict[Hashable, Any]] = {}
+    owners: list[tuple[Any, Any]] = []  # each layer, with its keys
     listed: dict[Hashable, Any] = {}
     grids = []
     for layer in fused.layers.values():
@@ -63,10 +63,13 @@ def layered_source(expression: Any) -> adapter.Source | None:
             return None  # it may be vast, and Dask would cull it before making its tasks
         elif not _add_tasks(listed, layer.mapping if type(layer) is MaterializedLayer else layer):
             return None
-        adapter.annotate(marks, get_annotations() | (layer.annotations or {}), own)
+        owners.append((layer, own))
     graph = LayeredGraph(listed, grids)
     if not _has_usual_keys(graph) or not _needs_at_least(graph, keys, len(graph) * _SMALLEST_SHARE):
         return None
+    marks: dict[str, dict[Hashable, Any]] = {}
+    for layer, own in owners:
+        adapter.annotate(marks, get_annotations() | (layer.annotations or {}), own)
     ignored = frozenset(annotated) - adapter.HONOURED
     return adapter.Source(graph, marks, True, Fusion([given]), ignored=ignored)
 

@@ -1,0 +1,98 @@
+"""While a client is open, keep what Dask would lose before any scheduler saw the graph.
+
+Dask drops annotations when it optimises, and dataframes record none. So there ``at_most_once`` is
+turned into a marked function, which goes wherever its task does.
+"""
+
+# mypy: allow-untyped-calls
+
+from typing import Any, Final
+
+from dask._task_spec import Task, convert_legacy_task
+from dask.base import get_annotations, is_dask_collection
+from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
+
+from tidegraph.graph import once
+from tidegraph.graph.dask.calls import name_of
+from tidegraph.graph.dask.persisted import CHOSEN_KEYS, FutureKey
+from tidegraph.graph.recipes.frozen import same
+from tidegraph.graph.recipes.library_hooks import Hook, Hooks
+
+
+def keep_marks(wanted: bool) -> None:
+    _hooks.activate(wanted)
+
+
+def _with_marks_in_tasks(item: Any) -> Any:
+    if type(item) in (list, tuple):
+        return type(item)(map(_with_marks_in_tasks, item))
+    if type(item) is dict:
+        return {name: _with_marks_in_tasks(part) for name, part in item.items()}
+    if not is_dask_collection(item) or type(item).__module__.startswith("dask.dataframe"):
+        return item
+    graph = item.__dask_graph__()
+    layers = dict(getattr(graph, "layers", {}))
+    marked = [name for name, x in layers.items() if (x.annotations or {}).get("at_most_once")]
+    if not marked:
+        return item
+    keys, mark = graph.get_all_external_keys(), once.at_most_once(same)
+    for name in marked:
+        annotations, tasks = layers[name].annotations, dict(layers[name])
+        says = annotations["at_most_once"]
+        for key in filter(says, list(tasks)) if callable(says) else list(tasks):
+            if isinstance(task := convert_legacy_task(key, tasks[key], keys), Task):
+                tasks[key] = _marked_task(key, task, mark)
+        layers[name] = MaterializedLayer(tasks, annotations)
+    rebuild, arguments = item.__dask_postpersist__()
+    return rebuild(HighLevelGraph(layers, graph.dependencies), *arguments)
+
+
+def _marked_task(key: Any, task: Any, mark: Any) -> Any:
+    """Its own call stays in sight, but a bag's optimiser would drop a nested one that lists."""
+    if task.func is list or name_of(task.func) == ("dask.bag.core", "reify"):
+        return Task(key, once.at_most_once(task.func), *task.args)
+    return Task(key, mark, task)
+
+
+def _optimizing(original: Any, *arguments: Any, **keywords: Any) -> Any:
+    return original(*_with_marks_in_tasks(arguments), **_with_marks_in_tasks(keywords))
+
+
+def _applying(original: Any, *arguments: Any, **keywords: Any) -> Any:
+    if not get_annotations().get("at_most_once"):
+        return _optimizing(original, *arguments, **keywords)
+    named = {name: _marked(item) for name, item in keywords.items()}
+    return _optimizing(original, *map(_marked, arguments), **named)
+
+
+def _marked(item: Any) -> Any:
+    is_function = callable(item) and not (isinstance(item, type) or is_dask_collection(item))
+    return once.at_most_once(item) if is_function and not once.is_marked(item) else item
+
+
+def _delayed_leaf(original: Any, leaf: Any, item: Any, key: Any, *rest: Any, **named: Any) -> None:
+    """Dask would make one of ``delayed(future)`` and a task with the future's name."""
+    if isinstance(key, FutureKey) and key in CHOSEN_KEYS:
+        key = f"future-{key}-{id(key):x}"
+    original(leaf, item, key, *rest, **named)
+
+
+_APPLIERS: Final = (
+    *("map_partitions", "map_overlap", "from_map", "FrameBase.reduction"),
+    *("DataFrame.apply", "DataFrame.map", "Series.apply", "Series.map", "Index.map"),
+)
+_BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
+    "dask.base": {"optimize": _optimizing},
+    "dask.delayed": {"DelayedLeaf.__init__": _delayed_leaf},
+    "dask.array.core": {"Array.to_delayed": _optimizing},
+    "dask.bag.core": dict.fromkeys(
+        ("Bag.to_delayed", "Bag.to_dataframe", "Item.to_delayed"), _optimizing
+    ),
+    "dask.dataframe.io.io": {"from_dask_array": _optimizing},
+    "dask.dataframe.dask_expr._collection": dict.fromkeys(_APPLIERS, _applying),
+    "dask.dataframe.dask_expr._groupby": dict.fromkeys(
+        ("GroupBy.apply", "GroupBy.transform"), _applying
+    ),
+    "dask.dataframe.dask_expr._rolling": {"Rolling.apply": _applying},
+}
+_hooks: Final = Hooks(_BY_MODULE)

@@ -1,0 +1,67 @@
+"""Rows go to the partitions that a serial run would give them."""
+
+import os
+import subprocess
+import sys
+
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import pytest
+
+from tests.bugs.marks import expect, open_bug
+from tests.rewrites.comparing import exchanging
+
+LAYOUT = open_bug("V4: a persisted frame's name depends on how it lies in memory")
+
+
+def frame(*columns, **given):
+    random = np.random.default_rng(len(columns))
+    floats = {name: random.random(4000) for name in columns}
+    return dd.from_pandas(pd.DataFrame({"k": random.permutation(4000), **floats, **given}), 4)
+
+
+@pytest.mark.parametrize(
+    "build",
+    [
+        pytest.param(lambda: frame("t").merge(frame("u", "v"), on="k"), id="merged"),
+        pytest.param(lambda: frame("t", "u").persist(), id="persisted"),
+        pytest.param(lambda: (kept := frame("t").persist())[kept.k > 9], id="filtered"),
+        pytest.param(lambda: frame("t").shuffle("k").persist(), id="shuffled"),
+        pytest.param(lambda: frame("t", "u").shuffle("k").persist(), id="block", marks=LAYOUT),
+        pytest.param(lambda: frame("t", name="oslo").persist(), id="text", marks=LAYOUT),
+        pytest.param(lambda: (frame("t").persist() + 1).persist(), id="twice", marks=LAYOUT),
+    ],
+)
+def test_set_index_chooses_the_serial_divisions(client, build):
+    with exchanging(False):
+        serial = build().set_index("t").divisions
+    sys.modules["dask.dataframe.dask_expr._shuffle"].divisions_lru.clear()
+    expect(build().set_index("t").divisions == serial, "they differ")
+
+
+KEYS = """
+import collections, sys, dask, dask.bag as db, dask.dataframe as dd, pandas as pd, tidegraph
+dask.config.set({"dataframe.convert-string": False})
+Route = collections.namedtuple("Route", "ends")
+pairs = [(f"port-{i}", f"port-{i + 100}") for i in range(60)]
+keys = [frozenset, lambda p: (1, frozenset(p))]
+keys += [lambda p: frozenset([*p, None]), lambda p: Route(frozenset(p))]
+with tidegraph.Client(sys.argv[1]):
+    for key in keys:
+        sent = dd.from_pandas(pd.DataFrame({"route": pd.Series(map(key, pairs))}), 4)
+        made = dd.from_pandas(pd.DataFrame({"ends": pairs}), 4)
+        made["route"] = made.ends.map(key, meta=("ends", object))
+        print(len(made.merge(sent, on="route").compute()))
+        print(len(dd.concat([sent, made[["route"]]]).drop_duplicates(split_out=4).compute()))
+    bags = db.from_sequence(map(frozenset, pairs), 9), db.from_sequence(pairs, 9).map(frozenset)
+    print(db.concat(bags).groupby(lambda route: route).count().compute())
+"""
+
+
+@pytest.mark.slow
+def test_equal_sets_meet_whether_the_client_or_a_task_made_them(cluster):
+    command = [sys.executable, "-c", KEYS, cluster.cluster_file]
+    environment = os.environ | {"PYTHONHASHSEED": "12345"}
+    counts = subprocess.check_output(command, env=environment, text=True, timeout=240).split()
+    assert counts == ["60"] * 9

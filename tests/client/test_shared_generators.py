@@ -1,0 +1,86 @@
+"""Tasks that share a random generator never draw the same numbers in silence."""
+
+import copy
+import functools
+import random
+import types
+
+import dask
+import dask.array as da
+import numpy as np
+import pytest
+
+from tests.graph.serial_runner import get
+from tidegraph import TaskError
+
+kinds = pytest.mark.parametrize(
+    "kind", [np.random.default_rng, np.random.RandomState, random.Random]
+)
+
+
+def draw(_, generator):
+    return generator.random()
+
+
+def each(function, *arguments):
+    return [dask.delayed(function)(i, *arguments) for i in range(3)]
+
+
+WAYS = {
+    "argument": lambda g: each(draw, g),
+    "closure": lambda g: each(lambda _: g.random()),
+    "global": lambda g: each(eval("lambda _: g.random()", {"__name__": "__main__", "g": g})),
+    "partial": lambda g: each(functools.partial(draw, generator=g)),
+    "method": lambda g: [dask.delayed(g.random)() for _ in range(2)],
+    "attribute": lambda g: each(lambda _, model: model.g.random(), types.SimpleNamespace(g=g)),
+    "two functions": lambda g: [dask.delayed(draw)(0, g), dask.delayed(lambda: g.random())()],
+    "blocks": lambda g: da.ones(3, chunks=1).map_blocks(lambda x: x * g.random(), dtype=float),
+    "many blocks": lambda g: da.ones(1200, chunks=1).map_blocks(draw, generator=g, meta=np.ones(0)),
+}
+
+
+@kinds
+@pytest.mark.parametrize("way", WAYS)
+def test_a_second_task_that_draws_raises(kind, way):
+    with pytest.raises(RuntimeError, match="give each task a seed"):
+        dask.compute(WAYS[way](kind(0)), scheduler=get)
+
+
+def test_so_does_one_of_a_plain_graph():
+    generator = np.random.default_rng(0)
+    graph = dict.fromkeys("abc", (lambda: generator.random(),))
+    with pytest.raises(RuntimeError, match="give each task a seed"):
+        get(graph, list(graph))
+
+
+def test_so_does_a_later_call_of_a_map(client):
+    futures = client.map(draw, range(3), generator=np.random.default_rng(0))
+    assert futures[0].result() == np.random.default_rng(0).random()
+    with pytest.raises(TaskError, match="give each task a seed"):
+        futures[2].result()
+
+
+def reseeded(seed, generator):
+    generator.seed(seed)
+    return generator.random()
+
+
+RIGHT = {
+    "one task": lambda: dask.delayed(draw)(0, np.random.default_rng(0)),
+    "spawned": lambda: [dask.delayed(draw)(0, g) for g in np.random.default_rng(0).spawn(3)],
+    "copied": lambda: each(lambda _, g: copy.deepcopy(g).random(), np.random.RandomState(0)),
+    "copied too": lambda: each(lambda _, g: copy.deepcopy(g).random(), random.Random(0)),
+    "seeded again": lambda: each(reseeded, np.random.RandomState(1)),
+    "only held": lambda: each(lambda i, g: isinstance(g, random.Random), random.Random(0)),
+    "one of two draws": lambda: dask.delayed(lambda _, settings: settings.g.random())(
+        dask.delayed(bool)(settings := types.SimpleNamespace(g=random.Random(0))), settings
+    ),
+    "dask's": lambda: da.random.default_rng(0).random(6, chunks=2).sum(),
+    "dask's older": lambda: da.random.RandomState(0).choice(9, 6, chunks=2).sum(),
+}
+
+
+@pytest.mark.parametrize("name", RIGHT)
+def test_code_that_is_right_is_not_refused(name):
+    serial = dask.compute(RIGHT[name](), scheduler="sync")
+    assert dask.compute(RIGHT[name](), scheduler=get) == serial
