@@ -13,7 +13,7 @@ from typing import Any, Final, NamedTuple
 
 from xxhash import xxh3_128
 
-from tidegraph.graph.recipes import blobs, draws, entangled
+from tidegraph.graph.recipes import blobs, draws, entangled, memory_stores
 from tidegraph.graph.recipes import instructions as op
 from tidegraph.graph.recipes.interpreter import has_state, load_copy, load_shared
 from tidegraph.values import nans
@@ -334,4 +334,6 @@ class _Pickler(ValuePickler):
             self._pool.meet(obj)
             if id(obj) in self._refused:
                 return draws.reduce_refusing(obj)
+        elif type(obj).__name__ == "FsspecStore" and (contents := memory_stores.contents(obj)):
+            return memory_stores.rebuild, (contents,)
         return super().reducer_override(obj)
