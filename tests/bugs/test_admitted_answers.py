@@ -15,7 +15,9 @@ from tests.bugs.marks import expect, open_bug
 from tests.faults.rig import PATIENCE
 from tests.faults.test_environments import surroundings
 from tests.support.tasks import count_run, runs
-from tidegraph import ClusterError, GraphError, TaskError
+from tidegraph import ClusterError, GraphError, TaskError, wait
+from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.graph.dask.collections import Arguments
 
 pytestmark = pytest.mark.slow
 
@@ -45,7 +47,6 @@ def crashing_once(marker):
     return crash
 
 
-@open_bug("K8: tasks that share a generator draw the same numbers")
 @pytest.mark.parametrize("way", ["argument", "closure", "global"])
 def test_tasks_that_share_a_generator_draw_different_numbers(client, tmp_path, way):
     generator, meet = np.random.default_rng(0), meeting(tmp_path)
@@ -60,6 +61,34 @@ def test_tasks_that_share_a_generator_draw_different_numbers(client, tmp_path, w
         expect(set(drawn) == set(np.random.default_rng(0).random(2)), f"they drew {drawn}")
 
 
+@open_bug("K8: the readers of a task's generator draw the same numbers")
+def test_the_readers_of_a_generator_draw_different_numbers(client):
+    made = dask.delayed(np.random.default_rng)(0)
+    with contextlib.suppress(*LOUD):
+        drawn = client.compute(made.random(), made.random())
+        expect(len(set(drawn)) == 2, f"they drew {drawn}")
+
+
+@open_bug("N1: a value whose pickle differs between processes fails after one death")
+def test_an_object_of_a_class_that_its_task_defines_survives_one_death(rig):
+    diary = rig.diary
+
+    def make():
+        class Local:
+            padding = bytes(10_000)
+
+        return diary.note(Local())
+
+    rig.start(2)
+    wait(future := rig.client.submit(make))
+    (holder := rig.host_of(diary.runs()[-1])).kill()
+    rig.await_state(holder, "gone")
+    try:
+        future.result(PATIENCE)
+    except TaskError as error:
+        expect(False, str(error))
+
+
 @open_bug("K9: an object in two tasks' results arrives as two")
 @pytest.mark.parametrize("kind", [list, object])
 def test_an_object_in_two_results_is_one_to_their_reader(client, kind):
@@ -70,7 +99,6 @@ def test_an_object_in_two_results_is_one_to_their_reader(client, kind):
         expect(same.compute(), "the reader was given two objects")
 
 
-@open_bug("K9: delayed(future) is merged with another Delayed of its name")
 def test_a_delayed_future_is_not_taken_for_a_delayed_of_its_name(client):
     future = client.submit(abs, -1, key="namesake-of-a-future")
     namesake = dask.delayed(abs)(-2, dask_key_name=str(future.key))
@@ -125,19 +153,16 @@ def test_a_graph_runs_one_version_of_a_library(rig, tmp_path):
         expect(len(set(versions)) == 1, f"it ran {versions}")
 
 
-DROPPED = open_bug("K11: Dask drops the annotation, and the task runs twice")
+@open_bug("K11: Dask drops the annotation if no client is open")
+def test_an_annotation_outlasts_to_delayed_with_no_client_open():
+    with dask.annotate(at_most_once=True):
+        marked = da.ones(2, chunks=1).map_blocks(np.negative)
+    graph = compile_graph(*Arguments(list(marked.to_delayed()), True).graph())
+    expect(graph.at_most_once, "no task is marked")
 
 
 @pytest.mark.filterwarnings("ignore:Dask annotations")
-@pytest.mark.parametrize(
-    "way",
-    [
-        "array",
-        pytest.param("dataframe", marks=DROPPED),
-        pytest.param("to_delayed", marks=DROPPED),
-        pytest.param("optimize", marks=DROPPED),
-    ],
-)
+@pytest.mark.parametrize("way", ["array", "dataframe", "to_delayed", "optimize"])
 def test_an_annotated_task_starts_at_most_once(client, tmp_path, way):
     import dask.dataframe as dd
 

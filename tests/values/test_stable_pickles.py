@@ -1,5 +1,6 @@
 """A value that is made again encodes as it did, and costs its reader no more than its size."""
 
+import contextlib
 import pickle
 import subprocess
 import sys
@@ -9,6 +10,7 @@ import numpy as np
 import psutil
 import pytest
 
+from tests.bugs.marks import expect, open_bug
 from tidegraph.values import decode, encode, sharing
 
 MAKERS = """
@@ -91,3 +93,13 @@ def test_a_quantity_is_refused_by_a_registry_in_which_it_means_something_else():
     units = pint.UnitRegistry(system="cgs")
     with pytest.raises(ValueError, match="application registry"):
         decode(encode(units.Quantity(1, "m")))
+
+
+@open_bug("V16: pint's application registry does not travel")
+def test_a_unit_that_is_only_converted_to_is_the_analysts_too():
+    pint = pytest.importorskip("pint")
+    units = pint.UnitRegistry(on_redefinition="ignore")
+    units.define("year = 365 * day = a = yr")
+    with contextlib.suppress(ValueError):
+        years = decode(encode(units.Quantity(365, "day"))).to("year").m
+        expect(years == 1, f"it is {years} years")

@@ -1,0 +1,15 @@
+# K8: tasks that share a generator draw the same numbers
+
+**Found by:** It was admitted in the documents.
+
+**How it showed.** Two tasks with one `default_rng(0)` both drew its first number.
+
+**Cause.** Each has a copy.
+
+**Fix.** The first task of a graph or a `map` to be given a generator gets a plain copy. Later ones get a copy that raises if it is drawn from as it is (`graph/recipes/draws.py`), so code that only holds, copies or reseeds it is not refused. One that lies deep inside an object is compared only among tasks of one kind.
+
+**Still open:** a generator that is a task's result or a global of an imported module, which the compiler never pickles; separate calls of `submit`; and other state, such as a counter. Seeing those would take comparing every function's state before and after every task.
+
+**Test.** `tests/client/test_shared_generators.py`. `test_the_readers_of_a_generator_draw_different_numbers` is expected to fail.
+
+**Cost.** An object that holds a generator is sent twice. If only one of the tasks draws, and it is not the first, it is refused though it is right.

@@ -1,0 +1,11 @@
+# V17: changing folder swaps an imported module
+
+**Found by:** An independent tester.
+
+**How it showed.** After `%cd`, tasks ran another folder's module of the same name.
+
+**Cause.** Tasks searched the client's path as it now was.
+
+**Fix.** The client names the home of each module that it has imported and that a search would now find elsewhere. Executors look there.
+
+**Test.** `test_an_imported_module_is_not_swapped_by_a_change_of_folder`.
