@@ -109,7 +109,7 @@ The tests compared values, and numpy adds in the order of memory. Comparing stri
 
 A skewed join sent 1.71 times its data, and held twice what Dask did. There were three causes on this side.
 
-- **Each row carried an index that the merge discards, and the number of its output.** A merge on columns now tells its shuffles to drop the
+- **Each row carried an index that the merge discards, and the number of its output.** (Dropping the index was [later undone](bug-v4-divisions.md).) A merge on columns now tells its shuffles to drop the
   index, and a piece has its output's number once.
 - **Integers were sent at their full width.** They now travel in the narrowest type that holds their partition's. This flatters the benchmark,
   whose 16 bytes a row become 5. Floats gain nothing.

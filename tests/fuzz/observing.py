@@ -16,6 +16,8 @@ def observe(value: Any) -> Any:
 
 def _contents(value: Any) -> Any:
     match value:
+        case np.ma.core.MaskedConstant():  # which raises if it is asked for its fill value
+            return value is np.ma.masked
         case np.ma.MaskedArray():
             return _each(np.ma.getmaskarray(value), np.asarray(value.filled()), value.fill_value)
         case np.ndarray() | np.generic():

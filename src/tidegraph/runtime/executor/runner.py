@@ -275,9 +275,9 @@ class Runner:
                 zarr_fences.install()
             graph.opened, graph.environment = (interpreter, modules), environment
         self._switcher.switch(graph.opened[1])
+        self._settings.switch(graph.environment.settings, graph.opened[1])
         if len(graph.changed) < len(graph.environment.classes):
             graph.changed = list(map(_defined, graph.environment.classes))
-        self._settings.switch(graph.environment.settings, graph.opened[1])
         fencing.switch(graph.environment.fences, self._await_lease)
         return graph.opened[0]
 
