@@ -11,7 +11,7 @@ import os
 import re
 import shutil
 import stat
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 from typing import Final
 
@@ -27,13 +27,15 @@ _REMOVED: Final = ".removed"
 _GRAPH_FOLDER: Final = re.compile(r"(\d+)-(\d+)")
 
 
-async def make_root(root: Path) -> Path:
+async def make_root(root: Path, in_use: Collection[Path] = ()) -> Path:
     """Make a cluster's own folder, and give its real path. Raises ``OSError``.
 
     It must exist before any worker joins, because only what exists can be hidden from tasks.
     """
 
     def make() -> Path:
+        if root.resolve() in in_use and not root.exists():
+            raise OSError(f"{root} has detached jobs' results, but is not there")
         root.parent.mkdir(parents=True, exist_ok=True)
         _make_private(root)
         return root.resolve()
@@ -65,6 +67,22 @@ class Folders:
     def expect(self, graph: int) -> None:
         self._due[graph] = self._loop.call_later(self._delay, self._make, graph)
 
+    def make_now(self, graph: int) -> asyncio.Future[Path]:
+        """Give a graph's folder once it exists, and would outlast a power cut."""
+        self._begun.add(graph)
+
+        def make() -> Path:
+            _make_private(folder := graph_folder(self.root, self._epoch, graph))
+            for above in (self.root, self.root.parent):
+                descriptor = os.open(above, os.O_RDONLY)
+                try:
+                    os.fsync(descriptor)
+                finally:
+                    os.close(descriptor)
+            return folder
+
+        return self._namer.run(make)
+
     def delete_packs(self, graph: int, packs: list[int]) -> None:
         def delete() -> None:
             for pack in packs:
@@ -82,14 +100,19 @@ class Folders:
             self._begun.remove(graph)
             self._discard([graph_folder(self.root, self._epoch, graph)])
 
-    async def close(self) -> None:
-        """What storage is too slow for, a successor does. The root goes only if it is empty."""
+    async def close(self, is_last: Callable[[], bool] = bool) -> None:
+        """What storage is too slow for, a successor does.
+
+        The root goes only if it is empty, and no other scheduler carries on with these workers.
+        Their tasks would see a new root, since only this one is hidden from them.
+        """
         with contextlib.suppress(OSError):
             async with asyncio.timeout(_CLOSE_SECONDS):
                 await self._start
                 if self._cleaning is not None:
                     await self._cleaning
-                await self._namer.run(self.root.rmdir)
+                if await self._namer.run(is_last):
+                    await self._namer.run(self.root.rmdir)
 
     def _make(self, graph: int) -> None:
         def made(making: asyncio.Future[None]) -> None:

@@ -78,8 +78,9 @@ async def scheduler(
             problem = f"{error}; there will be none until the scheduler is restarted"
             logger.error("cannot keep checkpoints on storage: %s", problem)
         if folders is not None:
-            stack.push_async_callback(folders.close)
+            stack.push_async_callback(folders.close, lambda: _is_last(config, cluster))
             config = _with_settings(config, storage=True)
+        config = _with_settings(config, shelves=bool(folders or state_folder))
         driver = Driver(config, cluster, sock, folders, state_folder, recovered)
         driver.checkpoint_error = problem
         stack.push_async_callback(asyncio.sleep, _FAREWELL_SECONDS)
@@ -149,6 +150,14 @@ def _recover(
     return state
 
 
+def _is_last(config: SchedulerConfig, cluster: ClusterFile) -> bool:
+    """Whether this scheduler leaves nothing to resume, and has no successor yet."""
+    if config.state_dir is not None:
+        return False
+    exists = config.cluster_file.exists()
+    return not exists or ClusterFile.read(config.cluster_file).epoch <= cluster.epoch
+
+
 def _with_settings(config: SchedulerConfig, **changes: object) -> SchedulerConfig:
     return replace(config, settings=msgspec.structs.replace(config.settings, **changes))
 
@@ -169,7 +178,10 @@ async def _checkpoint_folders(
         return None
     # Clusters may share the folder. Each has its own part, whose name lasts across restarts.
     name = hashlib.blake2b(cluster.credential.key, digest_size=8, person=b"checkpoints").hexdigest()
-    root = await make_root(config.checkpoint_dir / f"tidegraph-{name}")
+    wanted = config.checkpoint_dir / f"tidegraph-{name}"
+    # If it were made anew where storage is not mounted, the results in it would pass for deleted.
+    places = [Path(g.shelf.place) for g in recovered.core.graphs.values()] if recovered else []
+    root = await make_root(wanted, in_use={place.parent for place in places})
     ledger = recovered.ledger if recovered else Ledger(cluster.epoch)
     return Folders(root, ledger.origin, config.settings.checkpoint_seconds / 2, ledger.graphs)
 
