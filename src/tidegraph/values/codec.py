@@ -14,7 +14,8 @@ The first byte tells the layout:
     A pickle with out-of-band buffers: how many sections there are (uint32) and their lengths
     (uint64), the pickle, then each aligned buffer.
 ``S``
-    The same, but the pickle's persistent ids are the objects that they stand for: see ``sets``.
+    The same, but the pickle's persistent ids are the objects that they stand for: see ``sets``
+    and ``nans``.
 ``X``
     The value of an exchange's split: see ``pieces``.
 """
@@ -31,10 +32,11 @@ from typing import Any, Final
 
 import cloudpickle
 
-from tidegraph.values import arrays, classes, frames, origins, sentinels, sets, sharing
+from tidegraph.values import arrays, classes, frames, nans, origins, sentinels, sets, sharing
 from tidegraph.values.computed import AMBIGUOUS, Computed
 from tidegraph.values.foreign import reduce_foreign
 from tidegraph.values.headers import PIECES
+from tidegraph.values.process_ids import reduce_without_ids
 from tidegraph.values.segments import LARGE
 
 ALIGNMENT: Final = 64
@@ -64,6 +66,13 @@ class Parts:
         return b"".join(self.parts)
 
 
+class Verbatim:
+    """Encodes as these bytes. Decoding and encoding them again might give others each time."""
+
+    def __init__(self, blob: bytes) -> None:
+        self.blob = blob
+
+
 class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Sends every array of plain elements out of band, whatever its strides or type."""
 
@@ -84,11 +93,9 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.skips_pandas = False  # in a pass that only looks for other arrays
 
     def reducer_override(self, obj: Any) -> Any:
-        numpy = sys.modules.get("numpy")
-        if numpy is not None and isinstance(obj, numpy.ndarray):
-            return (
-                self._reduce_array(obj) if type(obj) is numpy.ndarray else arrays.reduce_array(obj)
-            )
+        ndarray = getattr(sys.modules.get("numpy"), "ndarray", None)  # it may be half imported
+        if ndarray is not None and isinstance(obj, ndarray):
+            return self._reduce_array(obj) if type(obj) is ndarray else arrays.reduce_array(obj)
         if "pyarrow" in sys.modules and sharing.is_arrow_buffer(obj):
             if self.shared and sharing.identity(view := sharing.bytes_of(obj)) in self.shared:
                 return sys.modules["pyarrow"].py_buffer, (view,)
@@ -109,6 +116,11 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return frames.reduce_pandas(obj)
         if (reduced := reduce_foreign(obj)) is not NotImplemented:
             return reduced
+        if not self.names_sentinels:  # it is a task's result, and may be made again
+            if (reduced := reduce_without_ids(obj)) is not NotImplemented:
+                return reduced
+            if isinstance(obj, type):
+                classes.name_by_fields(obj)
         reduced = super().reducer_override(obj)
         if isinstance(obj, type) and reduced is not NotImplemented:
             return classes.guard(obj, reduced, redefine=self.redefines_classes)
@@ -143,6 +155,12 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         return id(sharing.owner(array)) in self._pandas_owners
 
 
+class SuppliedPickler(ValuePickler):
+    """For a value that a client supplies."""
+
+    names_sentinels = True
+
+
 @functools.cache
 def _with_stand_ins(pickler: Any) -> Any:
     """A slower kind of this pickler, which is asked about every object."""
@@ -166,14 +184,18 @@ def encode(
     ``extra`` arguments go to the pickler, ahead of its usual ones.
     """
     kind = type(value)
-    if kind in SCALARS:
+    if kind in SCALARS and not (kind is float and nans.stand_in(value)):
         blob = pickle.dumps(value, 5)
         return blob if len(blob) < LARGE else Parts([blob], len(blob))
     if type(value) is bytes:
         size = len(value) + 1
         return b"B" + value if size < LARGE else Parts([b"B", value], size)
+    if type(value) is Verbatim:
+        return _join([value.blob], [])
     if kind is str or is_short_and_flat(value):
-        return _join([pickle.dumps(value, 5)], [])
+        blob = pickle.dumps(value, 5)
+        if kind is str or nans.PICKLED not in blob:
+            return _join([blob], [])
     if (number := arrays.flatten_number(value)) is not None:
         return b"N" + number
     if arrays.is_plain(value):
@@ -191,7 +213,7 @@ def encode(
     first.dump(value)
     pickled, layout = file.getvalue(), BUFFERED
     shared = sharing.find_shared(first, functools.partial(_outside_pandas, value, pickler, extra))
-    if sets.were_met(first, pickled):
+    if nans.PICKLED in pickled or sets.were_met(first, pickled):
         pickler, layout = _with_stand_ins(pickler), WITH_SETS
     if shared or layout == WITH_SETS:
         file, found = io.BytesIO(), []
