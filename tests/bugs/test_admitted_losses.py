@@ -56,7 +56,6 @@ def test_a_late_write_does_not_replace_a_newer_graphs(rig, target):
         expect(set(array[:].tolist()) == {2}, "the first graph's values are back")
 
 
-@open_bug("K12: one death fails a value that drew unseeded numbers")
 @pytest.mark.parametrize("kept", ["persisted", "future"])
 def test_a_random_value_that_nobody_has_read_survives_one_death(rig, kept):
     diary = rig.diary

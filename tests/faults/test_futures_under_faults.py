@@ -92,9 +92,10 @@ def test_readers_get_the_exception_of_a_future_that_cannot_be_made_again(rig, di
         assert caught.value.key == ("load", 0)
 
 
-def test_maps_that_read_each_other_while_workers_keep_dying(rig, diary):
+@pytest.mark.parametrize("options", [(), (NO_SPARES,)], ids=["copied", "not copied"])
+def test_maps_that_read_each_other_while_workers_keep_dying(rig, diary, options):
     """Some values are random. Two tasks and the client read each, at different times."""
-    rig.start(3)
+    rig.start(3, AMPLE, *options)
     client, draw, base = rig.client, random.Random(1), os.urandom(LARGE)
 
     def make(number, shared):
@@ -122,7 +123,7 @@ def test_maps_that_read_each_other_while_workers_keep_dying(rig, diary):
         assert len(seen) <= 1
         if number % 3:
             assert seen == {digest(blend(str(number), LARGE if number % 2 else 32, base))}
-    assert rig.count("values lost")
+    assert rig.count("values lost") or (not options and rig.count("backups promoted"))
 
 
 def test_futures_end_loudly_with_their_scheduler(rig, diary):

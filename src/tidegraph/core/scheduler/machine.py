@@ -17,6 +17,7 @@ from tidegraph.core.scheduler.model.results import Results
 from tidegraph.core.scheduler.safety import (
     calls,
     copies,
+    doubling,
     finishing,
     gate,
     lifecycle,
@@ -186,6 +187,8 @@ class SchedulerCore(Cluster):
             lifecycle.tend_detached(self)
             for g in self.graphs.values():
                 repair.look_again_at_lingering(self, g)
+                if g.copies.awaited and g.failure is None and not self.returning:
+                    doubling.tick(self, g)
         if self.tick_at == NEVER and (self.workers or self.detached or self.graphs):
             self.tick_at = self.now + self.tick_seconds
         if self.gone:

@@ -195,7 +195,8 @@ def _audit_parked(s: Cluster, g: Graph, task: int) -> None:
         for output, watchers in source.lending.watchers.items():
             if (g, task) in watchers:
                 coming = not source.running or source.state[output] != DONE
-                held_up = source.repairs.fenced or source.lending.doubted
+                awaited = output in source.copies.awaited
+                held_up = source.repairs.fenced or source.lending.doubted or awaited
                 doomed = output in source.lending.dropped and output in source.repairs.reviews
                 check(coming or held_up or doomed, "an import is there for", task)
                 return

@@ -96,7 +96,7 @@ def _copies_owed(scheduler: JudgedScheduler, histories: list[History]) -> Iterat
         history, task, _ = witness.runs[name]
         g, holders = scheduler.core.graphs.get(history.job.graph), witness.holders(name)
         coming = any(name in ledgers[other].values for other in ledgers.keys() - holders)
-        return bool(g and task in g.copies.pinned) and coming and len(takers & holders) < 2
+        return bool(g and g.wants_backup(task)) and coming and len(takers & holders) < 2
 
     for worker in sorted(draining):
         for name in ledgers[worker].values:

@@ -242,7 +242,8 @@ def _runnable(world: World, g: Graph, plan: Plan) -> list[int]:
     def exists(task: int) -> bool:
         if task in g.lending.links:
             source, output = g.lending.imports[task]
-            return source.running and source.state[output] == DONE and not source.lending.doubted
+            held_up = source.lending.doubted or output in source.copies.awaited
+            return source.running and source.state[output] == DONE and not held_up
         return g.state[task] == DONE
 
     return [

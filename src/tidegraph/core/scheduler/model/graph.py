@@ -20,7 +20,9 @@ from array import array
 from dataclasses import dataclass, field
 from typing import Final
 
-from tidegraph.core.scheduler.model.columns import StateColumn
+import numpy as np
+
+from tidegraph.core.scheduler.model.columns import Ints, Mask, StateColumn, ints, view
 from tidegraph.core.scheduler.model.parties import Load, Share, User
 from tidegraph.core.scheduler.model.plan import Crew, Cuts, Profile, Queues
 from tidegraph.protocol.control import Directory
@@ -49,6 +51,10 @@ class Copies:
     pinned: set[int] = field(default_factory=set)  # kept, and always backed up
     refusals: dict[int, int] = field(default_factory=dict)  # their copies that never arrived
     exposed: "array[int]" = field(default_factory=_ints)  # to back up or restore, for policy
+    doubled: bool = False  # every output is to have a backup. See ``safety.doubling``
+    short: bool = False  # some may lack it
+    awaited: set[int] = field(default_factory=set)
+    awaited_since: float = 0.0  # when the last of their copies came
     lingering: set[int] = field(default_factory=set)  # copied, yet kept on a worker that drains
     moves: int = 0  # goes up when a copy is taken off the list while its value stays
     # Shared storage.
@@ -236,7 +242,7 @@ class Graph:
     @property
     def complete(self) -> bool:
         """Whether it may be called done. A detached job is not, until its results are safe."""
-        safe = self.reported or not self.submit.keep_seconds
+        safe = self.reported or not (self.submit.keep_seconds or self.copies.awaited)
         return self.running and not (self.tally.outputs_left or self.lending.pruned) and safe
 
     @property
@@ -274,6 +280,16 @@ class Graph:
         first, second = self.copies.backups
         listed = worker in (self.holder[task], first[task], second[task])
         return listed or self.copies.caches.get(task, {}).get(worker, False)
+
+    def wants_backup(self, task: int) -> bool:
+        """Whether it is meant to survive a death, whatever cuts are taken."""
+        return task in self.copies.pinned or bool(self.copies.doubled and self.flags[task] & OUTPUT)
+
+    def want_backups(self, tasks: Ints) -> Mask:
+        wanted: Mask = view(self.flags).take(tasks) & (OUTPUT * self.copies.doubled) != 0
+        if self.copies.pinned:
+            wanted |= np.isin(tasks, ints(self.copies.pinned))
+        return wanted
 
     def load_on(self, worker: int) -> Load:
         return self.loads.get(worker) or self.loads.setdefault(worker, Load())

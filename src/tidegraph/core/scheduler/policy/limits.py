@@ -112,11 +112,18 @@ def _enforce_cap(s: Cluster, user: User) -> None:
         user.share.over_cap_ticks = 0
 
 
+def _make_room(s: Cluster, full: list[int]) -> bool:
+    """Free what is also on disk, or on another worker. False if there is nothing."""
+    doubled = [g for g in s.graphs.values() if g.copies.doubled and g.running and not g.failure]
+    freed = [commands.make_room(s, g, full) for g in doubled if g.copies.backed_up]
+    return _spare_workers(s, s.graphs.values()) or any(freed)
+
+
 def _relieve_full_cluster(s: Cluster, held: Counter[User]) -> None:
     """If no worker can make room, end unfinished work: that of whoever is most over a share."""
     statuses = {w.status for w in s.workers.values()}
-    spared = Status.FULL in statuses and _spare_workers(s, s.graphs.values())
-    if spared or Status.FULL not in statuses or Status.ACTIVE in statuses:
+    full = [w.id for w in s.workers.values() if w.status == Status.FULL]
+    if not full or _make_room(s, full) or Status.ACTIVE in statuses:
         s.pool.full_ticks = 0
         return
     s.pool.full_ticks += 1

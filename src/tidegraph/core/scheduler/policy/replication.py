@@ -87,7 +87,7 @@ def _place(s: Cluster, g: Graph, tasks: Ints) -> None:
     values, turn = held(g, tasks), int(s.now / s.tick_seconds)
     back_up(s, g, values, 1, turn)
     if len(s.accepting) < len(s.workers):
-        _back_up_again(s, g, values[view(s.leaving).take(view(g.holder).take(values)) != 0], turn)
+        _back_up_again(s, g, values, turn)
     tasks = tasks[(view(g.state).take(tasks) == RESTORING) & (backups(g, tasks) == 0)]
     if len(tasks) and (workers := s.pool.members):
         targets = [
@@ -98,20 +98,25 @@ def _place(s: Cluster, g: Graph, tasks: Ints) -> None:
             commands.restore(s, g, s.accepting[target], columns.ints(part))
 
 
-def _back_up_again(s: Cluster, g: Graph, leaving: Ints, turn: int) -> None:
-    """One backup does not let these leave a draining worker, if it is silent or they are pinned."""
-    short = np.isin(leaving, columns.ints(g.copies.pinned))
+def _back_up_again(s: Cluster, g: Graph, tasks: Ints, turn: int) -> None:
+    """Where one backup will not do: see ``keeping.may_leave``. Nor is a silent taker waited for."""
+    leaving = view(s.leaving).take(view(g.holder).take(tasks)) != 0
+    short = leaving & g.want_backups(tasks)
     for column in g.copies.backups:
-        short |= view(s.responsive).take(abs(view(column).take(leaving))) == 0
+        takers = view(column).take(tasks)
+        short |= (view(s.responsive).take(abs(takers)) == 0) & (leaving | (takers < 0))
     workers = s.pool.members
-    for holder, part in by_holder(s, g, leaving[short]):
-        for step in range(min(2, len(workers))):  # one of them may have the first
-            commands.back_up(s, g, holder, workers[(holder.id + turn + step) % len(workers)], part)
+    for holder, part in by_holder(s, g, tasks[short]):
+        for step in range(min(3, len(workers))):  # some of them may have it
+            if (target := workers[(holder.id + turn + step) % len(workers)]) is not holder:
+                commands.back_up(s, g, holder, target, part)
 
 
 def top_up(s: Cluster, g: Graph) -> None:
     """Once a tick, try again for whatever found no worker, or has lost its backup."""
     wanted = [columns.ints(sorted(g.copies.pinned))] if g.copies.pinned else []
+    if g.copies.short and len(s.workers) > 1:
+        wanted.append(commands.lacking_copies(g))
     if len(s.accepting) < len(s.workers) and any(map(s.leaving.__getitem__, g.loads)):
         tasks = (view(g.state) == DONE).nonzero()[0]
         wanted.append(tasks[view(s.leaving).take(view(g.holder).take(tasks)) != 0])

@@ -28,6 +28,7 @@ def on_finished(s: Cluster, g: Graph, tasks: list[int]) -> None:
     """The client hears of a call once, however often it is recomputed."""
     flags, holder = g.flags, g.holder
     first = [task for task in tasks if flags[task] & INLINE and task not in g.lending.dropped]
+    first = [task for task in first if task not in g.copies.awaited]
     for task in first:
         if holder[task] != NO_WORKER:
             flags[task] &= ~INLINE
@@ -37,9 +38,15 @@ def on_finished(s: Cluster, g: Graph, tasks: list[int]) -> None:
 def report_again(s: Cluster, g: Graph) -> None:
     """For a client that may have missed some of it."""
     dropped, outputs = g.lending.dropped, g.outputs if g.running else ()
-    _report(s, g, [task for task in outputs if g.fingerprint[task] and task not in dropped])
+    ended = [task for task in outputs if g.fingerprint[task] and task not in dropped]
+    _report(s, g, [task for task in ended if not g.flags[task] & INLINE or _is_uploaded(g, task)])
     for failure in filter(None, dropped.values()):
         s.tell_client(g.client, CallFailed(g.id, failure))
+
+
+def _is_uploaded(g: Graph, task: int) -> bool:
+    """Otherwise a call with the ``INLINE`` flag has yet to be reported: see ``doubling``."""
+    return g.state[task] == DONE and g.holder[task] == NO_WORKER
 
 
 def _report(s: Cluster, g: Graph, finished: list[int]) -> None:

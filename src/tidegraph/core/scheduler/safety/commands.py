@@ -20,6 +20,7 @@ from tidegraph.core.scheduler.safety import (
     storage,
 )
 from tidegraph.core.scheduler.safety.copies import pin, unpin
+from tidegraph.core.scheduler.safety.doubling import lacking_copies, make_room
 from tidegraph.core.scheduler.safety.keeping import (
     end_for_room,
     is_confirmed,
@@ -46,6 +47,8 @@ __all__ = [
     "has_inner_values",
     "has_sources",
     "is_confirmed",
+    "lacking_copies",
+    "make_room",
     "may_be_ended",
     "may_be_followed",
     "may_write_off",

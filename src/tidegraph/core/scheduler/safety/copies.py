@@ -170,6 +170,7 @@ def source_for(s: Cluster, g: Graph, task: int, w: Worker) -> int:
 
 def strike_off(s: Cluster, g: Graph, task: int, worker: int) -> None:
     """Release one backup or cache."""
+    g.copies.short = g.copies.doubled
     g.copies.moves += 1
     for column in g.copies.backups:
         if abs(column[task]) == worker:
@@ -199,6 +200,7 @@ def promote(s: Cluster, g: Graph, task: int) -> bool:
 def _make_holder(s: Cluster, g: Graph, task: int, heir: int) -> None:
     caches = g.copies.caches.get(task, {})
     g.copies.moves += 1
+    g.copies.short = g.copies.doubled
     g.holder[task] = heir
     for column in g.copies.backups:
         if column[task] == heir:
@@ -236,7 +238,7 @@ def tend(s: Cluster, g: Graph, task: int) -> bool:
             promote(s, g, task)
         elif s.leaving[g.holder[task]] and _heirs(s, g, task):
             g.copies.lingering.add(task)
-    if s.leaving[g.holder[task]] or task in g.copies.pinned:
+    if s.leaving[g.holder[task]] or g.wants_backup(task):
         expose(s, g, [task])
     return True
 
@@ -250,6 +252,7 @@ def tend_backups(s: Cluster, g: Graph, tasks: Ints) -> None:
     """The routine part of ``tend``, for many values: keep only the sound copies, if any."""
     holder, leaving = view(g.holder), view(s.leaving)
     g.copies.moves += 1
+    g.copies.short = g.copies.doubled
     if draining := [worker for worker in s.workers if s.leaving[worker]]:
         tasks = _set_aside_delicate(s, g, tasks, draining)
     for backup in map(view, g.copies.backups):
@@ -268,9 +271,7 @@ def tend_backups(s: Cluster, g: Graph, tasks: Ints) -> None:
 def _set_aside_delicate(s: Cluster, g: Graph, tasks: Ints, draining: list[int]) -> Ints:
     """Leave to ``tend`` those that ``keeping`` must be asked about, and give the others."""
     places = [abs(view(column).take(tasks)) for column in (g.holder, *g.copies.backups)]
-    delicate = view(s.responsive).take(places[0]) == 0
-    if g.copies.pinned:
-        delicate |= np.isin(tasks, columns.ints(g.copies.pinned))
+    delicate = (view(s.responsive).take(places[0]) == 0) | g.want_backups(tasks)
     delicate &= np.isin(places, draining).any(axis=0)
     g.repairs.reviews.fromlist(tasks[delicate].tolist())
     routine: Ints = tasks[~delicate]

@@ -7,7 +7,7 @@ from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.results import Results
 from tidegraph.core.scheduler.model.tasks import WAITING
-from tidegraph.core.scheduler.safety import calls, copies, counting, imports, rollback
+from tidegraph.core.scheduler.safety import calls, copies, counting, doubling, imports, rollback
 from tidegraph.core.scheduler.tuning import TASK_MICROS
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.names import (
@@ -35,6 +35,8 @@ def on_finished(s: Cluster, g: Graph, results: Results) -> None:
         for counts in (g.attempts.failures, g.attempts.crashes):
             for task in filter(counts.__contains__, tasks):
                 del counts[task]
+    if g.copies.doubled:
+        doubling.on_finished(s, g, tasks)
     if g.submit.separate:
         calls.on_finished(s, g, tasks)
     if g.copies.pinned and (pinned := g.copies.pinned.intersection(tasks)):

@@ -24,6 +24,7 @@ def importable(source: Graph, task: int) -> bool:
         and source.state[task] == DONE
         and bool(source.flags[task] & OUTPUT)
         and task not in source.lending.dropped
+        and task not in source.copies.awaited
         and not (source.repairs.fenced or source.lending.doubted or source.failure)
     )
 

@@ -64,13 +64,13 @@ def have_takers(s: Cluster, holders: Ints, sizes: Ints) -> Mask:
 def may_leave(s: Cluster, g: Graph, task: int) -> bool:
     """Whether this value can do without its copies on draining workers.
 
-    A worker may have stopped seconds before it is called silent. So a pinned value, which is meant
-    to survive a death, also waits for a second copy if there is one to be had.
+    A worker may have stopped seconds before it is called silent. So a value that is meant
+    to survive a death also waits for a second copy if there is one to be had.
     """
     first, second = (column[task] for column in g.copies.backups)
     caches = [worker for worker, sure in g.copies.caches.get(task, {}).items() if sure]
     sound = sum([is_sound(s, worker) for worker in (g.holder[task], first, second, *caches)])
-    if sound != 1 or task not in g.copies.pinned or g.shelf.saved:
+    if sound != 1 or not g.wants_backup(task) or g.shelf.saved:
         return sound > 0
     if g.copies.refusals.get(task, 0) >= PATIENT_TICKS:
         return True

@@ -99,6 +99,7 @@ def on_submit(s: Cluster, client: Client, submit: Submit) -> None:
     client.last_graph = submit.graph
     g = s.graphs[submit.graph] = Graph(submit, client.user, client.id, s.state_column())
     g.submitted_at = s.now
+    g.copies.doubled = submit.persist and bool(s.settings.checkpoint_seconds)
     s.counters["graphs submitted"] += 1
     for listed in submit.imports:
         require(len(listed.tasks) == len(listed.source_tasks) > 0, "ragged imports")
@@ -294,6 +295,8 @@ def settle(s: Cluster) -> None:
 def _announce(s: Cluster, g: Graph) -> None:
     if g.id in s.repairing:
         return  # a holder may be dead; the end of the repair brings us back here
+    if g.copies.awaited:
+        return  # the last of their copies brings us back
     if g.submit.keep_seconds and not _is_safe(s, g):
         return  # each copy brings us back, as do the shelf and each tick
     if (

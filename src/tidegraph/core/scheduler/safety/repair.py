@@ -46,6 +46,7 @@ _HELD_PER_UNIT: Final = 200
 def start_sweep(s: Cluster, g: Graph) -> None:
     """Search a graph for tasks on dead or draining workers. One search serves many deaths."""
     g.repairs.sweep_cursor = 0
+    g.copies.short = g.copies.doubled
     s.repairing[g.id] = g
 
 
@@ -64,7 +65,7 @@ def sweep(s: Cluster, g: Graph) -> int:
     g.repairs.sweep_cursor = stop
     if stop == len(g.holder):
         g.repairs.sweep_cursor = -1
-        g.repairs.reviews.extend([*g.copies.caches, *sorted(g.copies.pinned)])
+        g.repairs.reviews.extend([*g.copies.caches, *sorted(g.copies.pinned | g.copies.awaited)])
     return 1 + (stop - start) // _BLANKS_PER_UNIT + len(held) // _HELD_PER_UNIT
 
 

@@ -4,7 +4,15 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
-from tidegraph.core.scheduler.safety import copies, exchanges, finishing, keeping, repair, storage
+from tidegraph.core.scheduler.safety import (
+    copies,
+    doubling,
+    exchanges,
+    finishing,
+    keeping,
+    repair,
+    storage,
+)
 from tidegraph.core.scheduler.tuning import MAX_STRIKES
 from tidegraph.protocol.control import (
     Copied,
@@ -126,6 +134,8 @@ def on_copied(s: Cluster, w: Worker, g: Graph, report: Copied) -> None:
             s.unblocked[g.id] = g
         if leaving[holder[task]]:
             heirs.append(task)
+    if g.copies.awaited:
+        doubling.on_copied(s, g, report.tasks)
     if heirs:  # not at once, since this step may yet bring news of this worker's death
         g.repairs.copied_out += heirs
         s.repairing[g.id] = g
@@ -143,7 +153,7 @@ def on_dropped(s: Cluster, w: Worker, g: Graph, report: Dropped) -> None:
         elif report.passed_on and g.holder[task] == w.id:
             repair.do_without(s, g, task)
         else:
-            if task in g.copies.pinned and not g.is_confirmed_at(task, w.id):
+            if g.wants_backup(task) and not g.is_confirmed_at(task, w.id):
                 g.copies.refusals[task] = g.copies.refusals.get(task, 0) + 1
             remove_copy(s, g, task, w.id)
 
