@@ -1,7 +1,6 @@
 """The client: Dask's scheduler contract, and more, on a Tidegraph cluster."""
 
 import dataclasses
-import functools
 import os
 import sys
 import time
@@ -23,6 +22,7 @@ from tidegraph.client.futures.future import Deadline, Future, as_settled
 from tidegraph.client.job import Job, PersistedOutputs, Plan
 from tidegraph.client.local import LocalCluster
 from tidegraph.client.remote_graph import RemoteGraph
+from tidegraph.client.turns import SessionTurns
 from tidegraph.client.writing import WritingJob
 from tidegraph.errors import GraphError
 from tidegraph.graph.compile.compiler import CompiledGraph, Timeout, compile_graph, seconds_allowed
@@ -37,7 +37,6 @@ from tidegraph.protocol.wire import AskProgress, StatusReport
 from tidegraph.values.computed import AMBIGUOUS, Computed
 
 _DAY: Final = 24 * 3600.0
-_STOPPING_SECONDS: Final = 1.0  # for a worker that has heard of a graph's end to kill its runs
 _NO_ADDRESSES: Final = "pass the path of the file that `tidegraph scheduler` wrote, as Client(path)"
 
 
@@ -368,7 +367,7 @@ class Client:
     def job(self, job_id: str | int) -> Job:
         """The detached job with this id, which the same user submitted from any process."""
         remote, plan = submission.attach(self._connection, job_id)
-        if not plan.fences:
+        if not (plan.writes or plan.fences):
             return Job(self, self._connection, remote, plan, None)
         files = FileWrites()
         files.folders += plan.fences
@@ -440,11 +439,16 @@ class Client:
             return Job(self, connection, self._launch(compiled, plan, options), plan, compiled)
         if files.client_tasks is not None:
             options = dataclasses.replace(options, persist=False)
-        is_running = functools.partial(submission.is_running, connection)
-        with files.beginning(is_running, connection.session(Patience()).lease + _STOPPING_SECONDS):
+        if not files.take_turn(SessionTurns(connection)):
+            try:
+                with files.claims.enclosing():  # plan again, now that nobody else can interfere
+                    return self._start(dsk, keys, options, restore)
+            finally:
+                files.give_up()
+        with files.beginning():
             remote = self._launch(compiled, plan, options)
         if remote.detached:
-            files.detach(remote.id)
+            files.detach()
         return WritingJob(files, self._writing, self, connection, remote, plan, compiled)
 
     def _launch(

@@ -14,9 +14,19 @@ from typing import Any, Final
 
 import dask.config
 from dask.base import is_dask_collection
+from fsspec.utils import stringify_path
 
+from tidegraph.client.holding import holding
 from tidegraph.graph.recipes.library_hooks import Hooks
-from tidegraph.graph.writes import claims, file_targets, skeletons, staging, zarr_identity
+from tidegraph.graph.writes import (
+    addresses,
+    appends,
+    durability,
+    file_targets,
+    skeletons,
+    staging,
+    zarr_identity,
+)
 
 _RASTER_SIDECARS: Final = (".aux.xml", ".ovr", ".msk")
 
@@ -130,10 +140,18 @@ def _to_raster(original: Any, array: Any, raster_path: Any, *args: Any, **kwargs
 
 def _to_parquet(original: Any, *args: Any, **kwargs: Any) -> Any:
     """Before there is a graph, it empties the folder or numbers its files after those there."""
-    given = _bind(original, *args, **kwargs).arguments
-    if given["append"] or given["overwrite"]:
-        claims.await_writers_under(str(_expanded(given["path"])))
-    return original(*args, **kwargs)
+    bound = _bind(original, *args, **kwargs)
+    given = bound.arguments
+    if not (given["append"] or given["overwrite"]):
+        return original(*args, **kwargs)
+    if given["append"] and callable(names := given["name_function"] or appends.usual_name):
+        given["name_function"] = appends.Names(names)
+    own = given.get("filesystem")
+    path = stringify_path(given["path"])
+    address = addresses.of(str(path), None if isinstance(own, str) else own)
+    # Other clusters see a claim beside the folder, which lasts when that is removed.
+    with holding([address], [address], for_graph=given["compute"]):
+        return original(*bound.args, **bound.kwargs)
 
 
 def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
@@ -142,15 +160,27 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
     data, store = next(iter(given.values())), _expanded(given["store"])
     if store is None or isinstance(store, dict):  # in memory
         return original(*args, **kwargs)
-    if given["mode"] == "w" or hasattr(type(data), "subtree"):
-        names = [""]
-    else:
-        names = [str(name) for name, values in data.variables.items() if values.chunks is None]
-    root = store if isinstance(store, str) else zarr_identity.store_address(store)
-    for name in names:
-        parts = root.rstrip("/"), (given["group"] or "").strip("/"), name
-        claims.await_writers_under("/".join(filter(None, parts)))
-    return original(*args, **kwargs)
+    root = addresses.of(store if isinstance(store, str) else zarr_identity.store_address(store))
+    root = "/".join([root, *filter(None, (given["group"] or "").split("/"))])
+    is_tree = hasattr(type(data), "subtree")
+    in_memory = [
+        f"{root}{node.path.rstrip('/') if is_tree else ''}/{name}"
+        for node in (data.subtree if is_tree else [data])
+        for name, values in node.variables.items()
+        if values.chunks is None
+    ]
+    is_whole = is_tree or given["mode"] == "w" or given.get("append_dim") is not None
+    if not is_whole:  # so that regions can be written at once
+        with holding(trees=in_memory):
+            pass
+    for_graph = given["compute"] and is_dask_collection(data)
+    beside = [root] * (is_whole and for_graph and not given["group"])
+    with holding(beside, [root] * is_whole, for_graph=for_graph):
+        result = original(*args, **kwargs)
+    if addresses.is_local(root):
+        durability.sync_trees(in_memory)
+        durability.sync_prepared([root])
+    return result
 
 
 def _delayed_close(original: Any, writes: Any, store: Any) -> Any:

@@ -38,12 +38,14 @@ class Plan(NamedTuple):
     fusion: Fusion
     restore: Callable[[Any], Any] | None
     fences: tuple[str, ...]  # for whoever sees it end to remove
+    writes: bool = False
 
     @classmethod
     def of(cls, graph: CompiledGraph, restore: Callable[[Any], Any] | None) -> "Plan":
         fences = tuple(graph.files.claims.fences) if graph.files else ()
         once, fusion = graph.at_most_once, graph.fusion
-        return cls(graph.tasks, graph.outputs, graph.answer, once, fusion, restore, fences)
+        rest = once, fusion, restore, fences, graph.files is not None
+        return cls(graph.tasks, graph.outputs, graph.answer, *rest)
 
     def result(self, values: Sequence[Any]) -> Any:
         shaped = self.answer.assemble(values)

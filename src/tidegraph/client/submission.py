@@ -18,7 +18,8 @@ from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.job import PersistedOutputs, Plan
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.session import Session
-from tidegraph.errors import ClusterError, GraphError, GraphLost
+from tidegraph.client.turns import SessionTurns
+from tidegraph.errors import ClusterError, GraphError, GraphLost, SchedulerUnavailable
 from tidegraph.graph.compile.compiler import CompiledGraph
 from tidegraph.graph.recipes.environment import (
     MODULES_BLOB,
@@ -76,8 +77,11 @@ def launch(
     described = surroundings or environment.describe(session.address, options.archive)
     if compiled.files is not None:
         claims = compiled.files.claims
-        fences = {os.path.dirname(fence): fence for fence in claims.fences}
-        described = replace(described, fences=Fences(fences, claims.has_zarr))
+        if isinstance(turns := claims.scheduler, SessionTurns) and turns.session is not session:
+            raise SchedulerUnavailable("nothing was submitted: the turn to write was lost")
+        by_folder = {os.path.dirname(fence): fence for fence in claims.fences}
+        fences = Fences(by_folder, claims.has_zarr, claims.has_unfenced)
+        described = replace(described, fences=fences)
 
     def parcels(graph: int) -> Iterator[upload.Parcel]:
         yield upload.preamble_parcel(graph, described, first)
@@ -155,21 +159,13 @@ def attach(connection: Connection, job: str | int) -> tuple[RemoteGraph, Plan]:
     return connection.call(follow, Patience()), plan
 
 
-def is_running(connection: Connection, job: str) -> bool:
-    """False too for a job that this client may not see."""
-    origin, graph = parse_job_id(job)
-    if origin != connection.session(Patience()).origin:
-        return False
-    view = connection.ask(AskProgress, graph).result
-    return isinstance(view, GraphView) and not (view.announced or view.state in ("done", "failed"))
-
-
 def _description(graph: int, compiled: CompiledGraph, options: Options) -> Description:
     name, *operations = [
         text.encode(errors="replace").decode() for text in (options.name, *compiled.group_names)
     ]
     seconds = time.monotonic() - options.began
-    return Description(graph, name, operations, compiled.group_sizes(), seconds)
+    turn = compiled.files.claims.name if compiled.files else ""
+    return Description(graph, name, operations, compiled.group_sizes(), seconds, turn)
 
 
 def _pickle_plan(plan: Plan) -> bytes:

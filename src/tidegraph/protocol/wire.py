@@ -15,6 +15,7 @@ from tidegraph.protocol.control import SchedulerMessage, Slice, WorkerMessage
 from tidegraph.protocol.jobs import ClientMessage, JobMessage
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.reports import Explanation, History, JobReport
+from tidegraph.protocol.targets import Targets
 from tidegraph.protocol.views import ClusterView, GraphView, TaskView
 
 PIECE_BYTES: Final = 1 << 20
@@ -130,12 +131,14 @@ class Preamble(Record):
 
     A worker receives it before its first ``Assign`` or ``Replicate`` of the graph, and keeps it
     until ``DropGraph``. The scheduler fills in ``owner``, the ``Principal.id`` of the one analyst
-    who may fetch the graph's values.
+    who may fetch the graph's values. It sends it again, as ``late``, before the first ``Assign``
+    that follows the end of the graph's turn.
     """
 
     graph: int
     data: bytes
     owner: str = ""
+    late: bool = False
 
 
 class RecipeChunk(Record):
@@ -211,6 +214,7 @@ class Description(Record):
     operations: list[str]  # by group
     counts: list[int]  # of their tasks
     compile_seconds: float
+    turn: str = ""  # if it writes: see ``AskTurn``
 
 
 class SampledRun(NamedTuple):
@@ -356,6 +360,36 @@ class AskDrain(Query):
     grace: float
 
 
+class AskTurn(Query):
+    """Queue for these targets, under a name of the client's choice. Answered with a ``TurnView``.
+
+    It may be asked again, and with ``waits`` is answered only when the turn has come.
+    """
+
+    turn: str
+    targets: Targets
+    has_unfenced: bool  # so that after a failure it must outlast the workers' leases
+    within: list[str]  # turns that the same call has already
+    waits: bool
+
+
+class EndTurn(Query):
+    """The client needs it no longer, though its graph may."""
+
+    turn: str
+
+
+class AskTurnHeld(Query):
+    """Answered with a ``TurnView``, whoever's turn it is."""
+
+    turn: str
+
+
+class TurnView(msgspec.Struct, tag=True):
+    is_held: bool
+    cluster: str  # tells this scheduler and its successors from all others
+
+
 class KeyBlobs(msgspec.Struct, tag=True):
     """The blobs that hold a graph's key names, in the order of their upload."""
 
@@ -400,7 +434,15 @@ class StatusReport(msgspec.Struct, tag=True):
 class Answer(Record):
     request: int
     result: (
-        StatusReport | GraphView | TaskView | KeyBlobs | JobReport | History | Explanation | None
+        StatusReport
+        | GraphView
+        | TaskView
+        | KeyBlobs
+        | TurnView
+        | JobReport
+        | History
+        | Explanation
+        | None
     ) = None
     error: str = ""  # one line, if the query was refused
 
@@ -455,6 +497,9 @@ ClientToScheduler = (
     | AskStory
     | AskCancel
     | AskDrain
+    | AskTurn
+    | EndTurn
+    | AskTurnHeld
 )
 
 SchedulerToClient = (

@@ -49,7 +49,7 @@ class Edits:
 
     def change_calls(self, call: Call, wanted: Wanted, change: Change) -> None:
         """Change every wanted call that this call's task makes."""
-        self.put(call.key, _with_key(_changed(self._task_of(call), wanted, change), call.key))
+        self.put(call.key, _with_key(_changed(self.task_of(call), wanted, change), call.key))
 
     def mark_once(self, origin: Hashable, key: Hashable, queues: Iterable[Hashable] = ()) -> None:
         """The task runs at most once, and never beside another that is in one of its queues."""
@@ -59,12 +59,12 @@ class Edits:
 
     def run_once(self, call: Call, *queues: Hashable) -> None:
         """The same, for the whole task that makes a call."""
-        self.put(call.key, self._task_of(call))
+        self.put(call.key, self.task_of(call))
         self.mark_once(call.key, call.key, queues)
 
     def split_off(self, call: Call) -> None:
         """Make a last call a task of its own, so that the work fused ahead of it can repeat."""
-        task = self._task_of(call)
+        task = self.task_of(call)
         if call.is_last and task.func is _execute_subgraph:
             change = functools.partial(wrapped, functools.partial)
             ready = self.put(call.key, with_last_call(task, renamed("prepare", call.key), change))
@@ -86,7 +86,7 @@ class Edits:
             self.put(origin, Task(key, after, self._tasks[origin][key], *map(TaskRef, others)))
         return source.replacing(self._tasks).marking_once(self._once)
 
-    def _task_of(self, call: Call) -> Any:
+    def task_of(self, call: Call) -> Any:
         return self._tasks[call.key].get(call.key) or _with_key(call.task, call.key)
 
 

@@ -1,41 +1,45 @@
 """Make graphs that write the same file, table or Zarr cell take turns, whichever client sent them.
 
-Before a graph is sent, its client creates its ``fences``. Each lists what the graph will write in
-that folder, and has a file that the client keeps locked. A client that finds another's *claim* on
-the same thing waits for it. If the owner has gone, it removes that fence instead. So the lock only
-saves a live graph from failing, and nothing goes wrong on a file system that ignores locks.
+The scheduler grants each turn, and ends it with its graph. Whoever has one then creates its
+``fences``, and removes those that earlier graphs have left on the same targets.
 
-What is not a folder that we can write (a bucket, a table) is claimed in this machine's temporary
-folder. No fence stops a run from writing it, so a graph that fails keeps that claim for a lease.
+A scheduler knows nothing of other clusters, nor of two mounts of one folder. So each fence also
+lists what will be written in its folder, and ``rivals`` waits for any that is in use. What is not a
+folder that we can write (a bucket, a table) is listed in this machine's temporary folder.
 """
 
 import contextlib
-import fcntl
 import json
 import os
-import random
-import re
 import tempfile
 import threading
 import time
 import uuid
 from collections import defaultdict
-from collections.abc import Callable
-from typing import Final
+from collections.abc import Iterator
+from contextvars import ContextVar
+from typing import Final, Protocol
 
-import xxhash
+from tidegraph.graph.writes import addresses, cleanup, rivals, skeletons, staging
+from tidegraph.protocol.targets import Box, Targets
 
-from tidegraph.graph.writes import cleanup, skeletons, staging
-
-Box = list[tuple[int, int]]
-"""The first and last cell along each axis. With no axes, it is the whole of its target."""
-
-_FENCE: Final = re.compile(r"\.tidegraph-[0-9a-f]{16}")
-_CLAIM, _LOCK, _JOB = "claim", "lock", "job"  # the files in a fence
-_POLL_SECONDS: Final = 0.05
+_STOPPING_SECONDS: Final = 1.0  # for a worker that has heard of a graph's end to kill its runs
 
 _held: Final[set["Claims"]] = set()
 _released: Final = threading.Condition()
+_enclosing: Final = ContextVar[tuple[str, ...]]("enclosing", default=())
+
+
+class Scheduler(Protocol):
+    """The turns of one session."""
+
+    lease: float
+
+    def take(self, name: str, targets: Targets, unfenced: bool, within: list[str]) -> str:
+        """Wait for the turn, and give the cluster's name."""
+
+    def is_held(self, name: str) -> bool: ...
+    def end(self, name: str) -> None: ...
 
 
 class Claims:
@@ -44,166 +48,174 @@ class Claims:
     def __init__(self) -> None:
         self.name = f".tidegraph-{uuid.uuid4().hex[:16]}"
         self.has_zarr = False
+        self.scheduler: Scheduler | None = None  # once it has been asked
+        self.targets = addresses.as_targets({}, ())  # likewise
+        self._boxes: dict[str, Box] = {}  # by address
+        self._trees: set[str] = set()
         self._wanted: dict[str, dict[str, Box]] = defaultdict(dict)  # by folder, then by name
         self._unfenced: dict[str, Box] = {}
-        self._addresses: set[str] = set()
-        self._is_writable: dict[str, bool] = {}
-        self._locks: dict[str, int] = {}  # descriptors, by path
-        self._temporary = tempfile.gettempdir()
+        self._homes: dict[str, tuple[str, str | None]] = {}  # real paths, and where fences go
+        self._lock = rivals.Lock()
+        self._temporary = "/tmp" if _is_writable("/tmp") else tempfile.gettempdir()
         self._lingering: threading.Timer | None = None
 
     def __bool__(self) -> bool:
-        return bool(self._wanted or self._unfenced)
+        return bool(self._boxes or self._trees or self.has_zarr)
 
     def add(self, folder: str, name: str, box: Box | None = None) -> None:
         """Claim a file in a folder of this machine, or with no name a box of the array there."""
-        if folder not in self._is_writable:
-            self._is_writable[folder] = os.access(folder, os.R_OK | os.W_OK | os.X_OK)
-        if self._is_writable[folder]:
-            self._wanted[folder][name] = box or []
-        else:
-            self.add_unfenced(os.path.realpath(os.path.join(folder, name)), box)
+        if folder not in self._homes:
+            self._homes[folder] = os.path.realpath(folder), _home_for(folder)
+        real, home = self._homes[folder]
+        address = os.path.join(real, name) if name else real
+        if home is None:
+            self.add_unfenced(address, box)
+            return
+        _widen(self._boxes, address, box)
+        _widen(self._wanted[home], name if home == folder else os.path.relpath(address, home), box)
 
     def add_unfenced(self, address: str, box: Box | None = None) -> None:
-        self._addresses.add(address)
-        # An address may have a password in it.
-        self._unfenced[xxhash.xxh3_128_hexdigest(os.fsencode(address))] = box or []
+        """Claim what no fence can keep a run from writing."""
+        if "://" in address:
+            address = addresses.of(address)
+        _widen(self._boxes, address, box)
+        _widen(self._unfenced, f"{addresses.hashed(address):x}", box)
+
+    def add_tree(self, address: str) -> None:
+        """Claim all that is in or below a folder, or a URL."""
+        self._trees.add(address)
 
     @property
     def fences(self) -> list[str]:
         return [os.path.join(folder, self.name) for folder in self._wanted]
 
-    def take(self, is_running: Callable[[str], bool]) -> None:
-        """Wait for this graph's turn. ``is_running`` is asked about detached jobs, by their id."""
-        wanted = dict(self._wanted)
-        if self._unfenced:
-            wanted[self._temporary] = wanted.get(self._temporary, {}) | self._unfenced
-        while wanted:
-            for folder, boxes in wanted.items():
-                self._declare(folder, boxes)
-            rivals = [fence for claim in wanted.items() for fence in self._rivals(*claim)]
-            for fence in rivals:
-                if not _is_live(fence, is_running):
-                    _revoke(fence)
-            if not any(map(os.path.exists, rivals)):
-                break
-            self.release()  # or two graphs might each wait for the other
-            while any(_is_live(fence, is_running) for fence in rivals):
-                time.sleep(_POLL_SECONDS)
-            time.sleep(random.uniform(0, _POLL_SECONDS))
+    @property
+    def has_unfenced(self) -> bool:
+        return bool(self._unfenced)
+
+    @property
+    def addresses(self) -> set[str]:
+        return {*self._boxes, *self._trees}
+
+    def take(self, scheduler: Scheduler | None) -> None:
+        """Wait for this graph's turn. With no scheduler, only other clusters' ways are used."""
+        within = list(_enclosing.get())
+        self.targets = targets = addresses.as_targets(self._boxes, self._trees)
+        with _released:  # which may be on other clusters
+            _released.wait_for(
+                lambda: not any(x.name not in within and x.targets.meets(targets) for x in _held)
+            )
+        self.scheduler, cluster = scheduler, ""
+        if scheduler is not None:
+            cluster = scheduler.take(self.name, targets, self.has_unfenced, within)
+        is_held = scheduler.is_held if scheduler else lambda _: False
+        self._outlast_rivals(rivals.Owner(cluster, time.time()), is_held, within)
         with _released:
             _held.add(self)
 
-    def detach(self, job: str) -> None:
+    @contextlib.contextmanager
+    def enclosing(self) -> Iterator[None]:
+        """The claims that this thread takes in the block do not wait for this one."""
+        token = _enclosing.set((*_enclosing.get(), self.name))
+        try:
+            yield
+        finally:
+            _enclosing.reset(token)
+
+    def detach(self) -> None:
         """The graph is to outlive this process, so its fences must too."""
         for fence in self.fences:
-            with contextlib.suppress(FileNotFoundError), open(f"{fence}/{_JOB}", "w") as file:
-                file.write(job)
             cleanup.forget(fence)
+        self._leave_turn()
 
-    def release(self, linger: float = 0.0) -> None:
-        """Stop the graph's runs from writing. Any that cannot be stopped get ``linger`` seconds."""
+    def release(self, *, may_yet_write: bool = False) -> None:
+        """Stop the graph's runs from writing. Any that cannot be stopped get a lease."""
         for fence in self.fences:
             skeletons.close_folder(fence)
-        if linger and self._unfenced:
-            self._lingering = threading.Timer(linger, self._unlock)
+        if may_yet_write and self._unfenced and self.scheduler is not None:
+            seconds = self.scheduler.lease + _STOPPING_SECONDS
+            self._lingering = threading.Timer(seconds, self._unlock)
             self._lingering.daemon = True
             self._lingering.start()
-        self.let_go()
 
     def let_go(self) -> None:
-        """Leave any fences standing, for a detached graph."""
+        """Any fences that have not been released stay, for a detached graph."""
+        self._leave_turn()
         if self._lingering is None:
             self._unlock()
 
+    def _leave_turn(self) -> None:
+        if self.scheduler is not None:
+            self.scheduler.end(self.name)
+
     def _unlock(self) -> None:
-        if self._unfenced and self._locks:
-            skeletons.close_folder(os.path.join(self._temporary, self.name))
-        while self._locks:
-            os.close(self._locks.popitem()[1])
+        self._withdraw(only_unfenced=True)
         with _released:
             _held.discard(self)
             _released.notify_all()
 
-    def _declare(self, folder: str, boxes: dict[str, Box]) -> None:
+    def _withdraw(self, *, only_unfenced: bool = False) -> None:
+        for fence in () if only_unfenced else self.fences:
+            skeletons.close_folder(fence)
+        if self._unfenced and not (only_unfenced and self._temporary in self._wanted):
+            skeletons.close_folder(os.path.join(self._temporary, self.name))
+        self._lock.close()
+
+    def _outlast_rivals(
+        self, owner: rivals.Owner, is_held: rivals.IsHeld, within: list[str]
+    ) -> None:
+        """Of two that see each other, the younger withdraws, and the older waits where it is."""
+        wanted = dict(self._wanted)
+        if self._unfenced:
+            wanted[self._temporary] = wanted.get(self._temporary, {}) | self._unfenced
+        watched: dict[str, dict[str, Box] | None] = dict(wanted)
+        watched |= dict.fromkeys(filter(addresses.is_local, self._trees))
+        watch = rivals.Watch(owner, is_held, self.scheduler.lease if self.scheduler else None)
+        while True:
+            for folder, boxes in wanted.items():
+                self._declare(folder, boxes, owner)
+            found = rivals.find(watched, {self.name, *within})
+            older = [fence for fence in found if watch.must_yield(fence, self.name)]
+            if not older:
+                break
+            self._withdraw()
+            watch.outlast(older)
+        watch.outlast(found)
+
+    def _declare(self, folder: str, boxes: dict[str, Box], owner: rivals.Owner) -> None:
         fence = os.path.join(folder, self.name)
         if not os.path.exists(fence):  # one folder may have two paths
-            self._lock(os.path.join(skeletons.open_folder(fence), _LOCK))
+            self._lock.put_in(rivals.show(skeletons.open_folder(fence)), owner)
         with open(draft := staging.temporary(fence), "w") as file:
-            json.dump(_claim_in(fence) | boxes, file)
-        os.replace(draft, os.path.join(fence, _CLAIM))
-
-    def _lock(self, path: str) -> None:
-        for other in self._locks:  # a data set may have more arrays than we may have descriptors
-            with contextlib.suppress(OSError):
-                return os.link(other, path)
-        self._locks[path] = descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o666)
-        with contextlib.suppress(OSError):
-            fcntl.flock(descriptor, fcntl.LOCK_EX)
-        return None
-
-    def _rivals(self, folder: str, boxes: dict[str, Box]) -> list[str]:
-        names = set(filter(_FENCE.fullmatch, os.listdir(folder))) - {self.name}
-        return [
-            fence
-            for fence in (os.path.join(folder, name) for name in names)
-            if any(
-                name in boxes and _meet(box, boxes[name]) for name, box in _claim_in(fence).items()
-            )
-        ]
+            json.dump(rivals.claim_in(fence) | boxes, file)
+        os.replace(rivals.show(draft), os.path.join(fence, rivals.CLAIM))
 
 
-def await_writers_under(address: str) -> None:
-    """Wait for this process's graphs that write in or below a folder, or a URL."""
-    prefixes = (f"{address.rstrip('/')}/", f"{os.path.realpath(address)}/")
-
-    def is_written() -> bool:
-        folders = (os.path.realpath(folder) for claims in _held for folder in claims._wanted)
-        others = (other for claims in _held for other in claims._addresses)
-        return any(f"{place}/".startswith(prefixes) for place in (*folders, *others))
-
+def under_way() -> list[Claims]:
+    """Those of this process's graphs that have not ended, apart from any that enclose this call."""
     with _released:
-        _released.wait_for(lambda: not is_written())
+        return [x for x in _held if x.name not in _enclosing.get() and x._lingering is None]
 
 
-def _meet(one: Box, other: Box) -> bool:
-    return all(a[0] <= b[1] and b[0] <= a[1] for a, b in zip(one, other, strict=False))
+def await_end(claims: list[Claims]) -> None:
+    with _released:
+        _released.wait_for(lambda: _held.isdisjoint(claims))
 
 
-def _claim_in(fence: str) -> dict[str, Box]:
-    """Empty if it has gone, or is yet to be made: then its owner is going to see ours."""
-    with contextlib.suppress(OSError), open(os.path.join(fence, _CLAIM)) as file:
-        return dict(json.load(file))
-    return {}
+def _widen(boxes: dict[str, Box], name: str, box: Box | None) -> None:
+    """One array may be claimed twice, by two paths."""
+    boxes[name] = (box or []) if boxes.get(name, box) == box else []
 
 
-def _is_live(fence: str, is_running: Callable[[str], bool]) -> bool:
-    try:
-        with open(os.path.join(fence, _LOCK)) as file:
-            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
-    except BlockingIOError:
-        return True
-    except OSError:
-        pass
-    with contextlib.suppress(OSError), open(os.path.join(fence, _JOB)) as file:
-        return is_running(file.read())
-    return False
+def _is_writable(folder: str) -> bool:
+    return os.access(folder, os.R_OK | os.W_OK | os.X_OK)
 
 
-def _revoke(fence: str) -> None:
-    """Its graph's staging folders have names that begin with its own."""
-    folder, name = os.path.split(fence)
-    for entry in sorted(os.listdir(folder), reverse=True):
-        if entry.startswith(name):
-            staging.discard(os.path.join(folder, entry))
+def _home_for(folder: str) -> str | None:
+    """A writer may make a folder that is missing, so the nearest one above has its fence."""
+    while not os.path.lexists(folder) and (parent := os.path.dirname(folder)) != folder:
+        folder = parent
+    return folder if os.path.isdir(folder) and _is_writable(folder) else None
 
 
-def _disown() -> None:
-    """A forked process must not keep its parent's locks."""
-    for claims in _held:
-        while claims._locks:
-            os.close(claims._locks.popitem()[1])
-    _held.clear()
-
-
-os.register_at_fork(after_in_child=_disown)
+os.register_at_fork(after_in_child=_held.clear)

@@ -7,20 +7,25 @@ that no reader of a data set takes one for data.
 import contextlib
 import copy
 import functools
+import hashlib
 import json
 import os
 import shutil
+import tempfile
 from collections.abc import Callable
-from typing import IO, Any, NamedTuple
+from typing import IO, Any, Final, NamedTuple
 
 import numpy as np
+import xxhash
 from dask.utils import apply
 from fsspec import AbstractFileSystem
 from fsspec.core import OpenFile
 
 from tidegraph.graph.dask.calls import class_names
-from tidegraph.graph.recipes.fencing import await_lease
-from tidegraph.graph.writes import fences, staging
+from tidegraph.graph.recipes.fencing import await_lease, fence_over, is_late
+from tidegraph.graph.writes import cleanup, durability, fences, staging, uploads
+
+_BLOCK: Final = 1 << 20
 
 
 class Piece(NamedTuple):
@@ -29,7 +34,26 @@ class Piece(NamedTuple):
     mode: str  # "w", "x" or "a"
 
 
+class Route(NamedTuple):
+    """What was settled for a task when its graph was planned. A link may have moved since."""
+
+    cwd: str
+    real: dict[str, str]  # by the paths that the task has, of files and of a data set's folder
+    returns: bool = True  # what the writer does, and not ``None``
+    runs_once: bool = False
+    is_redone: bool = False  # whenever its value is lost, even if others have used its file
+
+    def target_of(self, path: str) -> str:
+        if path in self.real:
+            return self.real[path]
+        for named, real in self.real.items():
+            if path.startswith(f"{named}/"):
+                return os.path.realpath(real + path.removeprefix(named))
+        return os.path.realpath(os.path.join(self.cwd, path))
+
+
 _Open = Callable[[str, str], IO[bytes] | None]  # given a path and a mode; it may decline
+_OpenRemote = Callable[[Any, str, str], IO[bytes] | None]  # given the file system too
 
 
 def is_local(file_system: Any) -> bool:
@@ -38,51 +62,64 @@ def is_local(file_system: Any) -> bool:
     return "LocalFileSystem" in class_names(file_system)
 
 
-def write_now(cwd: str, function: Any, /, *args: Any, **named: Any) -> Any:
-    """Replace each file by one rename."""
-    replacements: list[tuple[str, fences.Replacement]] = []
+def write_now(route: Route, function: Any, /, *args: Any, **named: Any) -> Any:
+    """Replace each file by one rename, or by one upload."""
+    steps: list[Callable[[], None]] = []
 
-    def open_piece(path: str, mode: str) -> IO[bytes] | None:
-        target = os.path.realpath(os.path.join(cwd, path))
-        if mode != "wb" or not _can_rename_onto(target):
+    def open_local(path: str, mode: str) -> IO[bytes] | None:
+        target = route.target_of(path)
+        is_new = mode == "wb" and staging.is_replaceable(target)
+        if route.runs_once and staging.has_other_names(target):
+            is_new = False
+        if is_new or (mode == "wb" and fences.has_ended(target)):
+            replacement = stack.enter_context(contextlib.closing(fences.Replacement(target)))
+            steps.append(functools.partial(_replace, replacement, target, route.is_redone))
+            return _open_for(replacement.file, target)
+        fences.require_turn(target)
+        steps.append(functools.partial(durability.sync_in_place, target))
+        return None
+
+    def open_remote(file_system: Any, path: str, mode: str) -> IO[bytes] | None:
+        upload = stack.enter_context(contextlib.closing(uploads.Upload(file_system, path)))
+        if mode != "wb":
+            upload.prepare()
             return None
-        replacements.append((target, replacement := fences.Replacement(target)))
-        return _open_for(replacement.file, target)
+        steps.append(upload.commit)
+        return upload.file
 
-    try:
+    with contextlib.ExitStack() as stack:
         await_lease()
-        result = _call_diverted(open_piece, function, args, named)
-        for target, replacement in replacements:
-            staging.copy_access(target, replacement.file)
-            replacement.commit()
-        return result
-    finally:
-        for _, replacement in replacements:
-            replacement.close()
+        result = _call_diverted(open_local, open_remote, function, args, named)
+        for step in steps:
+            step()
+        return result if route.returns else None
 
 
-def stage(
-    cwd: str, listing: str, returns: bool, function: Any, /, *args: Any, **named: Any
-) -> Any | None:
+def stage(route: Route, listing: str, function: Any, /, *args: Any, **named: Any) -> Any | None:
     """Leave the pieces for ``commit``, and list them in a file.
 
     They are not listed in the result because a task that returns ``None`` is never redone for the
     death of its worker.
     """
     folder = os.path.dirname(listing)
-    if returns:  # it is run again for a lost result, even when the commit has removed the folder
-        with contextlib.suppress(FileExistsError):
-            staging.create(folder)
     pieces: list[Piece] = []
 
     def open_piece(path: str, mode: str) -> IO[bytes]:
-        return _new_piece(folder, os.path.realpath(os.path.join(cwd, path)), mode, pieces)
+        return _new_piece(folder, route.target_of(path), mode, pieces)
 
-    result = _call_diverted(open_piece, function, args, named)
-    with open(own := staging.temporary(folder), "w") as file:
-        json.dump(pieces, file)
-    os.replace(own, listing)
-    return result if returns else None
+    if is_late() or not os.path.isdir(folder):
+        if not route.returns:
+            raise fences.refusal(os.path.dirname(folder))
+        # Only a lost result is wanted, or else ``assemble`` will find that the graph has ended.
+        with tempfile.TemporaryDirectory() as folder:
+            return _call_diverted(open_piece, None, function, args, named)
+    result = _call_diverted(open_piece, None, function, args, named)
+    staging.sync(*(piece.file for piece in pieces))
+    with contextlib.closing(fences.Replacement(listing, folder)) as replacement:
+        with open(replacement.file, "w") as file:
+            json.dump(pieces, file)
+        replacement.commit()
+    return result if route.returns else None
 
 
 def assemble(folder: str, *stages: Any) -> list[Piece]:
@@ -107,8 +144,32 @@ def commit(folder: str, pieces: list[Piece]) -> None:
     try:
         for piece in pieces:
             _put_in_place(piece)
+        for target in {os.path.dirname(piece.target): piece.target for piece in pieces}.values():
+            durability.sync_name(target, fence_over(target))
     finally:
         staging.discard(folder)
+
+
+def _replace(replacement: fences.Replacement, target: str, is_redone: bool) -> None:
+    """A write that may be redone leaves a note, so as not to undo what later tasks have done."""
+    staging.copy_access(target, replacement.file)
+    if not is_redone or (fence := fence_over(target)) is None or fences.has_ended(target):
+        replacement.commit()
+        return
+    note = os.path.join(fence, xxhash.xxh3_128_hexdigest(os.fsencode(target)))
+    with open(replacement.file, "rb") as data:
+        digest = hashlib.file_digest(data, "sha256").hexdigest()
+    with contextlib.suppress(FileNotFoundError), open(note) as file:
+        earlier, signature = json.load(file)
+        if earlier == digest:
+            return
+        if signature != cleanup.signature(target):
+            raise OSError(f"{target} must be written again, but another task has since changed it")
+    replacement.commit()
+    with contextlib.closing(fences.Replacement(note, fence)) as noting:
+        with open(noting.file, "w") as file:
+            json.dump([digest, cleanup.signature(target)], file)
+        noting.commit()
 
 
 def _new_piece(folder: str, target: str, mode: str, pieces: list[Piece]) -> IO[bytes]:
@@ -126,19 +187,30 @@ def _joined(folder: str, run: list[Piece]) -> Piece:
     whole = run[0]._replace(file=staging.temporary(folder))
     for piece in run:
         _copy(piece.file, whole.file, "a")
+    staging.sync(whole.file)
     return whole
 
 
 def _put_in_place(piece: Piece) -> None:
     file, target, mode = piece
+    if not os.path.exists(file):
+        raise fences.refusal(target)
+    os.makedirs(os.path.dirname(target), exist_ok=True)
     if mode == "x":
         open(target, "xb").close()
     is_near = os.stat(file).st_dev == os.stat(os.path.dirname(target)).st_dev
     if mode != "a" and is_near and _can_rename_onto(target):
         staging.copy_access(target, file)
-        staging.commit(file, target)
-    else:
-        _copy(file, target, "a" if mode == "a" else "w")
+        os.replace(file, target)
+        return
+    with open(file, "rb") as reading:
+        fences.require_turn(target)
+        with open(target, "ab" if mode == "a" else "wb") as writing:
+            while data := reading.read(_BLOCK):
+                fences.require_turn(target)  # no rename can do this, so no fence can stop it
+                writing.write(data)
+                writing.flush()
+    staging.sync(target)
 
 
 def _copy(source: str, target: str, mode: str) -> None:
@@ -151,7 +223,7 @@ def _can_rename_onto(target: str) -> bool:
 
 
 class _FileSystem:
-    """Stands in for a local one of fsspec's."""
+    """Stands in for one of fsspec's."""
 
     def __init__(self, original: Any, open_piece: _Open) -> None:
         self._original = original
@@ -164,10 +236,14 @@ class _FileSystem:
         return getattr(self._original, name)
 
 
-def _call_diverted(open_piece: _Open, function: Any, args: Any, named: dict[str, Any]) -> Any:
+def _call_diverted(
+    open_piece: _Open, remote: _OpenRemote | None, function: Any, args: Any, named: dict[str, Any]
+) -> Any:
     def diverted(part: Any) -> Any:
         if isinstance(part, AbstractFileSystem):
-            return _FileSystem(part, open_piece) if is_local(part) else part
+            if is_local(part):
+                return _FileSystem(part, open_piece)
+            return _FileSystem(part, functools.partial(remote, part)) if remote else part
         if isinstance(part, OpenFile) or "ToParquetFunctionWrapper" in class_names(part):
             part = copy.copy(part)
             part.fs = diverted(part.fs)

@@ -13,13 +13,30 @@ from typing import Final
 
 import xxhash
 
-from tidegraph.graph.recipes.fencing import await_lease, fence_over
-from tidegraph.graph.writes import staging
+from tidegraph.graph.recipes.fencing import await_lease, fence_over, is_late
+from tidegraph.graph.writes import durability, staging
 
 _ENDED: Final = (
     "was not written, because its graph has ended, or something else has since taken over or "
     "emptied its folder"
 )
+
+
+def has_ended(target: str) -> bool:
+    """Whether the running graph may no longer change this real path."""
+    fence = fence_over(target)
+    return is_late() or (fence is not None and not os.path.isdir(fence))
+
+
+def refusal(target: str) -> OSError:
+    return OSError(f"{target} {_ENDED}")
+
+
+def require_turn(target: str) -> None:
+    """For a change that is no rename, and so can only be checked just before it is made."""
+    if has_ended(target):
+        raise refusal(target)
+    await_lease()
 
 
 class Replacement:
@@ -28,23 +45,18 @@ class Replacement:
     It has a folder in the fence, which it takes from any earlier run that was changing that file.
     """
 
-    def __init__(self, target: str) -> None:
-        self._target = target
-        home = fence_over(target) or os.path.dirname(target)
+    def __init__(self, target: str, home: str | None = None) -> None:
+        """``home`` is a staging folder that is to serve as the fence."""
+        self._target, self._fence = target, home or fence_over(target)
+        home = self._fence or os.path.dirname(target)
         name = xxhash.xxh3_128_hexdigest(os.fsencode(os.path.relpath(target, home)))
         self._folder = os.path.join(home, f".tidegraph-{name}")
-        self._is_late = False
         await_lease()
-        try:
-            try:
-                staging.create(self._folder)
-            except FileExistsError:
-                staging.discard(self._folder)
-                staging.create(self._folder)
-        except FileNotFoundError:
+        self._is_late = is_late() or not self._take_folder()
+        if self._is_late:
             # A lost value of a finished graph is being made again. That is harmless only if the
             # file is already what this run would make it.
-            self._folder, self._is_late = tempfile.mkdtemp(), True
+            self._folder = tempfile.mkdtemp()
         self.file = staging.temporary(self._folder)
 
     def commit(self) -> None:
@@ -52,19 +64,24 @@ class Replacement:
             exists = os.path.exists(self._target)
             self._require(exists and filecmp.cmp(self.file, self._target, shallow=False))
             return
-        await_lease()  # a run that replaces this one from now on will find its folder
         try:
+            staging.sync(self.file)
+            await_lease()  # a run that replaces this one from now on will find its folder
             os.replace(self.file, self._target)
         except FileNotFoundError:
             self._require(os.path.exists(self.file))
             os.makedirs(os.path.dirname(self._target), exist_ok=True)
+            await_lease()
             os.replace(self.file, self._target)
+        durability.sync_name(self._target, self._fence)
 
     def remove(self) -> None:
         if not self._is_late:
             await_lease()
             with contextlib.suppress(FileNotFoundError):
                 os.rename(self._target, self.file)
+            with contextlib.suppress(FileNotFoundError):  # an earlier run may have removed it
+                staging.sync(os.path.dirname(self._target))
         self._require(not os.path.exists(self._target))
 
     def close(self) -> None:
@@ -74,6 +91,17 @@ class Replacement:
         with contextlib.suppress(OSError):
             os.rmdir(self._folder)
 
+    def _take_folder(self) -> bool:
+        try:
+            try:
+                staging.create(self._folder)
+            except FileExistsError:
+                staging.discard(self._folder)
+                staging.create(self._folder)
+        except FileNotFoundError:
+            return False
+        return True
+
     def _require(self, is_done: bool) -> None:
         if not is_done:
-            raise OSError(f"{self._target} {_ENDED}")
+            raise refusal(self._target)

@@ -1,12 +1,14 @@
 """The client's part in a graph that writes files. ``one_writer`` and ``files`` plan it."""
 
 import contextlib
+import os
 import threading
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from tidegraph.graph.writes import cleanup, file_targets, skeletons
-from tidegraph.graph.writes.claims import Claims
+from tidegraph.graph.recipes import listings
+from tidegraph.graph.writes import cleanup, durability, file_targets, skeletons
+from tidegraph.graph.writes.claims import Claims, Scheduler
 
 
 class FileWrites:
@@ -21,16 +23,35 @@ class FileWrites:
         self.claims = Claims()
         self.targets: dict[str, list[Any]] = {}  # by path
         self._reserved: set[str] = set()
-        self._lease = 0.0
+        # What the plan took for granted, which an earlier graph may since have made untrue.
+        self.premises: list[Callable[[], bool]] = []
+        self.on_launch: list[Callable[[], None]] = []
+        self.remote: list[tuple[Any, str]] = []  # paths, each with its file system
+        self._is_sent = False
+
+    def take_turn(self, scheduler: Scheduler) -> bool:
+        """Wait for other graphs that write the same, and say whether the plan still holds."""
+        try:
+            self.claims.take(scheduler)
+            return all(premise() for premise in self.premises)
+        except BaseException:
+            self.give_up()
+            raise
+
+    def give_up(self) -> None:
+        """For a graph that is never going to begin."""
+        with contextlib.closing(self):
+            self.claims.release()
 
     @contextlib.contextmanager
-    def beginning(self, is_running: Callable[[str], bool], lease: float) -> Iterator[None]:
-        """Waits for other graphs that write the same. The arguments are for ``Claims``."""
+    def beginning(self) -> Iterator[None]:
         try:
-            self.claims.take(is_running)
             self._begin()
-            self._lease = lease
+            durability.sync_prepared(map(os.path.dirname, (*self.claims.fences, *self.folders)))
+            self._is_sent = True
             yield
+            for action in self.on_launch:
+                action()
         except BaseException:
             with contextlib.closing(self):
                 self.end(succeeded=False)
@@ -49,21 +70,31 @@ class FileWrites:
     def end(self, *, succeeded: bool) -> None:
         for folder in self.folders:
             skeletons.close_folder(folder)
-        self.claims.release(0.0 if succeeded else self._lease)
+        self.claims.release(may_yet_write=self._is_sent and not succeeded)
         for claim in (*self.withdrawn, *self.in_place):
             if claim.end(succeeded=succeeded):
                 for target in self.targets[claim.path]:
                     file_targets.spoil(target, claim.path)
 
-    def detach(self, job: str) -> None:
+    def detach(self) -> None:
         """The graph is to outlive this process, so its folders must too."""
         for folder in self.folders + [claim.folder for claim in self.withdrawn]:
             cleanup.forget(folder)
-        self.claims.detach(job)
+        self.claims.detach()
 
     def close(self) -> None:
         """Let this process's other graphs write these files."""
         reserved, self._reserved = self._reserved, set()
         skeletons.release(reserved)
+        self._forget_remote()
         self.claims.let_go()
-        self.targets = {}
+        self.targets, self.premises, self.on_launch = {}, [], []
+
+    def _forget_remote(self) -> None:
+        """What this process knows of remote files is from before the workers wrote them."""
+        remote, self.remote = self.remote, []
+        for file_system, path in remote:
+            if hasattr(type(file_system), "pop_from_cache"):  # it keeps copies of whole files
+                with contextlib.suppress(OSError):
+                    file_system.pop_from_cache(path)
+        listings.forget({id(own): own for own, _ in remote}.values())

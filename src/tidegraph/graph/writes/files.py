@@ -12,6 +12,8 @@ files. Such writes are split into these tasks, and only the last runs at most on
 Where that cannot be done, as on remote storage, the write itself runs at most once.
 """
 
+import contextlib
+import copy
 import functools
 import os
 import posixpath
@@ -23,11 +25,12 @@ from tidegraph.errors import GraphError
 from tidegraph.graph.dask.calls import Call, Computed, class_names
 from tidegraph.graph.dask.editing import Edits, after, renamed, with_last_call, wrapped
 from tidegraph.graph.dask.task_spec import Task
-from tidegraph.graph.writes import diverting, staging, writers
+from tidegraph.graph.writes import addresses, appends, diverting, staging, writers
 from tidegraph.graph.writes.file_writes import FileWrites
 
 # Two streams of these kinds, end to end, are what appending gives.
 _JOINABLE: Final = (None, "gzip", "bz2", "xz", "lzma")
+_SUMMARIES: Final = ("_metadata", "_common_metadata")
 _IN_MEMORY: Final = (
     "writes to a file system in memory, but a worker would fill only its own copy. Write to shared "
     "storage, or call compute() first and write the result from here"
@@ -42,34 +45,37 @@ class _Write(NamedTuple):
     result: Any = None  # what the call returns
     is_scattered: bool = False  # it writes files of this name in folders chosen by the data
     is_joinable: bool = True
+    named: str = ""  # the path as the task has it, where ``path`` is the real one
 
 
 def plan_files(calls: list[Call], edits: Edits, duties: FileWrites) -> None:
+    names = _ParquetNames(edits, duties)
     by_file: dict[Hashable, list[_Write]] = defaultdict(list)
+    by_task: dict[Hashable, list[_Write]] = defaultdict(list)
     for call in calls:
-        if (write := _read(call)) is not None:
-            by_file[write.path].append(write)
-            if write.file_system is None:
-                duties.claims.add(*os.path.split(write.path))
-            else:
-                duties.claims.add_unfenced(write.file_system.unstrip_protocol(write.path))
-    listings: dict[str, set[str]] = {}
+        for write in _read(call, names):
+            by_task[call.key].append(write)
+            _claim(write, duties)
+            if call.name != writers.PARQUET_SUMMARY:  # made from the graph's values, so the same
+                by_file[write.path].append(write)
+    listings = _Listings()
+    repeated = []
     staged = []
     in_turn = []
     for writes in by_file.values():
         if all(_is_repeatable(write, listings) for write in writes):
-            continue
-        if all(map(_can_stage, writes)):
+            repeated += writes
+        elif all(map(_can_stage, writes)):
             staged += writes
         else:
             in_turn += writes
-
-    def now(call: Any) -> Any:
-        return wrapped(functools.partial(diverting.write_now, os.getcwd()), call)
+    listings.close()
+    duties.premises.append(functools.partial(_are_still_repeatable, repeated))
 
     replaced = {write.call.key for write in staged}
+    once = {write.call.key for write in in_turn}
     for call in {call.key: call for call in calls if call.key not in replaced}.values():
-        edits.change_calls(call, writers.FILES.__contains__, now)
+        _write_now(call, by_task[call.key], call.key in once, edits)
     for write in in_turn:
         edits.run_once(write.call, write.path)
     for number, group in enumerate(_groups(staged, edits)):
@@ -78,8 +84,44 @@ def plan_files(calls: list[Call], edits: Edits, duties: FileWrites) -> None:
         _stage(group, folder, edits)
 
 
-def _read(call: Call) -> _Write | None:
-    """``None`` for a call that can always be repeated, or that is not from Dask's writers."""
+class _ParquetNames:
+    """Dask would call ``name_function`` in every run, and it may give another name each time."""
+
+    def __init__(self, edits: Edits, duties: FileWrites) -> None:
+        self._edits, self._duties = edits, duties
+        self._firsts: dict[appends.Names, int] = {}
+
+    def settle(self, call: Call) -> str:
+        own, block = call.function, call.arguments["block_index"][0]
+        if own.name_function is None:
+            return appends.usual_name(block + own.i_offset)
+        name = str(own.name_function(block + self._first_number(own)))
+        settled = copy.copy(own)
+        settled.name_function = functools.partial(after, name)
+
+        def change(step: Any) -> Any:
+            function = settled if step.func is own else step.func
+            return Task(step.key, function, *step.args, **step.kwargs)
+
+        self._edits.change_calls(call, writers.PARQUET.__eq__, change)
+        return name
+
+    def _first_number(self, writer: Any) -> int:
+        if not isinstance(names := writer.name_function, appends.Names):
+            return int(writer.i_offset)
+        if names.first is not None:
+            return names.first
+        if names not in self._firsts:
+            self._firsts[names] = first = appends.first_number(writer)
+            self._duties.claims.add_tree(addresses.of(writer.path, writer.fs))
+            _claim(_summary(None, writer.fs, writer.path, "_metadata"), self._duties)
+            self._duties.premises.append(lambda: appends.first_number(writer) == first)
+            self._duties.on_launch.append(functools.partial(setattr, names, "first", first))
+        return self._firsts[names]
+
+
+def _read(call: Call, names: _ParquetNames) -> list[_Write]:
+    """Nothing for a call that is not from Dask's writers."""
     given = call.arguments
     if parameter := writers.OPEN_FILES.get(call.name):
         file = given[parameter]
@@ -89,39 +131,104 @@ def _read(call: Call) -> _Write | None:
         mode = file.mode.strip("tb")
         write = _Write(call, file.fs, file.path, mode, result, is_joinable=is_joinable)
     elif call.name == writers.PARQUET:
-        own = call.function
-        number = given["block_index"][0] + own.i_offset
-        name = own.name_function(number) if own.name_function else f"part.{number}.parquet"
+        own, name = call.function, names.settle(call)
         result = Computed() if own.write_metadata_file else []
         write = _Write(call, own.fs, f"{own.path}/{name}", "w", result, bool(own.partition_on))
     elif call.name == writers.ORC:
         write = _Write(call, given["fs"], f"{given['path']}/{given['filename']}")
     elif call.name == writers.NPY and isinstance(path := given.get("file"), str):
-        return _Write(call, None, os.path.realpath(path)) if path.endswith(".npy") else None
-    else:  # Parquet's summary is made from the graph's own values, so it comes out the same again
-        return None
+        return [_Write(call, None, os.path.realpath(path), named=path)] * path.endswith(".npy")
+    elif call.name == writers.PARQUET_SUMMARY and isinstance(given.get("path"), str):
+        return [_summary(call, given["fs"], given["path"], name) for name in _SUMMARIES]
+    else:
+        return []
     if "MemoryFileSystem" in class_names(write.file_system, getattr(write.file_system, "fs", None)):
         raise GraphError(f"task {call.key!r} {_IN_MEMORY}", call.key)
-    if diverting.is_local(write.file_system):
-        return write._replace(file_system=None, path=os.path.realpath(write.path))
-    return write
+    return [_resolved(write)]
 
 
-def _is_repeatable(write: _Write, listings: dict[str, set[str]]) -> bool:
+def _summary(call: Any, file_system: Any, folder: str, name: str) -> _Write:
+    return _resolved(_Write(call, file_system, f"{folder}/{name}"))
+
+
+def _resolved(write: _Write) -> _Write:
+    if not diverting.is_local(write.file_system):
+        return write
+    return write._replace(file_system=None, path=os.path.realpath(write.path), named=write.path)
+
+
+def _claim(write: _Write, duties: FileWrites) -> None:
+    if write.file_system is None:
+        duties.claims.add(*os.path.split(write.path))
+    else:
+        duties.claims.add_unfenced(addresses.of(write.path, write.file_system))
+        duties.remote.append((write.file_system, write.path))
+
+
+class _Listings:
+    """Of remote folders. They are fresh, and no file system remembers them afterwards."""
+
+    def __init__(self) -> None:
+        self._names: dict[tuple[int, str], set[str] | None] = {}
+        self._used: dict[int, Any] = {}
+
+    def may_have(self, file_system: Any, path: str) -> bool:
+        folder, name = posixpath.split(path)
+        if (place := (id(file_system), folder)) not in self._names:
+            self._used[id(file_system)] = file_system
+            file_system.invalidate_cache()
+            try:
+                paths = file_system.ls(folder, detail=False)
+                self._names[place] = set(map(posixpath.basename, paths))
+            except FileNotFoundError:
+                self._names[place] = set()
+            except (OSError, NotImplementedError):
+                self._names[place] = None
+        return (names := self._names[place]) is None or name in names
+
+    def close(self) -> None:
+        for file_system in self._used.values():
+            file_system.invalidate_cache()
+
+
+def _is_repeatable(write: _Write, listings: _Listings) -> bool:
     if write.mode != "w" or write.is_scattered:
         return False
     if write.file_system is None:
         return not os.path.exists(write.path)
-    folder, name = posixpath.split(write.path)
-    if (url := write.file_system.unstrip_protocol(folder)) not in listings:
-        write.file_system.invalidate_cache(folder)
-        try:
-            listings[url] = set(map(posixpath.basename, write.file_system.ls(folder, detail=False)))
-        except FileNotFoundError:
-            listings[url] = set()
-        except (OSError, NotImplementedError):  # it may be there, then
-            return False
-    return name not in listings[url]
+    return not _is_redone(write) and not listings.may_have(write.file_system, write.path)
+
+
+def _are_still_repeatable(writes: list[_Write]) -> bool:
+    with contextlib.closing(_Listings()) as listings:
+        return all(_is_repeatable(write, listings) for write in writes)
+
+
+def _is_redone(write: _Write) -> bool:
+    """Whether its task gives a value that can be lost after other tasks have used the file."""
+    is_parquet = write.call.name in (writers.PARQUET, writers.PARQUET_SUMMARY)
+    return not (write.call.is_last or is_parquet)
+
+
+def _route(writes: list[_Write]) -> diverting.Route:
+    real = {write.named: write.path for write in writes if write.named}
+    for write in writes:
+        if write.is_scattered and write.named:
+            real[write.call.function.path] = os.path.realpath(write.call.function.path)
+    return diverting.Route(os.getcwd(), real)
+
+
+def _write_now(call: Call, writes: list[_Write], runs_once: bool, edits: Edits) -> None:
+    is_redone = not runs_once and any(map(_is_redone, writes))
+    # A task that returns ``None`` is not redone for a death. So another one gives the file's name.
+    is_split = call.is_last and not runs_once and any(isinstance(w.result, str) for w in writes)
+    route = _route(writes)._replace(returns=not is_split, runs_once=runs_once, is_redone=is_redone)
+    now = functools.partial(wrapped, functools.partial(diverting.write_now, route))
+    if is_split:
+        task = with_last_call(edits.task_of(call), renamed("write", call.key), now)
+        edits.put(call.key, Task(call.key, after, writes[0].result, edits.put(call.key, task)))
+    else:
+        edits.change_calls(call, writers.FILES.__contains__, now)
 
 
 def _can_stage(write: _Write) -> bool:
@@ -149,10 +256,12 @@ def _groups(writes: list[_Write], edits: Edits) -> list[list[_Write]]:
 
 def _stage(writes: list[_Write], folder: str, edits: Edits) -> None:
     stages = []
-    for number, (call, _, _, _, result, *_) in enumerate(writes):
-        options = os.getcwd(), os.path.join(folder, str(number)), isinstance(result, Computed)
+    for number, write in enumerate(writes):
+        call, route = write.call, _route([write])
+        route = route._replace(returns=isinstance(write.result, Computed))
+        options = route, os.path.join(folder, str(number))
         change = functools.partial(_unchained, functools.partial(diverting.stage, *options))
-        task = with_last_call(call.task, renamed("stage", call.key), change)
+        task = with_last_call(edits.task_of(call), renamed("stage", call.key), change)
         stages.append(edits.put(call.key, task))
 
     last = max((write.call.key for write in writes), key=edits.depths.__getitem__)

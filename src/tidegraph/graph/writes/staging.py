@@ -6,6 +6,7 @@ fences every run that is still going: their writes and renames fail.
 """
 
 import contextlib
+import errno
 import fcntl
 import os
 import shutil
@@ -52,6 +53,23 @@ def finish(path: str, like: str) -> None:
     with open(path, "rb") as file:
         os.fsync(file.fileno())
     copy_access(like, path)
+
+
+def sync(*paths: str) -> None:
+    """Make files durable, or the names in folders."""
+    for path in paths:
+        try:
+            descriptor = os.open(path, os.O_RDONLY)
+        except PermissionError:  # one may be allowed to write what one may not read
+            os.sync()
+            continue
+        try:
+            os.fsync(descriptor)
+        except OSError as error:
+            if error.errno not in (errno.EINVAL, errno.ENOTSUP):  # not every kind of folder can
+                raise
+        finally:
+            os.close(descriptor)
 
 
 def copy_access(original: str, path: str) -> None:

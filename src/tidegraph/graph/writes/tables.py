@@ -1,24 +1,44 @@
 """Plan ``to_sql`` and ``to_hdf``, which add rows to a table in place, and so run at most once."""
 
+import contextlib
+import functools
 import os
+from collections import defaultdict
+from collections.abc import Hashable
+from typing import Any
 
 from tidegraph.graph.dask.calls import Call
-from tidegraph.graph.dask.editing import Edits, from_here
-from tidegraph.graph.writes import writers
+from tidegraph.graph.dask.editing import Edits, wrapped
+from tidegraph.graph.writes import durability, fences, writers
 from tidegraph.graph.writes.claims import Claims
 
 
 def plan_tables(calls: list[Call], edits: Edits, claims: Claims) -> None:
+    named: dict[Hashable, list[str]] = defaultdict(list)  # by task
     for call in calls:
-        path = _file_of(call)
-        if path is None:
-            claims.add_unfenced(f"{call.arguments.get('uri')} {call.arguments.get('name')}")
-            edits.run_once(call)
-            continue
-        claims.add_unfenced(os.path.realpath(path))
-        if not os.path.isabs(path):
-            edits.change_calls(call, writers.TABLES.__contains__, from_here)
-        edits.run_once(call, os.path.realpath(path))  # a file can have only one writer at a time
+        named[call.key] += [path] if (path := _file_of(call)) else []
+        if not path:
+            claims.add_unfenced(_address_of(call))
+    for call in {call.key: call for call in calls}.values():
+        paths = list(map(os.path.realpath, named[call.key]))
+        for path in paths:
+            claims.add(*os.path.split(path))
+            claims.add_unfenced(path)  # a fence keeps a write from beginning, but cannot stop it
+        cwd = None if all(map(os.path.isabs, named[call.key])) else os.getcwd()
+        guarded = functools.partial(wrapped, functools.partial(_write, paths, cwd))
+        edits.change_calls(call, writers.TABLES.__contains__, guarded)
+        edits.run_once(call, *paths)  # a file can have only one writer at a time
+
+
+def _write(paths: list[str], cwd: str | None, function: Any, /, *args: Any, **named: Any) -> Any:
+    """Relative paths start from the client's directory, and not the worker's."""
+    for path in paths or ["the table"]:
+        fences.require_turn(path)
+    with contextlib.chdir(cwd) if cwd else contextlib.nullcontext():
+        result = function(*args, **named)
+    for path in paths:
+        durability.sync_in_place(path)
+    return result
 
 
 def _file_of(call: Call) -> str | None:
@@ -26,3 +46,10 @@ def _file_of(call: Call) -> str | None:
         return str(call.arguments["args"][1])
     scheme, _, path = str(call.arguments.get("uri")).partition(":///")
     return path.partition("?")[0] if scheme.startswith("sqlite") else None
+
+
+def _address_of(call: Call) -> str:
+    """Whoever connects, by whichever driver and name for the server."""
+    place = str(call.arguments.get("uri")).partition("://")[2].rpartition("@")[2]
+    database = place.partition("?")[0].partition("/")[2]
+    return f"sql:/{database}/{call.arguments.get('name')}".lower()

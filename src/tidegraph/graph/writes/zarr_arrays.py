@@ -21,7 +21,7 @@ from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.dask.task_spec import Task, TaskRef
 from tidegraph.graph.edges import Indexes
 from tidegraph.graph.writes import zarr_cells
-from tidegraph.graph.writes.claims import Box, Claims
+from tidegraph.graph.writes.claims import Claims
 from tidegraph.graph.writes.writers import STORE
 from tidegraph.graph.writes.zarr_cells import Cell, Place
 from tidegraph.graph.writes.zarr_identity import (
@@ -34,6 +34,7 @@ from tidegraph.graph.writes.zarr_identity import (
     is_zarr,
     local_folder,
 )
+from tidegraph.protocol.targets import Box
 
 _QUEUE: Final = "zarr"
 GETTERS: Final = {("dask.array.core", f"getter{kind}") for kind in ("", "_nofancy", "_inline")}
@@ -121,6 +122,7 @@ def plan_stores(
     in_turn |= _possible_aliases(arrays)
     in_turn |= {identities.of(array) for own in held.values() for array in own}
     if _guard_makers(hidden, scan, edits):
+        claims.has_zarr = True
         in_turn |= arrays.keys()
     for identity, array in arrays.items():
         if array.has_shared_cells and (identity in read or not _can_join(array, edits)):

@@ -10,8 +10,8 @@ import functools
 import os
 from typing import Any
 
-from tidegraph.graph.recipes.fencing import await_lease, fence_over
-from tidegraph.graph.writes import fences
+from tidegraph.graph.recipes.fencing import await_lease, fence_over, is_late
+from tidegraph.graph.writes import durability, fences
 from tidegraph.graph.writes.zarr_identity import local_root
 
 
@@ -30,8 +30,11 @@ def _fenced(original: Any) -> Any:
     async def change(store: Any, key: str, *args: Any, **named: Any) -> None:
         if path := _fenced_path(store, key):
             await asyncio.to_thread(_change, path, *args, **named)
+        elif is_late():
+            _require_same(key, await store.get(key, _prototype()), *args, **named)
         else:
             await original(store, key, *args, **named)
+            await asyncio.to_thread(_sync, store, key)
 
     return change
 
@@ -40,8 +43,11 @@ def _fenced_sync(original: Any) -> Any:
     def change(store: Any, key: str, *args: Any, **named: Any) -> None:
         if path := _fenced_path(store, key):
             _change(path, *args, **named)
+        elif is_late():
+            _require_same(key, store.get_sync(key), *args, **named)
         else:
             original(store, key, *args, **named)
+            _sync(store, key)
 
     return change
 
@@ -53,6 +59,27 @@ def _fenced_path(store: Any, key: str) -> str | None:
         return None
     path = os.path.abspath(os.path.join(root, key))
     return path if fence_over(path) else None
+
+
+def _prototype() -> Any:
+    from zarr.core.buffer import default_buffer_prototype
+
+    return default_buffer_prototype()
+
+
+def _require_same(key: str, stored: Any, value: Any = None) -> None:
+    """A lost value of a finished graph is being made again, and its write must change nothing."""
+    old, new = (None if buffer is None else buffer.to_bytes() for buffer in (stored, value))
+    if old != new:
+        raise fences.refusal(key)
+
+
+def _sync(store: Any, key: str) -> None:
+    if (root := local_root(store)) is not None:
+        path = os.path.join(os.path.realpath(root), key)
+        durability.sync_in_place(path)
+        if not os.path.exists(path) and os.path.isdir(os.path.dirname(path)):
+            durability.sync_name(path, None)
 
 
 def _change(path: str, value: Any = None) -> None:

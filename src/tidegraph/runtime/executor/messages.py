@@ -64,6 +64,7 @@ class Batch(Record):
     inner: dict[int, int] = {}  # as in ``Execute``
     room: int = 0  # for the inner values that wait for their readers
     bulky: bool = False  # as in ``Execute``
+    late: bool = False  # as in ``Preamble``
 
 
 class Blob(Record):

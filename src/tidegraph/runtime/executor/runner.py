@@ -8,7 +8,7 @@ import time
 import warnings
 from typing import Any, Final, NoReturn
 
-from tidegraph.graph.recipes import fencing
+from tidegraph.graph.recipes import fencing, listings
 from tidegraph.graph.recipes.environment import MODULES_BLOB, Environment, unpack_preamble
 from tidegraph.graph.recipes.interpreter import Interpreter, RecipeError, is_private
 from tidegraph.protocol.names import NONE_SIZE, fencing_token
@@ -78,6 +78,7 @@ class Runner:
         self._graph = self._no_graph = _Graph(0, b"")
         self._task = self._assignment = 0
         self._recipe = b""
+        self._late = False  # as in ``Batch``
         self._origins = origins.current = origins.Origins()
         self._switcher = ModuleSwitcher()
         self._settings = Settings()
@@ -96,7 +97,7 @@ class Runner:
         while True:
             message, self._handed.descriptors = channel.receive()
             if type(message) is Batch:
-                self._runs = message.assignments, message.inputs
+                self._runs, self._late = (message.assignments, message.inputs), message.late
                 failure = self._run(message)
                 self._handed.close()  # now, or the worker could not reuse what it frees next
                 if self._gathered:
@@ -255,6 +256,9 @@ class Runner:
             self.printer.take_over()
             with warnings.catch_warnings():
                 pass  # leaving it makes Python forget which warnings another graph has seen
+        fences = graph.environment.fences
+        if graph.opened is None or (fences and fences.has_remote):
+            listings.forget()  # another process may have written since
         if graph.opened is None:
             preamble, environment = unpack_preamble(graph.preamble)
             name = graph.id
@@ -269,7 +273,7 @@ class Runner:
             graph.opened, graph.environment = (interpreter, modules), environment
         self._switcher.switch(graph.opened[1])
         self._settings.switch(graph.environment.settings, graph.opened[1])
-        fencing.switch(graph.environment.fences, self._await_lease)
+        fencing.switch(graph.environment.fences, self._await_lease, self._late)
         return graph.opened[0]
 
     def _pull(self, graph: int, blob: int) -> bytes | bytearray | memoryview:

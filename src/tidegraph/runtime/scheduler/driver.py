@@ -47,6 +47,7 @@ from tidegraph.runtime.scheduler.sessions.members import Members
 from tidegraph.runtime.scheduler.sessions.outbox import Outbox
 from tidegraph.runtime.scheduler.sessions.postponing import Postponer
 from tidegraph.runtime.scheduler.sessions.relay import Relay
+from tidegraph.runtime.scheduler.sessions.turns import Turns
 from tidegraph.runtime.scheduler.sessions.workers import WorkerSession
 from tidegraph.runtime.scheduler.stalls import StallMeter
 from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder
@@ -121,6 +122,7 @@ class Driver:
         self.jobs = Jobs(
             config, self.origin, self.core, self._tell_worker, self.state.is_superseded
         )
+        self.turns = Turns(cluster, self.origin, self.core, self.inbox, self.state, self.graphs)
         self._context = Context(
             cluster,
             self.origin,
@@ -132,6 +134,7 @@ class Driver:
             self.graphs,
             self.jobs,
             self.relay,
+            self.turns,
             workers,
             self.status,
             self.logged.save_names,
@@ -165,6 +168,7 @@ class Driver:
         if recovered is not None:
             with keeping_it_on_error(recovered.path.parent):
                 await self._restore_graphs(recovered)
+            self.turns.restore(recovered.ledger)
         await self.state.begin()
         if recovered is not None:
             self._step(self._now(), [Restarted(self.config.settings)])
@@ -352,6 +356,7 @@ class Driver:
         if instructions and type(instructions[0]) is Sync:
             self.state.hold()
         self.state.in_turn(partial(self._carry_out, instructions))
+        self.turns.review()
 
     def _carry_out(self, instructions: list[SchedulerInstruction]) -> None:
         # A session may have ended while the stimulus that says so is still in the inbox.
@@ -416,6 +421,7 @@ class Driver:
             await asyncio.sleep(seconds)
             self.members.tick(seconds)
             self.relay.tick()
+            self.turns.tick(seconds)
             self.state.tick()
             self._sessions.reassure()
             self._multiplexer.tick()

@@ -206,7 +206,7 @@ class Incarnation:
         match message:
             case wire.Preamble():
                 self._dropped.discard(message.graph)
-                self._graphs.setdefault(message.graph, Graph(message))
+                self._graphs.setdefault(message.graph, Graph(message)).late |= message.late
             case wire.Synced():
                 self._dialer.mark = message.mark
             case wire.BlobPiece():
@@ -265,10 +265,10 @@ class Incarnation:
 
     def _execute(self, execute: io.Execute) -> None:
         self._note_work()
-        preamble = self._graphs[execute.graph].preamble
+        graph = self._graphs[execute.graph]
         slot = self._slots[execute.slot]
         client = slot.client
-        slot.execute(execute, self._recipes, preamble)
+        slot.execute(execute, self._recipes, graph.preamble, graph.late)
         sampled = self._sample.executors[execute.slot] if self._sample else 0
         if slot.client != client and sampled > self._limit // 32 // len(self._slots):
             self._sample = None  # or the core could blame this client for the last one's memory

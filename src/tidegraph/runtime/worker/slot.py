@@ -101,7 +101,9 @@ class Slot:
     def client(self) -> int:
         return self._executor.client if self._executor else NO_CLIENT
 
-    def execute(self, execute: Execute, recipes: dict[int, bytes], preamble: bytes) -> None:
+    def execute(
+        self, execute: Execute, recipes: dict[int, bytes], preamble: bytes, late: bool = False
+    ) -> None:
         executor = self._executor
         if execute.generation != self.generation or executor is None or executor.child.dying:
             return  # the core is about to hear that this generation is over
@@ -128,6 +130,7 @@ class Slot:
             execute.inner,
             self._workspace,
             execute.bulky,
+            late,
         )
         self._out = _Out(execute, spares)
         executor.journal.begin(min(len(assignments), MOST_RUNS))

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable
+from functools import partial
 from typing import Any, get_args
 
 import msgspec
@@ -25,9 +26,12 @@ from tidegraph.protocol.jobs import (
 from tidegraph.protocol.names import graph_id, split_graph_id
 from tidegraph.protocol.scheduler_io import ClientLeft, ClientRejoined, FromClient, RecipesSpooled
 from tidegraph.protocol.wire import (
+    AskTurn,
+    AskTurnHeld,
     BlobPiece,
     ClientToScheduler,
     Description,
+    EndTurn,
     Preamble,
     PullBlob,
     Query,
@@ -111,6 +115,8 @@ class ClientSession(Party):
                     self.pull(message)
                 case RelayPull():
                     self._context.relay.pull(self, message)
+                case AskTurn() | EndTurn() | AskTurnHeld():
+                    self._context.inbox.post(partial(self._context.turns.ask, self, message))
                 case Query():
                     queries.ask(self._context, self, message)
 
@@ -134,6 +140,8 @@ class ClientSession(Party):
             data.add(description)
             self._context.inbox.note(description)
             self._context.inbox.post(lambda: self._context.jobs.begin(data))
+            if description.turn:
+                self._context.inbox.post(partial(self._context.turns.bind, data))
 
     def _attach(self, attach: Attach) -> None:
         data = self._context.graphs.get(attach.graph)
@@ -192,6 +200,7 @@ class ClientSession(Party):
         self._remove(self.id)
         self._context.inbox.post(ClientLeft(self.id))
         self._context.inbox.post(lambda: self._context.client_left(self.id))
+        self._context.inbox.post(partial(self._context.turns.client_left, self.id))
 
     # From the core.
 

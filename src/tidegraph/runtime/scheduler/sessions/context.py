@@ -11,6 +11,7 @@ from tidegraph.runtime.scheduler.inbox import Inbox
 from tidegraph.runtime.scheduler.jobs.registry import Jobs
 from tidegraph.runtime.scheduler.sessions.outbox import Outbox, Party
 from tidegraph.runtime.scheduler.sessions.relay import Relay
+from tidegraph.runtime.scheduler.sessions.turns import Turns
 from tidegraph.runtime.scheduler.state.writer import NoState
 from tidegraph.runtime.scheduler.storage.disk import Disk
 from tidegraph.runtime.scheduler.storage.graphs import Graphs
@@ -28,6 +29,7 @@ class Context:
     graphs: Graphs
     jobs: Jobs
     relay: Relay
+    turns: Turns
     workers: Mapping[int, Party]
     status: Callable[[], StatusReport]
     save_names: Callable[[int, int, bytes], None]  # a piece of a graph's keys, for the event log

@@ -222,6 +222,10 @@ class WorkerSession(Party):
                     data.briefed.add(self.id)
                     self._served.add(client_of(data.id))
                     outgoing.append(data.preamble)
+                    data.warned.discard(self.id)
+                if data.late and self.id not in data.warned:
+                    data.warned.add(self.id)
+                    outgoing.append(msgspec.structs.replace(data.preamble, late=True))
                 if type(message) is Assign:
                     try:
                         outgoing += data.recipes.messages(message.first, message.tasks)

@@ -8,6 +8,7 @@ import msgspec
 
 from tidegraph.core.scheduler import SchedulerCore, views
 from tidegraph.net.auth.credentials import Principal
+from tidegraph.protocol.targets import Targets
 from tidegraph.protocol.wire import WorkerHello
 from tidegraph.runtime.scheduler.storage.graphs import UserData
 
@@ -48,7 +49,22 @@ class Heard(_Entry):
     count: int
 
 
-Entry = WorkerEntry | ClientEntry | GraphEntry | Heard
+class TurnEntry(_Entry):
+    """A turn at writing, which has been granted. See ``sessions.turns``."""
+
+    name: str
+    client: int
+    targets: Targets
+    has_unfenced: bool
+    has_graph: bool = False
+    is_wanted: bool = True  # by its client
+
+
+class TurnEnded(_Entry):
+    name: str
+
+
+Entry = WorkerEntry | ClientEntry | GraphEntry | Heard | TurnEntry | TurnEnded
 Note = Entry | UserData
 
 
@@ -59,6 +75,7 @@ class Ledger(msgspec.Struct):
     workers: dict[int, WorkerEntry] = {}
     clients: dict[int, ClientEntry] = {}
     graphs: dict[int, GraphEntry] = {}
+    turns: dict[str, TurnEntry] = {}
 
     def enter(self, entry: Entry) -> None:
         match entry:
@@ -66,6 +83,10 @@ class Ledger(msgspec.Struct):
                 self.clients[entry.client].heard = entry.count
             case GraphEntry():
                 self.graphs[entry.id] = entry
+            case TurnEntry():
+                self.turns[entry.name] = entry
+            case TurnEnded():
+                self.turns.pop(entry.name, None)
             case WorkerEntry():
                 self.workers[entry.id] = entry
             case ClientEntry():

@@ -49,6 +49,8 @@ class GraphData:
         self.preamble = Preamble(self.id, b"", self.owner.id)
         self.description: Description | None = None
         self.briefed: set[int] = set()  # workers that have the preamble
+        self.late = False  # its turn at writing is over
+        self.warned: set[int] = set()  # workers that know that
         self.recipes = RecipeSpool(spool(), tasks)
         self.blobs = BlobSpool(spool())
         self.key_blobs: list[int] = []

@@ -1,0 +1,67 @@
+"""Ask the scheduler for turns at writing. See ``graph.writes.claims``."""
+
+import logging
+import threading
+from typing import Any, Final
+
+from tidegraph.client.connection import TICK, Connection, Patience
+from tidegraph.client.session import Session
+from tidegraph.errors import ClusterError, SchedulerUnavailable
+from tidegraph.protocol.targets import Targets
+from tidegraph.protocol.wire import Answer, AskTurn, AskTurnHeld, EndTurn, Query, TurnView
+
+logger = logging.getLogger(__name__)
+
+_QUIET_SECONDS: Final = 10.0
+
+
+class SessionTurns:
+    """A turn belongs to one session, and is lost with it."""
+
+    def __init__(self, connection: Connection) -> None:
+        self._connection = connection
+        self.session = connection.session(Patience())
+        self.lease = self.session.lease
+        self._asked: set[str] = set()
+
+    def take(self, name: str, targets: Targets, unfenced: bool, within: list[str]) -> str:
+        self._asked.add(name)
+        request = name, targets, unfenced, within
+        view = self._ask(AskTurn, *request, False, patience=Patience())
+        return view.cluster if view.is_held else self._ask(AskTurn, *request, True).cluster
+
+    def is_held(self, name: str) -> bool:
+        return self._ask(AskTurnHeld, name).is_held
+
+    def end(self, name: str) -> None:
+        def tell(session: Session) -> None:
+            session.send(EndTurn(session.expect(lambda _: None), name))
+
+        if name in self._asked:
+            self._asked.remove(name)
+            self._connection.post(tell, self.session)
+
+    def _ask(self, kind: type[Query], *question: Any, patience: Patience | None = None) -> TurnView:
+        """Without ``patience``, wait for as long as the session lasts."""
+        session, answered, answers = self.session, threading.Event(), list[Answer]()
+
+        def hear(answer: Answer) -> None:
+            answers.append(answer)
+            answered.set()
+
+        self._connection.post(lambda: session.send(kind(session.expect(hear), *question)))
+        quiet: Patience | None = Patience(_QUIET_SECONDS)
+        while not answered.is_set():
+            if session.ended is not None:
+                raise SchedulerUnavailable(str(session.ended))
+            if patience is not None:
+                if not patience.wait(answered):
+                    raise self._connection.unavailable()
+            elif quiet is None:
+                answered.wait(TICK)
+            elif not quiet.wait(answered):
+                logger.warning("Waiting for an earlier graph that writes the same target.")
+                quiet = None
+        if not isinstance(view := answers[0].result, TurnView):
+            raise ClusterError(f"nothing was submitted: {answers[0].error}")
+        return view

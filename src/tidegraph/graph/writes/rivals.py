@@ -1,0 +1,164 @@
+"""Tell whether another graph's fence is in use, and remove it if it is not.
+
+For a graph of the same cluster, the scheduler says. One of another cluster counts while its client
+keeps a file in the fence locked, and goes on touching it. That only saves a live graph from
+failing, so nothing goes wrong on a file system that ignores locks.
+"""
+
+import contextlib
+import fcntl
+import json
+import os
+import re
+import stat
+import threading
+import time
+from collections.abc import Callable, Mapping
+from typing import Final, NamedTuple
+
+from tidegraph.graph.writes import staging
+from tidegraph.protocol.targets import Box, meet
+
+IsHeld = Callable[[str], bool]  # whether the scheduler has a turn of this name
+
+CLAIM, _LOCK = "claim", "lock"  # the files in a fence
+_FENCE: Final = re.compile(r"\.tidegraph-[0-9a-f]{16}")
+_POLL_SECONDS: Final = 0.05
+_TOUCH_SECONDS: Final = 1.0
+_LEAST_SILENCE: Final = 30.0  # seconds
+
+_locks: Final[set["Lock"]] = set()
+
+
+class Owner(NamedTuple):
+    cluster: str
+    since: float
+
+
+class Lock:
+    """One client's hold on the fences of one graph."""
+
+    def __init__(self) -> None:
+        self._descriptors: dict[str, int] = {}  # by path
+        self._closed = threading.Event()
+
+    def put_in(self, fence: str, owner: Owner) -> None:
+        path = os.path.join(fence, _LOCK)
+        for other in self._descriptors:  # a data set may have more arrays than we have descriptors
+            with contextlib.suppress(OSError):
+                return os.link(other, path)
+        if not self._descriptors:
+            self._closed = threading.Event()
+            _locks.add(self)
+            name, closed = "tidegraph-fences", self._closed
+            threading.Thread(target=self._touch, args=(closed,), name=name, daemon=True).start()
+        self._descriptors[path] = descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o666)
+        os.write(descriptor, json.dumps(owner).encode())
+        show(path)
+        with contextlib.suppress(OSError):
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+        return None
+
+    def close(self) -> None:
+        self._closed.set()
+        _locks.discard(self)
+        while self._descriptors:
+            os.close(self._descriptors.popitem()[1])
+
+    def _touch(self, closed: threading.Event) -> None:
+        while not closed.wait(_TOUCH_SECONDS):
+            for path in list(self._descriptors):
+                with contextlib.suppress(OSError):
+                    os.utime(path)
+
+
+class Watch:
+    """Judges fences for one who has a turn."""
+
+    def __init__(self, owner: Owner, is_held: IsHeld, lease: float | None) -> None:
+        self._owner, self._is_held = owner, is_held
+        self._silence = max(_LEAST_SILENCE, 2 * (lease or 0))
+        self._touched: dict[str, tuple[int, float]] = {}  # a lock's time, and when that was new
+
+    def must_yield(self, fence: str, own_name: str) -> bool:
+        other = _owner_of(fence)
+        theirs, ours = (other.since, os.path.basename(fence)), (self._owner.since, own_name)
+        return theirs < ours and self._is_live(fence)
+
+    def outlast(self, fences: list[str]) -> None:
+        for fence in fences:
+            while self._is_live(fence):
+                time.sleep(_POLL_SECONDS)
+            # One that has gone may be made again, by an owner who only withdrew.
+            if os.path.exists(os.path.join(fence, CLAIM)) and not self._is_live(fence):
+                _revoke(fence)
+
+    def _is_live(self, fence: str) -> bool:
+        if not os.path.exists(fence):
+            return False
+        if self._owner.cluster and _owner_of(fence).cluster == self._owner.cluster:
+            return self._is_held(os.path.basename(fence))
+        with contextlib.suppress(OSError), open(os.path.join(fence, _LOCK)) as file:
+            touched = os.fstat(file.fileno()).st_mtime_ns
+            if self._touched.get(fence, (None,))[0] != touched:
+                self._touched[fence] = touched, time.monotonic()
+            try:
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return time.monotonic() - self._touched[fence][1] < self._silence
+        return False
+
+
+def find(wanted: Mapping[str, dict[str, Box] | None], own: set[str]) -> list[str]:
+    """Others' fences that claim what is wanted in each folder, which may be ``None`` for all."""
+    found = []
+    for folder, boxes in wanted.items():
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError, PermissionError):
+            for name in set(filter(_FENCE.fullmatch, os.listdir(folder))) - own:
+                claim = claim_in(fence := os.path.join(folder, name)).items()
+                if any(boxes is None or (n in boxes and meet(box, boxes[n])) for n, box in claim):
+                    found.append(fence)
+    return found
+
+
+def claim_in(fence: str) -> dict[str, Box]:
+    """Empty if it has gone, or is yet to be made: then its owner is going to see ours."""
+    with contextlib.suppress(OSError, ValueError), open(os.path.join(fence, CLAIM)) as file:
+        return dict(json.load(file))
+    return {}
+
+
+def show(path: str) -> str:
+    """Let other users read it, who may have to wait for it."""
+    with contextlib.suppress(OSError):
+        mode = os.stat(path).st_mode
+        os.chmod(path, stat.S_IMODE(mode) | (0o055 if stat.S_ISDIR(mode) else 0o044))
+    return path
+
+
+def _owner_of(fence: str) -> Owner:
+    path = os.path.join(fence, _LOCK)
+    with contextlib.suppress(OSError, ValueError, TypeError), open(path) as file:
+        return Owner(*json.load(file))
+    return Owner("", 0.0)
+
+
+def _revoke(fence: str) -> None:
+    """Its graph's staging folders have names that begin with its own."""
+    folder, name = os.path.split(fence)
+    with contextlib.suppress(FileNotFoundError):
+        for entry in sorted(os.listdir(folder), reverse=True):
+            if entry.startswith(name):
+                # Another user's, in a sticky folder. So are the files that it could change.
+                with contextlib.suppress(PermissionError):
+                    staging.discard(os.path.join(folder, entry))
+
+
+def _disown() -> None:
+    """A forked process must not keep its parent's locks."""
+    for lock in list(_locks):
+        lock._closed = threading.Event()
+        lock.close()
+
+
+os.register_at_fork(after_in_child=_disown)
