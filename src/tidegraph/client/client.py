@@ -30,6 +30,7 @@ from tidegraph.graph.dask.adapter import HONOURED
 from tidegraph.graph.dask.collections import Arguments
 from tidegraph.graph.dask.scan import Unfinished
 from tidegraph.graph.recipes import frozen
+from tidegraph.graph.writes import reads
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.net.stream.dialer import OUTAGE_TIMEOUT
 from tidegraph.protocol.names import SMALL_GRAPH
@@ -432,6 +433,7 @@ class Client:
         if not isinstance(dsk, dict) or len(dsk) > SMALL_GRAPH:
             connection.ask(AskProgress, 0)  # refuse now, rather than after a long compile
         compiled = _compile(dsk, keys, options.persist)
+        reads.await_earlier_writers(dsk, compiled.files, opaque=(Client, Future, Job))
         if names := ", ".join(sorted(compiled.ignored_annotations)):
             notices.warn_ignored(f"Tidegraph ignores these annotations: {names}")
         plan = Plan.of(compiled, restore)

@@ -1,5 +1,6 @@
 """Ask the scheduler for turns at writing. See ``graph.writes.claims``."""
 
+import asyncio
 import logging
 import threading
 from typing import Any, Final
@@ -26,6 +27,7 @@ class SessionTurns:
 
     def take(self, name: str, targets: Targets, unfenced: bool, within: list[str]) -> str:
         self._asked.add(name)
+        self._connection.post(lambda: self.session.spawn(self._keep(name)))
         request = name, targets, unfenced, within
         view = self._ask(AskTurn, *request, False, patience=Patience())
         return view.cluster if view.is_held else self._ask(AskTurn, *request, True).cluster
@@ -40,6 +42,13 @@ class SessionTurns:
         if name in self._asked:
             self._asked.remove(name)
             self._connection.post(tell, self.session)
+
+    async def _keep(self, name: str) -> None:
+        """Show that this process is not paused."""
+        await asyncio.sleep(min(1.0, self.lease / 5))
+        while name in self._asked:
+            await self.session.ask(AskTurnHeld, name)
+            await asyncio.sleep(self.lease / 5)
 
     def _ask(self, kind: type[Query], *question: Any, patience: Patience | None = None) -> TurnView:
         """Without ``patience``, wait for as long as the session lasts."""

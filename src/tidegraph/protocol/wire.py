@@ -380,7 +380,7 @@ class EndTurn(Query):
 
 
 class AskTurnHeld(Query):
-    """Answered with a ``TurnView``, whoever's turn it is."""
+    """Answered with a ``TurnView``, whoever's turn it is. Its owner keeps it by asking."""
 
     turn: str
 

@@ -31,6 +31,15 @@ def of(path: str, file_system: Any = None) -> str:
     return "/".join([f"{_first_name(scheme)}:", *(part for part in parts if part != ".")])
 
 
+def of_database(uri: str) -> str:
+    """Whoever connects to it, by whichever driver and name for the server."""
+    scheme, _, path = uri.partition(":///")
+    if scheme.startswith("sqlite") and path:
+        return os.path.realpath(path.partition("?")[0])
+    place = uri.partition("://")[2].rpartition("@")[2]
+    return f"sql:/{place.partition('?')[0].partition('/')[2].lower() or 'default'}"
+
+
 def is_local(address: str) -> bool:
     return address.startswith("/")
 

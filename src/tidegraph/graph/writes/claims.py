@@ -48,6 +48,8 @@ class Claims:
     def __init__(self) -> None:
         self.name = f".tidegraph-{uuid.uuid4().hex[:16]}"
         self.has_zarr = False
+        self.has_unknown = False  # a target that a task computes
+        self.is_sent = False  # or is about to be
         self.scheduler: Scheduler | None = None  # once it has been asked
         self.targets = addresses.as_targets({}, ())  # likewise
         self._boxes: dict[str, Box] = {}  # by address
@@ -103,7 +105,7 @@ class Claims:
         self.targets = targets = addresses.as_targets(self._boxes, self._trees)
         with _released:  # which may be on other clusters
             _released.wait_for(
-                lambda: not any(x.name not in within and x.targets.meets(targets) for x in _held)
+                lambda: not any(x.name not in within and self._meets(x) for x in _held)
             )
         self.scheduler, cluster = scheduler, ""
         if scheduler is not None:
@@ -132,7 +134,7 @@ class Claims:
         """Stop the graph's runs from writing. Any that cannot be stopped get a lease."""
         for fence in self.fences:
             skeletons.close_folder(fence)
-        if may_yet_write and self._unfenced and self.scheduler is not None:
+        if may_yet_write and self.is_sent and self._unfenced and self.scheduler is not None:
             seconds = self.scheduler.lease + _STOPPING_SECONDS
             self._lingering = threading.Timer(seconds, self._unlock)
             self._lingering.daemon = True
@@ -143,6 +145,13 @@ class Claims:
         self._leave_turn()
         if self._lingering is None:
             self._unlock()
+        with _released:
+            _released.notify_all()
+
+    def _meets(self, other: "Claims") -> bool:
+        pair = self, other
+        is_unknown = any(x.has_unknown for x in pair) and all(x.has_zarr for x in pair)
+        return is_unknown or self.targets.meets(other.targets)
 
     def _leave_turn(self) -> None:
         if self.scheduler is not None:
@@ -168,8 +177,9 @@ class Claims:
         wanted = dict(self._wanted)
         if self._unfenced:
             wanted[self._temporary] = wanted.get(self._temporary, {}) | self._unfenced
-        watched: dict[str, dict[str, Box] | None] = dict(wanted)
-        watched |= dict.fromkeys(filter(addresses.is_local, self._trees))
+        watched = defaultdict[str, dict[str, Box]](dict, {k: dict(v) for k, v in wanted.items()})
+        for tree in filter(addresses.is_local, self._trees):
+            watched[tree][rivals.ALL] = watched[os.path.dirname(tree)][os.path.basename(tree)] = []
         watch = rivals.Watch(owner, is_held, self.scheduler.lease if self.scheduler else None)
         while True:
             for folder, boxes in wanted.items():
@@ -192,14 +202,14 @@ class Claims:
 
 
 def under_way() -> list[Claims]:
-    """Those of this process's graphs that have not ended, apart from any that enclose this call."""
+    """Those of this process's graphs that have been sent, and have not ended."""
     with _released:
-        return [x for x in _held if x.name not in _enclosing.get() and x._lingering is None]
+        return [x for x in _held if x.is_sent and x._lingering is None]
 
 
 def await_end(claims: list[Claims]) -> None:
     with _released:
-        _released.wait_for(lambda: _held.isdisjoint(claims))
+        _released.wait_for(lambda: set(under_way()).isdisjoint(claims))
 
 
 def _widen(boxes: dict[str, Box], name: str, box: Box | None) -> None:

@@ -41,6 +41,7 @@ class Route(NamedTuple):
     real: dict[str, str]  # by the paths that the task has, of files and of a data set's folder
     returns: bool = True  # what the writer does, and not ``None``
     runs_once: bool = False
+    held_open: frozenset[str] = frozenset()  # real paths, by the client
     is_redone: bool = False  # whenever its value is lost, even if others have used its file
 
     def target_of(self, path: str) -> str:
@@ -69,7 +70,7 @@ def write_now(route: Route, function: Any, /, *args: Any, **named: Any) -> Any:
     def open_local(path: str, mode: str) -> IO[bytes] | None:
         target = route.target_of(path)
         is_new = mode == "wb" and staging.is_replaceable(target)
-        if route.runs_once and staging.has_other_names(target):
+        if route.runs_once and (target in route.held_open or staging.has_other_names(target)):
             is_new = False
         if is_new or (mode == "wb" and fences.has_ended(target)):
             replacement = stack.enter_context(contextlib.closing(fences.Replacement(target)))
@@ -139,11 +140,11 @@ def assemble(folder: str, *stages: Any) -> list[Piece]:
     return [run[0] if len(run) == 1 else _joined(folder, run) for run in runs]
 
 
-def commit(folder: str, pieces: list[Piece]) -> None:
+def commit(folder: str, held_open: frozenset[str], pieces: list[Piece]) -> None:
     """This is the only step that changes the targets, and it must run at most once."""
     try:
         for piece in pieces:
-            _put_in_place(piece)
+            _put_in_place(piece, piece.target in held_open)
         for target in {os.path.dirname(piece.target): piece.target for piece in pieces}.values():
             durability.sync_name(target, fence_over(target))
     finally:
@@ -191,7 +192,7 @@ def _joined(folder: str, run: list[Piece]) -> Piece:
     return whole
 
 
-def _put_in_place(piece: Piece) -> None:
+def _put_in_place(piece: Piece, is_open: bool) -> None:
     file, target, mode = piece
     if not os.path.exists(file):
         raise fences.refusal(target)
@@ -199,7 +200,7 @@ def _put_in_place(piece: Piece) -> None:
     if mode == "x":
         open(target, "xb").close()
     is_near = os.stat(file).st_dev == os.stat(os.path.dirname(target)).st_dev
-    if mode != "a" and is_near and _can_rename_onto(target):
+    if mode != "a" and is_near and not is_open and _can_rename_onto(target):
         staging.copy_access(target, file)
         os.replace(file, target)
         return

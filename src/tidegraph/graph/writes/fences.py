@@ -43,14 +43,15 @@ class Replacement:
     """One run's change to one file. Fill ``file`` and ``commit``, or ``remove``; then ``close``.
 
     It has a folder in the fence, which it takes from any earlier run that was changing that file.
+    For a target that was not known in advance there is no fence, so that folder is beside the file,
+    where any later change to the file takes it.
     """
 
     def __init__(self, target: str, home: str | None = None) -> None:
         """``home`` is a staging folder that is to serve as the fence."""
         self._target, self._fence = target, home or fence_over(target)
         home = self._fence or os.path.dirname(target)
-        name = xxhash.xxh3_128_hexdigest(os.fsencode(os.path.relpath(target, home)))
-        self._folder = os.path.join(home, f".tidegraph-{name}")
+        self._folder = _folder_for(target, home)
         await_lease()
         self._is_late = is_late() or not self._take_folder()
         if self._is_late:
@@ -92,6 +93,9 @@ class Replacement:
             os.rmdir(self._folder)
 
     def _take_folder(self) -> bool:
+        stray = _folder_for(self._target, os.path.dirname(self._target))
+        if self._fence and os.path.exists(stray) and os.path.isdir(self._fence):
+            staging.discard(stray)
         try:
             try:
                 staging.create(self._folder)
@@ -105,3 +109,8 @@ class Replacement:
     def _require(self, is_done: bool) -> None:
         if not is_done:
             raise refusal(self._target)
+
+
+def _folder_for(target: str, home: str) -> str:
+    name = xxhash.xxh3_128_hexdigest(os.fsencode(os.path.relpath(target, home)))
+    return os.path.join(home, f".tidegraph-{name}")

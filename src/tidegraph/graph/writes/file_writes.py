@@ -27,7 +27,6 @@ class FileWrites:
         self.premises: list[Callable[[], bool]] = []
         self.on_launch: list[Callable[[], None]] = []
         self.remote: list[tuple[Any, str]] = []  # paths, each with its file system
-        self._is_sent = False
 
     def take_turn(self, scheduler: Scheduler) -> bool:
         """Wait for other graphs that write the same, and say whether the plan still holds."""
@@ -48,7 +47,7 @@ class FileWrites:
         try:
             self._begin()
             durability.sync_prepared(map(os.path.dirname, (*self.claims.fences, *self.folders)))
-            self._is_sent = True
+            self.claims.is_sent = True
             yield
             for action in self.on_launch:
                 action()
@@ -67,12 +66,17 @@ class FileWrites:
         for claim in self.in_place:
             claim.begin(withdraw=False)
 
+    def ousted(self) -> set[str]:
+        """The folders in which another writer has had a turn, as when this process was paused."""
+        return {os.path.dirname(x) for x in self.claims.fences if not os.path.exists(x)}
+
     def end(self, *, succeeded: bool) -> None:
         for folder in self.folders:
             skeletons.close_folder(folder)
-        self.claims.release(may_yet_write=self._is_sent and not succeeded)
+        ousted = self.ousted()
+        self.claims.release(may_yet_write=not succeeded)
         for claim in (*self.withdrawn, *self.in_place):
-            if claim.end(succeeded=succeeded):
+            if claim.end(succeeded=succeeded, is_ousted=os.path.dirname(claim.path) in ousted):
                 for target in self.targets[claim.path]:
                     file_targets.spoil(target, claim.path)
 

@@ -74,14 +74,15 @@ def plan_files(calls: list[Call], edits: Edits, duties: FileWrites) -> None:
 
     replaced = {write.call.key for write in staged}
     once = {write.call.key for write in in_turn}
+    held = staging.held_open({write.path for write in (*staged, *in_turn) if write.named})
     for call in {call.key: call for call in calls if call.key not in replaced}.values():
-        _write_now(call, by_task[call.key], call.key in once, edits)
+        _write_now(call, by_task[call.key], call.key in once, held, edits)
     for write in in_turn:
         edits.run_once(write.call, write.path)
     for number, group in enumerate(_groups(staged, edits)):
         folder = os.path.join(os.path.dirname(group[0].path), f"{duties.claims.name}-{number}")
         duties.folders.append(folder)
-        _stage(group, folder, edits)
+        _stage(group, folder, held, edits)
 
 
 class _ParquetNames:
@@ -210,19 +211,22 @@ def _is_redone(write: _Write) -> bool:
     return not (write.call.is_last or is_parquet)
 
 
-def _route(writes: list[_Write]) -> diverting.Route:
+def _route(writes: list[_Write], held: set[str]) -> diverting.Route:
     real = {write.named: write.path for write in writes if write.named}
     for write in writes:
         if write.is_scattered and write.named:
             real[write.call.function.path] = os.path.realpath(write.call.function.path)
-    return diverting.Route(os.getcwd(), real)
+    return diverting.Route(os.getcwd(), real, held_open=frozenset(held.intersection(real.values())))
 
 
-def _write_now(call: Call, writes: list[_Write], runs_once: bool, edits: Edits) -> None:
+def _write_now(
+    call: Call, writes: list[_Write], runs_once: bool, held: set[str], edits: Edits
+) -> None:
     is_redone = not runs_once and any(map(_is_redone, writes))
     # A task that returns ``None`` is not redone for a death. So another one gives the file's name.
     is_split = call.is_last and not runs_once and any(isinstance(w.result, str) for w in writes)
-    route = _route(writes)._replace(returns=not is_split, runs_once=runs_once, is_redone=is_redone)
+    route = _route(writes, held)
+    route = route._replace(returns=not is_split, runs_once=runs_once, is_redone=is_redone)
     now = functools.partial(wrapped, functools.partial(diverting.write_now, route))
     if is_split:
         task = with_last_call(edits.task_of(call), renamed("write", call.key), now)
@@ -254,10 +258,10 @@ def _groups(writes: list[_Write], edits: Edits) -> list[list[_Write]]:
     return list(groups.values())
 
 
-def _stage(writes: list[_Write], folder: str, edits: Edits) -> None:
+def _stage(writes: list[_Write], folder: str, held: set[str], edits: Edits) -> None:
     stages = []
     for number, write in enumerate(writes):
-        call, route = write.call, _route([write])
+        call, route = write.call, _route([write], held)
         route = route._replace(returns=isinstance(write.result, Computed))
         options = route, os.path.join(folder, str(number))
         change = functools.partial(_unchained, functools.partial(diverting.stage, *options))
@@ -266,7 +270,8 @@ def _stage(writes: list[_Write], folder: str, edits: Edits) -> None:
 
     last = max((write.call.key for write in writes), key=edits.depths.__getitem__)
     pieces = edits.put(last, Task(renamed("assemble", last), diverting.assemble, folder, *stages))
-    done = edits.put(last, Task(renamed("commit", last), diverting.commit, folder, pieces))
+    commit = functools.partial(diverting.commit, folder, _route(writes, held).held_open)
+    done = edits.put(last, Task(renamed("commit", last), commit, pieces))
     edits.mark_once(last, done.key, {write.path: None for write in writes})
     for write, stage in zip(writes, stages, strict=True):
         result = stage if isinstance(write.result, Computed) else write.result

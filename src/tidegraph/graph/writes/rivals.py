@@ -22,6 +22,7 @@ from tidegraph.protocol.targets import Box, meet
 IsHeld = Callable[[str], bool]  # whether the scheduler has a turn of this name
 
 CLAIM, _LOCK = "claim", "lock"  # the files in a fence
+ALL: Final = "/"  # the name of every file in a folder
 _FENCE: Final = re.compile(r"\.tidegraph-[0-9a-f]{16}")
 _POLL_SECONDS: Final = 0.05
 _TOUCH_SECONDS: Final = 1.0
@@ -109,14 +110,14 @@ class Watch:
         return False
 
 
-def find(wanted: Mapping[str, dict[str, Box] | None], own: set[str]) -> list[str]:
-    """Others' fences that claim what is wanted in each folder, which may be ``None`` for all."""
+def find(wanted: Mapping[str, dict[str, Box]], own: set[str]) -> list[str]:
+    """Others' fences that claim what is wanted in each folder."""
     found = []
     for folder, boxes in wanted.items():
         with contextlib.suppress(FileNotFoundError, NotADirectoryError, PermissionError):
             for name in set(filter(_FENCE.fullmatch, os.listdir(folder))) - own:
                 claim = claim_in(fence := os.path.join(folder, name)).items()
-                if any(boxes is None or (n in boxes and meet(box, boxes[n])) for n, box in claim):
+                if any(ALL in boxes or (n in boxes and meet(box, boxes[n])) for n, box in claim):
                     found.append(fence)
     return found
 

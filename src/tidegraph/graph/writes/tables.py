@@ -9,7 +9,7 @@ from typing import Any
 
 from tidegraph.graph.dask.calls import Call
 from tidegraph.graph.dask.editing import Edits, wrapped
-from tidegraph.graph.writes import durability, fences, writers
+from tidegraph.graph.writes import addresses, durability, fences, writers
 from tidegraph.graph.writes.claims import Claims
 
 
@@ -18,7 +18,8 @@ def plan_tables(calls: list[Call], edits: Edits, claims: Claims) -> None:
     for call in calls:
         named[call.key] += [path] if (path := _file_of(call)) else []
         if not path:
-            claims.add_unfenced(_address_of(call))
+            uri, table = (str(call.arguments.get(name)) for name in ("uri", "name"))
+            claims.add_unfenced(f"{addresses.of_database(uri)}/{table.lower()}")
     for call in {call.key: call for call in calls}.values():
         paths = list(map(os.path.realpath, named[call.key]))
         for path in paths:
@@ -46,10 +47,3 @@ def _file_of(call: Call) -> str | None:
         return str(call.arguments["args"][1])
     scheme, _, path = str(call.arguments.get("uri")).partition(":///")
     return path.partition("?")[0] if scheme.startswith("sqlite") else None
-
-
-def _address_of(call: Call) -> str:
-    """Whoever connects, by whichever driver and name for the server."""
-    place = str(call.arguments.get("uri")).partition("://")[2].rpartition("@")[2]
-    database = place.partition("?")[0].partition("/")[2]
-    return f"sql:/{database}/{call.arguments.get('name')}".lower()

@@ -10,9 +10,10 @@ import functools
 import os
 from typing import Any
 
+from tidegraph.graph.dask.calls import class_names
 from tidegraph.graph.recipes.fencing import await_lease, fence_over, is_late
-from tidegraph.graph.writes import durability, fences
-from tidegraph.graph.writes.zarr_identity import local_root
+from tidegraph.graph.writes import fences, uploads
+from tidegraph.graph.writes.zarr_identity import absolute, local_root
 
 
 @functools.cache
@@ -32,9 +33,8 @@ def _fenced(original: Any) -> Any:
             await asyncio.to_thread(_change, path, *args, **named)
         elif is_late():
             _require_same(key, await store.get(key, _prototype()), *args, **named)
-        else:
+        elif store.read_only or not await _change_on_s3(store, key, *args, **named):
             await original(store, key, *args, **named)
-            await asyncio.to_thread(_sync, store, key)
 
     return change
 
@@ -47,7 +47,6 @@ def _fenced_sync(original: Any) -> Any:
             _require_same(key, store.get_sync(key), *args, **named)
         else:
             original(store, key, *args, **named)
-            _sync(store, key)
 
     return change
 
@@ -57,8 +56,17 @@ def _fenced_path(store: Any, key: str) -> str | None:
     await_lease()
     if store.read_only or (root := local_root(store)) is None:
         return None
-    path = os.path.abspath(os.path.join(root, key))
-    return path if fence_over(path) else None
+    path = absolute(root, key)
+    return None if os.path.isdir(path) else path
+
+
+async def _change_on_s3(store: Any, key: str, value: Any = None, byte_range: Any = None) -> bool:
+    """Whether it was done, in the way that ``uploads`` describes."""
+    file_system = getattr(store, "fs", None)
+    if "S3FileSystem" not in class_names(file_system) or byte_range:
+        return False
+    data = None if value is None else value.to_bytes()
+    return await uploads.change_object(file_system, f"{store.path.rstrip('/')}/{key}", data)
 
 
 def _prototype() -> Any:
@@ -74,15 +82,12 @@ def _require_same(key: str, stored: Any, value: Any = None) -> None:
         raise fences.refusal(key)
 
 
-def _sync(store: Any, key: str) -> None:
-    if (root := local_root(store)) is not None:
-        path = os.path.join(os.path.realpath(root), key)
-        durability.sync_in_place(path)
-        if not os.path.exists(path) and os.path.isdir(os.path.dirname(path)):
-            durability.sync_name(path, None)
-
-
 def _change(path: str, value: Any = None) -> None:
+    if fence_over(path) is None and not os.path.isdir(os.path.dirname(path)):
+        if value is None:
+            return
+        if not is_late():
+            os.makedirs(os.path.dirname(path), exist_ok=True)
     with contextlib.closing(fences.Replacement(path)) as replacement:
         if value is None:
             replacement.remove()

@@ -2,11 +2,12 @@
 
 A client asks for a *turn* before it touches a target, and then names the turn in its graph's
 ``Description``. The turn lasts until that graph has finished or gone, and its client has let go or
-gone. So it does not matter whether a client is killed, paused or detached. Runs that are assigned
-afterwards, to make a lost value again, are *late*, and may change nothing.
+gone. A client that has not asked about its turn for a lease is taken to have let go, if another is
+waiting. So it does not matter whether a client is killed, paused or detached. Runs that are
+assigned afterwards, to make a lost value again, are *late*, and may change nothing.
 
 Turns that are held are part of the state. Those that wait are asked for again after a restart.
-Every method is called once the core has seen all that came before.
+Each request is taken up once the core has seen all that came before it.
 """
 
 import hashlib
@@ -20,6 +21,7 @@ from tidegraph.core.scheduler import SchedulerCore
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.net.auth.clusterfile import ClusterFile
 from tidegraph.protocol.names import client_of
+from tidegraph.protocol.scheduler_io import CancelRequested
 from tidegraph.protocol.targets import MOST_TARGETS
 from tidegraph.protocol.wire import Answer, AskTurn, AskTurnHeld, EndTurn, TurnView
 from tidegraph.runtime.scheduler.inbox import Inbox
@@ -40,6 +42,7 @@ class _Turn:
     is_nested: bool = False  # its client has a turn already, so it cannot queue behind others
     is_held: bool = False
     is_wanted: bool = True  # by its client
+    silence: float = 0.0  # seconds since its client last asked about it
     rivals: set["_Turn"] = field(default_factory=set)
     asker: tuple[Party, int] | None = None  # who waits to hear that it is held, and their request
     graph: Graph | None = None  # which is kept when the core drops it, to see how it ended
@@ -75,8 +78,11 @@ class Turns:
 
     def ask(self, client: Party, query: AskTurn | EndTurn | AskTurnHeld) -> None:
         turn = self._turns.get(query.turn)
+        if turn is not None and turn.entry.client == client.id:
+            turn.silence = 0.0
         if isinstance(query, AskTurnHeld):
-            self._answer(client, query.request, turn is not None and turn.is_held)
+            view = TurnView(turn is not None and turn.is_held, self._cluster)
+            client.send([Answer(query.request, view)])
         elif turn is not None and turn.entry.client != client.id:
             client.send([Answer(query.request, error="that turn is another client's")])
         elif isinstance(query, EndTurn):
@@ -125,10 +131,27 @@ class Turns:
 
     def tick(self, seconds: float) -> None:
         for turn in list(self._turns.values()):
+            turn.silence += seconds
             if turn.seconds_left is not None:
-                if turn.seconds_left <= 0 and not turn.is_wanted:
-                    self._end(turn)
                 turn.seconds_left -= seconds
+            if self._is_overdue(turn):
+                self._inbox.post(partial(self._expire, turn))
+
+    def _is_overdue(self, turn: _Turn) -> bool:
+        if not turn.is_wanted:
+            return turn.seconds_left is not None and turn.seconds_left < 0
+        is_awaited = any(not rival.is_held for rival in turn.rivals)
+        return turn.is_held and is_awaited and turn.silence > self._core.settings.lease
+
+    def _expire(self, turn: _Turn) -> None:
+        if self._turns.get(turn.entry.name) is not turn or not self._is_overdue(turn):
+            return
+        if not turn.is_wanted:
+            self._end(turn)
+            return
+        if turn.graph is not None and not turn.graph.fully_arrived:  # and never will, perhaps
+            self._inbox.post(CancelRequested(turn.graph.id))
+        self._let_go(turn)
 
     def _refusal(self, client: Party, query: AskTurn) -> str:
         own = [len(t.entry.targets) for t in self._turns.values() if t.entry.client == client.id]
