@@ -36,5 +36,7 @@ not been timed on a shared file system.
 
 ## Left
 
+The scheduler now [grants the turns](turns.md), and S3 and readers are seen to. Until then this was left:
+
 Buckets have no rename, and would need conditional writes. Readers are not ordered against writers: finding what every graph
 reads would cost each submission a search, and Parquet's files are listed before there is a graph.

@@ -23,8 +23,8 @@ pytestmark = pytest.mark.slow
     "target",
     [
         "local",
-        pytest.param("computed", marks=open_bug("K5: a computed Zarr target has no fence")),
-        pytest.param("remote", marks=open_bug("K5: a remote store has no fence")),
+        "computed",
+        pytest.param("remote", marks=open_bug("K5: a remote store other than S3 has no fence")),
     ],
 )
 def test_a_late_write_does_not_replace_a_newer_graphs(rig, target):

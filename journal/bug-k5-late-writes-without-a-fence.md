@@ -1,0 +1,19 @@
+# K5: late writes to remote stores, tables and computed targets (partly open)
+
+**Found by:** The documents admitted it.
+
+**How it showed.** A worker was frozen with a write under way, and woke after a newer graph had written the same chunk. The old values came back.
+
+**Cause.** A fence is a folder that renames go through. These targets had none.
+
+**Fix.** In part.
+
+- A finished graph's write is no longer repeated, on any storage, and [turns](turns.md) hold for them all.
+- A computed local Zarr target is changed out of a folder beside the chunk, which any later graph's write of that chunk takes away.
+- On S3, through s3fs, a run notes the object's ETag, checks its lease, and writes or deletes on that condition.
+
+**Still open.** A condition does not help if the newer graph has left the object as it was, or on a server that ignores it. Appends and empty files have none. fsspec has no conditions for other stores. A table would need a table of turns in the user's database, checked in the same transaction, but pandas owns the transaction. An append in place checks its lease before each megabyte, and a worker can be frozen just after that. To copy the file and rename it would lose what other programs append meanwhile, which is worse. A proxy or a firewall can still pass for a death, which then lets a lease outlast its worker.
+
+**Test.** In `tests/faults/test_remote_writers.py`: `test_a_request_that_was_under_way_cannot_replace_a_newer_graphs`. In `tests/bugs/test_admitted_losses.py`: `test_a_late_write_does_not_replace_a_newer_graphs`, whose `remote` case is expected to fail.
+
+**Cost.** A `HEAD` request for each object written to S3. A remote file is made in memory, or past 64 MB in a temporary file, before it is sent.

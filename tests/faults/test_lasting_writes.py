@@ -1,0 +1,199 @@
+"""What a write has put in place stays, through repeats, late runs and power cuts."""
+
+import contextlib
+import json
+import os
+import tempfile
+import uuid
+from pathlib import Path
+
+import dask
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import pytest
+from dask._task_spec import Task, TaskRef, convert_legacy_graph
+
+from tests.faults.rig import AMPLE, NO_SPARES, PATIENCE
+from tests.faults.test_two_writers import SIZE, frame
+from tests.faults.test_writers import WRITERS, Sources
+from tests.support.tasks import waits_for
+from tests.support.waiting import eventually
+from tidegraph import TaskError
+from tidegraph.graph.recipes import fencing
+from tidegraph.graph.writes import cleanup, diverting, staging
+
+
+@pytest.fixture
+def out(tmp_path):
+    (folder := tmp_path / "out").mkdir()
+    return folder
+
+
+def recording(log, fsync=os.fsync):
+    """An ``fsync`` that notes what it has made durable: a file's state, or a folder's names."""
+
+    def record(descriptor):
+        fsync(descriptor)
+        with open(log, "a") as file:
+            print(json.dumps(state_of(descriptor)), file=file)
+
+    return record
+
+
+def state_of(place):
+    status = os.stat(place)
+    try:
+        return [[status.st_ino, name] for name in os.listdir(place)]
+    except NotADirectoryError:
+        return [[status.st_ino, status.st_size, status.st_mtime_ns]]
+
+
+class Recorded(Sources):
+    def _numbers(self, part):
+        os.fsync = recording(self.trap)
+        return Sources()._numbers(part)
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        *("csv", "npy", "parquet", "parquet, partitioned with summary", "single csv", "hdf"),
+        *("single csv, utf-16", "zarr, unaligned", "xarray", "zarr, made by a task"),
+    ],
+)
+def test_every_file_and_name_is_synced_before_the_write_returns(client, out, monkeypatch, name):
+    monkeypatch.setattr(os, "fsync", recording(log := str(out.parent / "log")))
+    Path(log).touch()
+    WRITERS[name][0](Recorded(log), out)
+    synced = [state for line in Path(log).read_text().splitlines() for state in json.loads(line)]
+    # An array that a task makes is there before that executor begins to record.
+    for path in out.rglob("c/*" if "task" in name else "*"):
+        assert [path.parent.stat().st_ino, path.name] in synced, path
+        assert path.is_dir() or state_of(path)[0] in synced, path
+
+
+def test_a_name_that_is_drawn_is_drawn_in_the_client(client, out):
+    def name(number):
+        return f"{os.getpid()}-{uuid.uuid4().hex}.parquet"
+
+    frame(1).to_parquet(out, name_function=name)
+    assert [path.name.partition("-")[0] for path in out.iterdir()] == [str(os.getpid())]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_fused", [False, True])
+def test_a_write_is_not_repeated_over_a_later_tasks_change(rig, out, is_fused):
+    def add_footer(path):
+        with open(path, "a") as file:
+            file.write("footer\n")
+
+    rig.start(1, AMPLE, NO_SPARES)
+    (write,) = frame(1).to_csv(f"{out}/*.csv", compute=False)
+    graph, name = convert_legacy_graph(dict(write.dask)), write.key
+    if is_fused:
+        reader = Task(name := "name", str, TaskRef(write.key))
+        graph[name] = Task.fuse(graph.pop(write.key), reader, key=name)
+    wait = waits_for(gate := rig.folder / "gate", started := rig.folder / "started")
+    graph["footer"] = Task("footer", add_footer, TaskRef(name))
+    graph["wait"] = Task("wait", wait, TaskRef("footer"))
+    graph["end"] = Task("end", lambda path, _: path, TaskRef(name), TaskRef("wait"))
+    job = rig.client.submit(graph, "end")
+    eventually(started.exists, PATIENCE)
+    eventually(lambda: job.progress().done == job.progress().total - 2, PATIENCE)
+    rig.workers[0].kill()
+    gate.touch()
+    rig.add_worker()
+    assert Path(job.result(PATIENCE)).read_text().endswith("1\nfooter\n")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("link", ["symbolic", "hard"])
+def test_a_repeat_of_a_finished_write_is_not_led_astray_by_links(rig, out, link):
+    rig.start(1, AMPLE, NO_SPARES)
+    for name in ("one", "two"):
+        (out / name).mkdir()
+    (latest := out / "latest").symlink_to("one")
+    (write,) = frame(1).to_csv(f"{latest}/*.csv", compute=False)
+    graph = convert_legacy_graph(dict(write.dask))
+    reader = Task("name", str, TaskRef(write.key))  # fused, so that it is the write that is lost
+    graph["name"] = Task.fuse(graph.pop(write.key), reader, key="name")
+    kept = rig.client.persist(type(write)("name", graph))
+    if link == "symbolic":
+        latest.unlink()
+        latest.symlink_to("two")
+    pd.DataFrame({"n": [2]}).to_csv(latest / "0.csv")
+    if link == "hard":
+        os.link(latest / "0.csv", out / "backup")
+    rig.workers[0].kill()
+    rig.add_worker()
+    with contextlib.suppress(TaskError):
+        rig.client.compute(dask.delayed(len)(kept))
+    assert set(pd.read_csv(latest / "0.csv").n) == {2}
+
+
+def test_a_staged_write_does_not_make_its_folder_again(client, out, tmp_path):
+    frame(0).to_parquet(out)
+    held = frame(1, waits_for(gate := tmp_path / "gate"))
+    job = client.submit(held.to_parquet(out, write_metadata_file=True, compute=False))
+    for folder in out.glob(".tidegraph-*"):
+        staging.discard(str(folder))
+    gate.touch()
+    with pytest.raises(TaskError):
+        job.result(PATIENCE)
+    assert set(pd.read_parquet(out).n) == {0}
+
+
+def test_a_run_that_was_given_up_cannot_replace_a_listing(out, monkeypatch):
+    """Its replacement runs between any two of its checks of the lease."""
+
+    class GivenUp(Exception):
+        pass
+
+    def run(folder, data):
+        route = diverting.Route(str(out), {}, returns=False)
+        diverting.stage(route, f"{folder}/0", np.save, str(out / "a.npy"), data)
+
+    for survived in range(3):
+        (folder := out / f"staging-{survived}").mkdir()
+        checks = []
+
+        def check(checks=checks, survived=survived, folder=folder):
+            checks.append(None)
+            if len(checks) > survived + 1:
+                raise GivenUp
+            if len(checks) == survived + 1:  # frozen just after this one
+                monkeypatch.setattr(fencing, "_await_lease", None)
+                run(folder, [2])
+                monkeypatch.setattr(fencing, "_await_lease", check)
+
+        monkeypatch.setattr(fencing, "_await_lease", check)
+        with contextlib.suppress(GivenUp, OSError):
+            run(folder, [1])
+        assert checks
+        if len(checks) > survived:
+            assert np.load(diverting.assemble(str(folder), None)[0].file).tolist() == [2]
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-16"])  # staged, and not
+def test_a_file_that_the_client_has_open_is_written_where_it_stands(client, out, encoding):
+    both = dd.concat([frame(1), frame(2)])
+    with tempfile.NamedTemporaryFile(dir=out) as file:
+        both.to_csv(file.name, single_file=True, encoding=encoding)
+        assert len(file.read().decode(encoding).splitlines()) == 1 + 2 * SIZE
+
+
+def test_an_interrupt_while_the_helper_ends_spoils_no_later_write(out, monkeypatch):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(cleanup, "_folders", set())
+    monkeypatch.setattr(cleanup, "_child", None)
+    cleanup.watch(folder := str(out / "staging"))
+    child = cleanup._child
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(child, "wait", interrupt)
+        cleanup.forget(folder)
+    child.wait()
+    cleanup.watch(folder)
+    cleanup.forget(folder)

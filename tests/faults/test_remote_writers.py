@@ -1,0 +1,303 @@
+"""Each of Dask's and xarray's writers on an S3 server, with a death and without."""
+
+import io
+import os
+import signal
+import sys
+import uuid
+from pathlib import Path
+
+import dask
+import dask.array as da
+import dask.bag as db
+import dask.dataframe as dd
+import fsspec
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+import zarr
+
+from tests.faults.rig import AMPLE, BRIEF, PATIENCE
+from tests.faults.test_two_writers import SIZE, filled, frame, paused, slowly, wake
+from tests.faults.test_writers import PARTS, ROWS, SCHEMA, Sources, _count_down, fused
+from tests.support.s3 import Bucket, s3_server
+from tidegraph import Client, LocalCluster, TaskError
+
+pytestmark = pytest.mark.slow
+
+
+@pytest.fixture(scope="module")
+def server():
+    with s3_server() as options:
+        yield options
+
+
+@pytest.fixture
+def bucket(server):
+    return Bucket(server)
+
+
+@pytest.fixture(scope="module")
+def victims():
+    with LocalCluster(workers=2) as own:
+        yield own
+
+
+def around_changes(before=None, after=None):
+    """In this process, call these around each request that changes an object."""
+    from aiobotocore.client import AioBaseClient
+
+    original = sys.__dict__.setdefault("api_call", AioBaseClient._make_api_call)
+
+    async def call(self, method, *args, **named):
+        is_change = method in ("PutObject", "DeleteObject", "DeleteObjects")
+        if is_change and before:
+            before()
+        answer = await original(self, method, *args, **named)
+        if is_change and after:
+            after()
+        return answer
+
+    AioBaseClient._make_api_call = call
+
+
+class Fatal(Sources):
+    """The worker that stores the second object dies before it can say so."""
+
+    def _numbers(self, part):
+        trap = self.trap
+        around_changes(after=lambda: Path(f"{trap}.armed").exists() and _count_down(trap))
+        return Sources()._numbers(part)
+
+
+def objects(bucket):
+    return bucket.contents()
+
+
+def records(bucket):
+    import fastavro
+
+    return {k: list(fastavro.reader(io.BytesIO(v))) for k, v in bucket.contents().items()}
+
+
+def rows(bucket):
+    return sorted(n for v in bucket.contents().values() for n in pd.read_parquet(io.BytesIO(v)).n)
+
+
+def csv(name="*.csv", **options):
+    return lambda s, b, **more: s.frame.to_csv(f"{b.url}/{name}", **b.options, **options, **more)
+
+
+def parquet(**options):
+    return lambda s, b, **more: s.frame.to_parquet(f"{b.url}/t", **b.options, **options, **more)
+
+
+def to_zarr(source, bucket, **options):
+    source.dataset.to_zarr(f"{bucket.url}/z", consolidated=False, **bucket.options, **options)
+
+
+def twice(write, **second):
+    def both(source, bucket):
+        with dask.config.set(scheduler="sync"):
+            write(Sources(), bucket)
+        write(source, bucket, **second)
+
+    return both
+
+
+def unaligned(source, bucket):
+    shape = {"shape": (ROWS * PARTS + 7,), "chunks": (1500,), "dtype": int}
+    target = zarr.create_array(f"{bucket.url}/n", **shape, **bucket.options)
+    da.store(source.array, target, regions=(slice(7, None),))
+
+
+def zarr_in_place(source, bucket):
+    with dask.config.set(scheduler="sync"):
+        to_zarr(Sources(), bucket)
+    old = xr.open_zarr(f"{bucket.url}/z", consolidated=False, **bucket.options)
+    total = old + source.dataset
+    total.to_zarr(f"{bucket.url}/z", mode="r+", consolidated=False, **bucket.options)
+
+
+REPEATED = {
+    "csv": (csv(), objects),
+    "json": (lambda s, b: s.frame.to_json(f"{b.url}/*.json", **b.options), objects),
+    "text": (lambda s, b: s.bag.map(str).to_textfiles(f"{b.url}/*.txt", **b.options), objects),
+    "avro": (
+        lambda s, b: s.bag.map(lambda n: {"n": n}).to_avro(f"{b.url}/*.avro", SCHEMA, **b.options),
+        records,
+    ),
+    "orc": (lambda s, b: s.frame.to_orc(f"{b.url}/t", **b.options), objects),
+    "parquet": (parquet(), objects),
+    "parquet, unique names": (parquet(name_function=lambda _: f"{uuid.uuid4()}.parquet"), rows),
+    "parquet, append": (twice(parquet(write_metadata_file=True), append=True), objects),
+    "parquet, overwrite": (twice(parquet(), overwrite=True), objects),
+    "zarr": (lambda s, b: s.array.to_zarr(f"{b.url}/n", **b.options), objects),
+    "zarr, unaligned": (unaligned, objects),
+    "xarray": (to_zarr, objects),
+    "xarray, append": (twice(to_zarr, append_dim="time"), objects),
+    "xarray, region": (twice(to_zarr, region={"time": slice(0, ROWS * PARTS)}), objects),
+}
+ONCE = {
+    "csv, again": (twice(csv()), objects),
+    "csv, append": (twice(csv(), mode="a"), objects),
+    "csv, fused with its reader": (lambda s, b: fused(csv(compute=False)(s, b)), objects),
+    "single csv": (csv("a.csv", single_file=True), objects),
+    "parquet, partitioned": (parquet(partition_on="kind"), objects),
+    "xarray, in place": (zarr_in_place, objects),
+}
+WRITERS = REPEATED | ONCE
+
+
+def serial(name, server):
+    write, read = WRITERS[name]
+    with dask.config.set(scheduler="sync"):
+        write(Sources(), own := Bucket(server))
+    return read(own)
+
+
+def write_and_kill(victims, name, bucket, trap):
+    Path(f"{trap}.armed").touch()
+    try:
+        with Client(victims):
+            WRITERS[name][0](Fatal(str(trap)), bucket)
+    finally:
+        assert Path(f"{trap}.sprung").exists(), "nothing was killed"
+        victims.add_workers(1)
+
+
+@pytest.mark.parametrize("name", WRITERS)
+def test_without_a_fault_every_writer_gives_the_serial_answer(client, server, bucket, name):
+    write, read = WRITERS[name]
+    write(Sources(), bucket)
+    assert read(bucket) == serial(name, server)
+
+
+@pytest.mark.parametrize("name", REPEATED)
+def test_a_writer_that_is_killed_is_repeated(victims, server, bucket, tmp_path, name):
+    write_and_kill(victims, name, bucket, tmp_path / "trap")
+    assert WRITERS[name][1](bucket) == serial(name, server)
+
+
+@pytest.mark.parametrize("name", ONCE)
+def test_a_writer_that_cannot_be_repeated_fails_loudly(victims, bucket, tmp_path, name):
+    with pytest.raises(TaskError, match="at_most_once"):
+        write_and_kill(victims, name, bucket, tmp_path / "trap")
+
+
+def test_the_client_sees_what_was_written(client, bucket):
+    for day in range(3):
+        frame(day).to_csv(f"{bucket.url}/{day}-*.csv", **bucket.options)
+        read = dd.read_csv(f"{bucket.url}/*.csv", **bucket.options)
+        assert len(read.compute(scheduler="sync")) == (day + 1) * SIZE
+
+
+def test_a_client_that_collects_a_job_sees_what_it_wrote(cluster, bucket, tmp_path):
+    shared = fsspec.filesystem("s3", **bucket.options["storage_options"])
+    shared.touch(f"{bucket.name}/old")
+    with Client(cluster) as first:
+        write = frame(1, slowly).to_csv(f"{bucket.url}/*.csv", compute=False, **bucket.options)
+        job = first.submit(write, detach=True)
+    with Client(cluster) as second:
+        shared.ls(bucket.name)
+        (again := second.job(job.id)).result(PATIENCE)
+        assert len(shared.ls(bucket.name)) == 2
+        again.cancel()
+
+
+def test_a_clients_copy_of_a_file_is_dropped(client, bucket, tmp_path):
+    options = {"s3": bucket.options["storage_options"]}
+    options["simplecache"] = {"cache_storage": str(tmp_path)}
+    for value in range(2):
+        url = f"simplecache::{bucket.url}/0.csv"
+        frame(value).to_csv([url], storage_options=options)
+        assert set(pd.read_csv(url, storage_options=options).n) == {value}
+
+
+def test_tasks_see_what_an_earlier_graph_wrote(client, bucket):
+    options = bucket.options["storage_options"]
+
+    def listed(_):
+        slowly()  # so that every worker has some
+        return len(fsspec.filesystem("s3", **options).ls(bucket.name))
+
+    for day in range(1, 4):
+        frame(day).to_csv(f"{bucket.url}/{day}-*.csv", **bucket.options)
+        assert set(db.range(4, 4).map(listed).compute()) == {day}
+
+
+def test_an_append_does_not_trust_its_workers_listing(client, bucket):
+    bucket.files().touch(f"{bucket.name}/old")
+    options = bucket.options["storage_options"]
+
+    def part(number):
+        fsspec.filesystem("s3", **options).ls(bucket.name)
+        slowly()
+        return pd.DataFrame({"n": [number]})
+
+    parts = dd.from_map(part, range(6), meta=pd.DataFrame({"n": [0]})[:0])
+    parts.to_csv(f"{bucket.url}/all", single_file=True, index=False, **bucket.options)
+    assert bucket.contents()["all"].split() == [b"n", *(b"%d" % n for n in range(6))]
+
+
+def writing(kind, bucket, value, before=int):
+    if kind == "csv":
+        return frame(value, before).to_csv(f"{bucket.url}/*.csv", compute=False, **bucket.options)
+    shape = {"shape": SIZE, "chunks": SIZE, "dtype": int}
+    target = zarr.open_array(bucket.url, mode="a", **shape, **bucket.options)
+    return da.store(filled(value, before), target, compute=False, lock=False)
+
+
+def stored(kind, bucket):
+    if kind == "csv":
+        return set(pd.read_csv(io.BytesIO(bucket.contents()["0.csv"])).n)
+    return set(zarr.open_array(bucket.url, mode="r", **bucket.options)[:].tolist())
+
+
+@pytest.mark.parametrize(("kind", "first"), [("csv", 1), ("zarr", 1), ("zarr", 0)])
+def test_a_request_that_was_under_way_cannot_replace_a_newer_graphs(rig, bucket, kind, first):
+    marker = rig.folder / "marker"
+
+    def stop():
+        if not marker.exists():
+            marker.write_text(str(os.getpid()))
+            signal.raise_signal(signal.SIGSTOP)
+
+    rig.start(2, BRIEF)
+    if not first:  # Zarr deletes a chunk that holds only its fill value
+        dask.compute(writing(kind, bucket, 3), scheduler="sync")
+    job = rig.client.submit(writing(kind, bucket, first, lambda: around_changes(before=stop)))
+    executor = paused(marker)
+    job.result(PATIENCE)
+    rig.client.compute(writing(kind, bucket, 2))
+    wake(executor)
+    assert stored(kind, bucket) == {2}
+
+
+@pytest.mark.parametrize("overwritten", [False, True])
+def test_a_persisted_write_that_is_lost_does_not_undo_a_later_one(rig, bucket, overwritten):
+    rig.start(1, AMPLE)
+    target = zarr.create_array(bucket.url, shape=(SIZE,), dtype=int, **bucket.options)
+    lazy = da.store(filled(1), target, compute=False, return_stored=True, lock=False)
+    kept = rig.client.persist(lazy)
+    if overwritten:
+        target[:] = 2
+    rig.workers[0].kill()
+    rig.add_worker()
+    if overwritten:
+        with pytest.raises(TaskError, match="has ended"):
+            rig.client.compute(kept)
+    else:
+        assert np.all(rig.client.compute(kept, sync=True) == 1)
+    assert set(target[:].tolist()) == {1 + overwritten}
+
+
+@pytest.mark.parametrize("scheme", ["s3", "s3a"])
+def test_appends_take_turns_however_the_url_is_spelt(client, bucket, scheme):
+    options = {"append": True, "ignore_divisions": True, **bucket.options}
+    frame(0).to_parquet(f"{bucket.url}/t", **bucket.options)
+    job = client.submit(frame(1, slowly).to_parquet(f"{bucket.url}/t", compute=False, **options))
+    frame(2).to_parquet(f"{scheme}://{bucket.name}/t/", **options)
+    job.result(PATIENCE)
+    assert rows(bucket) == sorted([0, 1, 2] * SIZE)

@@ -1,0 +1,345 @@
+"""A turn at writing lasts as long as its graph, whatever becomes of its client."""
+
+import contextlib
+import os
+import sqlite3
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import cloudpickle
+import dask
+import dask.array as da
+import dask.dataframe as dd
+import h5py
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+import zarr
+
+from tests.faults.rig import AMPLE, BRIEF, NO_SPARES, NO_STATE, PATIENCE
+from tests.faults.test_two_writers import SIZE, filled, frame, slowly
+from tests.support.tasks import waits_for
+from tests.support.waiting import eventually
+from tidegraph import Client, GraphError, LocalCluster, TaskError
+
+APPEND = {"append": True, "ignore_divisions": True}
+SCRIPT = """
+import pickle, sys, tidegraph
+with tidegraph.Client(sys.argv[1], progress=False) as client, open(sys.argv[2], "rb") as file:
+    pickle.load(file)(client)
+"""
+
+
+@pytest.fixture
+def out(tmp_path):
+    (folder := tmp_path / "out").mkdir()
+    return folder
+
+
+def elsewhere(rig, work, *variables):
+    """Call it with a client in a process of its own."""
+    (path := rig.folder / f"work-{id(work)}").write_bytes(cloudpickle.dumps(work))
+    command = sys.executable, "-c", SCRIPT, rig.cluster_file, path
+    return rig.run_in_background("env", *variables, *command)
+
+
+def await_queue(client, asked):
+    """Until somebody has had to ask a second time for a turn, which is to wait for it."""
+    eventually(lambda: client.status().driver.received.get("AskTurn", 0) >= asked + 2, PATIENCE)
+
+
+def turns_asked(client):
+    return client.status().driver.received.get("AskTurn", 0)
+
+
+def table(path):
+    with contextlib.closing(sqlite3.connect(path)) as connection:
+        return [n for (n,) in connection.execute("select n from t")]
+
+
+def replacing(path, value, before=int):
+    return lambda _: frame(value, before).to_sql("t", f"sqlite:///{path}", if_exists="replace")
+
+
+def days(folder):
+    return pd.read_parquet(folder).n.value_counts().sort_index().to_dict()
+
+
+# Appends to Parquet.
+
+
+@pytest.mark.parametrize("spelt", ["{}", "file://{}", "{}-link/"])
+def test_an_append_waits_for_a_detached_one(cluster, out, spelt):
+    os.symlink(out, f"{out}-link")
+    with Client(cluster) as first:
+        frame(0).to_parquet(out)
+        job = first.submit(frame(1, slowly).to_parquet(out, compute=False, **APPEND), detach=True)
+    with Client(cluster) as second:
+        frame(2).to_parquet(spelt.format(out), **APPEND)
+        (again := second.job(job.id)).result(PATIENCE)
+        again.cancel()
+    assert days(out) == dict.fromkeys(range(3), SIZE)
+
+
+def test_appends_that_were_built_together_are_numbered_in_their_turn(client, out):
+    frame(0).to_parquet(out)
+    appends = [frame(n, slowly).to_parquet(out, compute=False, **APPEND) for n in (1, 2)]
+    for job in list(map(client.submit, appends)):
+        job.result(PATIENCE)
+    appends[1].compute()  # again, which adds nothing
+    assert days(out) == dict.fromkeys(range(3), SIZE) and not list(out.glob(".*"))
+
+
+def test_an_append_whose_summary_is_out_of_date_is_refused(client, out):
+    frame(0).to_parquet(out, write_metadata_file=True)
+    stale = frame(1).to_parquet(out, compute=False, **APPEND)
+    frame(2).to_parquet(out, **APPEND)
+    with pytest.raises(GraphError, match="nothing was written"):
+        stale.compute()
+    assert days(out) == {0: SIZE, 2: SIZE}
+
+
+# Files with one writer.
+
+
+def variable(name, before=int):
+    return xr.Dataset({name: ("t", filled(1, before))})
+
+
+@pytest.mark.parametrize("is_lazy", [True, False])
+def test_an_append_to_netcdf_waits_for_a_detached_one(cluster, out, is_lazy):
+    with Client(cluster) as first:
+        variable("old").to_netcdf(path := out / "a.nc")
+        write = variable("first", slowly).to_netcdf(path, mode="a", compute=False)
+        job = first.submit(write, detach=True)
+    with Client(cluster) as second:
+        (variable("second") if is_lazy else variable("second").compute()).to_netcdf(path, mode="a")
+        (again := second.job(job.id)).result(PATIENCE)
+        again.cancel()
+    assert {k: int(v.sum()) for k, v in xr.load_dataset(path).items()} == dict.fromkeys(
+        ("old", "first", "second"), SIZE
+    )
+
+
+def test_an_append_fails_if_a_program_without_turns_has_changed_the_file(client, out, tmp_path):
+    variable("old").to_netcdf(path := out / "a.nc")
+    held = variable("ours", waits_for(gate := tmp_path / "gate"))
+    job = client.submit(held.to_netcdf(path, mode="a", compute=False))
+    with h5py.File(path, "a") as file:
+        file["theirs"] = np.ones(1000)
+    gate.touch()
+    with pytest.raises(TaskError, match="changed by somebody else"):
+        job.result(PATIENCE)
+    with h5py.File(path) as file:
+        assert "theirs" in file
+
+
+@pytest.mark.slow
+def test_a_file_that_another_program_is_writing_is_left_to_it(rig, out):
+    rig.start(1)
+    path, gate, started = out / "a.h5", out / "gate", out / "started"
+
+    def log(_, wait=waits_for(gate, started)):  # noqa: B008
+        with h5py.File(path, "a") as file:
+            file["early"] = [1]
+            file.flush()
+            wait()
+            file["late"] = [2]
+
+    logger = elsewhere(rig, log)
+    eventually(started.exists, PATIENCE)
+    with pytest.raises(OSError, match="lock"):
+        da.to_hdf5(path, "/ours", filled(1))
+    gate.touch()
+    assert logger.process.wait(PATIENCE) == 0
+    with h5py.File(path) as file:
+        assert set(file) == {"early", "late"}
+
+
+# Clients that are killed, paused or apart.
+
+
+@pytest.mark.slow
+def test_a_killed_clients_rows_do_not_reach_the_next_table(rig, out):
+    rig.start(2, BRIEF)
+    path, wait = out / "db", waits_for(gate := out / "gate", started := out / "started")
+    first = elsewhere(rig, replacing(path, 1, wait))
+    eventually(started.exists, PATIENCE)
+    first.kill()
+    replacing(path, 2)(rig.client)
+    assert not [graph for graph in rig.client.status().cluster.graphs if graph.state == "running"]
+    gate.touch()
+    assert table(path) == [2] * SIZE
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("restarts", [False, True])
+def test_clients_with_their_own_temporary_folders_take_turns(rig, out, restarts):
+    rig.start(2, AMPLE)
+    path, wait = out / "db", waits_for(gate := out / "gate", started := out / "started")
+    first = elsewhere(rig, replacing(path, 1, wait), f"TMPDIR={out}")
+    eventually(started.exists, PATIENCE)
+    if restarts:
+        rig.restart()
+        eventually(lambda: rig.client._connection._linked.is_set(), PATIENCE)
+    asked = turns_asked(rig.client)
+    with ThreadPoolExecutor() as threads:
+        second = threads.submit(replacing(path, 2), rig.client)
+        try:
+            await_queue(rig.client, asked)
+        finally:
+            gate.touch()
+        second.result(PATIENCE)
+    assert first.process.wait(PATIENCE) == 0 and table(path) == [2] * SIZE
+
+
+@pytest.mark.slow
+def test_a_detached_job_keeps_its_turn_across_a_restart(rig, out):
+    rig.start(2, AMPLE)
+    held = frame(1, waits_for(gate := rig.folder / "gate"))
+    with rig.connect() as first:
+        job = first.submit(held.to_csv(f"{out}/*.csv", compute=False), detach=True)
+    rig.restart()
+    with rig.connect() as second, ThreadPoolExecutor() as threads:
+        write = threads.submit(second.compute, frame(2).to_csv(f"{out}/*.csv", compute=False))
+        try:
+            await_queue(second, 0)
+        finally:
+            gate.touch()
+        write.result(PATIENCE)
+        (again := second.job(job.id)).result(PATIENCE)
+        again.cancel()
+    assert set(pd.read_csv(out / "0.csv").n) == {2}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("kind", ["csv", "netcdf"])
+def test_a_paused_client_keeps_nobody_waiting(rig, out, kind):
+    def write(value, before=int):
+        if kind == "csv":
+            frame(value, before).to_csv(f"{out}/*.csv")
+        else:
+            xr.Dataset({"n": ("t", filled(value, before))}).to_netcdf(out / "a.nc")
+
+    rig.start(2, BRIEF)
+    wait = waits_for(gate := rig.folder / "gate", started := rig.folder / "started")
+    first = elsewhere(rig, lambda _: write(1, wait))
+    eventually(started.exists, PATIENCE)
+    first.freeze()
+    gate.touch()
+    with ThreadPoolExecutor() as threads:
+        try:
+            threads.submit(write, 2).result(PATIENCE)
+        finally:
+            first.kill()
+    read = pd.read_csv(out / "0.csv") if kind == "csv" else xr.load_dataset(out / "a.nc")
+    assert set(read.n.to_numpy().tolist()) == {2}
+
+
+@pytest.mark.slow
+def test_those_who_wait_are_served_in_order(rig, out):
+    rig.start(1, AMPLE)
+    path, gate = out / "a.csv", out / "gate"
+
+    def append(value, before=int):
+        options = {"single_file": True, "mode": "a", "header": False, "index": False}
+        return lambda _: frame(value, before).to_csv(path, **options)
+
+    scripts = [elsewhere(rig, append(0, waits_for(gate, started := out / "started")))]
+    eventually(started.exists, PATIENCE)
+    for value in (1, 2, 3):
+        asked = turns_asked(rig.client)
+        scripts.append(elsewhere(rig, append(value)))
+        await_queue(rig.client, asked)
+    gate.touch()
+    assert not any(script.process.wait(PATIENCE) for script in scripts)
+    assert path.read_text().split()[::SIZE] == ["0", "1", "2", "3"]
+
+
+@pytest.mark.slow
+def test_clients_of_two_clusters_take_turns(rig, out):
+    rig.start(1, AMPLE)
+    wait = waits_for(gate := rig.folder / "gate", started := rig.folder / "started")
+    first = elsewhere(rig, lambda _: frame(1, wait).to_csv(f"{out}/*.csv"))
+    eventually(started.exists, PATIENCE)
+    with LocalCluster(workers=1) as other, Client(other) as client, ThreadPoolExecutor() as threads:
+        second = threads.submit(client.compute, frame(2).to_csv(f"{out}/*.csv", compute=False))
+        eventually(lambda: turns_asked(client))
+        slowly()
+        gate.touch()
+        second.result(PATIENCE)
+    assert first.process.wait(PATIENCE) == 0 and set(pd.read_csv(out / "0.csv").n) == {2}
+
+
+@pytest.mark.slow
+def test_a_job_that_ended_unwatched_writes_no_more(rig, out):
+    rig.start(1, AMPLE, NO_SPARES, NO_STATE)
+    target = zarr.create_array(out, shape=(1 << 16,), chunks=(1 << 16,), dtype=int)
+    held = filled(1, waits_for(gate := rig.folder / "gate"), 1 << 16)
+    with rig.connect() as first:
+        write = da.store(held, target, compute=False, return_stored=True, lock=False)
+        job = first.submit(write, detach=True)
+    gate.touch()
+    eventually(lambda: [g.state for g in rig.client.status().cluster.graphs] == ["done"], PATIENCE)
+    target[:] = 2
+    rig.workers[0].kill()
+    rig.add_worker()
+    with contextlib.suppress(TaskError):
+        (again := rig.client.job(job.id)).result(PATIENCE)
+    again.cancel()
+    assert set(target[:].tolist()) == {2}
+
+
+# Readers.
+
+
+def test_a_graph_that_reads_waits_for_its_clients_write_to_zarr(client, out):
+    target = zarr.create_array(out, shape=(SIZE,), chunks=(SIZE,), dtype=int)
+    reader = da.from_zarr(target)
+    client.submit(da.store(filled(1, slowly), target, compute=False))
+    assert reader.sum().compute() == SIZE
+
+
+READERS = {
+    "csv": (
+        lambda to, value: frame(value, slowly).to_csv(f"{to}/*.csv", compute=False),
+        lambda to: dd.read_csv(f"{to}/*.csv").n.sum(),
+    ),
+    "a function's own": (
+        lambda to, value: frame(value, slowly).to_csv(f"{to}/*.csv", compute=False),
+        lambda to: dask.delayed(pd.read_csv)(to / "0.csv").n.sum(),
+    ),
+    "parquet": (
+        lambda to, value: frame(value, slowly).to_parquet(to, compute=False),
+        lambda to: dd.read_parquet(to).n.sum(),
+    ),
+    "xarray": (
+        lambda to, value: xr.Dataset({"n": ("t", filled(value, slowly))}).to_zarr(
+            to, compute=False, consolidated=False
+        ),
+        lambda to: xr.open_zarr(to, consolidated=False).n.data.sum(),
+    ),
+    "netcdf": (
+        lambda to, value: xr.Dataset({"n": ("t", filled(value, slowly))}).to_netcdf(
+            to / "a.nc", compute=False
+        ),
+        lambda to: xr.open_dataset(to / "a.nc", chunks={}).n.data.sum(),
+    ),
+}
+
+
+@pytest.mark.parametrize("name", READERS)
+def test_what_is_read_after_a_submission_is_what_that_writes(client, out, name):
+    write, read = READERS[name]
+    client.submit(write(out, 3))
+    assert read(out).compute() == 3 * SIZE
+
+
+def test_a_graph_that_reads_something_else_does_not_wait(client, out, tmp_path):
+    held = frame(1, waits_for(gate := tmp_path / "gate"))
+    frame(2).to_csv(f"{out}/other.txt", single_file=True)
+    job = client.submit(held.to_csv(f"{out}/*.csv", compute=False))
+    assert dd.read_csv(out / "other.txt").n.sum().compute() == 2 * SIZE
+    gate.touch()
+    job.result(PATIENCE)
