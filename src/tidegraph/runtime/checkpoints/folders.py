@@ -11,7 +11,7 @@ import os
 import re
 import shutil
 import stat
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 from typing import Final
 
@@ -27,13 +27,15 @@ _REMOVED: Final = ".removed"
 _GRAPH_FOLDER: Final = re.compile(r"(\d+)-(\d+)")
 
 
-async def make_root(root: Path) -> Path:
+async def make_root(root: Path, in_use: Collection[Path] = ()) -> Path:
     """Make a cluster's own folder, and give its real path. Raises ``OSError``.
 
     It must exist before any worker joins, because only what exists can be hidden from tasks.
     """
 
     def make() -> Path:
+        if root.resolve() in in_use and not root.exists():
+            raise OSError(f"{root} has detached jobs' results, but is not there")
         root.parent.mkdir(parents=True, exist_ok=True)
         _make_private(root)
         return root.resolve()
@@ -64,6 +66,22 @@ class Folders:
 
     def expect(self, graph: int) -> None:
         self._due[graph] = self._loop.call_later(self._delay, self._make, graph)
+
+    def make_now(self, graph: int) -> asyncio.Future[Path]:
+        """Give a graph's folder once it exists, and would outlast a power cut."""
+        self._begun.add(graph)
+
+        def make() -> Path:
+            _make_private(folder := graph_folder(self.root, self._epoch, graph))
+            for above in (self.root, self.root.parent):
+                descriptor = os.open(above, os.O_RDONLY)
+                try:
+                    os.fsync(descriptor)
+                finally:
+                    os.close(descriptor)
+            return folder
+
+        return self._namer.run(make)
 
     def delete_packs(self, graph: int, packs: list[int]) -> None:
         def delete() -> None:

@@ -200,7 +200,7 @@ class Turns:
     def _lives(self, g: Graph | None) -> bool:
         if g is None or self._core.graphs.get(g.id) is not g:
             return False
-        return not g.running or g.announce or g.tally.outputs_left > 0
+        return not g.running or g.tally.outputs_left > 0 or not (g.reported or g.closed)
 
     def _may_yet_write(self, turn: _Turn, g: Graph) -> bool:
         """Whether a run that no fence can stop may be on a worker that has not heard of the end."""
