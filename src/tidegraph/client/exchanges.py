@@ -5,7 +5,8 @@ Asking for one gives an exchange too. Each rewrite is imported when it is first 
 imports Dask's arrays or dataframes, which is slow.
 
 The rewrites of arrays and dataframes copy what Dask's own code does, so a release of Dask that we
-do not know builds its own tasks instead.
+do not know builds its own tasks instead. They must leave a dataframe's expression as it is, since
+its name seeds the sample from which ``set_index`` and ``sort_values`` choose their divisions.
 """
 
 import inspect
@@ -98,11 +99,7 @@ def _shuffle_frame(original: Any, *arguments: Any, **keywords: Any) -> Any:
 def _lower_merge(original: Any, merge: Any) -> Any:
     if merge.shuffle_method in ("p2p", "disk"):
         merge = merge.substitute_parameters({"shuffle_method": "tasks"})
-    if not installed_is_known():
-        return original(merge)
-    from tidegraph.graph.rewrites.shuffle import spare_indexes
-
-    return spare_indexes(merge, original(merge))
+    return original(merge)
 
 
 def _lower_shuffle(original: Any, shuffle: Any) -> Any:
@@ -119,6 +116,14 @@ def _shuffle_layer(original: Any, shuffle: Any) -> Any:
     from tidegraph.graph.rewrites.shuffle import can_exchange, shuffle_layer
 
     return shuffle_layer(shuffle) if can_exchange(shuffle) else original(shuffle)
+
+
+def _calculate_divisions(original: Any, frame: Any, column: Any, *others: Any, **named: Any) -> Any:
+    if installed_is_known():
+        from tidegraph.graph.dask.serial_names import as_named_serially
+
+        column = as_named_serially(column, lambda owner: owner.job._client.get)
+    return original(frame, column, *others, **named)
 
 
 def _group_bag(original: Any, *arguments: Any, **keywords: Any) -> Any:
@@ -159,6 +164,7 @@ _BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
     "dask.dataframe.dask_expr._shuffle": {
         "Shuffle._lower": _lower_shuffle,
         "TaskShuffle._layer": _shuffle_layer,
+        "_calculate_divisions": _calculate_divisions,
     },
     "dask.bag.core": {
         "Bag.groupby": _group_bag,

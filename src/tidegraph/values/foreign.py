@@ -9,6 +9,8 @@ import pkgutil
 import sys
 from typing import Any, Final
 
+from tidegraph.values import memory_stores
+
 # ``random.random`` and ``numpy.random.normal`` are methods of one generator in each process. Given
 # a copy of the client's, every task would draw the same numbers.
 _SHARED_GENERATORS: Final = {
@@ -33,6 +35,9 @@ def reduce_foreign(obj: Any) -> Any:
         module, name = _SHARED_GENERATORS[kind.__name__]
         if obj is getattr(sys.modules.get(module), name, None):
             return pkgutil.resolve_name, (f"{module}:{name}",)
+    elif kind.__name__ == "FsspecStore" and kind.__module__.startswith("zarr."):
+        if contents := memory_stores.contents(obj):
+            return memory_stores.rebuild, (contents,)
     elif kind.__module__ == "h5py._hl.dataset" and kind.__name__ == "Dataset":
         file = obj.file
         if file.mode == "r" and file.driver == "sec2":  # an ordinary file, which nobody changes
@@ -41,6 +46,9 @@ def reduce_foreign(obj: Any) -> Any:
             if obj.nbytes > _MOST_SENT:
                 raise OSError(f"{file.filename} was replaced or removed after it was opened")
             return operator.getitem, ([obj[...]], 0)  # which only this process can still read
+    elif kind.__name__ == "Quantity" and hasattr(kind, "_REGISTRY") and "pint" in sys.modules:
+        make, arguments = obj.__reduce__()
+        return _checked_quantity, (make, arguments, _in_base_units(obj))
     return NotImplemented
 
 
@@ -61,3 +69,20 @@ def _open_hdf5(path: str, name: str) -> Any:
     import h5py
 
     return h5py.File(path, "r")[name]
+
+
+def _in_base_units(quantity: Any) -> str:
+    factor, units = quantity._REGISTRY.get_base_units(quantity._units)
+    powers = sorted((name, float(power)) for name, power in units._units.items())
+    return f"{float(factor or 0):.12g} {powers}"
+
+
+def _checked_quantity(make: Any, arguments: tuple[Any, ...], meaning: str) -> Any:
+    """Pint's pickles name only the units, which each process looks up in its own registry."""
+    quantity = make(*arguments)
+    if (here := _in_base_units(quantity)) != meaning:
+        raise ValueError(
+            f"the unit {quantity.units} was {meaning} where this quantity was made, and is {here} "
+            "here. Set up pint's application registry in a module that the task's function imports"
+        )
+    return quantity

@@ -17,15 +17,16 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Final, NamedTuple
 
 from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
+from msgspec.structs import replace
 
-from tidegraph.client import environment, notices, submission
+from tidegraph.client import environment, kept_classes, notices, submission
 from tidegraph.client.call_state import Call, Held
 from tidegraph.client.connection import Connection, Patience
 from tidegraph.client.futures.batch import Batch
+from tidegraph.client.futures.chores import Chores
 from tidegraph.client.futures.freezing import Frozen, freeze
 from tidegraph.client.futures.future import Deadline, Future, Key, as_settled
 from tidegraph.client.job import Plan
@@ -69,7 +70,7 @@ class Unsent:
 
 class Dispatcher:
     def __init__(self, connection: Connection) -> None:
-        self.callbacks = ThreadPoolExecutor(1, "tidegraph-callbacks")
+        self.chores = Chores()
         self._awaited: dict[Call, Key] = {}
         self._connection = connection
         self._notices: deque[Printed] = deque(maxlen=_MOST_NOTICES)
@@ -118,6 +119,11 @@ class Dispatcher:
             raise ValueError(f"there are {len(names)} keys for {len(drawn)} calls")
         if any(key.owner is not self for item in unsent for key in item.frozen.inputs):
             raise GraphError("a future of another client cannot be an argument: pass its result()")
+        if any(item.frozen.inputs for item in unsent) and (changed := kept_classes.changed()):
+            terms = terms._replace(environment=replace(terms.environment, classes=changed))
+            for item in unsent:
+                item.terms = terms
+        kept_classes.note_kept()
         if once.in_use():
             marked = terms._replace(annotations=annotations | {"at_most_once": True})
             for index in once.find_marked([(function, row, keywords) for row in drawn]):
@@ -147,9 +153,9 @@ class Dispatcher:
         key.call.watch(lambda call: self._awaited.pop(call, None))
 
     def finish_awaited(self) -> None:
-        keys = list(self._awaited.values())
-        if keys and not self._connection.is_forked:
-            list(as_settled(keys, Deadline(None)))
+        if not self._connection.is_forked:
+            list(as_settled(list(self._awaited.values()), Deadline(None)))
+            self.chores.finish()
 
     def close(self) -> None:
         """After the connection has closed, which ends every call that was sent."""
