@@ -28,6 +28,7 @@ from tests.client.test_single_files import (
 )
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster
+from tidegraph.graph.writes import staging
 
 pytestmark = pytest.mark.filterwarnings("ignore::PendingDeprecationWarning:rioxarray")
 
@@ -210,6 +211,18 @@ def test_a_netcdf3_file_with_no_room_does_not_crash_the_client(cluster, tmp_path
     """
     subprocess.run([sys.executable, "-c", script], cwd=tmp_path, check=True)
     assert files_in(tmp_path) == {"a.nc": b"previous"}
+
+
+def test_a_staging_folder_goes_though_a_run_adds_a_last_file(tmp_path, monkeypatch):
+    def remove_late(*arguments, remove=os.rmdir, **options):
+        monkeypatch.undo()
+        (tmp_path / "staging-discarded" / "piece").touch()
+        remove(*arguments, **options)
+
+    staging.create(folder := str(tmp_path / "staging"))
+    monkeypatch.setattr(os, "rmdir", remove_late)
+    staging.discard(folder)
+    assert not os.listdir(tmp_path)
 
 
 def test_lossy_encodings_are_not_taken_for_damage(client, tmp_path):

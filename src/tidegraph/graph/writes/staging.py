@@ -17,6 +17,7 @@ import uuid
 from collections.abc import Iterator
 
 _LONGEST_HINT = 40  # characters of the target's name, which leaves room for ours
+_REMOVALS = 5
 _PROBE = 1 << 16  # bytes
 _ACCESS_LIST = "system.posix_acl_access"
 _ENTRY, _OWNING_GROUP = struct.Struct("<HHI"), 4  # in an access list, after its version
@@ -50,7 +51,10 @@ def discard(folder: str) -> None:
     condemned = f"{folder}-discarded"
     with contextlib.suppress(FileNotFoundError):
         os.rename(folder, condemned)
-    shutil.rmtree(condemned, ignore_errors=True)
+    for _ in range(_REMOVALS):  # a run that had already found the folder may add one more file
+        shutil.rmtree(condemned, ignore_errors=True)
+        if not os.path.lexists(condemned):
+            break
 
 
 def temporary(folder: str, suffix: str = "") -> str:
