@@ -5,7 +5,7 @@ import threading
 from typing import Any
 
 from tidegraph.client.job import Job
-from tidegraph.errors import ClusterError, JobCancelled
+from tidegraph.errors import ClusterError, GraphLost, JobCancelled
 from tidegraph.graph.writes.file_writes import FileWrites
 
 
@@ -53,7 +53,7 @@ class WritingJob(Job):
         try:
             with contextlib.closing(files):
                 if remote.failure is None and files.client_tasks is not None:
-                    self._assemble()
+                    self._write_here()
                 # A detached graph runs on when this client loses sight of it.
                 if not (remote.detached and isinstance(remote.failure, ClusterError)):
                     files.end(succeeded=remote.failure is None and self._error is None)
@@ -62,3 +62,8 @@ class WritingJob(Job):
         finally:
             self._running.discard(self)
             self._done.set()
+
+    def _write_here(self) -> None:
+        if self._files.ousted():
+            self._error = GraphLost(f"job {self.id} lost its turn to write: nothing was written")
+        self._assemble()

@@ -11,6 +11,7 @@ All but the commit can be repeated, and none waits in a slot. Any other target i
 client (``client_side``), from pieces if the workers can reach its disk.
 """
 
+import contextlib
 import functools
 import os
 import tempfile
@@ -26,7 +27,9 @@ from tidegraph.graph.dask.task_spec import DataNode, GraphNode, List, Task, Task
 from tidegraph.graph.dask.unfusing import Unfuser
 from tidegraph.graph.writes import (
     assembling,
+    fences,
     file_targets,
+    locks,
     pieces,
     sidecars,
     skeletons,
@@ -119,6 +122,7 @@ class _Planner:
     def _write_file(self, path: str, groups: list[list[_Use]]) -> None:
         targets = [uses[0].known["out"] for uses in groups]
         self.writes.targets[path] = targets
+        self.writes.claims.add(*os.path.split(path))
         claim = skeletons.Claim(path)
         read_back = any(use.known.get("return_stored", True) for uses in groups for use in uses)
         movable = _hand_over(path) and not read_back
@@ -150,6 +154,8 @@ class _Planner:
     def _write_here(self, uses: list[_Use], path: str | None) -> None:
         target = uses[0].known["out"]
         zarr_arrays.claim_cached(target, self.writes.claims)
+        if path is not None:
+            self.writes.claims.add(*os.path.split(path))
         folder = None
         if path is not None and os.access(os.path.dirname(path), os.W_OK):
             folder = self._folder_in(os.path.dirname(path))
@@ -203,7 +209,13 @@ def _with_room(folder: str, store: Any, /, **arguments: Any) -> Any:
 
 
 def _commit(folder: str, finished: str, path: str) -> None:
-    staging.commit(finished, path)
+    with contextlib.closing(fences.Replacement(path)) as replacement:
+        if fences.has_ended(path):
+            raise fences.refusal(path)
+        os.rename(finished, replacement.file)
+        locks.require_basis(folder, path)
+        locks.require_free(path)
+        replacement.commit()
     sidecars.commit(folder)
 
 

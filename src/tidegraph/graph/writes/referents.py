@@ -8,13 +8,13 @@ from typing import Any, Final
 _OPAQUE: Final = (type, types.ModuleType, types.FrameType, types.CodeType)
 
 
-def held_by(holders: Iterable[Any]) -> Iterator[Any]:
+def held_by(holders: Iterable[Any], opaque: tuple[type, ...] = ()) -> Iterator[Any]:
     """The holders and all that they refer to, apart from classes, modules and globals."""
     seen: dict[int, Any] = {}  # holding them keeps their ids unique
-    pending = list(holders)
+    pending, opaque = list(holders), (*_OPAQUE, *opaque)
     while pending:
         item = pending.pop()
-        if id(item) in seen or isinstance(item, _OPAQUE):
+        if id(item) in seen or isinstance(item, opaque):
             continue
         seen[id(item)] = item
         yield item

@@ -22,7 +22,7 @@ from collections.abc import Callable, Iterator
 from typing import Final, NamedTuple
 
 from tidegraph.errors import GraphError
-from tidegraph.graph.writes import cleanup, sidecars, staging
+from tidegraph.graph.writes import cleanup, locks, sidecars, staging
 from tidegraph.graph.writes.cleanup import COPY, PREVIOUS, Signature, signature
 
 _HDF5: Final = b"\x89HDF"
@@ -102,6 +102,7 @@ def draft(named: str, saving: Saving) -> Iterator[str]:
             shutil.copyfile(path, drafted)
         yield drafted
         staging.require_room(folder)
+        locks.require_free(path)
         if saving.appending and signature(path) != before:
             raise OSError(f"{named} was changed by somebody else while it was being added to")
         old = saving.sidecars()
@@ -268,6 +269,7 @@ class Claim:
             raise GraphError(f"{path} {SPENT}")
         self._kept = kept = _take_displaced(path)
         self._has_begun, self._is_disposable = True, kept is not None
+        self._before = signature(path)
         if kept is not None:
             cleanup.watch(kept.folder, path)  # half filled, it is still no result
         if withdraw:
@@ -280,10 +282,15 @@ class Claim:
                 self._kept = None
                 _restore(path, kept)
             self._withdrawn, self._before = True, signature(path)
+            if kept is None or kept.saving.appending:
+                locks.note_basis(self.folder, path)
             staging.sync(self.skeleton, self.folder, os.path.dirname(path))
 
-    def end(self, *, succeeded: bool) -> bool:
-        """Fence the graph's runs and tidy up. Returns whether the skeleton has gone unfilled."""
+    def end(self, *, succeeded: bool, is_ousted: bool = False) -> bool:
+        """Fence the graph's runs and tidy up. Returns whether the skeleton has gone unfilled.
+
+        ``is_ousted`` says that another writer has had its turn since, as when this one was paused.
+        """
         close_folder(self.folder)
         kept, self._kept = self._kept, None
         unfilled = not succeeded and self._is_disposable
@@ -298,6 +305,8 @@ class Claim:
                 raise
             if kept is not None:
                 close_folder(kept.folder)
+        elif kept is not None and is_ousted and signature(self.path) != self._before:
+            close_folder(kept.folder)
         elif kept is not None:
             _restore(self.path, kept)
         if unfilled:

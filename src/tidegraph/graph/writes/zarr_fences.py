@@ -7,10 +7,12 @@ object holds, and costs nothing when a graph is compiled.
 import asyncio
 import contextlib
 import functools
+import os
 from typing import Any
 
-from tidegraph.graph.recipes.fencing import await_lease, fence_over
-from tidegraph.graph.writes import fences
+from tidegraph.graph.dask.calls import class_names
+from tidegraph.graph.recipes.fencing import await_lease, fence_over, is_late
+from tidegraph.graph.writes import fences, uploads
 from tidegraph.graph.writes.zarr_identity import absolute, local_root
 
 
@@ -29,7 +31,9 @@ def _fenced(original: Any) -> Any:
     async def change(store: Any, key: str, *args: Any, **named: Any) -> None:
         if path := _fenced_path(store, key):
             await asyncio.to_thread(_change, path, *args, **named)
-        else:
+        elif is_late():
+            _require_same(key, await store.get(key, _prototype()), *args, **named)
+        elif store.read_only or not await _change_on_s3(store, key, *args, **named):
             await original(store, key, *args, **named)
 
     return change
@@ -39,6 +43,8 @@ def _fenced_sync(original: Any) -> Any:
     def change(store: Any, key: str, *args: Any, **named: Any) -> None:
         if path := _fenced_path(store, key):
             _change(path, *args, **named)
+        elif is_late():
+            _require_same(key, store.get_sync(key), *args, **named)
         else:
             original(store, key, *args, **named)
 
@@ -51,10 +57,37 @@ def _fenced_path(store: Any, key: str) -> str | None:
     if store.read_only or (root := local_root(store)) is None:
         return None
     path = absolute(root, key)
-    return path if fence_over(path) else None
+    return None if os.path.isdir(path) else path
+
+
+async def _change_on_s3(store: Any, key: str, value: Any = None, byte_range: Any = None) -> bool:
+    """Whether it was done, in the way that ``uploads`` describes."""
+    file_system = getattr(store, "fs", None)
+    if "S3FileSystem" not in class_names(file_system) or byte_range:
+        return False
+    data = None if value is None else value.to_bytes()
+    return await uploads.change_object(file_system, f"{store.path.rstrip('/')}/{key}", data)
+
+
+def _prototype() -> Any:
+    from zarr.core.buffer import default_buffer_prototype
+
+    return default_buffer_prototype()
+
+
+def _require_same(key: str, stored: Any, value: Any = None) -> None:
+    """A lost value of a finished graph is being made again, and its write must change nothing."""
+    old, new = (None if buffer is None else buffer.to_bytes() for buffer in (stored, value))
+    if old != new:
+        raise fences.refusal(key)
 
 
 def _change(path: str, value: Any = None) -> None:
+    if fence_over(path) is None and not os.path.isdir(os.path.dirname(path)):
+        if value is None:
+            return
+        if not is_late():
+            os.makedirs(os.path.dirname(path), exist_ok=True)
     with contextlib.closing(fences.Replacement(path)) as replacement:
         if value is None:
             replacement.remove()

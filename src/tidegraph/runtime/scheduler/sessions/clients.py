@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable
+from functools import partial
 from typing import Any, get_args
 
 import msgspec
@@ -29,9 +30,12 @@ from tidegraph.protocol.jobs import (
 from tidegraph.protocol.names import CHUNK_ITEMS, graph_id, split_graph_id
 from tidegraph.protocol.scheduler_io import ClientLeft, ClientRejoined, FromClient, RecipesSpooled
 from tidegraph.protocol.wire import (
+    AskTurn,
+    AskTurnHeld,
     BlobPiece,
     ClientToScheduler,
     Description,
+    EndTurn,
     Preamble,
     PullBlob,
     Query,
@@ -122,6 +126,8 @@ class ClientSession(Party):
                     self._read_shelf(message)
                 case RelayPull():
                     self._context.relay.pull(self, message)
+                case AskTurn() | EndTurn() | AskTurnHeld():
+                    self._context.inbox.post(partial(self._context.turns.ask, self, message))
                 case Query():
                     queries.ask(self._context, self, message)
 
@@ -167,6 +173,8 @@ class ClientSession(Party):
             data.add(description)
             self._context.inbox.note(description)
             self._context.inbox.post(lambda: self._context.jobs.begin(data))
+            if description.turn:
+                self._context.inbox.post(partial(self._context.turns.bind, data))
 
     def _attach(self, attach: Attach) -> None:
         if self._is_anothers(attach.graph):
@@ -229,6 +237,7 @@ class ClientSession(Party):
         self._remove(self.id)
         self._context.inbox.post(ClientLeft(self.id))
         self._context.inbox.post(lambda: self._context.client_left(self.id))
+        self._context.inbox.post(partial(self._context.turns.client_left, self.id))
 
     # From the core.
 
