@@ -185,6 +185,7 @@ class SchedulerCore(Cluster):
             self.tick_at = NEVER
             membership.tick(self)
             lifecycle.tend_detached(self)
+            self.admission_due |= bool(self.admitting)
             for g in self.graphs.values():
                 repair.look_again_at_lingering(self, g)
                 if g.copies.awaited and g.failure is None and not self.returning:

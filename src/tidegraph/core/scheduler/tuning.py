@@ -12,6 +12,8 @@ SILENT_TICKS: Final = 3
 """Unanswered pings before a worker's data is no longer relied on. Fewer happen on a busy host."""
 PATIENT_TICKS: Final = 10
 """How long a graph may lack room or a worker before it fails, or a detached job retry a copy."""
+RETURN_LEASES: Final = 2
+"""For so long, a task that fits only a worker that has gone waits for another like it."""
 MAX_STRIKES: Final = 3
 """Crashes before a task is blamed, and failed fetches before a living holder's copy is."""
 PRECIOUS_STRIKES: Final = 9

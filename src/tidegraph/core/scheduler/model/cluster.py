@@ -53,6 +53,7 @@ class Cluster:
         self.memory_limit = 0  # likewise
         self.returning: dict[int, dict[int, array[int]]] = {}  # see ``safety.restart``
         self.deaths: dict[int, DeathView] = {}  # the most recent
+        self.sizes_gone: dict[int, float] = {}  # when a worker with so much memory last went
         self.returned_at = -NEVER  # when any worker last handed tasks back
         self.small_graph_at = -NEVER  # when one last came while a large one was running
 

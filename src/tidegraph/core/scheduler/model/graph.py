@@ -101,6 +101,8 @@ class Attempts:
     bounces: dict[tuple[int, int], int] = field(default_factory=dict)  # by task and failed holder
     bounced_at: dict[tuple[int, int], float] = field(default_factory=dict)  # the first of those
     needs_memory: dict[int, int] = field(default_factory=dict)
+    outgrown: set[int] = field(default_factory=set)  # their need is a guess: they ran out of it
+    no_room: dict[int, int] = field(default_factory=dict)  # times that full workers handed it back
     granted: set[int] = field(default_factory=set)
     asking: list[tuple[int, int]] = field(default_factory=list)  # for a grant, with assignments
     interrupted: set[int] = field(default_factory=set)
@@ -179,6 +181,7 @@ class Graph:
         self.client = client  # 0 once it has gone
         self.footprint = submit.tasks * BYTES_PER_TASK + submit.edges * BYTES_PER_EDGE
         self.submitted_at = 0.0
+        self.heard_at = 0.0  # when it was admitted, or more of it last arrived
         self.admitted = False
         self.running = False  # the structure is whole and checked
         self.tentative = submit.tentative  # its client may yet say that it was refused

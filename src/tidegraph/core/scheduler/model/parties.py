@@ -44,6 +44,7 @@ class Worker:
     load: Load = field(default_factory=Load)
     finished: int = 0
     joined_at: float = -NEVER
+    full_at: float = -NEVER  # when it last became so
 
     # As of its last answer to a ping.
     round_trip: float = 0.0
@@ -69,6 +70,7 @@ class Share:
     allowance: int = 0  # for this much slot time
     relieved_at: float = 0.0  # when it last did
     had_slot_at: float = NEVER  # or wanted none
+    had_share_at: float = NEVER  # to within a machine, or wanted no more
     waiting: bool = False  # that was so long ago that a slot is being freed for it
     over_cap_ticks: int = 0
 

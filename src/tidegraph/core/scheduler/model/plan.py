@@ -33,6 +33,8 @@ class Queues:
     oversized: list[int] = field(default_factory=list)  # too big for some workers
     needy: dict[int, list[int]] = field(default_factory=dict)  # by need; see ``policy.resources``
     count: int = 0  # in all of those
+    needy_since: float = NEVER  # when it last had no needy task waiting, or one was assigned
+    full_ticks: int = 0  # in which every worker that suits some task was full
     equipped: dict[int, set[int]] = field(default_factory=dict)  # needy tasks given to each worker
     following: dict[int, list[int]] = field(default_factory=dict)  # wait only for that worker
     unstoppable: dict[int, int] = field(default_factory=dict)  # assignments; see ``policy.limits``
@@ -124,6 +126,7 @@ class Pool:
     loaded: dict[int, Worker] = field(default_factory=dict)
     vacating: dict[int, float] = field(default_factory=dict)  # a slot is being freed, until then
     lent: dict[int, tuple[User, float]] = field(default_factory=dict)  # for whom, and until when
+    reserved: dict[int, tuple[int, int]] = field(default_factory=dict)  # for a graph's need
     rings: dict[Environment, list[int]] = field(default_factory=dict)  # a worker for each slot
     members: list[Worker] = field(default_factory=list)  # those that accept work, in that order
     equipped: list[Worker] = field(default_factory=list)  # those of them that have resources

@@ -23,6 +23,7 @@ from tidegraph.core.scheduler.policy import (
     fairness,
     limits,
     moving,
+    reserving,
     resources,
     stretches,
     windows,
@@ -352,13 +353,14 @@ def _take_needy(block: Block) -> None:
                 g.queues.count -= 1
                 continue
             fits = g.attempts.needs_memory.get(task, 0) <= w.memory_limit
-            if fits and resources.covers(left, need):
+            if fits and resources.covers(left, need) and reserving.allows(s, w, g, index):
                 block.take_ready(only := [task])
                 if not only:
                     heappop(heap)
             if len(block.tasks) == before:
                 break
             resources.use(left, need)
+            reserving.on_taken(s, g)
             g.queues.equipped.setdefault(w.id, set()).add(task)
         if not heap:
             del g.queues.needy[index]

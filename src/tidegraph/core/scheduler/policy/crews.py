@@ -15,7 +15,7 @@ from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
-from tidegraph.core.scheduler.policy import fairness, load_control, stretches
+from tidegraph.core.scheduler.policy import fairness, load_control, stretches, suiting
 
 
 def tick(s: Cluster) -> None:
@@ -87,9 +87,11 @@ def _has_part(w: Worker, g: Graph) -> bool:
     queues, me = g.queues, w.id
     if me in queues.homes or me in queues.stretches or me in queues.following:
         return True
+    if suiting.is_wanted_by(w, g):  # perhaps no member could run that
+        return True
     if me not in g.crew.members:
         return False
-    if queues.shared or queues.needy or queues.oversized or queues.dealt < len(g.roots):
+    if queues.shared or queues.dealt < len(g.roots):
         return True
     if not g.loads[me].runs:
         g.crew.members.discard(me)

@@ -80,7 +80,9 @@ def find_starved(s: Cluster) -> None:
     pool, tick = s.pool, int(s.tick_seconds * 1e6)
     for user in s.users.values():
         user.share.starved = False
-    pool.relief = min(2 * tick, pool.relief + int(RESERVED_SHARE * s.slots * tick))
+    # However long the last task to go out of turn proved, the next one's wait is bounded.
+    deepest = -int(RESERVED_SHARE * s.slots * STARVED_SECONDS * 1e6)
+    pool.relief = min(2 * tick, max(deepest, pool.relief) + int(RESERVED_SHARE * s.slots * tick))
     since = s.now - STARVED_SECONDS
     for g in s.runnable.values():
         share = g.user.share

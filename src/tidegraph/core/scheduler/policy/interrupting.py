@@ -12,7 +12,7 @@ from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE
-from tidegraph.core.scheduler.policy import newcomers, resources
+from tidegraph.core.scheduler.policy import newcomers, resources, stretches, suiting
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import (
     BALANCE_SECONDS,
@@ -51,8 +51,9 @@ def preempt(s: Cluster) -> None:
     ]
     if waiting := _find_waiting(s, slots, running):
         _free_slots(s, waiting, slots, stoppable)
-    elif pool.idle:
-        _restart_stragglers(s, stoppable)
+    _even_shares(s, slots, stoppable)
+    if pool.idle and all(map(suiting.has_only_particular, waiting)):
+        _restart_stragglers(s, [run for run in stoppable if run[0].id not in pool.vacating])
 
 
 def _find_waiting(s: Cluster, slots: Counter[User], running: list[_Run]) -> list[Graph]:
@@ -66,7 +67,7 @@ def _find_waiting(s: Cluster, slots: Counter[User], running: list[_Run]) -> list
         g.user: g
         for g in s.graphs.values()
         if (g.id in s.runnable or any(load.runs for load in g.loads.values())) and not g.halted
-        if not resources.waits_only_for_them(g)
+        if _may_use_a_slot(s, g)
     }
     for worker, (user, until) in list(s.pool.lent.items()):
         unused = worker in s.pool.idle and worker not in user.runs
@@ -77,8 +78,34 @@ def _find_waiting(s: Cluster, slots: Counter[User], running: list[_Run]) -> list
             user.share.had_slot_at = s.now
         since = max(user.share.had_slot_at, user.progress_at)
         owed = user.share.clock <= front or s.pool.relief > 0
-        user.share.waiting = owed and s.now - since > STARVED_SECONDS and not s.pool.idle
+        particular = user in wanting and suiting.has_only_particular(wanting[user])
+        crowded = particular or not s.pool.idle
+        user.share.waiting = owed and s.now - since > STARVED_SECONDS and crowded
     return [g for user, g in wanting.items() if user.share.waiting]
+
+
+def _may_use_a_slot(s: Cluster, g: Graph) -> bool:
+    if not suiting.has_only_particular(g):
+        return True
+    return any(suiting.is_wanted_by(w, g) for w in s.accepting.values())
+
+
+def _would_help(s: Cluster, needy: Graph, victim: _Run) -> bool:
+    """Whether ending this run brings one of the graph's tasks nearer to running."""
+    w, g, run = victim
+    if w.environment != needy.queues.environment or w.id in s.pool.vacating:
+        return False
+    if not suiting.has_only_particular(needy):
+        return True
+    held = g.submit.needs[g.needs[run.task]] if run.task in g.needs else {}
+    for task in suiting.particular(needy):
+        if suiting.could_run(w, needy, task):
+            need = needy.submit.needs[needy.needs[task]] if task in needy.needs else {}
+            if resources.covers(resources.spare(s, w), need):
+                return w.id not in s.pool.idle
+            if s.pool.reserved.get(w.id, (0, 0))[0] == needy.id and held.keys() & need.keys():
+                return True
+    return False
 
 
 def _free_slots(s: Cluster, waiting: list[Graph], slots: Counter[User], runs: list[_Run]) -> None:
@@ -91,15 +118,53 @@ def _free_slots(s: Cluster, waiting: list[Graph], slots: Counter[User], runs: li
             for worker in needy.user.runs:
                 commands.retract(s, s.workers[worker], whole=True)
             continue
-        for w, g, run in runs:
-            share = max(1.0, s.slots * g.user.weight / weights)
-            suits = w.environment == needy.queues.environment and w.id not in s.pool.vacating
-            if suits and slots[g.user] > share:
-                s.counters["preemptions"] += 1
-                slots[g.user] -= 1
-                s.pool.lent[w.id] = needy.user, s.now + LOAN_SECONDS
-                _vacate(s, w, g, run)
-                break
+        over = {x for x in slots if slots[x] > max(1.0, s.slots * x.weight / weights)}
+        useful = (run for run in runs if run[1].user in over and _would_help(s, needy, run))
+        victim = next(useful, None)
+        if over and not any(g.user in over for _, g, _ in runs):
+            # All their runs have side effects. Another's has the slot that was kept from those.
+            spare = [run for run in runs if run[2].task not in run[1].attempts.interrupted]
+            spare = [run for run in spare if run[2].seconds > STARVED_SECONDS]
+            victim = next((run for run in spare if _would_help(s, needy, run)), None)
+        if victim is not None:
+            _take(s, needy.user, slots, victim)
+
+
+def _take(s: Cluster, user: User, slots: Counter[User], victim: _Run) -> None:
+    w, g, run = victim
+    s.counters["preemptions"] += 1
+    slots[g.user] -= 1
+    s.pool.lent[w.id] = user, s.now + LOAN_SECONDS
+    _vacate(s, w, g, run)
+
+
+def _even_shares(s: Cluster, slots: Counter[User], runs: list[_Run]) -> None:
+    """Long tasks do not come back to be shared out. Take them for a user who stays far short."""
+    wanting = {
+        g.user: g
+        for g in s.runnable.values()
+        if (g.queues.count or stretches.roots_left(g)) and not g.halted
+        if g.id not in s.pool.queued and not suiting.has_only_particular(g)
+        if not g.any_flags & SIDE_EFFECTS  # or it may be their limit that holds it back
+    }
+    weights = sum([user.weight for user in dict.fromkeys([*slots, *wanting])])
+    machine = max([w.slots for w in s.accepting.values()], default=0)
+    long = sorted([x for x in runs if x[2].seconds > STARVED_SECONDS], key=lambda x: x[2].seconds)
+    for user in s.users.values():
+        due = min(s.slots * user.weight / (weights or 1), user.slot_cap or s.slots)
+        lacking = int(due - machine - slots[user] + 0.99) if user in wanting else 0
+        if lacking <= 0 or s.pool.idle or user.share.had_share_at > s.now:
+            user.share.had_share_at = s.now
+        if s.now < user.share.had_share_at + STARVED_SECONDS or not slots[user]:
+            continue
+        user.share.had_share_at = s.now - STARVED_SECONDS / 2  # time for these to show
+        for victim in long:
+            _, g, run = victim
+            over = slots[g.user] - 1 >= max(1.0, s.slots * g.user.weight / weights)
+            once = run.task not in g.attempts.interrupted
+            if lacking and over and once and _would_help(s, wanting[user], victim):
+                lacking -= 1
+                _take(s, user, slots, victim)
 
 
 def _vacate(s: Cluster, w: Worker, g: Graph, run: Running) -> None:

@@ -12,7 +12,7 @@ from typing import Final
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER, Worker
-from tidegraph.core.scheduler.policy import stretches
+from tidegraph.core.scheduler.policy import stretches, suiting
 from tidegraph.core.scheduler.policy.profile import estimate
 
 MARGIN: Final = 2  # the backlog must outlast a late report, and leave time for what follows from it
@@ -40,8 +40,7 @@ def _backlog(s: Cluster, prompt: list[Worker]) -> float:
     graphs = s.runnable.values()
     if not {g.queues.environment for g in graphs} <= {None, *(w.environment for w in prompt)}:
         return NEVER
-    largest = max([w.memory_limit for w in prompt])
-    if any(g.attempts.needs_memory[x] > largest for g in graphs for x in g.queues.oversized):
+    if any(suiting.lacks_worker(g, prompt) for g in graphs):
         return NEVER
     micros = sum(map(_ready_micros, graphs)) + sum([w.load.micros for w in prompt])
     # Estimates can be far too low. Then no slot is free, and yet nothing finishes.

@@ -7,7 +7,7 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE
-from tidegraph.core.scheduler.policy import cuts, resources
+from tidegraph.core.scheduler.policy import cuts, resources, suiting
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import PATIENT_TICKS, RESERVED_SHARE, STARVED_SECONDS
 from tidegraph.protocol.control import Status
@@ -48,18 +48,21 @@ def is_unstoppable(g: Graph, task: int) -> bool:
 
 def unstoppable_allowed(s: Cluster, user: User) -> int:
     """How many more such tasks a user may have. On a shared cluster, they leave some slots."""
-    count = 0
+    count = own = 0
     for g in s.graphs.values():
-        if g.user is user and (runs := g.queues.unstoppable):
+        if runs := g.queues.unstoppable:
             g.queues.unstoppable = runs = {
                 task: name
                 for task, name in runs.items()
                 if g.assignment[task] == name and AHEAD <= g.state[task] <= ASSIGNED
             }
             count += len(runs)
+            own += len(runs) * (g.user is user)
     if s.slots < 2 or not (user.analyst or len(s.users) > 1):
         return 1 << 30
-    return s.slots - max(1, int(RESERVED_SHARE * s.slots)) - count
+    allowed = s.slots - max(1, int(RESERVED_SHARE * s.slots)) - count
+    # The others' leave a user room for a first one, but not the last slot.
+    return allowed if own else max(allowed, min(1, s.slots - 1 - count))
 
 
 def enforce(s: Cluster) -> None:
@@ -74,7 +77,7 @@ def enforce(s: Cluster) -> None:
                 need = g.submit.needs[g.needs[task]]
                 suited = [w for w in suited if resources.covers(w.resources, need)]
             if suited and g.state[task] < DONE and all(size > w.memory_limit for w in suited):
-                s.fail(g, Ending.TOO_BIG, task, amount=size)
+                commands.on_too_big(s, g, task)
     for user, size in held.items():
         if 0 < user.slot_cap < user.slots:  # it has been lowered, so what is queued must not start
             for worker, runs in user.runs.items():
@@ -119,11 +122,35 @@ def _make_room(s: Cluster, full: list[int]) -> bool:
     return _spare_workers(s, s.graphs.values()) or any(freed)
 
 
+def _end_those_with_only_full_workers(s: Cluster, held: Counter[User], judging: bool) -> None:
+    """Others are active, but are of another environment, or could not run its next task."""
+    full = [w for w in s.workers.values() if w.status == Status.FULL]
+    others = [w for w in s.workers.values() if w.status != Status.FULL] if full else []
+    for g in s.graphs.values():
+        stuck = False
+        if full and judging and g.tally.outputs_left and not g.halted:
+            tasks = [x for x in suiting.particular(g) if _suits_any(full, g, x)]
+            stuck = any(not _suits_any(others, g, task) for task in tasks)
+            environment = g.queues.environment
+            stuck |= environment in {w.environment for w in full} - {w.environment for w in others}
+        g.queues.full_ticks = g.queues.full_ticks + 1 if stuck else 0
+        if g.queues.full_ticks >= PATIENT_TICKS and commands.may_be_ended(g):
+            commands.end_for_room(s, g, Ending.NO_SPACE, g.tally.held_bytes or max(1, held.total()))
+
+
+def _suits_any(workers: list[Worker], g: Graph, task: int) -> bool:
+    return any(suiting.could_run(w, g, task) for w in workers)
+
+
 def _relieve_full_cluster(s: Cluster, held: Counter[User]) -> None:
     """If no worker can make room, end unfinished work: that of whoever is most over a share."""
     statuses = {w.status for w in s.workers.values()}
-    full = [w.id for w in s.workers.values() if w.status == Status.FULL]
-    if not full or _make_room(s, full) or Status.ACTIVE in statuses:
+    # One that is full only while it has a task to fetch for is seldom seen to be.
+    lately = s.now - 2 * s.tick_seconds
+    full = [w.id for w in s.workers.values() if w.status == Status.FULL or w.full_at > lately]
+    made_room = bool(full) and _make_room(s, full)
+    _end_those_with_only_full_workers(s, held, Status.ACTIVE in statuses and not made_room)
+    if made_room or Status.FULL not in statuses or Status.ACTIVE in statuses:
         s.pool.full_ticks = 0
         return
     s.pool.full_ticks += 1

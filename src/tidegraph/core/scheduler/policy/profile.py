@@ -26,10 +26,10 @@ def learn(s: Cluster, g: Graph, results: Results) -> None:
         kind, cost = g.group[task], min(results.micros[index] + TASK_MICROS, _LONGEST_MICROS)
         profile.typical = estimates[kind] = (cost + (estimates[kind] or cost)) >> 1
         profile.sizes[kind] = sizes[index]
-        if cost > longest[kind]:
+        if (whole := results.micros[index] + TASK_MICROS) > longest[kind]:
             w = s.workers.get(results.workers[index])
             if not (longest[kind] and w and newcomers.has_just_joined(s, g, w)):
-                longest[kind] = cost
+                longest[kind] = whole
         if returns[kind] >= 0:
             returns[kind] += 1
         if sizes[index] > profile.root_bytes and g.input_start[task] == g.input_start[task + 1]:

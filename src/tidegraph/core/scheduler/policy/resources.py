@@ -50,12 +50,6 @@ def covers(resources: dict[str, float], need: dict[str, float]) -> bool:
     return all(resources.get(name, 0.0) + _ROUNDING >= amount for name, amount in need.items())
 
 
-def waits_only_for_them(g: Graph) -> bool:
-    """Then freeing a slot would not help it."""
-    needy = sum(map(len, g.queues.needy.values()))
-    return 0 < needy == g.queues.count and g.queues.roots_taken == len(g.roots)
-
-
 def unmet(s: Cluster, g: Graph) -> list[dict[str, float]]:
     """The needs of ready tasks that none of the graph's workers could meet."""
     workers = [w for w in s.workers.values() if w.environment == g.queues.environment]

@@ -21,6 +21,7 @@ from tidegraph.core.scheduler.policy import (
     moving,
     profile,
     replication,
+    reserving,
     retention,
     windows,
 )
@@ -85,6 +86,7 @@ def _tick(s: Cluster) -> None:
     crews.tick(s)
     fairness.find_starved(s)
     load_control.reconsider(s)
+    reserving.tick(s)
     interrupting.preempt(s)
     limits.enforce(s)
     for g in s.graphs.values():

@@ -34,6 +34,7 @@ from tidegraph.core.scheduler.safety.orders import (
     has_sources,
     may_be_followed,
 )
+from tidegraph.core.scheduler.safety.reports import on_too_big
 from tidegraph.core.scheduler.safety.shelving import free_workers
 from tidegraph.core.scheduler.safety.storage import delete_packs
 from tidegraph.protocol.control import Cancel, PeersSilent, Preempt, Retract, Running, TryLink
@@ -52,6 +53,7 @@ __all__ = [
     "may_be_ended",
     "may_be_followed",
     "may_write_off",
+    "on_too_big",
     "pin",
     "unpin",
 ]

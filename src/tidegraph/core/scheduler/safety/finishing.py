@@ -31,10 +31,9 @@ def on_finished(s: Cluster, g: Graph, results: Results) -> None:
     unneeded = counted.unneeded
     if counted.unusual:
         _see_to_unusual(s, g, results, counted.unusual, unneeded)
-    if g.attempts.failures or g.attempts.crashes:  # a recomputation has all its tries again
-        for counts in (g.attempts.failures, g.attempts.crashes):
-            for task in filter(counts.__contains__, tasks):
-                del counts[task]
+    for counts in (g.attempts.failures, g.attempts.crashes, g.attempts.no_room):
+        for task in filter(counts.__contains__, tasks) if counts else ():
+            del counts[task]  # a recomputation has all its tries again
     if g.copies.doubled:
         doubling.on_finished(s, g, tasks)
     if g.submit.separate:

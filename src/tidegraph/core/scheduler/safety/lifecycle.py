@@ -130,7 +130,7 @@ def _is_small(g: Graph) -> bool:
 
 
 def _admit(s: Cluster, g: Graph) -> None:
-    g.admitted = True
+    g.admitted, g.heard_at = True, s.now
     s.must_sync |= not _is_small(g)  # only then does its client wait for this
     s.footprint += g.footprint
     s.tell_client(g.client, Admitted(g.id))
@@ -155,6 +155,7 @@ def _room_will_come(s: Cluster) -> bool:
     return any(
         g.admitted
         and (g.tally.outputs_left or not g.running)
+        and _will_advance(s, g)
         and all(
             source.running and not source.tally.outputs_left
             for source in g.lending.sources.values()
@@ -163,7 +164,20 @@ def _room_will_come(s: Cluster) -> bool:
     )
 
 
+def _will_advance(s: Cluster, g: Graph) -> bool:
+    """Not if it waits for its client, or for a resource that nobody may ever bring."""
+    if any(load.runs for load in g.loads.values()):
+        return True
+    if not g.fully_arrived:
+        return s.now < g.heard_at + s.settings.lease
+    needs = [g.submit.needs[index] for index in g.queues.needy]
+    offers = [w.resources for w in s.workers.values()]
+    met = (any(all(x.get(k, 0) >= n for k, n in need.items()) for x in offers) for need in needs)
+    return not g.collecting and (not needs or not offers or any(met))
+
+
 def on_structure(s: Cluster, g: Graph, chunk: Structure) -> None:
+    g.heard_at = s.now
     require(g.admitted and not g.running and g.id not in s.building, "structure out of turn")
     if ingest.append_structure(g, chunk):
         s.building[g.id] = g
@@ -221,6 +235,7 @@ def on_start(s: Cluster, g: Graph, _: Start) -> None:
 
 
 def on_recipes_spooled(s: Cluster, g: Graph, spooled: RecipesSpooled) -> None:
+    g.heard_at = s.now
     g.spooled = max(g.spooled, min(spooled.count, g.submit.tasks))
     if g.running:
         s.unblocked[g.id] = g

@@ -90,6 +90,8 @@ def on_status_changed(s: Cluster, w: Worker, change: StatusChanged) -> None:
     if w.status == Status.DRAINING:
         return
     w.status = change.status
+    if change.status == Status.FULL:
+        w.full_at = s.now
     if change.status == Status.DRAINING:
         s.counters["drains"] += 1
         _evacuate(s, w)
@@ -110,6 +112,8 @@ def dismiss(s: Cluster, w: Worker, reason: str) -> None:
     s.must_sync = True
     unsent = {m.assignment for m in s.to_workers.pop(w.id, ()) if type(m) is Grant}
     s.gone.append(w.id)
+    s.sizes_gone = {size: at for size, at in s.sizes_gone.items() if size > w.memory_limit}
+    s.sizes_gone[w.memory_limit] = s.now
     s.instructions.append(Dismiss(w.id, reason))
     s.counters["workers gone"] += 1
     s.deaths[w.id] = DeathView(w.id, w.peer.address, reason, s.now, bool(s.leaving[w.id]))

@@ -13,7 +13,7 @@ from tidegraph.core.scheduler.safety import (
     repair,
     storage,
 )
-from tidegraph.core.scheduler.tuning import MAX_STRIKES
+from tidegraph.core.scheduler.tuning import MAX_STRIKES, PATIENT_TICKS, RETURN_LEASES
 from tidegraph.protocol.control import (
     Copied,
     Dropped,
@@ -22,6 +22,7 @@ from tidegraph.protocol.control import (
     Grant,
     MayStart,
     Returned,
+    Status,
     Unreachable,
 )
 from tidegraph.protocol.jobs import Ending
@@ -34,6 +35,18 @@ def on_returned(s: Cluster, w: Worker, g: Graph, report: Returned) -> None:
     for task in report.tasks:
         g.attempts.granted.discard(task)
         repair.unassign(s, g, task)
+    if w.status == Status.FULL:
+        _count_lack_of_room(s, g, report.tasks)
+
+
+def _count_lack_of_room(s: Cluster, g: Graph, tasks: list[int]) -> None:
+    """A worker that has no room for a task's inputs is active again once it has handed it back."""
+    for task in tasks:
+        g.attempts.no_room[task] = count = g.attempts.no_room.get(task, 0) + 1
+        if count >= PATIENT_TICKS and keeping.may_be_ended(g):
+            inputs = [g.size[x] for x in g.inputs_of(task)]
+            inputs += [source.size[x] for source, x in g.imported_inputs(task)]
+            s.fail(g, Ending.NO_SPACE, task if g.submit.separate else -1, amount=sum(inputs) or 1)
 
 
 def on_unreachable(s: Cluster, w: Worker, report: Unreachable) -> None:
@@ -84,13 +97,16 @@ def on_failed(s: Cluster, w: Worker, g: Graph, report: Failed) -> None:
         retries = attempts.retries.get(task, g.submit.retries)
         if report.failure == Failure.TOO_BIG:
             attempts.needs_memory[task] = report.amount
-            again = any(report.amount <= other.memory_limit for other in s.workers.values())
+            attempts.outgrown.discard(task)
+            again = report.amount <= _largest_worker(s)
         elif report.failure in (Failure.RAISED, Failure.TIMED_OUT):
             attempts.failures[task] = attempts.failures.get(task, 0) + 1
             again = attempts.failures[task] <= retries
         else:
             attempts.crashes[task] = attempts.crashes.get(task, 0) + 1
             g.flags[task] |= ALONE
+            if report.failure == Failure.OUT_OF_MEMORY:
+                _send_to_the_largest(s, w, g, task)
             again = attempts.crashes[task] < max(MAX_STRIKES, retries + 1)
         if report.failure == Failure.TIMED_OUT:  # or hanging would be a way to get slots for free
             finishing.bill(g, int(1e6 * g.timeout(task)))
@@ -99,6 +115,35 @@ def on_failed(s: Cluster, w: Worker, g: Graph, report: Failed) -> None:
         else:
             s.fail(g, Ending[report.failure.name], task, assignment, report.amount)
         repair.unassign(s, g, task)
+
+
+def _largest_worker(s: Cluster) -> int:
+    """Its memory. One that went a moment ago may be on its way back."""
+    since = s.now - RETURN_LEASES * s.settings.lease
+    sizes = [size for size, at in s.sizes_gone.items() if at > since]
+    return max([0, *sizes, *(w.memory_limit for w in s.workers.values())])
+
+
+def _send_to_the_largest(s: Cluster, w: Worker, g: Graph, task: int) -> None:
+    """So that a task is blamed only for what no worker that suits it could give."""
+    need = g.submit.needs[g.needs[task]] if task in g.needs else {}
+    alike = [x for x in s.workers.values() if x.environment == w.environment]
+    suited = [x for x in alike if all(x.resources.get(k, 0) >= n for k, n in need.items())]
+    if (most := max([0, *(x.memory_limit for x in suited)])) > w.memory_limit:
+        g.attempts.needs_memory[task] = most
+        g.attempts.outgrown.add(task)
+
+
+def on_too_big(s: Cluster, g: Graph, task: int) -> None:
+    """No worker that is here has the memory that this task is waiting for."""
+    size, since = g.attempts.needs_memory[task], s.now - RETURN_LEASES * s.settings.lease
+    if any(size <= limit and at > since for limit, at in s.sizes_gone.items()):
+        return
+    if task in g.attempts.outgrown:
+        g.attempts.needs_memory[task] = 0  # the others may try again
+        s.unblocked[g.id] = g
+    else:
+        s.fail(g, Ending.TOO_BIG, task, amount=size)
 
 
 def on_may_start(s: Cluster, w: Worker, g: Graph, report: MayStart) -> None:

@@ -60,7 +60,7 @@ def on_restarted(s: Cluster, restarted: Restarted) -> None:
     for g in s.graphs.values():
         g.unattended = not g.submit.keep_seconds and bool(g.client)
         g.copies.saving, g.shelf.writing, g.shelf.retry_at = {}, False, 0.0
-        g.copies.awaited_since = s.now
+        g.copies.awaited_since = g.heard_at = s.now
         g.attempts.asking = []  # they ask again
         for barrier in g.barriers.values():
             barrier.briefed = set()
