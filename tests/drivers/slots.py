@@ -26,7 +26,7 @@ class _Processless:
 class VirtualPool(_Processless):
     """Stands in for an ``ExecutorPool``."""
 
-    resting, server = True, _Processless()
+    resting, hopeless, server = True, False, _Processless()
 
     def __init__(self, *arguments, **_):
         (self.blobs,) = (argument for argument in arguments if isinstance(argument, Blobs))

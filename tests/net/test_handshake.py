@@ -9,6 +9,7 @@ import socket
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from tests.support import blocking
 from tests.support.dialing import new_cluster
@@ -196,3 +197,32 @@ async def test_a_frozen_listener_is_told_from_an_absent_one():
             blocking.dial(cluster.address, ticket, timeout=0.2)
     with pytest.raises(ConnectionRefusedError):
         await dial(cluster.address, ticket, lambda _: Echo())
+
+
+@pytest.mark.parametrize("port_of", ["scheduler", "worker"])
+@on_loop
+async def test_whoever_takes_a_port_cannot_relay_its_callers_to_another(port_of):
+    async def relay(reader, writer):
+        async def copy(source, sink):
+            with contextlib.closing(sink), contextlib.suppress(OSError):
+                while data := await source.read(1000):
+                    sink.write(data)
+
+        far_reader, far_writer = await asyncio.open_connection(*living.getsockname())
+        await asyncio.gather(copy(reader, far_writer), copy(far_reader, writer))
+
+    def admit(principal):
+        admitted.append(principal)
+        return Echo()
+
+    living, admitted = listen("127.0.0.1"), []
+    async with await asyncio.start_server(relay, "127.0.0.1") as stranger:
+        left = f"127.0.0.1:{stranger.sockets[0].getsockname()[1]}"
+        ticket = getattr(replace(new_cluster(left), home=left), f"{port_of}_ticket")()
+        door = handshake.Door(lambda _: ticket.key, lambda: IDENTITY, None)
+        with contextlib.closing(Listener(living, door, admit)):
+            with pytest.raises(Rejected):
+                await dial(left, ticket, lambda _: Echo())
+            assert not admitted
+            direct = await dial(f"127.0.0.1:{living.getsockname()[1]}", ticket, lambda _: Echo())
+            direct.transport.close()

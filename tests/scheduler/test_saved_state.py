@@ -12,6 +12,8 @@ from xxhash import xxh3_64
 
 from tidegraph import Client, at_most_once
 from tidegraph.eventlog import flat_pickle
+from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.net.auth.users import add_user, write_issued
 from tidegraph.protocol.control import Failure, Status
 from tidegraph.protocol.jobs import Ending
 from tidegraph.runtime.scheduler.config import SchedulerConfig
@@ -124,3 +126,23 @@ def test_a_start_without_room_for_the_spools_costs_nothing(tmp_path, monkeypatch
         patch.setattr(os, "pwrite", full)
         saved.assert_refused("spool", spool_memory=1000)
     saved.assert_resumes()
+
+
+def test_encryption_cannot_change_under_saved_graphs(tmp_path):
+    saved = Saved(tmp_path, 1000)
+    saved.assert_refused("Start with --no-tls", tls=True)
+    saved.assert_resumes()
+
+
+def test_issued_files_follow_a_change_of_encryption_and_outlast_a_forgotten_flag(tmp_path):
+    def connect(_):
+        Client(tmp_path / "ada.json", progress=False, default=False).close()
+
+    saved, file = Saved(tmp_path, 1000), tmp_path / "cluster.json"
+    saved.run(lambda client: client.job(saved.job).cancel())
+    write_issued(add_user(file, "ada"), tmp_path / "ada.json", file)
+    saved.run(connect, tls=True)
+    certificates = ClusterFile.read(file).tls
+    saved.run(connect)
+    assert ClusterFile.read(file).tls == certificates
+    assert ClusterFile.read(tmp_path / "ada.json").tls

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import os
 import random
 from array import array
 from pathlib import Path
@@ -24,6 +25,7 @@ from tidegraph.protocol.wire import (
     RecipeChunk,
     Uploaded,
 )
+from tidegraph.runtime.scheduler.storage import disk as storage
 from tidegraph.runtime.scheduler.storage.disk import MEMORY_BYTES, Disk, Spool
 from tidegraph.runtime.scheduler.storage.graphs import GraphData
 from tidegraph.runtime.scheduler.storage.spools import BlobSpool, RecipeSpool, UploadSpool
@@ -199,3 +201,26 @@ async def test_a_file_has_no_name_and_closes_with_its_spool(tmp_path):
         assert is_open() and not list(tmp_path.iterdir())
         del spool
         await until(lambda: not is_open())
+
+
+@on_loop
+async def test_any_number_of_spools_takes_a_share_of_the_descriptors(tmp_path, monkeypatch):
+    monkeypatch.setattr(storage, "most_files", lambda: 3, raising=False)
+    rng = random.Random(0)
+    with contextlib.closing(Disk(tmp_path, 0)) as disk:
+        spools = {Spool(disk, pytest.fail): bytearray() for _ in range(20)}
+        for _ in range(5):
+            for spool, content in spools.items():
+                content += (data := rng.randbytes(MEMORY_BYTES + rng.randrange(1, 9000)))
+                spool.append(data)
+        await until(lambda: not disk.backlog)
+        assert len({spool.file for spool in spools}) == 4
+        common = spool.file
+        taken = os.fstat(common).st_blocks
+        spools = dict(list(spools.items())[1::2])
+        await until(lambda: os.fstat(common).st_blocks < 0.6 * taken)
+        for spool, content in spools.items():
+            a, b, c, d = sorted(rng.sample(range(len(content)), 4))
+            await spool.warm([a], [d])
+            assert spool.read(0, len(content)) == content
+            assert spool.read_each([a, c], [b, d], True) == content[a:b] + content[c:d]

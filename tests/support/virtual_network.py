@@ -172,6 +172,12 @@ class _Socket(_Descriptor):
         self._recent = deque(maxlen=3)
         net.sockets[self._fd] = self
 
+    def getsockname(self):
+        return self.host, self._fd
+
+    def getpeername(self):
+        return self.peer.getsockname()
+
     def getsockopt(self, *_):
         """TCP_INFO, which says whether the kernel is retransmitting."""
         route = self.host, self.peer.host

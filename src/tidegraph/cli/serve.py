@@ -64,7 +64,9 @@ _scheduler = settings(
         metavar="HOST:PORT",
         help="Where to serve the dashboard, /metrics and /healthz.",
     ),
-    setting("--tls/--no-tls", default=None, help="Encrypt links.  [default: unless on loopback]"),
+    setting(
+        "--tls/--no-tls", default=None, help="Encrypt links.  [default: off loopback, or as before]"
+    ),
     setting(
         "--lease",
         type=positive_seconds,

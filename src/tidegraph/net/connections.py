@@ -4,14 +4,14 @@ import asyncio
 import socket
 import ssl
 from collections.abc import Awaitable, Callable
-from typing import TypeVar, cast
+from typing import Any, TypeVar, cast
 
 from tidegraph.net.acceptor import MAX_STRANGERS, Acceptor
 from tidegraph.net.auth import handshake
 from tidegraph.net.auth.credentials import Principal
-from tidegraph.net.auth.handshake import Door, Exchange, Identity, Ticket
+from tidegraph.net.auth.handshake import ANY_ROUTE, Door, Exchange, Identity, Route, Ticket
 from tidegraph.net.failures import HandshakeError, HandshakeTimeout, Rejected
-from tidegraph.net.sockets import split_address, tune
+from tidegraph.net.sockets import is_loopback, join_address, split_address, tune
 
 _MOST_UNREAD = 1024
 
@@ -47,11 +47,12 @@ async def dial(
         if plain.is_closing():
             raise HandshakeError("the connection closed during the handshake")
         tune(plain.get_extra_info("socket"))
+        route = _route(plain, address, ticket)
         async with asyncio.timeout(timeout):
             if ticket.tls is not None:
                 secure = await loop.start_tls(plain, greeter, ticket.tls)
                 transport = cast(asyncio.Transport, secure)
-            identity = await greeter.drive(transport, handshake.knock(ticket))
+            identity = await greeter.drive(transport, handshake.knock(ticket, route=route))
         return greeter.hand_over(transport, lambda: protocol(identity))
     except BaseException as error:
         plain.abort()
@@ -60,6 +61,20 @@ async def dial(
         if isinstance(error, ssl.SSLCertVerificationError):
             raise Rejected(f"{address} has another cluster's certificate") from None
         raise
+
+
+def _route(transport: asyncio.BaseTransport, address: str, ticket: Ticket) -> Route:
+    """Off loopback, addresses are often translated on the way."""
+    if ticket.tls is not None or ticket.home not in (None, address):
+        return ANY_ROUTE
+    ours, theirs = map(transport.get_extra_info, ("sockname", "peername"))
+    if not (ours and theirs and is_loopback(theirs[0])):  # one with no peer can send no proof
+        return ANY_ROUTE
+    return Route(_ends(ours, theirs), address)
+
+
+def _ends(dialer: tuple[Any, ...], listener: tuple[Any, ...]) -> str:
+    return f"{join_address(*dialer[:2])} {join_address(*listener[:2])}"
 
 
 async def identify(address: str, ticket: Ticket, timeout: float) -> Identity:
@@ -95,12 +110,17 @@ class Listener(Acceptor):
 
     async def _challenge(self, sock: socket.socket) -> None:
         door, greeter = self.door, _Greeter()
+        try:
+            ends = _ends(sock.getpeername(), sock.getsockname())
+        except OSError:
+            sock.close()
+            raise
         transport = await self._divert(sock, greeter) if self._divert else None
         if transport is None:
             connecting = self._loop.connect_accepted_socket(lambda: greeter, sock, ssl=door.tls)
             transport, _ = await connecting
         try:
-            principal = await greeter.drive(transport, handshake.answer(door))
+            principal = await greeter.drive(transport, handshake.answer(door, ends))
             greeter.hand_over(transport, lambda: self._protocol(principal))
         except Rejected:
             # Let the reason leave: TLS may hold it until the end of this turn.

@@ -45,6 +45,11 @@ def is_wildcard(host: str) -> bool:
     return host in ("", "0.0.0.0", "::")
 
 
+def is_proxy_for(host: str, bound: str) -> bool:
+    """Whether what is sent to this advertised host can reach that socket only through another."""
+    return not is_wildcard(bound) and is_loopback(host) and host not in (bound, "localhost")
+
+
 def listen(host: str, ports: Iterable[int] = (0,)) -> socket.socket:
     """Listen on the first free port of ``ports``. Port 0 lets the kernel choose."""
     family = socket.AF_INET6 if ":" in host else socket.AF_INET

@@ -11,7 +11,7 @@ from typing import Final, NamedTuple
 
 import msgspec
 
-from tidegraph.protocol.control import SchedulerMessage, Slice, WorkerMessage
+from tidegraph.protocol.control import Failed, SchedulerMessage, Slice, WorkerMessage
 from tidegraph.protocol.jobs import ClientMessage, JobMessage
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.reports import Explanation, History, JobReport
@@ -231,6 +231,12 @@ class Activity(Record):
     disk_waits: dict[int, float]
 
 
+class IfKilled(Record):
+    """A run is about to fill the worker's memory. If the worker is killed just now, that is why."""
+
+    report: Failed
+
+
 class ActivityWanted(Record):
     """The graph is complete, though it stays. Send what is left of its ``Activity``."""
 
@@ -415,6 +421,7 @@ WorkerToScheduler = (
     | Uploaded
     | Printed
     | Activity
+    | IfKilled
     | Profiled
     | PullBlob
     | RelayPull

@@ -38,6 +38,9 @@ from typing import Final
 LARGE: Final = 64 << 10
 """From this many bytes a value is worth a segment. Smaller ones are copied."""
 
+HUGE: Final = 1 << 30
+"""From this many it gets one whatever the budget, since a message could not carry it."""
+
 _NAME: Final = "tidegraph-value"
 _STAMP: Final = struct.Struct("<QQQ40x")  # epoch, value, size; padded to keep arrays aligned
 _HEADER: Final = _STAMP.size
@@ -460,18 +463,18 @@ class SegmentPool:
         if best is not None and best[1] < 2 * size:
             self._warm.remove(best)
             self.idle_bytes -= best[1]
-        elif (best := self._take_blank(client)) is None:
+        elif (best := self._take_blank(client, size >= HUGE)) is None:
             return None
         self._used_for[best[0]] = client
         return best[0]
 
-    def _take_blank(self, client: int) -> Spare | None:
+    def _take_blank(self, client: int, overdraw: bool = False) -> Spare | None:
         while self._blank:
             blank = self._blank.pop()
             if self._used_for.get(blank[0], client) == client:
                 return blank
             self.discard([blank])
-        if self._budget <= 0:
+        if self._budget <= 0 and not overdraw:
             return None
         try:
             fd = unshrinkable_memory(_NAME)

@@ -297,6 +297,8 @@ def on_executed(w: WorkerState, news: Executed) -> None:
         run = slot.batch.pop(news.raised)
         if run.state == ENDED:
             _bury(w, run)
+        elif w.status == Status.DRAINING and not run.flags & AT_MOST_ONCE:
+            hand_back(w, [run])  # the notice may have ended its subprocess, or taken its files
         else:
             w.instructions.append(Upload(run.lane.graph, [run.name]))
             fail(w, run, Failure.RAISED, 0)

@@ -27,6 +27,7 @@ class ClusterFile(msgspec.Struct, frozen=True):
     credential: Credential
     tls: Certificates | None = None  # None if no link is encrypted
     epoch: int = 0  # of the scheduler that wrote it, so that the next one takes a later epoch
+    home: str = ""  # ``address`` as it was written. Whoever changes that has chosen a proxy
 
     def __post_init__(self) -> None:
         split_address(self.address)
@@ -61,7 +62,7 @@ class ClusterFile(msgspec.Struct, frozen=True):
             os.fsync(file.fileno())
 
     def redirect_issued(self, cluster_file: Path, old_address: str) -> list[str]:
-        """Put a new address in the files that were issued with the old one. Gives what failed."""
+        """Bring the files that were issued with the old address up to date. Gives what failed."""
         failures = []
         listing = issued_list(cluster_file)
         for path in set(listing.read_bytes().splitlines() if listing.exists() else ()):
@@ -84,11 +85,11 @@ class ClusterFile(msgspec.Struct, frozen=True):
             tls = Certificates(
                 tls.scheduler.public(), tls.workers if listens else tls.workers.public()
             )
-        return ClusterFile(self.address, self.credential.issue(principal), tls)
+        return ClusterFile(self.address, self.credential.issue(principal), tls, home=self.home)
 
     def scheduler_ticket(self) -> Ticket:
         context = dialing_context(self.tls.scheduler) if self.tls else None
-        return Ticket(self.credential.principal, self.credential.key, context)
+        return Ticket(self.credential.principal, self.credential.key, context, self.home)
 
     def worker_ticket(self) -> Ticket:
         """For dialing any worker's port."""
@@ -99,6 +100,7 @@ class ClusterFile(msgspec.Struct, frozen=True):
         self,
         identity: Callable[[], Identity],
         is_welcome: Callable[[Principal], bool] = lambda principal: True,
+        alias: str = "",
     ) -> Door:
         """For a worker's own port. ``identity`` gives its current epoch and incarnation.
 
@@ -108,7 +110,7 @@ class ClusterFile(msgspec.Struct, frozen=True):
             raise ClusterFileError("an analyst's cluster file cannot be used to run a worker")
         context = listening_context(self.tls.workers) if self.tls else None
         key_of = self.credential.peer_key_of
-        return Door(lambda who: key_of(who) if is_welcome(who) else None, identity, context)
+        return Door(lambda who: key_of(who) if is_welcome(who) else None, identity, context, alias)
 
 
 def private_folder(cluster_file: Path) -> Path:

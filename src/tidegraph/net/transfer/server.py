@@ -6,12 +6,14 @@ megabyte or two whatever was asked for, and the event loop is never away for lon
 
 import asyncio
 import os
+import time
 from collections.abc import Mapping
 from typing import Final, Protocol
 
 import msgspec
 
 from tidegraph.net.transfer.frames import (
+    MOST_VALUES,
     FrameReader,
     Header,
     Kind,
@@ -27,6 +29,7 @@ from tidegraph.values.segments import LARGE, Segment, Stored
 
 _END: Final = header(Kind.END)
 _VALUES_PER_READ: Final = 4096
+_LONGEST_REQUEST: Final = 9 * MOST_VALUES + 1024  # of an analyst's, which names no bundle
 _WATCH_SECONDS: Final = 0.25
 _DISK_PATIENCE: Final = 30.0  # after this a stuck disk is allowed to look like a dead holder
 _READER_PATIENCE: Final = 60.0
@@ -45,7 +48,7 @@ class Holdings(Protocol):
     @property
     def memory(self) -> Mapping[int, Stored]: ...
 
-    def readable(self, values: list[int], reader: str) -> list[int]:
+    async def readable(self, values: list[int], reader: str) -> list[int]:
         """Those of the values that this analyst may have."""
 
     async def read(self, values: list[int], offset: int) -> list[tuple[int, memoryview]]:
@@ -76,6 +79,17 @@ class TransferServer(FrameReader):
         self._writable = asyncio.Event()
         self._writable.set()
         self._quiet = 0.0
+        self._asked_at = time.monotonic() if reader else 0.0
+
+    @property
+    def is_open(self) -> bool:
+        return self._transport is not None and not self._transport.is_closing()
+
+    @property
+    def idle_since(self) -> float:
+        """0 if it is busy, or may be the scheduler's, which never asks and must not be closed."""
+        busy = self._replying or not self._transport or self._transport.get_write_buffer_size()
+        return 0.0 if busy else self._asked_at
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = self.take_over(transport)
@@ -98,18 +112,27 @@ class TransferServer(FrameReader):
     def fail(self, error: TransferError) -> None:
         self.hang_up()
 
+    def room_for(self, head: Header) -> memoryview:
+        if self._reader and head.length > _LONGEST_REQUEST:
+            raise TransferError("a request is too long")
+        return super().room_for(head)
+
     def frame_received(self, head: Header, payload: memoryview) -> None:
         if head.kind != Kind.REQUEST or self._replying is not None:
             raise TransferError("only one request may be open at a time")
         request = _decode_request(payload)
-        holdings = self._holder.holdings
+        if len(request.values) > MOST_VALUES:
+            raise TransferError("a request is too long")
+        holdings, self._asked_at = self._holder.holdings, time.monotonic()
         if holdings is None or (request.epoch, request.worker) != (holdings.epoch, holdings.worker):
             self._write(header(Kind.WRONG_HOLDER))
             return
         values, bundle = request.values, request.slice
-        if self._reader:
-            values, bundle = holdings.readable(values, self._reader), None
         share = request.machine == holdings.machine != ""
+        if self._reader:
+            self._replying = asyncio.ensure_future(self._reply_to_analyst(holdings, values, share))
+            self._watch(self._replying)
+            return
         # A bundle's name is the requester's own, and may be that of another bundle here.
         at_once, later = (b"", values) if bundle else _answer_at_once(holdings, values, share)
         if later or not self._writable.is_set():
@@ -122,6 +145,13 @@ class TransferServer(FrameReader):
     def _write(self, data: bytes | memoryview) -> None:
         if data and self._transport is not None and not self._transport.is_closing():
             self._transport.write(data)
+
+    async def _reply_to_analyst(self, holdings: Holdings, values: list[int], share: bool) -> None:
+        values = await holdings.readable(values, self._reader)
+        await self._writable.wait()
+        at_once, later = _answer_at_once(holdings, values, share)
+        self._write(at_once)
+        await self._reply(holdings, later, None)
 
     async def _reply(self, holdings: Holdings, values: list[int], bundle: Slice | None) -> None:
         index = offset = 0

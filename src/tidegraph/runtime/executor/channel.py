@@ -13,6 +13,7 @@ import msgspec
 
 from tidegraph.runtime.executor.messages import (
     LENGTH,
+    MARK,
     MOST_ATTACHED,
     Attached,
     Blob,
@@ -91,7 +92,7 @@ class Channel:
     def _write(self, data: bytes | bytearray) -> None:
         with self._sending:
             try:
-                self._socket.sendall(data)
+                self._socket.sendall(MARK + data)
             except OSError:
                 _end_group()
 

@@ -95,13 +95,12 @@ class Journal:
     def rows(self, start: int, stop: int) -> list[int]:
         return self._rows[start * ROW_WORDS : stop * ROW_WORDS].tolist()
 
-    def read_overflow(self, start: int, end: int) -> bytearray | None:
-        """Take the result that outgrew the mapping, if it is there, and give its pages back."""
-        if not is_backed(self.fd, start, end):
-            return None
-        data = bytearray(end - start)
-        rest = memoryview(data)
-        while rest:
-            rest = rest[os.preadv(self.fd, [rest], end - len(rest)) :]
+    def has_overflow(self, start: int, end: int) -> bool:
+        """Whether a result that outgrew the mapping is really there."""
+        return is_backed(self.fd, start, end)
+
+    def read_overflow(self, room: memoryview, end: int) -> None:
+        """Take that result, and give its pages back."""
+        while room:
+            room = room[os.preadv(self.fd, [room], end - len(room)) :]
         punch_hole(self.fd, MAPPED, end)
-        return data

@@ -11,6 +11,7 @@ import traceback
 from typing import Final, NoReturn
 
 from tidegraph.graph import once
+from tidegraph.net.spawn import NOWHERE
 from tidegraph.runtime.confinement import confine
 from tidegraph.runtime.executor import current, kernels, libraries
 from tidegraph.runtime.executor.channel import Channel
@@ -34,6 +35,7 @@ def outlive_workers_signals() -> None:
 def run(start: Start, descriptors: Descriptors) -> NoReturn:
     try:
         _set_apart(descriptors)
+        _enter_folder(start.folder)
         # Here it has one thread, only its own descriptors, and nothing of any client's.
         confine(start.policy)
         _serve(start, descriptors)
@@ -61,6 +63,14 @@ def _set_apart(descriptors: Descriptors) -> None:
     with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "w") as score:
         score.write("500")  # if the kernel must kill, an executor's death loses no data
     libraries.reseed()
+
+
+def _enter_folder(folder: bytes) -> None:
+    """A task may have removed it. Until it is back, relative paths just fail."""
+    try:
+        os.chdir(folder or os.getcwd())
+    except OSError:
+        os.chdir(NOWHERE)
 
 
 def _serve(start: Start, descriptors: Descriptors) -> None:

@@ -12,6 +12,12 @@ from tidegraph.runtime.confinement import Policy
 LENGTH: Final = struct.Struct("<Q")
 """Precedes each message. A length of 0 from the executor says that its batch ended well."""
 
+MARK: Final = b"\xfetg\x9d\x01\xc7ex"
+"""Precedes each length from the executor, so that a task's stray write cannot pass for one."""
+
+LONGEST_MESSAGE: Final = 4 << 20
+"""From the executor. The longest true one is a ``Raised``, of little more than a megabyte."""
+
 SegmentAt = tuple[int, int]
 """A segment, by the worker's descriptor for it and its size."""
 
@@ -27,6 +33,7 @@ class Start(Record):
 
     epoch: int
     policy: Policy
+    folder: bytes = b""  # the worker's own, even if a task has removed it
 
 
 class Descriptors(NamedTuple):
@@ -79,6 +86,10 @@ class Rest(Record):
     """There has been no work for a while, so give freed memory back to the system."""
 
 
+class Ready(Record):
+    """The executor has started, and is about to read. No user code has run yet."""
+
+
 class Raised(Record):
     """The batch has ended, because the run after the last finished one raised this."""
 
@@ -109,7 +120,7 @@ class Imported(Record):
 
 
 ToExecutor = Attached | OpenGraph | CloseGraph | Batch | Blob | Granted | Rest
-FromExecutor = Raised | WantBlob | WantKernel | WantSegment | Printed | Imported
+FromExecutor = Ready | Raised | WantBlob | WantKernel | WantSegment | Printed | Imported
 
 BLOB_STAMP: Final = 0
 """Stands for an assignment in the stamp of a segment that holds a blob."""

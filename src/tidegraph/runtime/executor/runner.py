@@ -3,6 +3,7 @@
 import contextlib
 import gc
 import os
+import resource
 import sys
 import time
 import warnings
@@ -27,12 +28,14 @@ from tidegraph.runtime.executor.journal import (
 )
 from tidegraph.runtime.executor.messages import (
     BLOB_STAMP,
+    LONGEST_MESSAGE,
     Batch,
     Blob,
     CloseGraph,
     Imported,
     OpenGraph,
     Raised,
+    Ready,
     Rest,
     SegmentAt,
     WantBlob,
@@ -52,6 +55,7 @@ from tidegraph.values.segments import best_spare, write_at
 
 _BATCH_SECONDS: Final = 0.005
 _BULKY_BATCH_SECONDS: Final = 0.025
+_NOTICE_SECONDS: Final = 0.25
 _NONE: Final = bytes(encode(None))
 _NONE_FINGERPRINT: Final = fingerprint(None, _NONE)
 _UNCOMPARED: Final = 1  # a value that one task alone sees may differ when it is recomputed
@@ -76,7 +80,7 @@ class Runner:
         self._epoch = epoch
         self._graphs: dict[int, _Graph] = {}
         self._graph = self._no_graph = _Graph(0, b"")
-        self._task = self._assignment = 0
+        self._task = self._assignment = self._reaped = 0
         self._recipe = b""
         self._origins = origins.current = origins.Origins()
         self._switcher = ModuleSwitcher()
@@ -93,6 +97,7 @@ class Runner:
 
     def serve(self) -> None:
         channel, modules = self._channel, len(sys.modules)
+        channel.send(Ready())
         while True:
             message, self._handed.descriptors = channel.receive()
             if type(message) is Batch:
@@ -244,7 +249,18 @@ class Runner:
 
     def _failure(self, error: BaseException, stage: Stage, position: int) -> bytes:
         opened = self._graph.opened
+        if self._had_subprocess():
+            # A notice of preemption may have ended it. Then the worker's own is on its way.
+            time.sleep(_NOTICE_SECONDS)
         return encode_failure(error, stage, position, opened[0].take_trail() if opened else b"")
+
+    def _had_subprocess(self) -> bool:
+        """Since this was last asked."""
+        before, self._reaped = self._reaped, resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt
+        with contextlib.suppress(ChildProcessError):
+            if os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+                return True
+        return before != self._reaped
 
     def _enter(self, graph: _Graph) -> Interpreter:
         if graph is not self._graph:
@@ -282,6 +298,8 @@ class Runner:
             return data if isinstance(data, bytes) else _read(handed, BLOB_STAMP, data)
 
     def kernel(self, description: bytes) -> bytes | None:
+        if 2 * len(description) > LONGEST_MESSAGE:
+            return None
         answer, _ = self._channel.ask(WantKernel(description))
         return answer.data if isinstance(answer, Blob) and type(answer.data) is bytes else None
 

@@ -12,7 +12,7 @@ class SchedulerConfig:
     cluster_file: Path
     listen: str = "127.0.0.1:0"  # port 0: the one in an existing cluster file, or else any
     advertise: str = ""  # the host that others dial, if it is not the one listened on
-    tls: bool | None = None  # None: encrypt unless listening on loopback
+    tls: bool | None = None  # None: encrypt off loopback, or if the cluster was encrypted
     settings: SchedulerSettings = field(default_factory=SchedulerSettings)
     log: LogSettings = field(default_factory=LogSettings)
     spool_dir: Path | None = None  # for nameless files; the system's temporary folder by default

@@ -21,6 +21,7 @@ from tidegraph.net.auth.handshake import Door, Identity
 from tidegraph.net.auth.tls import listening_context
 from tidegraph.net.connections import Listener
 from tidegraph.net.mux.transports import Multiplexer
+from tidegraph.net.sockets import is_proxy_for, split_address
 from tidegraph.net.stream.sessions import Sessions
 from tidegraph.protocol.names import Record, split_graph_id
 from tidegraph.protocol.scheduler_io import (
@@ -195,11 +196,12 @@ class Driver:
         # Anyone may know that a resumed state is an old copy, so all have time to dial first.
         resumed = self.origin != self.cluster.epoch
         self._ticker = self._loop.create_task(self._tick(_WITNESS_SECONDS if resumed else 0.0))
-        tls = self.cluster.tls
+        tls, address = self.cluster.tls, self.cluster.address
         door = Door(
             self.members.key_of,
             lambda: Identity(self.cluster.epoch),
             listening_context(tls.scheduler) if tls else None,
+            address if is_proxy_for(split_address(address)[0], self._sock.getsockname()[0]) else "",
         )
         greet, divert = self._sessions.greet, self._multiplexer.adopt
         self._listener = Listener(self._sock, door, greet, divert=divert)

@@ -138,6 +138,12 @@ def _recover(
         except FileNotFoundError:
             folder.check()  # most likely, another standby has taken the state meanwhile
             raise
+    if state is not None and state.ledger.graphs and previous and previous.tls != cluster.tls:
+        was, flag = ("", "--tls") if previous.tls else ("not ", "--no-tls")
+        raise StateError(
+            f"the cluster was {was}encrypted, and changing that would shut out the workers and "
+            f"clients of the graphs in {folder.root}. Start with {flag} until those have ended"
+        )
     if state is not None:
         logger.info(
             "resuming %d graphs and %d workers, which took %.1f s to read from %s",
@@ -157,9 +163,9 @@ def _publish(path: Path, previous: ClusterFile | None, cluster: ClusterFile) -> 
     """Nobody is admitted before the new epoch is on disk, so no two schedulers share one."""
     write_private(workers_file(path), cluster.issue(WORKER))
     cluster.write(path)
-    if previous is not None and previous.address != cluster.address:
+    if previous is not None and (previous.home, previous.tls) != (cluster.home, cluster.tls):
         for failure in cluster.redirect_issued(path, previous.address):
-            logger.warning("an issued file still has the old address: %s", failure)
+            logger.warning("an issued file is out of date: %s", failure)
 
 
 async def _checkpoint_folders(
@@ -223,13 +229,16 @@ def _next_cluster(
     asked, _ = split_address(config.listen)
     host = config.advertise or (socket.gethostname() if is_wildcard(bound) else asked)
     tls = None
-    if config.tls or (config.tls is None and not is_loopback(bound)):
-        tls = previous.tls if previous else None
-        tls = tls or Certificates(generate_certificate("scheduler"), generate_certificate("worker"))
+    kept = previous.tls if previous else None  # which every issued file pins
+    if config.tls or (config.tls is None and (kept or not is_loopback(bound))):
+        tls = kept or Certificates(
+            generate_certificate("scheduler"), generate_certificate("worker")
+        )
     return ClusterFile(
         join_address(host, port),
         previous.credential if previous else Credential.generate(),
         tls,
         # The files guard against a clock that was set back, and the clock against lost files.
         max(previous.epoch + 1 if previous else 1, last_claim + 1, int(time.time())),
+        join_address(host, port),
     )

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ctypes
+import logging
 import os
 import signal
 import socket
@@ -11,10 +12,20 @@ from collections import deque
 from collections.abc import Callable, Iterable
 from typing import Final
 
-from tidegraph.runtime.executor.messages import LENGTH, MOST_ATTACHED, PID, Descriptors
+from tidegraph.runtime.executor.messages import (
+    LENGTH,
+    LONGEST_MESSAGE,
+    MARK,
+    MOST_ATTACHED,
+    PID,
+    Descriptors,
+)
 from tidegraph.runtime.worker.output import Output
 
+logger = logging.getLogger(__name__)
+
 _SET_CHILD_SUBREAPER: Final = 36
+_HEAD_BYTES: Final = len(MARK) + LENGTH.size
 _PEEK: Final = os.WEXITED | os.WNOHANG | os.WNOWAIT
 _MOST_UNSENT_DESCRIPTORS: Final = 4 * MOST_ATTACHED  # an executor asks for more only as it reads
 
@@ -39,6 +50,9 @@ class Child:
     It leads a process group, and holds the read end of a pipe whose write end only the worker
     has. The kernel is asked to send the group SIGKILL when that closes. So however the worker
     ends, the executor and its descendants end too, even if they are stopped or hold the GIL.
+
+    A task can write anything to the socket. Whatever is no message, or makes ``received`` raise,
+    ends the executor, and nothing more is believed.
     """
 
     def __init__(
@@ -56,6 +70,8 @@ class Child:
         self._unsent: deque[tuple[memoryview, list[int]]] = deque()  # with descriptors
         self._output = Output(wrote)
         self.dying = False
+        self.garbled = False
+        self.queued = self.sent = 0  # bytes, so far
         self.pid = 0  # until it has said
         with contextlib.ExitStack() as theirs, contextlib.ExitStack() as ours:
             self._socket, far_end = socket.socketpair()
@@ -75,6 +91,7 @@ class Child:
     def send(self, data: bytes | bytearray, attached: Iterable[int] = ()) -> None:
         """The ``attached`` descriptors go with the first byte, and are then closed here."""
         fds = list(attached)
+        self.queued += len(data)
         if self.dying:
             _close(fds)
         elif self._unsent:
@@ -114,6 +131,8 @@ class Child:
             self._loop.call_later(pause, self._await_exit, min(2 * pause, 0.05))
             return
         _awaited.discard(self.pid)
+        with contextlib.suppress(OSError):  # or a descendant could keep us reading for ever
+            self._socket.shutdown(socket.SHUT_RD)
         while self._read():
             pass
         self._socket.close()
@@ -135,16 +154,18 @@ class Child:
     def _try_send(self, data: bytes | bytearray | memoryview, fds: list[int]) -> int:
         """Unless this gives 0, ``fds`` is left empty."""
         try:
-            if not fds:
-                return self._socket.send(data)
-            rights = socket.SOL_SOCKET, socket.SCM_RIGHTS, array("i", fds)
-            sent = self._socket.sendmsg([data], [rights])
+            if fds:
+                rights = socket.SOL_SOCKET, socket.SCM_RIGHTS, array("i", fds)
+                sent = self._socket.sendmsg([data], [rights])
+            else:
+                sent = self._socket.send(data)
         except BlockingIOError:
             return 0
         except OSError:  # it has died, or else it would wait for this message for ever
             self._loop.call_soon(self.kill)
             sent = len(data)
         _close(fds)
+        self.sent += sent
         return sent
 
     def _writable(self) -> None:
@@ -173,14 +194,29 @@ class Child:
             (self.pid,) = PID.unpack_from(unread)
             del unread[: PID.size]
             _awaited.add(self.pid)
-        while len(unread) >= LENGTH.size:
-            end = LENGTH.size + LENGTH.unpack_from(unread)[0]
-            if len(unread) < end:
-                break
-            message = bytes(unread[LENGTH.size : end])
-            del unread[:end]
-            self._received(message)
+        try:
+            while self.pid and not self.garbled and (message := self._next()) is not None:
+                self._received(message)
+        except Exception as error:
+            logger.warning("An executor is ended for what it sent: %.200r", error)
+            self.garbled = True
+            self.kill()
         return bool(data)
+
+    def _next(self) -> bytes | None:
+        unread = self._unread
+        if not MARK.startswith(unread[: len(MARK)]):
+            raise ValueError("a task has written to a descriptor that is not its own")
+        if len(unread) < _HEAD_BYTES:
+            return None
+        (length,) = LENGTH.unpack_from(unread, len(MARK))
+        if length > LONGEST_MESSAGE:
+            raise ValueError(f"a message of {length} bytes")
+        if len(unread) < (end := _HEAD_BYTES + length):
+            return None
+        message = bytes(unread[_HEAD_BYTES:end])
+        del unread[:end]
+        return message
 
 
 def _close(fds: list[int]) -> None:

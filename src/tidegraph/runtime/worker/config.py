@@ -1,7 +1,7 @@
 """A worker's settings."""
 
 import socket
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from tidegraph.eventlog import LogSettings
@@ -26,6 +26,21 @@ class WorkerConfig:
     settings_file: Path | None = None  # which confined tasks are not to change
     log: LogSettings = field(default_factory=LogSettings)
     """Without a folder, ``log_folder`` chooses one."""
+
+    def anchored(self) -> "WorkerConfig":
+        """With absolute paths, since a task may remove the folder that they start from."""
+
+        def anchor(path: Path | None) -> Path | None:
+            return path and path.absolute()
+
+        return replace(
+            self,
+            cluster_file=self.cluster_file.absolute(),
+            spill_dir=anchor(self.spill_dir),
+            hide=tuple(path.absolute() for path in self.hide),
+            settings_file=anchor(self.settings_file),
+            log=replace(self.log, folder=anchor(self.log.folder), ship_to=anchor(self.log.ship_to)),
+        )
 
     @property
     def machine_name(self) -> str:

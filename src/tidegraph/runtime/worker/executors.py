@@ -30,6 +30,7 @@ from tidegraph.runtime.executor.messages import (
     Imported,
     OpenGraph,
     Raised,
+    Ready,
     Rest,
     Start,
     WantBlob,
@@ -38,24 +39,28 @@ from tidegraph.runtime.executor.messages import (
     pack,
 )
 from tidegraph.runtime.executor.printing import Allowance
+from tidegraph.runtime.worker import descriptors
 from tidegraph.runtime.worker.child import Child
 from tidegraph.runtime.worker.forking import ForkServer
 from tidegraph.runtime.worker.graphs import Blobs
 from tidegraph.runtime.worker.handover import Handover
 from tidegraph.runtime.worker.kernels import Kernels
 from tidegraph.runtime.worker.memory import inherited_bytes, private_bytes
-from tidegraph.values.segments import Segment, SegmentPool, Stored
+from tidegraph.values.segments import HUGE, Segment, SegmentPool, Stored
 
 NO_CLIENT: Final = -1
 """The client of an executor that has run nothing yet."""
 
 MOST_IDLE: Final = 64
-"""Each costs the worker six descriptors, of which it may have only a thousand."""
+"""Or fewer, if the worker is short of descriptors."""
 
 PRELOAD_FROM: Final = 1_000_000_000
 """With a lower memory limit, a worker cannot spare the room for preloaded libraries."""
 
 _MOST_OUTPUT: Final = 2000
+_LONGEST_PRINT: Final = 1 << 16  # an executor keeps well within this, and within the next
+_PRINTS: Final = 20_000, 2000  # at once, and then each second
+_STREAMS: Final = frozenset({"stdout", "stderr", "warning"})
 _REST_SECONDS: Final = 0.25
 _STALE_SECONDS: Final = 2.0
 _MEASURE_SECONDS: Final = 2.0  # for a busy executor, since the worker stands still meanwhile
@@ -80,9 +85,13 @@ class Executor:
         self.graph = 0  # of its latest batch
         self.holder = holder
         self.retired = False  # its client has ended, and so will it once it is idle
-        self.started_at = self.worked_at = self.measured_at = clock()
+        self.worked_at = self.measured_at = clock()
         self.resting = True
+        self.ready = False  # it has started, so its end is not the machine's fault
+        self.used = False  # a batch has ended
         self.awaits_blob = False
+        self._answered = 0  # how much it must have read before it can ask again
+        self._prints = Allowance(*_PRINTS)
         self.handover = Handover(pool.segments)
         self._pool = pool
         self._graphs: set[int] = set()
@@ -123,7 +132,7 @@ class Executor:
 
     def end_batch(self) -> None:
         self.handover.end_batch()
-        self.worked_at, self.resting = clock(), False
+        self.worked_at, self.resting, self.used = clock(), False, True
 
     def rest_if_due(self, now: float) -> None:
         if not self.resting and now - self.worked_at > _REST_SECONDS:
@@ -152,20 +161,23 @@ class Executor:
         self.child.send(packed, descriptors.values())
 
     def _received(self, data: bytes) -> None:
+        """Raises if it is nonsense. Nothing is passed on that the scheduler could object to."""
         if self._pool.closed:
             return
-        try:
-            message = _decode(data) if data else None
-        except msgspec.DecodeError:  # a task has written to a descriptor that is not its own
-            self.child.kill()
-            return
+        message = _decode(data) if data else None
+        unanswered = self.awaits_blob or self.child.sent < self._answered
+        if unanswered and isinstance(message, WantSegment | WantBlob | WantKernel):
+            raise ValueError("it asks again without waiting for the answer")
         if message is None or isinstance(message, Raised):
             self.holder.batch_ended(message)
+        elif isinstance(message, Ready):
+            self.ready = True
         elif isinstance(message, Imported):
             self._pool.server.note_imports(message.libraries)
         elif isinstance(message, WantSegment):
             granted = pack(self._encoder, Granted())
             self._send_with(granted, self.handover.more(self.client, message.segment))
+            self._answered = self.child.queued
         elif isinstance(message, WantBlob):
             if client_of(message.graph) == self.client:
                 self.awaits_blob = True
@@ -178,7 +190,10 @@ class Executor:
                 self._pool.kernels.get(message.description, self._give)
             else:
                 self._give("a client that is alone is quicker to compile for itself")
-        elif client_of(message.graph) == self.client:
+        elif client_of(message.graph) == self.client and self._prints.take():
+            size = len(message.text) + len(message.category)
+            if size > _LONGEST_PRINT or message.stream not in _STREAMS or abs(message.task) >> 31:
+                raise ValueError("an impossible print")
             self._pool.printed(message)
 
     def _wrote(self, data: bytes) -> None:
@@ -189,12 +204,15 @@ class Executor:
 
     def _give(self, blob: Stored | str) -> None:
         self.awaits_blob = False
+        if isinstance(blob, bytearray) and len(blob) >= HUGE:
+            blob = "the worker has no descriptor left for an argument of this size"
         if isinstance(blob, str):
             self.send(Blob(None, blob))
         elif not self.child.dying:
             packed = pack(self._encoder, Blob(blob))  # type: ignore[arg-type]  # see ``pin``
             shared = self.handover.input(self.client, blob.fd) if isinstance(blob, Segment) else {}
             self._send_with(packed, shared)
+        self._answered = self.child.queued
 
     def _gone(self, status: int) -> None:
         self.holder.executor_gone(self, status)
@@ -225,6 +243,7 @@ class ExecutorPool:
         self.server = ForkServer(memory_limit >= PRELOAD_FROM, popular)
         self.kernels = Kernels(spill_dir, policy)
         self.closed = False
+        self.hopeless = False  # none will start, so the worker is leaving
         self._living: set[Executor] = set()
         self._idle: list[Executor] = []  # in the order in which they were put back
         self._emptied = asyncio.Event()
@@ -254,8 +273,14 @@ class ExecutorPool:
             executor.child.kill()
         else:
             self._idle.append(executor)
-            if len(self._idle) > MOST_IDLE:
+            if len(self._idle) > min(MOST_IDLE, descriptors.idle_executors()):
                 self._evict()
+
+    def make_room(self) -> None:
+        """Descriptors or processes have run short, so give up those that are merely handy."""
+        while self._idle:
+            self._evict()
+        self.segments.trim()
 
     def drop_graph(self, graph: int) -> None:
         for executor in self._living:

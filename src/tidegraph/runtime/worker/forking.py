@@ -11,7 +11,7 @@ from typing import Final
 
 import msgspec
 
-from tidegraph.net.spawn import python_command
+from tidegraph.net.spawn import folder_to_start_in, python_command, working_folder
 from tidegraph.runtime.executor.heap import HUGE_PAGES
 from tidegraph.runtime.executor.libraries import PRELOADABLE, XARRAY_IMPORTS
 from tidegraph.runtime.executor.messages import Descriptors, Start
@@ -84,6 +84,7 @@ def _start_server() -> _Server:
                 stdin=subprocess.DEVNULL,
                 pass_fds=[far_end.fileno()],
                 env=executor_environment(),
+                cwd=folder_to_start_in(),
                 process_group=0,
             )
         except OSError:
@@ -128,6 +129,7 @@ class ForkServer:
             self._request(start, descriptors)
 
     def _request(self, start: Start, descriptors: Descriptors) -> None:
+        start = msgspec.structs.replace(start, folder=os.fsencode(working_folder()))
         request = msgspec.msgpack.encode((start, self.libraries))
         socket.send_fds(self._socket, [request], descriptors)
 

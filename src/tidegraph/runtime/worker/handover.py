@@ -4,7 +4,6 @@ A confined executor cannot open its worker's descriptors. So inputs are sent to 
 reading, and spares for writing. A message carries only so many, and it asks for the rest.
 """
 
-import contextlib
 import itertools
 from collections.abc import Iterable
 from typing import Final
@@ -20,6 +19,7 @@ class Handover:
 
     def __init__(self, pool: SegmentPool) -> None:
         self.pinned: list[Segment] = []  # what the executor may read, even if it is deleted
+        self.starved = False  # the worker has run out of descriptors
         self._pool = pool
         self._inputs: dict[int, None] = {}  # named to the executor, and not yet sent
         self._spares: list[Spare] = []  # likewise
@@ -62,6 +62,8 @@ class Handover:
     def _open(self, client: int, fds: Iterable[int], writable: bool) -> dict[int, int]:
         opened = {}
         for fd in fds:
-            with contextlib.suppress(OSError):  # an executor that needs it ends, as in a crash
+            try:
                 opened[fd] = self._pool.open_for(client, fd, writable)
+            except OSError:  # an executor that needs it ends, as in a crash
+                self.starved = True
         return opened

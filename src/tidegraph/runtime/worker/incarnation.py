@@ -29,6 +29,7 @@ from tidegraph.runtime.checkpoints.transfers import PackTransfers
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.journal import clock
 from tidegraph.runtime.executor.messages import Start
+from tidegraph.runtime.worker import blame, descriptors
 from tidegraph.runtime.worker.activity import ActivityRecorder
 from tidegraph.runtime.worker.child import reap_orphans
 from tidegraph.runtime.worker.config import WorkerConfig
@@ -46,6 +47,9 @@ _COUNTERS_SECONDS: Final = 1.0
 _IDLE_SECONDS: Final = 1.0
 _IDLE_EXECUTORS_SHARE: Final = 0.25  # of the memory that everything else leaves free
 _RESERVED_SHARE: Final = 0.25  # of the limit, which executors that wait for a turn must leave free
+_HOG_SHARE: Final = 0.25  # of the limit, for a run to be suspected if its worker is killed
+_FORESIGHT_SECONDS: Final = 0.25
+_CHECKS_PER_TURN: Final = 4096
 
 
 class Incarnation:
@@ -76,6 +80,8 @@ class Incarnation:
         self._core = LoggedCore(WorkerCore, settings, self.epoch, config.log)
         self._activity = ActivityRecorder(self._core.core, dialer.send, self._printed)
         self._profiling = asyncio.Lock()
+        self._analysts_turn = asyncio.Lock()
+        self._batches: dict[int, io.Execute] = {}  # each slot's latest
         self._stimuli: list[io.WorkerStimulus] = []
         self._runs_finished = 0
         self._stepping = False
@@ -105,7 +111,7 @@ class Incarnation:
         workspace = limit // 4 // config.slots
         try:
             self._slots = [
-                Slot(index, store, self._executors, self.post, workspace)
+                Slot(index, store, self._executors, self.post, workspace, self._growing)
                 for index in range(config.slots)
             ]
         except OSError:
@@ -114,7 +120,12 @@ class Incarnation:
 
         ticket = dialer.cluster.worker_ticket()
         self._direct = Fetcher(
-            ticket, self.epoch, store.pool, share_memory=config.share_memory, idle_bytes=limit // 8
+            ticket,
+            self.epoch,
+            store.pool,
+            share_memory=config.share_memory,
+            connections=descriptors.dialed(),
+            idle_bytes=limit // 8,
         )
         self._relay = RelayFetcher(self._send, store.pool)
         self._hedged = HedgedFetcher(self._direct, self._relay)
@@ -147,6 +158,11 @@ class Incarnation:
         self._store.close()
         self._core.close()
         return ended
+
+    @property
+    def gave_up(self) -> bool:
+        """Whether it is leaving because it can run nothing."""
+        return self._executors.hopeless
 
     def rejoin(self, welcome: wire.Welcome) -> None:
         """Carry on with a restarted scheduler, over a new stream."""
@@ -237,19 +253,26 @@ class Incarnation:
         if self._swollen:
             self._sample_memory()  # the core rests a large executor until it is seen to shrink
         stimuli, self._stimuli, self._stepping = self._stimuli, [], False
+        batches = self._batches.copy()
+        at_fault: list[Any] = stimuli
         try:
             instructions = self._core.step(clock(), stimuli)
             self._store.limit_spares(room_before_spilling(self._core.core))
             for instruction in instructions:
+                at_fault = [instruction]
                 _PERFORM[type(instruction)](self, instruction)
+            at_fault = []
             self._flush()
             while self._dropped:
                 self._drop_graph(self._dropped.pop())
         except Exception as error:
+            if reports := blame.for_breaking(at_fault, batches):
+                self._dialer.send(reports)
             self._broke(error)
 
     def _drop_graph(self, graph: int) -> None:
         self._graphs.pop(graph, None)
+        self._batches = {n: batch for n, batch in self._batches.items() if batch.graph != graph}
         self._activity.drop(graph)
         self._blobs.drop(graph)
         self._executors.drop_graph(graph)
@@ -267,6 +290,7 @@ class Incarnation:
         self._note_work()
         preamble = self._graphs[execute.graph].preamble
         slot = self._slots[execute.slot]
+        self._batches[execute.slot] = execute
         client = slot.client
         slot.execute(execute, self._recipes, preamble)
         sampled = self._sample.executors[execute.slot] if self._sample else 0
@@ -411,7 +435,7 @@ class Incarnation:
     async def _answer_relay(self, pull: wire.RelayPull) -> None:
         values = pull.assignments
         if pull.reader:
-            allowed = set(self.readable(values, pull.reader))
+            allowed = set(await self.readable(values, pull.reader))
             values = [value if value in allowed else 0 for value in values]
         if pull.slice is None or pull.reader:
             parts = await self.read(values, pull.offset)
@@ -427,9 +451,19 @@ class Incarnation:
     def memory(self) -> Mapping[int, Stored]:
         return self._store.memory
 
-    def readable(self, values: list[int], reader: str) -> list[int]:
-        own = [graph for graph in self._graphs.values() if graph.owner == reader]
-        return [value for value in values if any(graph.includes(value) for graph in own)]
+    async def readable(self, values: list[int], reader: str) -> list[int]:
+        """However many ask, and for however much, a turn of the event loop gives them little."""
+        allowed: list[int] = []
+        for start in range(0, len(values), _CHECKS_PER_TURN):
+            async with self._analysts_turn:
+                some = values[start : start + _CHECKS_PER_TURN]
+                allowed += [value for value in some if self._is_owned(value, reader)]
+                await asyncio.sleep(0)
+        return allowed
+
+    def _is_owned(self, value: int, reader: str) -> bool:
+        graph = self._graphs.get(graph_of(self._core.core, value) or 0)
+        return graph is not None and graph.owner == reader and graph.includes(value)
 
     async def read_bundle(self, bundle: control.Slice, offset: int) -> list[tuple[int, memoryview]]:
         return [await self._slicer.read(bundle, offset)]
@@ -477,6 +511,18 @@ class Incarnation:
         async with self._profiling:
             pids = self._executors.pids_of(graph)
             self._send(await profile(graph, pids))
+
+    def _growing(self, slot: int, name: int, size: int, rate: float) -> None:
+        """Act sooner than the next tick would, and say whom to blame if that is still too late."""
+        core = self._core.core
+        in_use = core.memory_in_use() - core.slots[slot].memory + size
+        if size < _HOG_SHARE * self._limit or in_use + rate * _FORESIGHT_SECONDS < self._limit:
+            return
+        if (run := core.runs.get(name)) is not None:
+            failure = control.Failure.OUT_OF_MEMORY, max(in_use, self._limit)
+            self._send(wire.IfKilled(control.Failed(run.lane.graph, [run.task], [name], *failure)))
+        if in_use > self._limit:
+            self._sample_memory()
 
     def _sample_memory(self) -> None:
         own = max(private_bytes(os.getpid()) - self._store.heap_bytes, 0)

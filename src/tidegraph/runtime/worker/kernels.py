@@ -22,7 +22,7 @@ _LONGEST_DESCRIPTION: Final = 1 << 16
 class Kernels:
     def __init__(self, spill_dir: Path | None, policy: Policy) -> None:
         """Workers share kernels through their spill folder, unless a confined task can reach it."""
-        is_safe = policy == Policy() or os.path.abspath(spill_dir or "") in policy.hidden
+        is_safe = policy == Policy() or (spill_dir and os.path.abspath(spill_dir) in policy.hidden)
         self._folder = spill_dir / "tidegraph-kernels" if spill_dir and is_safe else None
         self._known: dict[bytes, asyncio.Task[bytes]] = {}
         self._is_ahead = False

@@ -22,13 +22,14 @@ from tidegraph.runtime.executor import common_start
 from tidegraph.runtime.worker import forking
 from tidegraph.runtime.worker.config import WorkerConfig
 from tidegraph.runtime.worker.memory import machine_memory
-from tidegraph.runtime.worker.process import STOP_SIGNALS, run_worker
+from tidegraph.runtime.worker.process import GAVE_UP, STOP_SIGNALS, run_worker
 from tidegraph.version import library_versions
 
 logger = logging.getLogger(__name__)
 
 _SET_PARENT_DEATH_SIGNAL: Final = 1
 _REPLACE_SECONDS: Final = 1.0  # so that workers which keep crashing do not keep a processor busy
+_TRY_AGAIN_SECONDS: Final = 30.0
 
 
 def run_workers(config: WorkerConfig, count: int = 1) -> int:
@@ -36,7 +37,8 @@ def run_workers(config: WorkerConfig, count: int = 1) -> int:
 
     One worker runs in this very process. Otherwise SIGTERM and SIGINT are passed on to them,
     and they die if this process does. One that a signal kills is replaced, unless they have been
-    told to stop. One that was drained or refused has ended for a reason, and is not.
+    told to stop, and so is one that gave up, after a while. One that was drained or refused has
+    ended for a reason, and is not.
     """
     config = share_of_machine(config, count)
     if count == 1:
@@ -68,9 +70,13 @@ def run_workers(config: WorkerConfig, count: int = 1) -> int:
             if status < 0 and not stopping:
                 logger.warning("Worker process %d got signal %d, and is replaced", pid, -status)
                 replace_at.append(time.monotonic() + _REPLACE_SECONDS)
+            elif status == GAVE_UP and not stopping:
+                logger.warning("Worker process %d could run nothing, and will be replaced", pid)
+                replace_at.append(time.monotonic() + _TRY_AGAIN_SECONDS)
             elif status:
                 failed = True
                 logger.warning("Worker process %d ended with status %d", pid, status)
+        replace_at.sort()
     return int(failed)
 
 

@@ -17,12 +17,20 @@ from tidegraph.net.auth.credentials import Principal, Role
 from tidegraph.net.auth.handshake import Identity
 from tidegraph.net.connections import Listener
 from tidegraph.net.failures import Rejected
-from tidegraph.net.sockets import is_wildcard, join_address, listen, raise_file_limit, split_address
+from tidegraph.net.sockets import (
+    is_proxy_for,
+    is_wildcard,
+    join_address,
+    listen,
+    raise_file_limit,
+    split_address,
+)
 from tidegraph.net.stream.dialer import worker_dialer
 from tidegraph.net.transfer.server import TransferServer
 from tidegraph.protocol.wire import Roster, SchedulerToWorker, Unconfined, Welcome, WorkerHello
 from tidegraph.protocol.worker_io import DrainRequested
 from tidegraph.runtime.executor.journal import clock
+from tidegraph.runtime.worker import descriptors
 from tidegraph.runtime.worker.child import adopt_orphans
 from tidegraph.runtime.worker.config import WorkerConfig
 from tidegraph.runtime.worker.incarnation import Incarnation
@@ -35,6 +43,9 @@ logger = logging.getLogger(__name__)
 
 STOP_SIGNALS: Final = frozenset({signal.SIGTERM, signal.SIGINT})
 
+GAVE_UP: Final = os.EX_TEMPFAIL
+"""The exit status of a worker that has left because no executor would start."""
+
 _REJECTED_SECONDS: Final = 2.0  # time for a restarting scheduler to write its new credentials
 _EXIT_SECONDS: Final = 5.0
 
@@ -46,7 +57,7 @@ def run_worker(config: WorkerConfig) -> int:
     """
     raise_file_limit()
     adopt_orphans()
-    config = replace(config, memory_limit=config.memory_limit or machine_memory())
+    config = replace(config, memory_limit=config.memory_limit or machine_memory()).anchored()
     return uvloop.run(_Worker(config).run())
 
 
@@ -95,12 +106,13 @@ class _Worker:
             if (await asyncio.wait([self._status], timeout=0.1))[0]:
                 return False
         cluster = ClusterFile.read(config.cluster_file)
-        door = cluster.worker_door(self._identity, self._is_welcome)
         host = config.host or _route_to(cluster.address)
         sock = listen(host, range(config.ports[0], config.ports[1] + 1))
         advertised = config.advertise or (_route_to(cluster.address) if is_wildcard(host) else host)
         self._address = join_address(advertised, sock.getsockname()[1])
-        self._listener = Listener(sock, door, self._serve)
+        self._alias = self._address if is_proxy_for(advertised, sock.getsockname()[0]) else ""
+        door = cluster.worker_door(self._identity, self._is_welcome, self._alias)
+        self._listener = Listener(sock, door, self._serve, max_strangers=descriptors.strangers())
         return True
 
     def _identity(self) -> Identity:
@@ -120,7 +132,16 @@ class _Worker:
     def _serve(self, principal: Principal) -> TransferServer:
         server = TransferServer(self, principal.id if principal.role is Role.ANALYST else "")
         self._servers[server] = principal
+        if len(self._servers) > (most := descriptors.callers()):
+            self._close_idle(most)
         return server
+
+    def _close_idle(self, most: int) -> None:
+        """Whoever needs such a connection again will make another."""
+        servers = [server for server in self._servers if server.is_open]
+        idle = sorted((x for x in servers if x.idle_since), key=lambda server: server.idle_since)
+        for server in idle[: max(len(servers) - most, 0)]:
+            server.hang_up()
 
     def _drain(self) -> None:
         if self.holdings is None:
@@ -128,6 +149,9 @@ class _Worker:
         else:
             self.holdings.draining = True
             self.holdings.post(DrainRequested(float(self._config.drain_grace)))
+
+    def _drained(self) -> None:
+        self._stop(GAVE_UP if self.holdings is not None and self.holdings.gave_up else 0)
 
     def _stop(self, status: int = 0) -> None:
         if not self._status.done():
@@ -183,13 +207,17 @@ class _Worker:
             return
         assert self._dialer.cluster is not None
         self._complaint = ""
-        self._listener.door = self._dialer.cluster.worker_door(self._identity, self._is_welcome)
+        cluster = self._dialer.cluster
+        self._listener.door = cluster.worker_door(self._identity, self._is_welcome, self._alias)
+        self._tls = cluster.tls
         self._analysts = set()
         try:
             log = replace(self._config.log, folder=log_folder(self._config, welcome))
             config = replace(self._config, log=log)
             policy, gaps = self._protection.policy(welcome, log.folder)
-            holdings = Incarnation(config, self._dialer, welcome, policy, self._stop, self._broke)
+            holdings = Incarnation(
+                config, self._dialer, welcome, policy, self._drained, self._broke
+            )
         except OSError as error:
             logger.error("Cannot start a worker: %s", error)
             if not self._has_joined:  # one that has worked before tries again when its lease ends
@@ -203,6 +231,9 @@ class _Worker:
     def rejoined(self, welcome: Welcome) -> None:
         if self.holdings is None:
             self._dialer.restart("it has nothing to carry on with")
+            return
+        if self._dialer.cluster is not None and self._dialer.cluster.tls != self._tls:
+            self._dialer.restart("the cluster's encryption has changed")
             return
         self._complaint, gaps = "", self._gaps
         try:

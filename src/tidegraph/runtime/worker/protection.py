@@ -12,6 +12,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from tidegraph.net.auth.clusterfile import issued_list, private_folder
+from tidegraph.net.spawn import working_folder
 from tidegraph.protocol.wire import Welcome
 from tidegraph.runtime import confinement
 from tidegraph.runtime.worker.config import WorkerConfig
@@ -67,7 +68,7 @@ class Protection:
         logs = [log_folder, config.log.ship_to, welcome.log_dir, welcome.log_ship_dir]
         launchers = [path.format(user=os.geteuid()) for path in _LAUNCHERS]
         ways_out = [os.path.expanduser(_LOGIN_KEYS), *launchers, *_disks()]
-        needed = os.getcwd(), os.path.realpath(tempfile.gettempdir())
+        needed = working_folder(), os.path.realpath(tempfile.gettempdir())
         policy = replace(self._available, needed=needed)
         hidden, exposed = _divide(policy, [*secrets, *logs, *ways_out, *config.hide])
         if packs := welcome.checkpoint_dir:  # which may hang, so only executors look at it

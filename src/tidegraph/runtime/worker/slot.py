@@ -8,6 +8,8 @@ from collections.abc import Callable, Iterable
 from itertools import chain
 from typing import Final
 
+import msgspec
+
 from tidegraph.protocol.names import NONE_SIZE, client_of
 from tidegraph.protocol.worker_io import (
     DrainRequested,
@@ -29,13 +31,17 @@ from tidegraph.runtime.executor.messages import Batch, Raised
 from tidegraph.runtime.executor.passing import PASSING_SECONDS
 from tidegraph.runtime.worker.executors import NO_CLIENT, Executor, ExecutorPool
 from tidegraph.runtime.worker.store import Store
-from tidegraph.values.segments import Spare, Stored, is_filled
+from tidegraph.values import segments
+from tidegraph.values.segments import LARGE, Spare, Stored, is_filled
 
 logger = logging.getLogger(__name__)
 
 _HARVEST_SECONDS: Final = 0.01
 _BULKY_HARVEST_SECONDS: Final = 0.04
 _LONGEST_TICK: Final = 0.5  # a longer gap means that this machine was frozen
+_STUCK_SECONDS: Final = 10.0  # with a batch, and neither running it nor saying that it has ended
+_WATCH_SECONDS: Final = 0.02
+_LONGEST_NONE: Final = 64
 _SPARES: Final = 8  # or twice as many, for a bulky batch
 _RESTART_SECONDS: Final = 0.5
 _MOST_FALSE_STARTS: Final = 10
@@ -53,9 +59,12 @@ class _Out:
         "end",
         "forged",
         "inner",
+        "lapsed",
+        "progress",
         "reported",
         "sent_at",
         "spares",
+        "stuck",
         "timed",
         "timeouts",
     )
@@ -72,6 +81,12 @@ class _Out:
         self.allowed = len(assignments)
         self.end = DATA_AT
         self.forged = False  # a task has written nonsense in the journal
+        self.lapsed = False  # the lease has run out meanwhile
+        self.progress = (
+            -1,
+            -1,
+        )  # the runs that it had finished, and the bytes read, at the last tick
+        self.stuck = 0.0  # seconds since that changed, with no run under way
 
 
 class Slot:
@@ -82,8 +97,14 @@ class Slot:
         pool: ExecutorPool,
         post: Callable[[WorkerStimulus], None],
         workspace: int = 0,
+        growing: Callable[[int, int, int, float], None] = lambda *_: None,
     ) -> None:
-        """``workspace`` is how many bytes of inner values an executor may hold."""
+        """``workspace`` is how many bytes of inner values an executor may hold.
+
+        ``growing`` is told this slot, a run whose memory grows, its bytes, and how many a second.
+        """
+        self._growing = growing
+        self._watching = False
         self.generation = 0
         self._index = index
         self._store = store
@@ -131,7 +152,15 @@ class Slot:
         )
         self._out = _Out(execute, spares)
         executor.journal.begin(min(len(assignments), MOST_RUNS))
-        executor.send_batch(batch)
+        try:
+            executor.send_batch(batch)
+        except (msgspec.EncodeError, MemoryError) as error:
+            logger.warning("A task cannot be given its inputs: %r", error)
+            self._reject(self._out)
+            return
+        if not self._watching:
+            self._watching = True
+            self._loop.call_later(_WATCH_SECONDS, self._watch, 0, 0.0)
         if len(assignments) > 1:
             wait = _BULKY_HARVEST_SECONDS if execute.bulky else _HARVEST_SECONDS
             self._harvest = self._loop.call_later(wait, self._harvest_early)
@@ -141,9 +170,11 @@ class Slot:
             self._executor.child.kill()
 
     def extend_lease(self, until: float) -> None:
-        self._lease = until
+        before, self._lease = self._lease, until
         if self._executor is not None:
             self._executor.journal.lease[0] = until
+        if self._out is not None:
+            self._out.lapsed |= clock() > before
 
     @property
     def resting(self) -> bool:
@@ -163,7 +194,9 @@ class Slot:
         if self._out is not None and self._out.timeouts:
             held_up = executor.awaits_blob or now > self._lease
             self._time_run(self._out, 0.0 if held_up else elapsed)
-        if self._out is None and not executor.child.dying:
+        if self._out is not None:
+            self._time_silence(self._out, elapsed)
+        elif not executor.child.dying:
             if executor.retired:
                 self._take(NO_CLIENT)
             else:
@@ -179,6 +212,26 @@ class Slot:
         out.timed = index
         if 0 < out.timeouts[index] <= out.age:
             self._post(Overran(self._index, self.generation, out.assignments[index]))
+
+    def _time_silence(self, out: _Out, elapsed: float) -> None:
+        """No timeout covers the time between runs, where a task's leavings can hang an executor."""
+        executor = self._working
+        finished = executor.journal.finished()
+        before, out.progress = out.progress, (finished, executor.child.sent)
+        between = executor.journal.started() <= finished and (executor.used or finished != 0)
+        out.stuck = out.stuck + elapsed if between and before == out.progress else 0.0
+        if out.stuck > _STUCK_SECONDS:
+            executor.child.kill()
+
+    def _watch(self, before: int, then: float) -> None:
+        """A task can fill the memory between two ticks, and have the whole worker killed."""
+        if (out := self._out) is None or self._pool.closed:
+            self._watching = False
+            return
+        size, now, index = self.private_bytes(), clock(), self._working.journal.finished()
+        self._loop.call_later(_WATCH_SECONDS, self._watch, size, now)
+        if size > before and out.sent_at < then < now and out.reported <= index < out.allowed:
+            self._growing(self._index, out.assignments[index], size, (size - before) / (now - then))
 
     def _take(self, client: int) -> Executor | None:
         """Swap our executor, if we have one, for one that may serve this client."""
@@ -199,8 +252,10 @@ class Slot:
     def _false_start(self, status: int) -> None:
         """Try again soon. A worker that can run nothing must leave, or its tasks would hang."""
         self._false_starts += 1
+        self._pool.make_room()
         if self._false_starts == _MOST_FALSE_STARTS:
             logger.error("Executors keep failing to start here, so this worker is draining")
+            self._pool.hopeless = True
             self._post(DrainRequested(_DRAIN_SECONDS))
         self._loop.call_later(_RESTART_SECONDS, self._replace, 0, status)
 
@@ -214,6 +269,9 @@ class Slot:
                 self._reject(out)
                 return
             raised = out.assignments[finished]
+        elif not (finished or out.lapsed or clock() > self._lease):
+            self._reject(out)  # nothing else stops the first run, which would be sent for ever
+            return
         self._report(out, finished, out.assignments[finished + bool(raised) : out.allowed], raised)
         if out.forged:
             return
@@ -283,7 +341,8 @@ class Slot:
         results: dict[int, Stored] = {}
         passed = []
         for value, size, end, spare in rows:
-            if start < end <= MAPPED and (size == end - start or size == NONE_SIZE):
+            is_none = size == NONE_SIZE and end - start <= _LONGEST_NONE
+            if start < end <= MAPPED and (size == end - start or is_none):
                 results[value] = memory[start:end]
             elif spare == PASSED_ON:
                 if not (end == start and value in out.inner and 0 < size <= self._workspace):
@@ -291,18 +350,34 @@ class Slot:
                 passed.append(value)
             elif end == start:
                 unused = [lent for lent in out.spares if lent[0] != spare]
-                if len(unused) == len(out.spares) or not is_filled(spare, size):
+                if len(unused) == len(out.spares) or size < LARGE or not is_filled(spare, size):
                     break
                 out.spares[:] = unused
                 results[value] = segment = self._store.pool.hold(spare, size)
                 self._working.handover.pinned.append(segment)
-            elif size in (end - start, NONE_SIZE) and (data := journal.read_overflow(start, end)):
+            elif (size == end - start or is_none) and (data := self._overflow(value, start, end)):
                 results[value] = data
             else:
                 break
             start = end
         out.end = start
         return results, passed
+
+    def _overflow(self, value: int, start: int, end: int) -> Stored | None:
+        journal, pool = self._working.journal, self._store.pool
+        if not journal.has_overflow(start, end):
+            return None
+        try:
+            if end - start < segments.HUGE:
+                room = memoryview(data := bytearray(end - start))
+                journal.read_overflow(room, end)
+                return data
+            stored, room = pool.allocate(value, end - start)
+            journal.read_overflow(room, end)
+            pool.seal(value, stored)
+        except (OSError, MemoryError):
+            return None
+        return stored
 
     def _reject(self, out: _Out) -> None:
         """Believe nothing more from this executor. The run under way is blamed, as for a crash."""
@@ -327,13 +402,17 @@ class Slot:
             finished = executor.journal.finished()
             if finished > out.reported and not (self._pool.closed or out.forged):
                 self._report(out, finished, [], 0)
-            if out.forged or executor.journal.started() > finished:
+            # A new executor that was sound, and ended with nothing to show, cannot be innocent.
+            barren = executor.ready and not (executor.used or out.reported)
+            barren &= executor.child.garbled or status != -signal.SIGKILL
+            if out.forged or barren or executor.journal.started() > finished:
                 culprit = next(iter(out.assignments[out.reported : out.allowed]), 0)
+            if executor.handover.starved:
+                self._pool.make_room()
             self._store.pool.discard(out.spares)  # one of them may be half written
             self._forget_batch()
         self._executor = None
-        young = clock() - executor.started_at < 10 * _RESTART_SECONDS
-        if young and not culprit and status != -signal.SIGKILL and not self._pool.closed:
+        if not executor.ready and status != -signal.SIGKILL and not self._pool.closed:
             logger.warning("An executor ended with status %d as it started", status)
             self._false_start(status)
         else:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import time
 from collections.abc import Callable
 from typing import Any, get_args
 
@@ -31,6 +32,7 @@ from tidegraph.protocol.scheduler_io import FromWorker, LinkChanged, WorkerExite
 from tidegraph.protocol.wire import (
     Activity,
     ClientEnded,
+    IfKilled,
     Preloaded,
     Printed,
     Profiled,
@@ -56,6 +58,7 @@ logger = logging.getLogger(__name__)
 _decoder: "msgspec.msgpack.Decoder[list[Any]]" = msgspec.msgpack.Decoder(list[WorkerToScheduler])
 _FOR_CORE = frozenset(get_args(WorkerMessage))
 _MOST_SLOTS = 4096
+_LAST_WORDS_SECONDS = 1.0
 _JOINED_COST = 256  # frames become one stimulus until it costs this much
 
 
@@ -97,6 +100,8 @@ class WorkerSession(Party):
         self.gaps: list[str] = []  # in its tasks' confinement
         self.counters: dict[str, int] = {}
         self._dismissed = False
+        self._last_words: list[WorkerMessage] = []  # what to conclude if it is killed
+        self._spoken_at = 0.0
         self._served: set[int] = set()  # the clients that it may have executors for
         if doubt_until:
             self._served.update(context.core.clients, (client_of(g.id) for g in context.graphs))
@@ -151,6 +156,8 @@ class WorkerSession(Party):
         match message:
             case Uploaded():
                 self._keep(message)
+            case IfKilled():
+                self._last_words, self._spoken_at = [message.report], time.monotonic()
             case Unconfined():
                 self.gaps = message.gaps
             case Preloaded():
@@ -186,6 +193,8 @@ class WorkerSession(Party):
 
     def link_changed(self, up: bool) -> None:
         self._context.inbox.post(LinkChanged(self.id, up))
+        if up or time.monotonic() > self._spoken_at + _LAST_WORDS_SECONDS:
+            self._last_words = []
         if up:
             self.room_made()
         else:
@@ -264,6 +273,8 @@ class WorkerSession(Party):
         gone = await self._probe.has_exited()
         self._looking = None
         if gone and self.stream.link is None:
+            if self._last_words:
+                self._context.inbox.post(FromWorker(self.id, self._last_words))
             self.end("its process has exited")
 
     def _stop_looking(self) -> None:

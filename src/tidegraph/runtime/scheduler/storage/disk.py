@@ -6,6 +6,8 @@ does all the writing, and bytes stay readable in memory until it has.
 
 So a disk that is full or failing costs memory, and writing is tried again until it succeeds. Only
 a spool that grows when that memory is used up fails.
+
+Each file costs a descriptor, so past a share of those, new spools put their blocks in a common one.
 """
 
 import asyncio
@@ -15,6 +17,7 @@ import logging
 import operator
 import os
 import queue
+import resource
 import tempfile
 import threading
 import weakref
@@ -25,12 +28,29 @@ from itertools import repeat
 from pathlib import Path
 from typing import Final
 
+from tidegraph.values.segments import punch_hole
+
 logger = logging.getLogger(__name__)
 
 MEMORY_BYTES: Final = 256 << 10
 _BEHIND_BYTES = 32 << 20
 _RETRY_SECONDS = 0.5
 _POLL_SECONDS = 0.001
+_COMMON_BYTES = 1 << 34  # the space is given back, but offsets are not, so another file follows
+_PAGE = 4096
+
+
+def most_files() -> int:
+    return resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4
+
+
+class _Common:
+    """A file that many spools share."""
+
+    def __init__(self) -> None:
+        self.file = -1
+        self.no_wait = 0
+        self.end = 0
 
 
 class Disk:
@@ -44,6 +64,8 @@ class Disk:
         self._folder = folder
         self._most_stranded = most_stranded
         self._refused: weakref.WeakSet[Spool] = weakref.WeakSet()
+        self._owners: weakref.WeakSet[Spool] = weakref.WeakSet()  # of files
+        self._common: weakref.ref[_Common] | None = None
         self._retry: asyncio.TimerHandle | None = None
         self._waiting: deque[Callable[[], None]] = deque()
         self._jobs: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
@@ -75,9 +97,22 @@ class Disk:
 
     def write(self, spool: "Spool", start: int, blocks: list[bytearray]) -> None:
         """Write these in order, as far as the disk allows, and then tell the spool."""
+        if spool.common is None and spool not in self._owners:
+            self._house(spool)
+        spool.place(start, blocks)
         size = sum(map(len, blocks))
         self.backlog += size
         self._jobs.put(functools.partial(self._write, spool, start, blocks, size))
+
+    def _house(self, spool: "Spool") -> None:
+        if len(self._owners) < most_files():
+            self._owners.add(spool)
+            return
+        common = self._common() if self._common else None
+        if common is None or common.end > _COMMON_BYTES:
+            self._common = weakref.ref(common := _Common())
+        spool.common = common
+        weakref.finalize(spool, self._jobs.put, functools.partial(_vacate, common, spool.places))
 
     def try_later(self, spool: "Spool", error: OSError) -> None:
         if not self._refused:
@@ -115,16 +150,18 @@ class Disk:
     def _write(self, spool: "Spool", start: int, blocks: list[bytearray], size: int) -> None:
         position, count, failure = start, 0, None
         try:
-            if spool.file < 0:
+            if (owner := spool.common or spool).file < 0:
                 with tempfile.TemporaryFile(prefix="tidegraph-spool-", dir=self._folder) as file:
-                    spool.file = os.dup(file.fileno())
-                spool.no_wait = _no_wait_flag(spool.file)
+                    owner.file = os.dup(file.fileno())
+                owner.no_wait = _no_wait_flag(owner.file)
                 # Freeing a large file's pages is slow too.
-                weakref.finalize(spool, self._jobs.put, functools.partial(os.close, spool.file))
+                weakref.finalize(owner, self._jobs.put, functools.partial(os.close, owner.file))
+            spool.file, spool.no_wait = owner.file, owner.no_wait
             for block in blocks:
                 view, done = memoryview(block), 0
+                ((offset, _),) = spool.locate(position, position + len(view))
                 while done < len(view):
-                    done += os.pwrite(spool.file, view[done:], position + done)
+                    done += os.pwrite(spool.file, view[done:], offset + done)
                 position += done
                 count += 1
         except OSError as error:
@@ -140,6 +177,8 @@ class Spool:
         self.size = 0
         self.file = -1
         self.no_wait = 0
+        self.common: _Common | None = None  # unless it has the file to itself
+        self.places: list[tuple[int, int, int]] = []  # there: each block's start, end and offset
         self.failed = False
         self.on_disk = 0  # what follows is in the blocks, the last of which is still growing
         self._disk = disk
@@ -170,6 +209,26 @@ class Spool:
         if blocks := self._blocks[self._handed : -1]:
             self._disk.write(self, self._starts[self._handed], blocks)
             self._handed += len(blocks)
+
+    def place(self, start: int, blocks: list[bytearray]) -> None:
+        """Find room in the common file for those of these blocks that have none."""
+        if self.common is not None:
+            for size in map(len, blocks):
+                if not self.places or start == self.places[-1][1]:
+                    self.places.append((start, start + size, self.common.end))
+                    self.common.end += size + -size % _PAGE
+                start += size
+
+    def locate(self, start: int, end: int) -> list[tuple[int, int]]:
+        """Where a span is in the file, as offsets with lengths."""
+        if self.common is None:
+            return [(start, end - start)]
+        found, index = [], bisect_right(self.places, start, key=operator.itemgetter(1))
+        while start < end:
+            left, right, offset = self.places[index]
+            found.append((offset + start - left, min(right, end) - start))
+            start, index = right, index + 1
+        return found
 
     def written(self, start: int, blocks: int, error: OSError | None) -> None:
         if self.failed or start != self.on_disk:
@@ -205,7 +264,7 @@ class Spool:
 
     def read_each(self, starts: list[int], ends: list[int], wait: bool) -> bytes:
         """Like ``read``, for spans in ascending order, which it gives end to end."""
-        count = bisect_right(ends, self.on_disk) if self.on_disk else 0
+        count = bisect_right(ends, self.on_disk) if self.on_disk and not self.common else 0
         parts = [bytearray(size) for size in map(operator.sub, ends[:count], starts)]
         flags = 0 if wait else self.no_wait
         got = sum(map(os.preadv, repeat(self.file), zip(parts), starts, repeat(flags)))
@@ -219,8 +278,9 @@ class Spool:
         def read_through(on_disk: int) -> None:
             with Path(os.devnull).open("wb") as nowhere:
                 for start, end in zip(starts, ends, strict=True):
-                    if (size := min(end, on_disk) - start) > 0:
-                        os.sendfile(nowhere.fileno(), self.file, start, size)
+                    for offset, size in self.locate(start, min(end, on_disk)):
+                        if size > 0:
+                            os.sendfile(nowhere.fileno(), self.file, offset, size)
 
         with contextlib.suppress(OSError):  # if the disk is at fault, the read will say so
             await asyncio.to_thread(read_through, self.on_disk)
@@ -229,9 +289,17 @@ class Spool:
         if start >= end:
             return b""
         data, flags = bytearray(end - start), 0 if wait else self.no_wait
-        if os.preadv(self.file, (data,), start, flags) != end - start:
-            raise _cut_short(flags)
+        rest = memoryview(data)
+        for offset, size in self.locate(start, end):
+            if os.preadv(self.file, (rest[:size],), offset, flags) != size:
+                raise _cut_short(flags)
+            rest = rest[size:]
         return bytes(data)
+
+
+def _vacate(common: _Common, places: list[tuple[int, int, int]]) -> None:
+    for start, end, offset in places if common.file >= 0 else ():
+        punch_hole(common.file, offset, end - start + (start - end) % _PAGE)
 
 
 def _cut_short(no_wait: int) -> OSError:
