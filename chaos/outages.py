@@ -142,7 +142,8 @@ class Outages:
                     for about in state.glob("epoch-*/about.json"):
                         about.write_text(about.read_text().replace('"cluster": "', '"cluster": "0'))
                 elif harm.endswith("damaged"):
-                    for file in state.glob(f"epoch-*/{harm.split()[0]}-*"):
+                    kinds = ("snapshot", "spare") if "snapshot" in harm else harm.split()[:1]
+                    for file in (x for kind in kinds for x in state.glob(f"epoch-*/{kind}-*")):
                         _flip_a_bit(file, rng)
                 await self._cluster.start_scheduler()
             await asyncio.sleep(2)  # it may yet be shown that its state is old, and begin again

@@ -133,9 +133,10 @@ def test_a_state_that_cannot_be_trusted_fails_its_graphs(rig, state, tmp_path, h
     if harm == "no log":
         newest(state, "log").unlink()
     elif harm in ("snapshot", "log"):
-        with newest(state, harm).open("r+b") as file:
-            file.seek(100)
-            file.write(b"rot")
+        for path in (newest(state, harm), *state.glob("epoch-*/spare-*")):
+            with path.open("r+b") as file:
+                file.seek(100)
+                file.write(b"rot")
     else:
         shutil.rmtree(state)
     if harm == "foreign":

@@ -83,10 +83,11 @@ def test_a_task_that_gets_each_worker_killed_for_memory_is_named(rig):
     del rig.client
 
 
-def test_a_notice_of_preemption_that_ends_a_subprocess_is_no_error(rig, tmp_path):
+@pytest.mark.parametrize("check", [True, False], ids=["raises", "returns half"])
+def test_a_run_whose_subprocess_got_a_notice_of_preemption_does_not_count(rig, tmp_path, check):
     def work():
-        subprocess.run(["sh", "-c", f"mkdir {tmp_path}/begun && exec sleep 60; true"], check=True)
-        return 7
+        command = ["sh", "-c", f"mkdir {tmp_path}/begun && exec sleep 60; echo 7"]
+        return int(subprocess.run(command, check=check, capture_output=True).stdout or 0)
 
     rig.start(1)
     job = rig.client.submit({"work": (work,)}, "work")

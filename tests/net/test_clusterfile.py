@@ -2,6 +2,8 @@
 
 import os
 import stat
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -97,3 +99,16 @@ def test_a_change_to_the_users_is_synced_with_its_name(path, tmp_path, monkeypat
         assert str(files[0].with_name("issued")) in synced
     for file in files:
         assert synced[str(file.parent)][file.name] == file.stat().st_ino
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act for another user")
+def test_what_root_edits_stays_the_schedulers():
+    with tempfile.TemporaryDirectory() as folder:
+        new_cluster("127.0.0.1:1").write(path := Path(folder, "cluster.json"))
+        for each in (folder, path):
+            os.chown(each, 65534, 65534)
+        users.write_issued(add_user(path, "ada"), Path(folder, "ada.json"), path)
+        revoke_user(path, "ada")
+        private = users.users_path(path).parent
+        assert {each.stat().st_uid for each in (private, *private.iterdir())} == {65534}
+        assert os.geteuid() == 0

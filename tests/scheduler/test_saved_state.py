@@ -5,19 +5,29 @@ import errno
 import io
 import os
 import pickle
+import shutil
+import time
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 from xxhash import xxh3_64
 
+from tests.bugs.marks import expect, open_bug
+from tests.support.dialing import Recorder
+from tests.support.loops import until
+from tests.support.waiting import eventually
 from tidegraph import Client, at_most_once
 from tidegraph.eventlog import flat_pickle
-from tidegraph.net.auth.clusterfile import ClusterFile
-from tidegraph.net.auth.users import add_user, write_issued
+from tidegraph.net.auth.clusterfile import ClusterFile, private_folder
+from tidegraph.net.auth.users import add_user, list_users, write_issued
+from tidegraph.net.stream.dialer import client_dialer
 from tidegraph.protocol.control import Failure, Status
+from tidegraph.protocol.job_ids import parse_job_id
 from tidegraph.protocol.jobs import Ending
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.process import scheduler
+from tidegraph.runtime.scheduler.state.marks import Marks
 
 
 def by_name(member, protocol):
@@ -146,3 +156,78 @@ def test_issued_files_follow_a_change_of_encryption_and_outlast_a_forgotten_flag
     saved.run(connect)
     assert ClusterFile.read(file).tls == certificates
     assert ClusterFile.read(tmp_path / "ada.json").tls
+
+
+@pytest.mark.parametrize("harm", ["rot", "cut", "gone"])
+@pytest.mark.parametrize("kind", ["snapshot", "spare", "log"])
+def test_a_stopped_state_outlasts_damage_to_its_snapshot_or_log(tmp_path, kind, harm):
+    saved = Saved(tmp_path, 1000)
+    (path,) = saved.state.glob(f"*/{kind}-*")
+    content = path.read_bytes()
+    path.unlink()
+    if harm != "gone":
+        path.write_bytes(content[:20] + b"rot" + content[23:] if harm == "rot" else content[:20])
+    saved.assert_resumes()
+    saved.assert_resumes()
+
+
+@open_bug("K3: the state has one home, and nothing catches up")
+@pytest.mark.parametrize("harm", ["emptied", "put back"])
+def test_a_confirmed_job_outlasts_its_state_folder(tmp_path, harm):
+    saved = Saved(tmp_path, 1000)
+    shutil.copytree(saved.state, tmp_path / "copy")
+    job = saved.run(lambda client: client.submit({"x": (abs, -1)}, "x", detach=True).id)
+    shutil.rmtree(saved.state)
+    if harm == "put back":
+        (tmp_path / "copy").rename(saved.state)
+    graphs = saved.run(lambda client: client.status().cluster.graphs)
+    expect(parse_job_id(job)[1] in [graph.graph for graph in graphs], "the job is lost")
+
+
+def test_a_late_witness_costs_only_what_came_from_the_old_copy(tmp_path):
+    def submit(client):
+        return client.submit({"x": (abs, -1)}, "x", detach=True).id
+
+    def dial(client):
+        today = submit(client)
+        asyncio.run(show_mark())
+        eventually(lambda: len(client.status().cluster.graphs) == 1)
+        return today, [graph.graph for graph in client.status().cluster.graphs]
+
+    async def show_mark():
+        dialer = client_dialer(file, Recorder())
+        dialer.mark = mark
+        await until(lambda: dialer.connected)
+        await dialer.close()
+
+    (lab := tmp_path / "lab").mkdir()
+    saved, file = Saved(lab, 1000), lab / "cluster.json"
+    shutil.copytree(lab, tmp_path / "backup")
+    yesterday = saved.run(submit)
+    mark = Marks(file, cluster := ClusterFile.read(file)).last_left()
+    shutil.rmtree(lab)
+    (tmp_path / "backup").rename(lab)
+    eventually(lambda: time.time() > cluster.epoch + 1)
+    today, left = saved.run(dial)
+    assert today != yesterday
+    assert left == [parse_job_id(today)[1]]
+
+
+def test_a_link_to_the_cluster_file_leads_to_the_same_state_and_users(tmp_path):
+    (file := tmp_path / "cluster.json").symlink_to(real := tmp_path / "lab" / "real.json")
+    saved = Saved(tmp_path, 1000)
+    add_user(file, "ada")
+    assert file.is_symlink()
+    assert [user.name for user in list_users(real)] == ["ada"]
+    assert private_folder(file) == private_folder(real)
+    saved.assert_resumes()
+
+
+def test_an_issued_file_that_missed_a_move_is_put_right_and_one_for_a_proxy_is_not(tmp_path):
+    saved, file = Saved(tmp_path, 1000), tmp_path / "cluster.json"
+    ada, gone = add_user(file, "ada"), "127.0.0.1:1"
+    write_issued(replace(ada, address=gone, home=gone), tmp_path / "stranded.json", file)
+    write_issued(replace(ada, address=gone), tmp_path / "proxied.json", file)
+    saved.run()
+    assert ClusterFile.read(tmp_path / "stranded.json").address == ClusterFile.read(file).address
+    assert ClusterFile.read(tmp_path / "proxied.json").address == gone

@@ -63,14 +63,18 @@ class ClusterFile(msgspec.Struct, frozen=True):
             os.fsync(file.fileno())
 
     def redirect_issued(self, cluster_file: Path, old_address: str) -> list[str]:
-        """Bring the files that were issued with the old address up to date. Gives what failed."""
+        """Bring the issued files up to date, however many moves they missed. Gives what failed."""
         failures = []
         listing = issued_list(cluster_file)
         for path in set(listing.read_bytes().splitlines() if listing.exists() else ()):
+            if not os.path.exists(path):
+                continue
             try:
                 issued = self.read(os.fsdecode(path))
                 current = self.issue(issued.credential.principal)
-                if (issued.address, issued.credential) == (old_address, current.credential):
+                if issued.address not in (issued.home, old_address):  # it leads through a proxy
+                    current = msgspec.structs.replace(current, address=issued.address)
+                if issued.credential == current.credential and issued != current:
                     current._overwrite(os.fsdecode(path))
             except OSError as error:
                 failures.append(str(error))
@@ -116,7 +120,21 @@ class ClusterFile(msgspec.Struct, frozen=True):
 
 def private_folder(cluster_file: Path) -> Path:
     """Where a scheduler keeps its other files. Tasks cannot see into it, whatever is put there."""
-    return cluster_file.with_name(f"{cluster_file.name}.private")
+    real, typed = (
+        x.with_name(f"{x.name}.private") for x in (real_name(cluster_file), cluster_file)
+    )
+    # Earlier releases put it beside a link, and a cluster's state may still be there.
+    return typed if real != typed and typed.is_dir() and not real.is_dir() else real
+
+
+def real_name(cluster_file: Path) -> Path:
+    """A link leads to the same cluster. One that dangles is followed only if it is ours."""
+    with contextlib.suppress(OSError):
+        if cluster_file.is_symlink() and (
+            cluster_file.exists() or cluster_file.lstat().st_uid in (0, os.geteuid())
+        ):
+            return Path(os.path.realpath(cluster_file))
+    return cluster_file
 
 
 def make_private_folder(cluster_file: Path) -> None:

@@ -91,16 +91,41 @@ def revoke_user(cluster_file: Path, name: str) -> None:
 
 def write_issued(issued: ClusterFile, path: Path, cluster_file: Path) -> None:
     """Write an analyst's or a worker's file, and have the workers hide it from their tasks."""
-    with _editing(cluster_file):  # after which the scheduler tells every worker to look again
-        issued.write(path)
-        with issued_list(cluster_file).open("ab") as listing:
-            listing.write(bytes(path.resolve()) + b"\n")
-            listing.flush()
-            os.fsync(listing.fileno())
+    issued.write(path)
+    name = bytes(path.resolve())
+    # After an edit, the scheduler tells every worker to look again.
+    with _editing(cluster_file), issued_list(cluster_file).open("ab") as listing:
+        listing.write(name + b"\n")
+        listing.flush()
+        os.fsync(listing.fileno())
+
+
+@contextlib.contextmanager
+def _as_owner(cluster_file: Path) -> Iterator[None]:
+    """What root wrote in the private folder, a scheduler with a user of its own could not read."""
+    folder = private_folder(cluster_file)
+    owner = os.stat(folder if folder.exists() else cluster_file)
+    if os.geteuid() or not owner.st_uid:
+        yield
+        return
+    group = os.getegid()
+    os.setegid(owner.st_gid)
+    os.seteuid(owner.st_uid)
+    try:
+        yield
+    finally:
+        os.seteuid(0)
+        os.setegid(group)
 
 
 @contextlib.contextmanager
 def _editing(cluster_file: Path) -> Iterator[dict[str, User]]:
+    with _as_owner(cluster_file), _locked(cluster_file) as users:
+        yield users
+
+
+@contextlib.contextmanager
+def _locked(cluster_file: Path) -> Iterator[dict[str, User]]:
     make_private_folder(cluster_file)
     # Without the lock, an addition could overwrite a revocation made at the same moment.
     path = users_path(cluster_file)

@@ -110,7 +110,7 @@ class Sessions:
 
     def __init__(self, epoch: int, begin: Callable[[Principal, Open], Session]) -> None:
         self.pacer = Pacer()
-        self.witnessed: Callable[[Mark | None], None] = lambda mark: None
+        self.witnessed: Callable[[Mark | None], bool] = lambda mark: False
         self._closed = False
         self._epoch = epoch
         self._begin = begin
@@ -159,7 +159,10 @@ class Sessions:
     def _open(self, link: Link, principal: Principal, request: Open, ack: int) -> None:
         token = request.token
         session = self._live.get(token)
-        self.witnessed(request.mark)
+        knows_more = self.witnessed(request.mark)
+        if knows_more and session and session.restored and request.epoch != self._epoch:
+            session.end("the scheduler has been restarted from an old copy of its state")
+            session = None
         if self._closed:
             link.close()
         elif session is not None and session.principal == principal:

@@ -17,6 +17,7 @@ from tidegraph.runtime.executor import current, kernels, libraries
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.journal import Journal
 from tidegraph.runtime.executor.messages import PID, Descriptors, Start
+from tidegraph.runtime.executor.notices import notices
 from tidegraph.runtime.executor.runner import Runner
 
 _WORKERS_SIGNALS: Final = (signal.SIGHUP, signal.SIGINT, signal.SIGTERM)
@@ -28,7 +29,7 @@ def outlive_workers_signals() -> None:
     # A stopped executor gets SIGHUP as its worker dies, and must keep the lifeline open until
     # that has killed the whole group.
     for number in _WORKERS_SIGNALS:
-        signal.signal(number, lambda *_: None)
+        signal.signal(number, notices.received)
     signal.pthread_sigmask(signal.SIG_SETMASK, ())
 
 

@@ -3,7 +3,6 @@
 import contextlib
 import gc
 import os
-import resource
 import sys
 import time
 import warnings
@@ -43,6 +42,7 @@ from tidegraph.runtime.executor.messages import (
     WantKernel,
 )
 from tidegraph.runtime.executor.modules import Modules, ModuleSwitcher
+from tidegraph.runtime.executor.notices import BRIEF_SECONDS, notices
 from tidegraph.runtime.executor.passing import Passing
 from tidegraph.runtime.executor.printing import Allowance, Printer
 from tidegraph.runtime.executor.read_ahead import ReadAhead
@@ -56,7 +56,6 @@ from tidegraph.values.segments import best_spare, write_at
 
 _BATCH_SECONDS: Final = 0.005
 _BULKY_BATCH_SECONDS: Final = 0.025
-_NOTICE_SECONDS: Final = 0.25
 _NONE: Final = bytes(encode(None))
 _NONE_FINGERPRINT: Final = fingerprint(None, _NONE)
 _UNCOMPARED: Final = 1  # a value that one task alone sees may differ when it is recomputed
@@ -81,7 +80,7 @@ class Runner:
         self._epoch = epoch
         self._graphs: dict[int, _Graph] = {}
         self._graph = self._no_graph = _Graph(0, b"")
-        self._task = self._assignment = self._reaped = 0
+        self._task = self._assignment = 0
         self._recipe = b""
         self._origins = origins.current = origins.Origins()
         self._switcher = ModuleSwitcher()
@@ -146,7 +145,7 @@ class Runner:
         journal, values, selecting = self._journal, batch.values, self._selecting
         memory, lease = journal.memory, journal.lease
         no_ticket, publish, write_row = journal.no_ticket, journal.publish, ROW.pack_into
-        values[0] = _NONE
+        values[0], notices.signal = _NONE, 0
         row, end = ROWS_AT, DATA_AT
         call = None
         began = clock()
@@ -191,6 +190,8 @@ class Runner:
                 stage = _RUNNING
                 result = call(recipe, inputs)
                 del inputs
+                if (took := clock() - began) > BRIEF_SECONDS:
+                    notices.after_success(took)
                 stage, self._recipe = _ENCODING, recipe
                 box: list[Any] = []
                 if inner and self._assignment in inner:
@@ -251,21 +252,11 @@ class Runner:
 
     def _failure(self, error: BaseException, stage: Stage, position: int) -> bytes:
         opened = self._graph.opened
-        if self._had_subprocess():
-            # A notice of preemption may have ended it. Then the worker's own is on its way.
-            time.sleep(_NOTICE_SECONDS)
+        notices.after_failure()
         if isinstance(error, OSError) and (unseen := self._switcher.unseen):
             with contextlib.suppress(Exception):
                 error.add_note(f"This worker cannot see {unseen}, where relative paths start.")
         return encode_failure(error, stage, position, opened[0].take_trail() if opened else b"")
-
-    def _had_subprocess(self) -> bool:
-        """Since this was last asked."""
-        before, self._reaped = self._reaped, resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt
-        with contextlib.suppress(ChildProcessError):
-            if os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
-                return True
-        return before != self._reaped
 
     def _enter(self, graph: _Graph) -> Interpreter:
         if graph is not self._graph:

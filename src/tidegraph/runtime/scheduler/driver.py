@@ -25,6 +25,7 @@ from tidegraph.net.sockets import is_proxy_for, split_address
 from tidegraph.net.stream.sessions import Sessions
 from tidegraph.protocol.names import Record, split_graph_id
 from tidegraph.protocol.scheduler_io import (
+    CancelRequested,
     DeletePacks,
     Dismiss,
     Expel,
@@ -50,6 +51,7 @@ from tidegraph.runtime.scheduler.sessions.postponing import Postponer
 from tidegraph.runtime.scheduler.sessions.relay import Relay
 from tidegraph.runtime.scheduler.sessions.workers import WorkerSession
 from tidegraph.runtime.scheduler.stalls import StallMeter
+from tidegraph.runtime.scheduler.state import stakes
 from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder
 from tidegraph.runtime.scheduler.state.ledger import Note
 from tidegraph.runtime.scheduler.state.recovery import Recovered, keeping_it_on_error
@@ -219,10 +221,25 @@ class Driver:
             self.stopped.set_exception(error)
         self.state.close()
 
-    def _consider_mark(self, mark: Mark | None) -> None:
-        if self.state.is_outdated_by(mark):
+    def _consider_mark(self, mark: Mark | None) -> bool:
+        """Gives whether the state is kept although it lacks what this mark's holder has seen."""
+        if mark is None or not self.state.is_outdated_by(mark):
+            return False
+        assert isinstance(self.state, StateWriter)
+        old = {n for n, entry in self.state.ledger.graphs.items() if entry.epoch <= mark.epoch}
+        if old.issuperset(stakes.confirmed_jobs(self.core, self.graphs)):
             self._sessions.hang_up()
             self._fail(Outdated("it is an old copy, as a worker or a client has shown"))
+            return False
+        doomed = [n for n in old if stakes.is_unfinished(self.core, n)]
+        logger.error(
+            "the state was once put back from an old copy. It is kept for the jobs that were "
+            "confirmed since, but %d unfinished graphs from that copy are cancelled",
+            len(doomed),
+        )
+        for graph in doomed:
+            self.inbox.post(CancelRequested(graph))
+        return True
 
     async def hand_over(self) -> None:
         """Stop cleanly. With a snapshot and no steps after it, another release can resume."""

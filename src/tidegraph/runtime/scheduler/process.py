@@ -19,6 +19,7 @@ from tidegraph.net.auth.clusterfile import (
     Certificates,
     ClusterFile,
     make_private_folder,
+    real_name,
     workers_file,
     write_private,
 )
@@ -39,7 +40,7 @@ from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.driver import Driver, Outdated, Service
 from tidegraph.runtime.scheduler.state import recovery
 from tidegraph.runtime.scheduler.state.files import About
-from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder
+from tidegraph.runtime.scheduler.state.folder import Forestalled, StateError, StateFolder
 from tidegraph.runtime.scheduler.state.ledger import Ledger
 from tidegraph.runtime.scheduler.state.marks import Marks
 from tidegraph.runtime.scheduler.state.recovery import Recovered
@@ -117,7 +118,7 @@ async def _take_over(
     folder = stack.enter_context(contextlib.closing(StateFolder(config.state_dir)))
     if config.standby:
         await standby.await_turn(folder, config.cluster_file, config.settings.lease)
-        previous = await _previous_cluster(config.cluster_file)
+        previous = _read_cluster(config.cluster_file)  # and no waiting, from here to the claim
     elif not folder.try_lock():
         raise StateError(
             f"another scheduler is using {folder.root}. Stop it first, or use --standby, "
@@ -170,10 +171,9 @@ def _with_settings(config: SchedulerConfig, **changes: object) -> SchedulerConfi
 def _publish(path: Path, previous: ClusterFile | None, cluster: ClusterFile) -> None:
     """Nobody is admitted before the new epoch is on disk, so no two schedulers share one."""
     write_private(workers_file(path), cluster.issue(WORKER))
-    cluster.write(path)
-    if previous is not None and (previous.home, previous.tls) != (cluster.home, cluster.tls):
-        for failure in cluster.redirect_issued(path, previous.address):
-            logger.warning("an issued file is out of date: %s", failure)
+    cluster.write(real_name(path))
+    for failure in cluster.redirect_issued(path, previous.address if previous else ""):
+        logger.warning("an issued file may be out of date: %s", failure)
 
 
 async def _checkpoint_folders(
@@ -191,7 +191,7 @@ async def _checkpoint_folders(
 async def _serve(config: SchedulerConfig, services: Sequence[Service]) -> None:
     while True:
         # An old state would give out names that have been used, so nothing of it can be kept.
-        with contextlib.suppress(Outdated):
+        with contextlib.suppress(Outdated, *[Forestalled] * config.standby):
             async with scheduler(config, [_owning_the_process, *services]) as driver:
                 await driver.stopped
             return
@@ -210,6 +210,12 @@ async def _owning_the_process(driver: Driver) -> AsyncIterator[None]:
 
 
 async def _previous_cluster(path: Path) -> ClusterFile | None:
+    if (previous := _read_cluster(path)) is None or not await standby.is_answering(previous):
+        return previous
+    raise ClusterFileError(f"the scheduler of {path} is still running, at {previous.address}")
+
+
+def _read_cluster(path: Path) -> ClusterFile | None:
     if not path.exists() or not path.stat().st_size:
         return None
     if path.stat().st_uid != os.getuid():
@@ -217,9 +223,7 @@ async def _previous_cluster(path: Path) -> ClusterFile | None:
     previous = ClusterFile.read(path)
     if previous.credential.principal != ADMIN:
         raise ClusterFileError(f"{path} is an analyst's or a worker's file, not a scheduler's")
-    if not await standby.is_answering(previous):
-        return previous
-    raise ClusterFileError(f"the scheduler of {path} is still running, at {previous.address}")
+    return previous
 
 
 def _listen(config: SchedulerConfig, previous: ClusterFile | None) -> socket.socket:

@@ -25,20 +25,23 @@ async def is_answering(cluster: ClusterFile) -> bool:
 
 
 async def await_turn(folder: StateFolder, cluster_file: Path, lease: float) -> None:
-    """Return with the lock. To take over too soon would be a waste, but it would be safe."""
+    """Return with the lock. To take over too soon would be a waste, but it would be safe.
+
+    Only the claim that was seen to be silent may be taken, and not another standby's since.
+    """
     logger.info("standing by for the scheduler of %s", folder.root)
     pulse, quiet = folder.pulse(), 0.0
     while True:
         began = time.monotonic()
         await asyncio.sleep(PULSE_SECONDS)
-        before, pulse = pulse, folder.pulse()
+        before, pulse, claim = pulse, folder.pulse(), folder.expect_claim()
         # A stall of our own counts for little.
         quiet = quiet + min(time.monotonic() - began, 2 * PULSE_SECONDS) if pulse == before else 0.0
         if quiet < _UNLOCKED_SECONDS or not (folder.try_lock() or quiet >= lease):
             continue
         if cluster_file.exists() and await is_answering(ClusterFile.read(cluster_file)):
             quiet = 0.0
-        elif folder.pulse() == pulse:
+        elif folder.expect_claim() == claim and folder.pulse() == pulse:
             if not folder.try_lock():
                 logger.warning(
                     "taking over from a scheduler that has been silent for %.0f s", quiet

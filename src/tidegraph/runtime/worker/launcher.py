@@ -40,7 +40,7 @@ def run_workers(config: WorkerConfig, count: int = 1) -> int:
     told to stop, and so is one that gave up, after a while. One that was drained or refused has
     ended for a reason, and is not.
     """
-    config = share_of_machine(config, count)
+    config = share_of_machine(config, count).anchored()
     if count == 1:
         return run_worker(config)
     awaited = {*STOP_SIGNALS, signal.SIGCHLD}

@@ -50,7 +50,7 @@ class Protection:
         self._places: dict[str, set[str]] = {}  # the real paths that each name has had
         self._cluster_file = config.cluster_file.resolve()  # before a task can move a link
         self._available = confinement.Policy()
-        self._needed = os.getcwd(), os.path.realpath(tempfile.gettempdir())
+        self._needed = working_folder(), os.path.realpath(tempfile.gettempdir())
         self._gaps = ["do all that the worker can (confinement is off)"]
         self._seen: dict[str, paths.Identity] = {}  # as the latest policy was made
         self._listed: dict[str, int] = {}  # each list of issued files, and its length

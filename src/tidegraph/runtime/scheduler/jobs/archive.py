@@ -48,6 +48,7 @@ _PRUNE: Final = f"""
 """
 
 _T = TypeVar("_T")
+_decode_summary: Final = msgspec.msgpack.Decoder(JobSummary).decode
 
 
 class Unavailable(Exception):
@@ -75,6 +76,10 @@ class Archive:
                     summaries.append(report.summary)
             self._writes.append(self._thread.submit(self._write, summaries, encoded, usage))
 
+    def conclude(self, origin: int, graph: int, ending: str) -> None:
+        """Put right a job that was last saved while it ran."""
+        self._thread.submit(self._conclude, origin, graph, ending)
+
     async def report(self, origin: int, graph: int) -> JobReport | None:
         query = "SELECT report FROM jobs WHERE origin = ? AND graph = ?"
         found = await self._read(query, (origin, graph), _decode_report)
@@ -83,7 +88,7 @@ class Archive:
     async def jobs(self, user: str | None, most: int) -> list[JobSummary]:
         whose = "?1 IS NULL" if user is None else "user = ?1"
         query = f"SELECT summary FROM jobs WHERE {whose} ORDER BY started DESC LIMIT ?2"
-        return await self._read(query, (user, most), msgspec.msgpack.Decoder(JobSummary).decode)
+        return await self._read(query, (user, most), _decode_summary)
 
     async def usage(self, user: str | None, days: int = _USAGE_DAYS) -> list[Usage]:
         query = """SELECT * FROM usage WHERE (?1 IS NULL OR user = ?1) AND day > ?2
@@ -111,6 +116,17 @@ class Archive:
             database.executescript(_SCHEMA)
             self._database = database
         return self._database
+
+    def _conclude(self, origin: int, graph: int, ending: str) -> None:
+        def saved(column: str) -> list[bytes]:
+            query = f"SELECT {column} FROM jobs WHERE origin = ? AND graph = ?"
+            return [row[0] for row in database.execute(query, (origin, graph))]
+
+        with contextlib.suppress(sqlite3.Error), self._connect() as database:
+            if any(_decode_summary(each).state != ending for each in saved("summary")):
+                report = _decode_report(*saved("report"))
+                report.summary.state = ending
+                _write_job(database, report.summary, msgspec.msgpack.encode(report))
 
     def _disconnect(self) -> None:
         if self._database is not None:

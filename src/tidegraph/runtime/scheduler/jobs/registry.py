@@ -47,6 +47,8 @@ _TICK_SECONDS: Final = 0.25
 _TURN_SECONDS: Final = 0.002
 _SETTLE_SECONDS: Final = 1.5  # after a job's end, for its workers' last samples to arrive
 _FIRST_SAVE_SECONDS: Final = 5.0  # a running job is saved too, in case the scheduler is killed
+_SOON_SECONDS: Final = 0.02  # and so is an ending, before it has settled
+_MOST_SOON: Final = 10  # at a time, since a report costs a millisecond or so
 _USAGE_SECONDS: Final = 5.0
 _QUICK_SECONDS: Final = 1.0
 _QUICK_BURST: Final = 50  # quick jobs that are archived. After those, one a second
@@ -76,6 +78,9 @@ class Jobs:
         self._records: dict[int, JobRecord] = {}  # those that are running or settling
         self._running: dict[int, JobRecord] = {}
         self._settling: deque[JobRecord] = deque()
+        self._unsaved: deque[JobRecord] = deque(maxlen=_MOST_SOON)
+        self._saving: asyncio.TimerHandle | None = None
+        self._saved_at = 0.0
         self._survey = Survey(core, time.monotonic())
         self._surveys = Pacer()
         self._usage_at = 0.0
@@ -99,6 +104,8 @@ class Jobs:
         for record in self._take_settled(math.inf):
             with self._contained(record):
                 reports.append(record.report())
+        if self._saving is not None:
+            self._saving.cancel()
         self._save(reports)
         self._archive.close()
 
@@ -118,6 +125,9 @@ class Jobs:
         self.begin(data)
         if (record := self._records.get(data.id)) is not None and record.has_ended():
             del self._records[data.id], self._running[data.id]
+            with self._contained(record):
+                record.end(self._survey)
+                self._archive.conclude(self._origin, data.id, record.ending)
         elif record is not None:
             record.resume()
 
@@ -144,11 +154,26 @@ class Jobs:
         data = record.data
         record.end(self._survey, ending)
         self._settling.append(self._running.pop(data.id))
+        self._unsaved.append(record)
+        if self._saving is None:
+            wait = max(_SOON_SECONDS, self._saved_at + _TICK_SECONDS / 2 - time.monotonic())
+            self._saving = asyncio.get_running_loop().call_later(wait, self._save_endings)
         self._ended[data.user] += 1
         self._ended_tasks[data.user] += record.graph.done
         if data.id in self._core.graphs:
             for worker in data.briefed:
                 self._tell_worker(worker, ActivityWanted(data.id))
+
+    def _save_endings(self) -> None:
+        """Or a kill before they had settled would leave these jobs as lost for good."""
+        self._saving, self._saved_at, reports = None, time.monotonic(), []
+        while self._unsaved:
+            if self._is_worth_keeping(record := self._unsaved.pop()):
+                record.wanted = True
+                with self._contained(record):
+                    reports.append(record.report())
+        if reports:
+            self._save(reports)
 
     # Following.
 

@@ -125,7 +125,7 @@ class ClientSession(Party):
         data = self._context.graphs.create(*about)
         data.unconfirmed = True
         self._delivery_of(data)
-        self._context.inbox.note(GraphEntry(*about))
+        self._context.inbox.note(GraphEntry(*about, self._context.cluster.epoch))
         self._tell_core(submit, _SUBMIT_COST)
 
     def _describe(self, description: Description) -> None:

@@ -31,6 +31,7 @@ logger = logging.getLogger(__name__)
 _JOIN_COST = 100
 _LONGEST_USER = 256
 _REDIAL_SECONDS = 1.5
+_CLIENTS_PER_SECOND = 4
 
 _Versions = tuple[tuple[str, str], ...]
 
@@ -66,7 +67,7 @@ class Members:
     def restore(self, ledger: Ledger, sessions: Sessions, claimed_at: float) -> None:
         """Expect back everyone whom a predecessor knew. It granted no lease after the claim."""
         self._worker_ids = itertools.count(len(self._context.core.responsive))
-        self._client_ids = itertools.count(ledger.last_client + 1)
+        self._client_ids = itertools.count(_first_client(ledger, self._context.cluster.epoch))
         for worker in ledger.workers.values():
             local = _was_here(worker.hello)
             doubt = min(_REDIAL_SECONDS, self._config.settings.lease)
@@ -217,6 +218,12 @@ class Members:
         for data in self._context.graphs:
             if data.owner in revoked:
                 self._context.inbox.post(CancelRequested(data.id))
+
+
+def _first_client(ledger: Ledger, epoch: int) -> int:
+    """By the clock, so that a state which is put back from a backup gives out no job's id again."""
+    by_clock = _CLIENTS_PER_SECOND * (epoch - ledger.origin)
+    return max(ledger.last_client, by_clock if by_clock < 1 << 30 else 0) + 1
 
 
 def _was_here(hello: WorkerHello) -> bool:

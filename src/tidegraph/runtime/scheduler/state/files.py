@@ -4,6 +4,7 @@
 
     about.json          whose state this is, and its version. Without it there is no state
     snapshot-7          the core and the ledger as they were when ``log-7`` began
+    spare-7             a copy of that, in case it is damaged
     log-7, log-8        a ``Header``, and then each step's user data, ledger entries and stimuli
     user-data-<graph>-7 what ``snapshot-7`` needs of a graph's user data, and no earlier file has
 
@@ -17,6 +18,7 @@ import dis
 import functools
 import hashlib
 import os
+import shutil
 import sys
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
@@ -41,6 +43,7 @@ HEADER: Final = -1.0
 ENTRIES: Final = -2.0
 USER_DATA: Final = -3.0  # in a log, the frame's mark is the graph
 
+_ROOM_FOR_LOGS: Final = 512 << 20
 _SAVED_MODULES: Final = (
     "tidegraph.core.scheduler.model.",
     "tidegraph.protocol.jobs",
@@ -77,6 +80,24 @@ def log_path(state: Path, number: int) -> Path:
 
 def snapshot_path(state: Path, number: int) -> Path:
     return state / f"snapshot-{number}"
+
+
+def spare_path(state: Path, number: int) -> Path:
+    return state / f"spare-{number}"
+
+
+def make_spare(state: Path, number: int) -> None:
+    """Unless the room may be needed for the next snapshot, or for the logs."""
+    original, draft = snapshot_path(state, number), state / "spare.draft"
+    with contextlib.suppress(OSError):
+        draft.unlink(missing_ok=True)  # a predecessor may still be writing to it
+        if shutil.disk_usage(state).free > 3 * original.stat().st_size + _ROOM_FOR_LOGS:
+            shutil.copy(original, draft)
+            sync_path(draft)
+            draft.rename(spare_path(state, number))
+            sync_path(state)
+    with contextlib.suppress(OSError):
+        draft.unlink()
 
 
 def user_data_path(state: Path, graph: int, snapshot: int) -> Path:
@@ -132,7 +153,7 @@ def file_user_data(unfiled: Mapping[Path, Iterable[object]]) -> None:
 def remove_unneeded(state: Path, snapshot: int, graphs: Mapping[int, GraphEntry]) -> None:
     for name in os.listdir(state):
         match name.split("-"):
-            case ["log" | "snapshot", number] if int(number) < snapshot:
+            case ["log" | "snapshot" | "spare", number] if int(number) < snapshot:
                 pass
             case ["user", "data", graph, number]:
                 if (entry := graphs.get(int(graph))) and int(number) in entry.filed:

@@ -16,10 +16,12 @@ import contextlib
 import errno
 import fcntl
 import itertools
+import math
 import os
 import re
 import shutil
 import threading
+import time
 from pathlib import Path
 from typing import Final
 
@@ -39,6 +41,10 @@ class Superseded(StateError):
     """Another scheduler has taken over."""
 
 
+class Forestalled(Superseded):
+    """Another scheduler has claimed the state first."""
+
+
 class StateFolder:
     def __init__(self, root: Path) -> None:
         make_folders(root, 0o700)
@@ -46,6 +52,8 @@ class StateFolder:
             raise StateError(f"{root} belongs to another user, who could change the state")
         self.root = root.absolute()
         self.path = self.root  # of the state, once it has been claimed
+        self.awake_until = math.inf  # after which the pulse stops, since the scheduler has hung
+        self._expected: int | None = None
         self._lock: int | None = None
         self._closed = threading.Event()
 
@@ -80,20 +88,35 @@ class StateFolder:
 
     def pulse(self) -> bytes:
         """Something that keeps changing for as long as a scheduler has the state and is awake."""
+        name = b""
         with contextlib.suppress(OSError):
             if latest := self.latest():
-                return (latest[1] / _PULSE).read_bytes()
-        return b""
+                name = latest[1].name.encode()
+                return name + (latest[1] / _PULSE).read_bytes()
+        return name
+
+    def expect_claim(self) -> int:
+        """Gives the epoch of the latest, or 0. From now on ``claim`` will take no later one."""
+        self._expected = 0
+        with contextlib.suppress(OSError):
+            self._expected = latest[0] if (latest := self.latest()) else 0
+        return self._expected
 
     def claim(self, epoch: int) -> None:
         self.path = self.root / f"epoch-{epoch}"
         latest = self.latest()
-        if latest is None:
-            self.path.mkdir(0o700)
-        elif latest[0] < epoch:
-            latest[1].rename(self.path)  # of several who try, only one can succeed
-        if self.latest() != (epoch, self.path) or (latest and latest[0] >= epoch):
-            raise Superseded(f"another scheduler is starting on {self.root}")
+        late = Forestalled(f"another scheduler is starting on {self.root}")
+        if latest and (latest[0] >= epoch or self._expected not in (None, latest[0])):
+            raise late
+        try:
+            if latest is None:
+                self.path.mkdir(0o700)
+            else:
+                latest[1].rename(self.path)  # of several who try, only one can succeed
+        except (FileNotFoundError, FileExistsError):
+            raise late from None
+        if self.latest() != (epoch, self.path):
+            raise late
         for _, rival in self._claims():
             if rival != self.path:
                 shutil.rmtree(rival)
@@ -127,7 +150,8 @@ class StateFolder:
     def _beat(self) -> None:
         for count in itertools.count():
             with contextlib.suppress(OSError):
-                overwrite(self.path / _PULSE, f"{self.path.name} {count:20}\n".encode())
+                if time.monotonic() < self.awake_until:
+                    overwrite(self.path / _PULSE, f"{self.path.name} {count:20}\n".encode())
             if self._closed.wait(PULSE_SECONDS):
                 return
 

@@ -36,6 +36,7 @@ class GraphEntry(_Entry):
     tasks: int
     owner: Principal
     user: str
+    epoch: int = 0  # in which it was submitted
     whole: bool = True  # unless some of its user data could not be read back
     messages: int = 0  # of user data, up to the last step
     filed: dict[int, int] = {}  # how many of them each snapshot has put in a file

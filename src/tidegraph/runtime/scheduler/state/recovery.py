@@ -15,7 +15,7 @@ import msgspec
 
 from tidegraph.core.scheduler import SchedulerCore
 from tidegraph.eventlog import snapshots
-from tidegraph.eventlog.frames import Frame, FrameReader, LogError
+from tidegraph.eventlog.frames import Frame, FrameReader, LogError, encode
 from tidegraph.eventlog.writer import digest
 from tidegraph.protocol.scheduler_io import SchedulerStimulus
 from tidegraph.protocol.wire import Mark
@@ -88,7 +88,7 @@ def claim_and_recover(
     try:
         if about.cluster != ours.cluster:
             raise LogError("it belongs to another cluster file")
-        state = _load(folder.path, about)
+        state = _load(folder.path, about, marks.last_left())
         if any(marks.outdates(mark, state.ledger) for mark in (evidence, marks.last_left())):
             raise LogError("it is an old copy, or has lost steps that were synced")
     except LogError as error:
@@ -107,12 +107,12 @@ def give_up(folder: StateFolder, why: str) -> None:
     )
 
 
-def _load(path: Path, about: About) -> Recovered:
-    saved = files.numbers(path, "snapshot")
+def _load(path: Path, about: About, last: Mark | None) -> Recovered:
+    saved = sorted(files.numbers(path, "snapshot") + files.numbers(path, "spare"))
     if not saved:
         raise LogError("its snapshot is missing")
     try:
-        core, ledger = snapshots.load(files.snapshot_path(path, saved[-1]))
+        core, ledger = _load_snapshot(path, saved[-1])
     except snapshots.Unloadable as error:
         raise files.unreadable(path, str(error), about.release) from error
     state = Recovered(path, core, msgspec.msgpack.decode(ledger, type=Ledger))
@@ -120,7 +120,8 @@ def _load(path: Path, about: About) -> Recovered:
     while _replay(state, number, about):
         number += 1
     if not state.logs:
-        raise LogError("its log is missing")
+        _do_without_log(state, number, last)
+        number += 1
     # These began after steps that were lost, so nothing in them can have been durable.
     for later in files.numbers(path, "log"):
         if later >= number:
@@ -130,6 +131,29 @@ def _load(path: Path, about: About) -> Recovered:
     sync_path(path)
     state.ledger.prune(core)
     return state
+
+
+def _load_snapshot(path: Path, number: int) -> Any:
+    try:
+        return snapshots.load(files.snapshot_path(path, number))
+    except snapshots.Unloadable:
+        raise
+    except (LogError, FileNotFoundError) as error:
+        if not (spare := files.spare_path(path, number)).exists():
+            raise LogError(str(error)) from None
+        logger.warning("using the spare copy of a snapshot: %s", error)
+        return snapshots.load(spare)
+
+
+def _do_without_log(state: Recovered, number: int, last: Mark | None) -> None:
+    """Only if the last mark shows that the snapshot has every step that could not be undone."""
+    steps = state.ledger.steps
+    if last is None or last.epoch != max(steps, default=0) or last.steps > steps[last.epoch]:
+        raise LogError("its log is missing")
+    logger.warning("the log of snapshot %d is missing or damaged, but nothing needs it", number)
+    header = encode(files.HEADER, 0, msgspec.msgpack.encode(files.Header(last.epoch, 0)))
+    files.log_path(state.path, number).write_bytes(header)
+    state.logs.append(LogFile(number, len(header)))
 
 
 def _replay(state: Recovered, number: int, about: About) -> bool:

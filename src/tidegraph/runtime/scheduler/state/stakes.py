@@ -5,13 +5,17 @@ from tidegraph.protocol.names import AT_MOST_ONCE
 from tidegraph.runtime.scheduler.storage.graphs import Graphs
 
 
-def has_confirmed_job(core: SchedulerCore, graphs: Graphs) -> bool:
+def confirmed_jobs(core: SchedulerCore, graphs: Graphs) -> list[int]:
     living = (g.id for g in core.graphs.values() if g.submit.keep_seconds and not g.closed)
-    return any(
-        (data := graphs.get(job)) and not data.unconfirmed for job in (*core.detached, *living)
-    )
+    jobs = {*core.detached, *living}
+    return [job for job in jobs if (data := graphs.get(job)) and not data.unconfirmed]
 
 
 def has_unrepeatable_work(core: SchedulerCore) -> bool:
     """Then even plain steps matter: workers forget its reports, and drop its values."""
     return any(g.any_flags & AT_MOST_ONCE and g.tally.outputs_left for g in core.graphs.values())
+
+
+def is_unfinished(core: SchedulerCore, graph: int) -> bool:
+    g = core.graphs.get(graph)
+    return g is not None and (not g.running or bool(g.tally.outputs_left))

@@ -353,6 +353,7 @@ class StateWriter(NoState):
     # Snapshots, and lapses.
 
     def tick(self) -> None:
+        self._folder.awake_until = time.monotonic() + self._core.settings.lease / 3
         self._tell_impatient()
         now, slow = time.monotonic(), self._stalled and not self.stands_still()
         if self._snapshot is not None or self._closed or now < self._retry_at or slow:
@@ -446,6 +447,7 @@ class StateWriter(NoState):
         for graph in graphs.values():
             self.ledger.graphs[graph.id].filed = graph.filed
         await self._slow.run(lambda: files.remove_unneeded(state, number, graphs))
+        await self._slow.run(lambda: files.make_spare(state, number))
 
     def _next_log(self) -> None:
         header = files.Header(self._epoch, self._logs[-1].length if self._logs else 0)
@@ -477,7 +479,7 @@ class StateWriter(NoState):
         if self.mark is None and self.ledger.origin != self._epoch:  # starting would cost the state
             self._fail(StateError(f"{reason}. Its graphs are safe: mend that, and start again"))
         elif not self.lapse:
-            self._precious = stakes.has_confirmed_job(self._core, self._graphs)
+            self._precious = bool(stakes.confirmed_jobs(self._core, self._graphs))
             self._unrepeatable = stakes.has_unrepeatable_work(self._core)
             logger.error("%s. %s", reason, _WORK_WAITS if self._precious else _WORK_GOES_ON)
         # A number is skipped, so that no later log seems to carry on. Failed attempts share one.
