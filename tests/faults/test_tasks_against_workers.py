@@ -102,7 +102,7 @@ def test_a_worker_outlasts_its_folder(rig, tmp_path):
     (scratch := tmp_path / "scratch").mkdir()
     rig.start(0, AMPLE, NO_STATE)
     worker = rig.add_worker(within=("env", f"--chdir={scratch}"))
-    shutil.rmtree(scratch)
+    rig.client.submit(shutil.rmtree, scratch).result(PATIENCE)
     assert rig.connect().submit(abs, -1).result(20) == 1
     assert rig.connect().submit(abs, -2).result(20) == 2
     rig.restart()  # so that it joins as new

@@ -2,17 +2,15 @@
 
 import itertools
 import os
-import pickle
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Final
 
-import cloudpickle
 from msgspec.structs import replace
 
-from tidegraph.client import environment, upload
+from tidegraph.client import environment, kept_classes, notices, upload
 from tidegraph.client.call_state import Held
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.job import PersistedOutputs, Plan
@@ -32,6 +30,8 @@ from tidegraph.protocol.jobs import Attach
 from tidegraph.protocol.names import SMALL_GRAPH, graph_id
 from tidegraph.protocol.views import GraphView
 from tidegraph.protocol.wire import AskProgress, Description, RecipeChunk
+from tidegraph.values.classes import OfScript
+from tidegraph.values.codec import SuppliedPickler, decode, encode
 from tidegraph.version import environment_of, library_versions
 
 _PLAN_BLOB: Final = 2
@@ -63,6 +63,7 @@ def launch(
     """Return once the scheduler has accepted the graph, and all of it has been pickled.
 
     The caller may then change its arguments freely. Tasks start running well before that.
+    None starts if this raises ``SchedulerUnavailable``. A detached one starts once it is saved.
     A graph that is not ``refusable`` is left waiting for a silent scheduler, not yet accepted.
     """
     chunks = compiled.recipes()
@@ -73,7 +74,11 @@ def launch(
     patience = Patience()
     session = connection.session(patience, linked=refusable)
     _check_sources(compiled, session)
+    if options.keep_seconds and not session.has_disk:
+        notices.warn_of_no_disk()
     described = surroundings or environment.describe(session.address, options.archive)
+    if compiled.reads_kept and surroundings is None:
+        described = replace(described, classes=kept_classes.changed())
     if compiled.files is not None:
         claims = compiled.files.claims
         fences = {os.path.dirname(fence): fence for fence in claims.fences}
@@ -111,10 +116,11 @@ def launch(
                 speculate=options.speculate,
                 environment=environment_of(library_versions()),
             )
+            submit.tentative = True
             connection.post(remote.open, submit, _description(remote.graph, compiled, options))
         while not remote.accepted.is_set() and patience.wait(remote.accepted):
             pass
-        if refusable and not remote.accepted.is_set():
+        if refusable and remote.withdraw():
             raise connection.unavailable()
         if not whole:
             _stream(connection, remote, rest)
@@ -143,7 +149,8 @@ def attach(connection: Connection, job: str | int) -> tuple[RemoteGraph, Plan]:
     if pickled is None:
         raise GraphLost(f"there is no detached job {job}: it has expired, or is not yours")
 
-    plan: Plan = pickle.loads(checked_for_this_python(bytes(pickled), f"job {job}", "this client"))
+    decoded = decode(checked_for_this_python(bytes(pickled), f"job {job}", "this client"))
+    plan: Plan = decoded if isinstance(decoded, Plan) else decoded[1]
 
     async def follow(_: Session) -> RemoteGraph:
         if not isinstance(remote := session.graphs.get(graph), RemoteGraph):
@@ -161,7 +168,9 @@ def is_running(connection: Connection, job: str) -> bool:
     if origin != connection.session(Patience()).origin:
         return False
     view = connection.ask(AskProgress, graph).result
-    return isinstance(view, GraphView) and not (view.announced or view.state in ("done", "failed"))
+    return isinstance(view, GraphView) and not (
+        view.announced or view.state in ("done", "cancelled", "failed")
+    )
 
 
 def _description(graph: int, compiled: CompiledGraph, options: Options) -> Description:
@@ -174,7 +183,7 @@ def _description(graph: int, compiled: CompiledGraph, options: Options) -> Descr
 
 def _pickle_plan(plan: Plan) -> bytes:
     try:
-        return for_this_python(cloudpickle.dumps(plan))
+        return for_this_python(bytes(encode([OfScript(), plan], None, SuppliedPickler)))
     except Exception as error:
         raise GraphError(f"a detached job's arguments cannot be pickled: {error}") from error
 

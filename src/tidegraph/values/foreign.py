@@ -41,6 +41,9 @@ def reduce_foreign(obj: Any) -> Any:
             if obj.nbytes > _MOST_SENT:
                 raise OSError(f"{file.filename} was replaced or removed after it was opened")
             return operator.getitem, ([obj[...]], 0)  # which only this process can still read
+    elif kind.__name__ == "Quantity" and hasattr(kind, "_REGISTRY") and "pint" in sys.modules:
+        make, arguments = obj.__reduce__()
+        return _checked_quantity, (make, arguments, _in_base_units(obj))
     return NotImplemented
 
 
@@ -61,3 +64,20 @@ def _open_hdf5(path: str, name: str) -> Any:
     import h5py
 
     return h5py.File(path, "r")[name]
+
+
+def _in_base_units(quantity: Any) -> str:
+    factor, units = quantity._REGISTRY.get_base_units(quantity._units)
+    powers = sorted((name, float(power)) for name, power in units._units.items())
+    return f"{float(factor or 0):.12g} {powers}"
+
+
+def _checked_quantity(make: Any, arguments: tuple[Any, ...], meaning: str) -> Any:
+    """Pint's pickles name only the units, which each process looks up in its own registry."""
+    quantity = make(*arguments)
+    if (here := _in_base_units(quantity)) != meaning:
+        raise ValueError(
+            f"the unit {quantity.units} was {meaning} where this quantity was made, and is {here} "
+            "here. Set up pint's application registry in a module that the task's function imports"
+        )
+    return quantity

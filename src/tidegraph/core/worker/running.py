@@ -297,13 +297,18 @@ def on_executed(w: WorkerState, news: Executed) -> None:
         run = slot.batch.pop(news.raised)
         if run.state == ENDED:
             _bury(w, run)
-        elif w.status == Status.DRAINING and not run.flags & AT_MOST_ONCE:
-            hand_back(w, [run])  # the notice may have ended its subprocess, or taken its files
         else:
-            w.instructions.append(Upload(run.lane.graph, [run.name]))
-            fail(w, run, Failure.RAISED, 0)
+            _raised(w, run)
     if slot.kill_at != NEVER and all(run.state != ENDED for run in slot.batch.values()):
         slot.kill_at = NEVER
+
+
+def _raised(w: WorkerState, run: Run) -> None:
+    if w.status == Status.DRAINING and not run.flags & AT_MOST_ONCE:
+        hand_back(w, [run])  # the notice may have ended its subprocess, or taken its files
+    else:
+        w.instructions.append(Upload(run.lane.graph, [run.name]))
+        fail(w, run, Failure.RAISED, 0)
 
 
 def _finish(w: WorkerState, slot: Slot, news: Executed) -> None:

@@ -99,7 +99,8 @@ class ClusterFile(msgspec.Struct, frozen=True):
     def worker_ticket(self) -> Ticket:
         """For dialing any worker's port."""
         context = dialing_context(self.tls.workers) if self.tls else None
-        return Ticket(self.credential.principal, self.credential.peer_key, context)
+        home = None if self.home else ""  # a file from before there were routes is bound to none
+        return Ticket(self.credential.principal, self.credential.peer_key, context, home)
 
     def worker_door(
         self,

@@ -125,7 +125,7 @@ def answer(door: Door, ends: str = "") -> Exchange[Principal]:
     key = door.key_of(principal)
     if key is None or not _is_proof(proof, key, said, Route(ends, door.alias)):
         yield bytes(_VERDICT.size + _PROOF_BYTES), 0
-        raise Rejected(f"wrong, revoked or relayed credentials for {principal}")
+        raise Rejected(f"wrong or revoked credentials for {principal}, or relayed ones")
     verdict = _VERDICT.pack(True, *door.identity())
     yield verdict + _proof(key, b"listener", said + verdict), 0
     return principal
