@@ -1,7 +1,6 @@
 """The client: Dask's scheduler contract, and more, on a Tidegraph cluster."""
 
 import dataclasses
-import functools
 import os
 import sys
 import time
@@ -23,6 +22,7 @@ from tidegraph.client.futures.future import Deadline, Future, as_settled
 from tidegraph.client.job import Job, PersistedOutputs, Plan
 from tidegraph.client.local import LocalCluster
 from tidegraph.client.remote_graph import RemoteGraph
+from tidegraph.client.turns import SessionTurns
 from tidegraph.client.writing import WritingJob
 from tidegraph.errors import GraphError
 from tidegraph.graph.compile.compiler import (
@@ -37,6 +37,7 @@ from tidegraph.graph.dask.adapter import HONOURED
 from tidegraph.graph.dask.collections import Arguments
 from tidegraph.graph.dask.scan import Unfinished
 from tidegraph.graph.recipes import frozen
+from tidegraph.graph.writes import reads
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.net.stream.dialer import OUTAGE_TIMEOUT
 from tidegraph.protocol.names import LONGEST_TIMEOUT, SMALL_GRAPH
@@ -46,7 +47,6 @@ from tidegraph.values.computed import AMBIGUOUS, Computed, ComputedList
 _DAY: Final = 24 * 3600.0
 _LONGEST_NAME: Final = 1000
 _PLAIN: Final = (list, tuple, set, frozenset)
-_STOPPING_SECONDS: Final = 1.0  # for a worker that has heard of a graph's end to kill its runs
 _NO_ADDRESSES: Final = "pass the path of the file that `tidegraph scheduler` wrote, as Client(path)"
 
 
@@ -392,7 +392,7 @@ class Client:
     def job(self, job_id: str | int) -> Job:
         """The detached job with this id, which the same user submitted from any process."""
         remote, plan = submission.attach(self._connection, job_id)
-        if not plan.fences:
+        if not (plan.writes or plan.fences):
             return Job(self, self._connection, remote, plan, None)
         files = FileWrites()
         files.folders += plan.fences
@@ -456,6 +456,7 @@ class Client:
         if not isinstance(dsk, dict) or len(dsk) > SMALL_GRAPH:
             connection.ask(AskProgress, 0)  # refuse now, rather than after a long compile
         compiled = _compile(dsk, keys, options.persist)
+        reads.await_earlier_writers(dsk, compiled.files, opaque=(Client, Future, Job))
         if names := ", ".join(sorted(compiled.ignored_annotations)):
             notices.warn_ignored(f"Tidegraph ignores these annotations: {names}")
         plan = Plan.of(compiled, restore)
@@ -463,11 +464,16 @@ class Client:
             return Job(self, connection, self._launch(compiled, plan, options), plan, compiled)
         if files.client_tasks is not None:
             options = dataclasses.replace(options, persist=False)
-        is_running = functools.partial(submission.is_running, connection)
-        with files.beginning(is_running, connection.session(Patience()).lease + _STOPPING_SECONDS):
+        if not files.take_turn(SessionTurns(connection)):
+            try:
+                with files.claims.enclosing():  # plan again, now that nobody else can interfere
+                    return self._start(dsk, keys, options, restore)
+            finally:
+                files.give_up()
+        with files.beginning():
             remote = self._launch(compiled, plan, options)
         if remote.detached:
-            files.detach(remote.id)
+            files.detach()
         return WritingJob(files, self._writing, self, connection, remote, plan, compiled)
 
     def _launch(

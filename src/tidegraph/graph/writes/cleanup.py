@@ -110,9 +110,10 @@ def forget(folder: str) -> None:
         _folders.remove(folder)
         _tell(folder, None)
         if not _folders and _child is not None:
-            with _child:  # closes the pipe, and waits
-                _child.kill()
-            _child = None
+            child, _child = _child, None  # first, since Ctrl-C may cut the rest short
+            child.kill()
+            with child:  # closes the pipe, and waits
+                pass
 
 
 def _tell(folder: str, orders: list[object] | None) -> None:

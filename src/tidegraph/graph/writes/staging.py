@@ -14,9 +14,10 @@ import stat
 import struct
 import tempfile
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 _LONGEST_HINT = 40  # characters of the target's name, which leaves room for ours
+_REMOVALS = 5
 _PROBE = 1 << 16  # bytes
 _ACCESS_LIST = "system.posix_acl_access"
 _ENTRY, _OWNING_GROUP = struct.Struct("<HHI"), 4  # in an access list, after its version
@@ -50,7 +51,10 @@ def discard(folder: str) -> None:
     condemned = f"{folder}-discarded"
     with contextlib.suppress(FileNotFoundError):
         os.rename(folder, condemned)
-    shutil.rmtree(condemned, ignore_errors=True)
+    for _ in range(_REMOVALS):  # a run that had already found the folder may add one more file
+        shutil.rmtree(condemned, ignore_errors=True)
+        if not os.path.lexists(condemned):
+            break
 
 
 def temporary(folder: str, suffix: str = "") -> str:
@@ -174,6 +178,19 @@ def open_modes(path: str) -> Iterator[int]:
         with contextlib.suppress(OSError):  # closed since it was listed
             if os.path.samestat(os.fstat(descriptor), wanted):
                 yield fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE
+
+
+def held_open(paths: Iterable[str]) -> set[str]:
+    """Those on which this process has a handle, which a rename would leave with the old content."""
+    held, found = set(), set()
+    for descriptor in map(int, os.listdir("/dev/fd")):
+        with contextlib.suppress(OSError):
+            held.add(((status := os.fstat(descriptor)).st_dev, status.st_ino))
+    for path in paths:
+        with contextlib.suppress(OSError):
+            if ((status := os.stat(path)).st_dev, status.st_ino) in held:
+                found.add(path)
+    return found
 
 
 def is_open_to_write(path: str) -> bool:

@@ -51,6 +51,7 @@ from tidegraph.runtime.scheduler.sessions.outbox import Outbox
 from tidegraph.runtime.scheduler.sessions.postponing import Postponer
 from tidegraph.runtime.scheduler.sessions.relay import Relay
 from tidegraph.runtime.scheduler.sessions.shelves import Shelves
+from tidegraph.runtime.scheduler.sessions.turns import Turns
 from tidegraph.runtime.scheduler.sessions.workers import WorkerSession
 from tidegraph.runtime.scheduler.stalls import StallMeter
 from tidegraph.runtime.scheduler.state import stakes
@@ -130,6 +131,7 @@ class Driver:
         self.jobs = Jobs(
             config, self.origin, self.core, self._tell_worker, self.state.is_superseded
         )
+        self.turns = Turns(cluster, self.origin, self.core, self.inbox, self.state, self.graphs)
         self._context = Context(
             cluster,
             self.origin,
@@ -142,6 +144,7 @@ class Driver:
             self.jobs,
             self.relay,
             self._shelves,
+            self.turns,
             workers,
             self.status,
             self.logged.save_names,
@@ -175,6 +178,7 @@ class Driver:
         if recovered is not None:
             with keeping_it_on_error(recovered.path.parent):
                 await self._restore_graphs(recovered)
+            self.turns.restore(recovered.ledger)
         await self.state.begin()
         if recovered is not None:
             self._step(self._now(), [Restarted(self.config.settings)])
@@ -384,6 +388,7 @@ class Driver:
         if instructions and type(instructions[0]) is Sync:
             self.state.hold()
         self.state.in_turn(partial(self._carry_out, instructions))
+        self.turns.review()
 
     def _carry_out(self, instructions: list[SchedulerInstruction]) -> None:
         # A session may have ended while the stimulus that says so is still in the inbox.
@@ -451,6 +456,7 @@ class Driver:
             await asyncio.sleep(seconds)
             self.members.tick(seconds)
             self.relay.tick()
+            self.turns.tick(seconds)
             self.state.tick()
             self._sessions.reassure()
             self._multiplexer.tick()
