@@ -41,7 +41,7 @@ def test_a_task_that_breaks_each_worker_is_named_and_its_neighbour_is_not(
 ):
     (tmp_path / "site").mkdir()
     (tmp_path / "site" / "sitecustomize.py").write_text(FLAW)
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site"))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site"), prepend=os.pathsep)
     rig.start()
     rig.add_worker("--slots=2")
     innocent = rig.client.submit({"innocent": (diary.wait, "open", 7)}, "innocent")
@@ -114,7 +114,7 @@ def test_a_worker_outlasts_its_folder(rig, tmp_path):
 def test_a_worker_that_gives_up_says_so_in_its_status(rig, tmp_path, monkeypatch):
     (tmp_path / "site").mkdir()
     (tmp_path / "site" / "sitecustomize.py").write_text(SABOTAGE.format(flag=str(tmp_path)))
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site"))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site"), prepend=os.pathsep)
     monkeypatch.delenv("PYTHONHASHSEED", raising=False)
     rig.start()
     assert rig.launch_worker().process.wait(PATIENCE) == os.EX_TEMPFAIL
