@@ -11,6 +11,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import sysconfig
 import tempfile
 import tomllib
 from pathlib import Path
@@ -41,6 +42,13 @@ def has_early_python():
     return sys.version_info < (3, 12) and any(succeeds(name, "-c", probe) for name in pythons)
 
 
+def is_for_anybody():
+    paths = [str(HERE.parents[1] / "src"), sysconfig.get_path("purelib")]
+    probe = f"import sys; sys.path += {paths}; import tidegraph.cli, msgspec"
+    nobody = "--reuid=65534", "--regid=65534", "--clear-groups"
+    return succeeds("setpriv", *nobody, "/usr/bin/python3", "-c", probe)
+
+
 # What some scripts need, how to tell that it is there, and how those scripts' names begin.
 NEEDS = [
     (
@@ -60,6 +68,11 @@ NEEDS = [
             "relative_zarr_source_",
             "relative_sources_",
         ),
+    ),
+    (
+        "root, and a Python of this version that another user can run",
+        lambda: not os.geteuid() and is_for_anybody(),
+        ("revoke_as_root_",),
     ),
     ("FUSE", lambda: os.access("/dev/fuse", os.R_OK | os.W_OK), ("hung_spill_disk_",)),
     (

@@ -11,7 +11,7 @@ from typing import Final, NamedTuple
 
 import msgspec
 
-from tidegraph.protocol.control import SchedulerMessage, Slice, WorkerMessage
+from tidegraph.protocol.control import Failed, SchedulerMessage, Slice, WorkerMessage
 from tidegraph.protocol.jobs import ClientMessage, JobMessage
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.reports import Explanation, History, JobReport
@@ -233,6 +233,12 @@ class Activity(Record):
     spilled: dict[int, float]
     fetch_waits: dict[int, float]  # seconds for which a slot idled
     disk_waits: dict[int, float]
+
+
+class IfKilled(Record):
+    """A run is about to fill the worker's memory. If the worker is killed just now, that is why."""
+
+    report: Failed
 
 
 class ActivityWanted(Record):
@@ -457,6 +463,7 @@ WorkerToScheduler = (
     | Uploaded
     | Printed
     | Activity
+    | IfKilled
     | Profiled
     | PullBlob
     | RelayPull

@@ -28,18 +28,21 @@ from tidegraph.runtime.executor.journal import (
 )
 from tidegraph.runtime.executor.messages import (
     BLOB_STAMP,
+    LONGEST_MESSAGE,
     Batch,
     Blob,
     CloseGraph,
     Imported,
     OpenGraph,
     Raised,
+    Ready,
     Rest,
     SegmentAt,
     WantBlob,
     WantKernel,
 )
 from tidegraph.runtime.executor.modules import Modules, ModuleSwitcher
+from tidegraph.runtime.executor.notices import BRIEF_SECONDS, notices
 from tidegraph.runtime.executor.passing import Passing
 from tidegraph.runtime.executor.printing import Allowance, Printer
 from tidegraph.runtime.executor.read_ahead import ReadAhead
@@ -97,6 +100,7 @@ class Runner:
 
     def serve(self) -> None:
         channel, modules = self._channel, len(sys.modules)
+        channel.send(Ready())
         while True:
             message, self._handed.descriptors = channel.receive()
             if type(message) is Batch:
@@ -143,7 +147,7 @@ class Runner:
         journal, values, selecting = self._journal, batch.values, self._selecting
         memory, lease = journal.memory, journal.lease
         no_ticket, publish, write_row = journal.no_ticket, journal.publish, ROW.pack_into
-        values[0] = _NONE
+        values[0], notices.signal = _NONE, 0
         row, end = ROWS_AT, DATA_AT
         call = None
         began = clock()
@@ -188,6 +192,8 @@ class Runner:
                 stage = _RUNNING
                 result = call(recipe, inputs)
                 del inputs
+                if (took := clock() - began) > BRIEF_SECONDS:
+                    notices.after_success(took)
                 stage, self._recipe = _ENCODING, recipe
                 box: list[Any] = []
                 if inner and self._assignment in inner:
@@ -248,6 +254,7 @@ class Runner:
 
     def _failure(self, error: BaseException, stage: Stage, position: int) -> bytes:
         opened = self._graph.opened
+        notices.after_failure()
         if isinstance(error, OSError) and (unseen := self._switcher.unseen):
             with contextlib.suppress(Exception):
                 error.add_note(f"This worker cannot see {unseen}, where relative paths start.")
@@ -295,6 +302,8 @@ class Runner:
             return data if isinstance(data, bytes) else _read(handed, BLOB_STAMP, data)
 
     def kernel(self, description: bytes) -> bytes | None:
+        if 2 * len(description) > LONGEST_MESSAGE:
+            return None
         answer, _ = self._channel.ask(WantKernel(description))
         return answer.data if isinstance(answer, Blob) and type(answer.data) is bytes else None
 

@@ -12,7 +12,7 @@ from typing import Final
 import msgspec
 from msgspec.structs import replace
 
-from tidegraph.net.spawn import python_command
+from tidegraph.net.spawn import folder_to_start_in, python_command
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.kernels import AHEAD
 from tidegraph.runtime.worker.forking import executor_environment
@@ -63,6 +63,7 @@ class Kernels:
         try:
             process = subprocess.Popen(
                 python_command(_PROGRAM, folder or ""),
+                cwd=folder_to_start_in(),
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 stderr=subprocess.DEVNULL,
