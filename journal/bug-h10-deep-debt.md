@@ -1,11 +1,13 @@
-# H10: a user who is deep in debt waits for one trivial task
+# H10: a user in debt waited over 75 s for one trivial task
 
 **Found by:** An independent tester.
 
-**How it showed.** Nine users shared two slots. After tasks of 10 s and 20 s, one user's `abs(-1)` was still waiting after 75 s.
+**How it showed.** Their last task had gone out of turn, and taken 20 s.
 
-**Cause.** Debtors are served from one budget, which refills at a tenth of the cluster's speed, and one long task spends it for minutes. [Fair shares when an estimate was wrong](debts.md) has the options that were tried.
+**Cause.** That overdrew the cluster's budget for relief, which refills slowly.
 
-**Fix.** Not yet fixed, and no fix has been tried.
+**Fix.** The overdraft is limited to what 10 s refill.
 
-**Test.** `tests/bugs/liveness/one_deep_debt_keeps_a_user_waiting.py`, expected to fail.
+**Test.** Its scripts are listed under `H10` in `tests/bugs/cases.toml`.
+
+**Cost.** A user who hides the length of their tasks can keep about one slot.

@@ -1,11 +1,13 @@
-# H17: with tasks of minutes, equal users stay at five slots to one
+# H17: equal users stayed at five slots to one
 
 **Found by:** An independent tester.
 
-**How it showed.** On six machines of one slot, a second user was given one after 10 s, and no more until the first one's tasks of two minutes ended.
+**How it showed.** With tasks of minutes, the second user was given one slot and no more.
 
-**Cause.** `policy/interrupting.py` frees slots only for a user who has none. This was read from the code, and fits the trigger.
+**Cause.** Only a user with no slot at all was helped.
 
-**Fix.** Not yet fixed, and no fix has been tried.
+**Fix.** A user with ready tasks who stays more than a machine short of their share for 10 s is given the youngest long runs of those over theirs. Each run is ended so at most once. A graph with side effects is not helped in this way.
 
-**Test.** `tests/bugs/core/two_equal_users_get_five_slots_and_one.py`, expected to fail.
+**Test.** Its scripts are listed under `H17` in `tests/bugs/cases.toml`.
+
+**Cost.** The work of the runs that are ended.

@@ -1,11 +1,13 @@
-# H3: a graph waits for ever for the one worker that suits it
+# H3: a graph waited for ever for its only suitable worker, which was full
 
 **Found by:** An independent tester.
 
-**How it showed.** The only worker with a GPU filled its memory and its spill disk, while another was idle. The graph stood at 20 tasks of 60, with no error. Without the second worker it fails after 10 s.
+**How it showed.** Another worker, without the resource, was idle.
 
-**Cause.** `policy/limits.py` asks whether any worker is active, and not whether a suitable one is. This was read from the code, and fits the trigger.
+**Cause.** Any active worker counted as room.
 
-**Fix.** Not yet fixed, and no fix has been tried.
+**Fix.** `policy/suiting.py` says which workers could run a task. A graph fails for lack of room once all those for one of its ready tasks have been full for ten ticks.
 
-**Test.** `tests/bugs/liveness/full_spill_disk_on_the_only_suitable_worker.py`, expected to fail.
+**Test.** Its scripts are listed under `H3` in `tests/bugs/cases.toml`.
+
+**Cost.** None that we know of.

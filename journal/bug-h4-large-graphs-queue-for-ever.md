@@ -1,11 +1,13 @@
-# H4: large graphs queue for ever on an idle cluster
+# H4: large graphs queued for ever on an idle cluster
 
 **Found by:** An independent tester.
 
-**How it showed.** Past `--memory-budget`, a large graph was never admitted. Ahead of it was a finished detached job whose results were lost, or a task that waited for a GPU, or a submission whose structure never came.
+**How it showed.** They waited for the room of a detached job that nobody was collecting, of a task that needed an absent GPU, or of an upload that never came.
 
-**Cause.** `_room_will_come` in `safety/lifecycle.py` counts on every admitted graph to end, including those that cannot advance and uploads that have no deadline. This was read from the code, and fits the trigger.
+**Cause.** Any graph with outputs left was expected to end.
 
-**Fix.** Not yet fixed, and no fix has been tried.
+**Fix.** Only one that can advance is: it has runs, or is still arriving within a lease, or waits for neither its client nor an absent resource. The queue is looked at every tick.
 
-**Test.** `tests/bugs/core/large_graphs_queue_for_ever_on_an_idle_cluster.py`, `tests/bugs/isolation/one_submit_blocks_all_large_graphs.py`, expected to fail.
+**Test.** Its scripts are listed under `H4` in `tests/bugs/cases.toml`.
+
+**Cost.** More graphs may be admitted past the budget.

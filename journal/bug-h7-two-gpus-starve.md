@@ -1,11 +1,13 @@
-# H7: a task that needs two GPUs starves behind tasks that need one
+# H7: a task that needed two GPUs starved
 
 **Found by:** An independent tester.
 
-**How it showed.** On a worker with two GPUs, a trivial task that needed both waited for over 80 s, while another user finished 328 that needed one.
+**How it showed.** Each GPU that came free went to a task that needed one.
 
-**Cause.** Each GPU that is freed goes to the next task that fits. `policy/blocks.py` reserves nothing, and preemption skips graphs that wait for resources. This was read from the code, and fits the trigger.
+**Cause.** Nothing was ever held back.
 
-**Fix.** Not yet fixed, and no fix has been tried.
+**Fix.** `policy/reserving.py`: a graph that has been given no such task for 10 s reserves a suitable worker's resources, until it is given one.
 
-**Test.** `tests/bugs/liveness/task_that_needs_two_gpus_starves.py`, expected to fail.
+**Test.** Its scripts are listed under `H7` in `tests/bugs/cases.toml`.
+
+**Cost.** Reserved resources idle until enough are free.

@@ -1,11 +1,13 @@
-# H9: two users' `at_most_once` tasks fill every slot
+# H9: two users' `at_most_once` tasks filled every slot
 
 **Found by:** An independent tester.
 
-**How it showed.** A third user's trivial task waited for a long one to end. It is the same if the second user has one long ordinary task, which takes the reserved slot and is within their share.
+**How it showed.** A third user waited until one ended. So did they if an ordinary long task had taken the one slot that was kept.
 
-**Cause.** `policy/limits.py` counts the nine tenths that such tasks may fill for each user separately. This was read from the code, and fits the trigger.
+**Cause.** The limit was counted for each user, and only users over their share were preempted.
 
-**Fix.** Not yet fixed, and no fix has been tried.
+**Fix.** It is counted over all users. One who has no such run may have one beyond it, but never in the last slot. If all who are over their shares run only such tasks, another's long run is ended instead, once.
 
-**Test.** `tests/bugs/core/two_users_at_most_once_tasks_fill_all_slots.py`, expected to fail.
+**Test.** Its scripts are listed under `H9` in `tests/bugs/cases.toml`.
+
+**Cost.** On a small cluster, a user's first write may wait for one of another's long writes to end.

@@ -11,3 +11,5 @@
 **Test.** In `tests/sim/test_keeping.py`: `test_a_full_cluster_ends_unfinished_work_first`, `test_a_cap_ends_no_finished_job`, `test_a_user_whose_finished_data_is_over_the_cap_can_add_no_more`. The script is in `tests/bugs/`.
 
 **Cost.** Persisted data that fills a cluster now fails others' graphs, loudly, until its owner frees it or an administrator cancels it. A user can stay over a cap with what they finished within 10 s, or before it was set.
+
+**What an independent tester found in the fix.** Futures whose lost values no longer fitted waited for ever, and now fail as unfinished ones do. And quick calls slipped past a cap, so a large result now fails its call while its user is stuck over one. Each has a script in `tests/bugs/operating/`.

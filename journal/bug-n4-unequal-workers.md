@@ -1,11 +1,13 @@
-# N4: with workers of unequal size, the task is blamed
+# N4: with workers of unequal size, the task was blamed
 
 **Found by:** An independent tester.
 
-**How it showed.** A task "does not fit in any worker's memory" while the large worker restarts. Scattered data that lands on a small worker raises `LookupError` in its reader. And a task runs out of memory three times on a small worker, beside an idle large one.
+**How it showed.** It failed when the one large worker restarted, when it ran out of memory on a small one, or when a large argument did not fit a small one.
 
-**Cause.** `safety/reports.py` looks only at the workers that are there at that moment, and does not send a task that ran out of memory to a larger one. `runtime/worker/graphs.py` reports an argument that it cannot hold as the task's exception. This was read from the code, and fits the trigger.
+**Cause.** Only the workers present at that instant counted, and a task went back to its inputs whatever had happened there.
 
-**Fix.** Not yet fixed, and no fix has been tried.
+**Fix.** A task that fits only a worker that has gone waits two leases for another. One that runs out of memory goes next to the largest suitable worker. The large argument is dealt with on the worker, and is listed as `N4-blob`.
 
-**Test.** `tests/bugs/liveness/restart_of_the_large_worker_blames_a_task.py`, `tests/bugs/liveness/scattered_data_fails_on_a_small_worker.py`, `tests/bugs/liveness/out_of_memory_on_a_small_worker_beside_a_large_one.py`, expected to fail.
+**Test.** Its scripts are listed under `N4` in `tests/bugs/cases.toml`.
+
+**Cost.** A task that is too big for every worker left fails up to 30 s later.

@@ -124,9 +124,7 @@ def test_a_new_client_is_served_while_checkpoint_storage_hangs(rig):
             expect(False, "a trivial task has waited for 65 s")
 
 
-@pytest.mark.parametrize(
-    "seconds", [230, pytest.param(2300, marks=open_bug("H18: long tasks count as stragglers"))]
-)
+@pytest.mark.parametrize("seconds", [230, 2300])
 def test_a_long_task_that_is_like_its_kind_is_not_restarted(seconds):
     """The core alone, in virtual time. Of 22 equal tasks, four start a minute late."""
     joins = [io.WorkerJoined(control.Peer(n, "", ""), 8, 1 << 32, 0.0) for n in (1, 2, 3)]

@@ -126,7 +126,13 @@ class Driver:
         self.relay = Relay(workers, partial(views.is_responsive, self.core), cluster.epoch)
         kept_in = state_folder.path if state_folder else None
         self._shelves = Shelves(
-            self.core, self.origin, self.relay, self.inbox.post, folders, kept_in
+            self.core,
+            self.origin,
+            self.relay,
+            self.inbox.post,
+            folders,
+            config.checkpoint_dir,
+            kept_in,
         )
         self.jobs = Jobs(
             config, self.origin, self.core, self._tell_worker, self.state.is_superseded

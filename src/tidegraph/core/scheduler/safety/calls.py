@@ -11,9 +11,9 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.tasks import DONE
-from tidegraph.core.scheduler.safety import imports, repair
+from tidegraph.core.scheduler.safety import imports, keeping, repair
 from tidegraph.core.scheduler.safety.ingest import require
-from tidegraph.protocol.jobs import KEPT, CallFailed, Find, Forget, Found, Made
+from tidegraph.protocol.jobs import KEPT, CallFailed, Ending, Find, Forget, Found, Made
 from tidegraph.protocol.names import CHUNK_ITEMS, INLINE, MOST_CALLS, NO_WORKER
 
 
@@ -29,6 +29,10 @@ def on_finished(s: Cluster, g: Graph, tasks: list[int]) -> None:
     flags, holder = g.flags, g.holder
     first = [task for task in tasks if flags[task] & INLINE and task not in g.lending.dropped]
     first = [task for task in first if task not in g.copies.awaited]
+    if keeping.is_stuck_over_cap(g):  # a large value could not be given up, once it is reported
+        for task in filter(holder.__getitem__, first):
+            s.fail(g, Ending.OVER_CAP, task, amount=g.user.memory_cap)
+        first = [task for task in first if not holder[task]]
     for task in first:
         if holder[task] != NO_WORKER:
             flags[task] &= ~INLINE

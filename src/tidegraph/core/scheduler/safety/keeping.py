@@ -20,7 +20,7 @@ from tidegraph.core.scheduler.tuning import (
     PRECIOUS_STRIKES,
 )
 from tidegraph.protocol.jobs import Ending
-from tidegraph.protocol.names import AT_MOST_ONCE, INLINE
+from tidegraph.protocol.names import AT_MOST_ONCE, OUTPUT
 
 
 def is_fragile(g: Graph) -> bool:
@@ -104,6 +104,10 @@ def is_stuck_over_cap(g: Graph) -> bool:
 
 
 def _unfinished_calls(g: Graph) -> list[int]:
+    """One that is being made again has already lost its value, so failing it gives up nothing."""
     calls = g.outputs if g.tally.outputs_left else ()
-    unreported = [task for task in calls if g.flags[task] & INLINE and g.state[task] < DONE]
-    return [task for task in unreported if task not in g.lending.dropped]
+    return [
+        task
+        for task in calls
+        if g.state[task] != DONE and g.flags[task] & OUTPUT and task not in g.lending.dropped
+    ]

@@ -9,6 +9,7 @@ import contextlib
 import logging
 import os
 import re
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Callable, Coroutine
 from functools import partial
 from pathlib import Path
@@ -21,7 +22,7 @@ from tidegraph.protocol.wire import RelayPiece, RelayPull, RelayRefused
 from tidegraph.runtime.checkpoints.folders import Folders
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.scheduler.sessions.relay import Relay
-from tidegraph.runtime.scheduler.state.shelf_files import Damaged, Reader, Writer
+from tidegraph.runtime.scheduler.state.shelf_files import Damaged, Reader, Writer, check_room
 
 logger = logging.getLogger(__name__)
 
@@ -51,8 +52,13 @@ class Shelves:
         relay: Relay,
         post: Callable[[Shelved | ShelfDamaged], None],
         folders: Folders | None,
+        storage: Path | None,
         state: Path | None,
     ) -> None:
+        """``storage`` is the checkpoint folder that was asked for, even if that failed."""
+        self._storage = storage
+        self._turns: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)  # by holder
+        self._promised: Counter[bool] = Counter()  # bytes of shelves that are being written
         self._core, self._origin, self._relay, self._post = core, origin, relay, post
         self._folders, self._state = folders, state
         # Storage that hangs must not take the threads that the state's disk needs.
@@ -129,6 +135,8 @@ class Shelves:
         except _Withheld as error:
             report.problem = str(error)
         del self._saving[order.graph]
+        if not self._saving:
+            self._turns.clear()
         if report.problem and order.graph not in self._complained:
             self._complained.add(order.graph)
             job = format_job_id(self._origin, order.graph)
@@ -143,14 +151,21 @@ class Shelves:
     async def _write(self, place: str, order: Shelve) -> str:
         self._places.setdefault(order.graph, set()).add(place)
         path = self._path(place, order.graph)
+        own, left, writer = place == _WITH_STATE, sum(memoryview(order.sizes).cast("q")), None
         begin = partial(Writer, path, self._origin, order.graph, order.assignments, order.sizes)
-        writer = await self._on_disk(place, begin)
+        self._promised[own] += left
         try:
+            await self._on_disk(place, partial(check_room, path.parent, self._promised[own]))
+            writer = await self._on_disk(place, begin)
             async for data in self._pieces(order):
                 await self._on_disk(place, partial(writer.add, data))
+                self._promised[own] -= len(data)
+                left -= len(data)
             await self._on_disk(place, writer.finish)
         finally:
-            self._pools[place == _WITH_STATE].run(writer.close)
+            self._promised[own] -= left
+            if writer is not None:
+                self._pools[own].run(writer.close)
         return place
 
     async def _pieces(self, order: Shelve) -> AsyncIterator[bytes]:
@@ -164,8 +179,9 @@ class Shelves:
                 raise _Lost
             asked = names[index : index + _VALUES_PER_PULL].tolist()
             try:
-                taking = asyncio.create_task(self._relay.take(RelayPull(0, holder, asked, offset)))
-                piece = await self._in_time(taking)
+                async with self._turns[holder]:  # or on a slow link all would time out together
+                    taking = self._relay.take(RelayPull(0, holder, asked, offset))
+                    piece = await self._in_time(asyncio.create_task(taking))
             except TimeoutError:  # it answers pings, but its spill disk may hang
                 raise _Withheld(f"worker {holder} does not hand them over") from None
             used = 0
@@ -190,22 +206,34 @@ class Shelves:
 
     # Reading.
 
+    def _open(self, place: str, graph: int) -> Reader:
+        """This blocks. The checkpoint folder may have been moved since, at a restart."""
+        paths = [path := self._path(place, graph)]
+        if place != _WITH_STATE and self._storage is not None:
+            paths.append(self._storage.resolve().joinpath(*path.parts[-3:]))
+        for candidate in paths:
+            with contextlib.suppress(FileNotFoundError):
+                return Reader(candidate, self._origin, graph)
+        if place == _WITH_STATE:
+            path.parent.stat()  # a successor may have renamed it
+        elif paths[1:] == [path]:
+            path.parent.parent.stat()  # if that has gone too, the storage may only be unmounted
+        raise Damaged(f"{path} is missing")
+
     async def read(self, pull: RelayPull) -> RelayPiece | RelayRefused:
         """The requester may have this graph's values."""
         g = self._core.graphs.get(graph := -pull.holder)
         if g is None or not (g.shelf.saved and g.shelf.place):
             return RelayRefused(pull.ticket)
         place, ticket = g.shelf.place, g.shelf.ticket
-        path, (known, reader) = self._path(place, graph), self._readers.get(graph, (0, None))
+        known, reader = self._readers.get(graph, (0, None))
 
         def read() -> tuple[Reader, tuple[list[int], bytes]]:
-            try:
-                own = reader if reader and known == ticket else Reader(path, self._origin, graph)
-                return own, own.piece(pull.assignments, pull.offset)
-            except FileNotFoundError:
-                # If the folder above has gone too, the storage may only be unmounted.
-                (path.parent if place == _WITH_STATE else path.parent.parent).stat()
-                raise Damaged(f"{path} is missing") from None
+            with contextlib.suppress(FileNotFoundError):
+                if reader and known == ticket:
+                    return reader, reader.piece(pull.assignments, pull.offset)
+            own = self._open(place, graph)
+            return own, own.piece(pull.assignments, pull.offset)
 
         try:
             reader, contents = await self._on_disk(place, read)

@@ -43,7 +43,6 @@ class _Index(msgspec.Struct, array_like=True):
 class Writer:
     def __init__(self, path: Path, origin: int, graph: int, names: bytes, sizes: bytes) -> None:
         index = msgspec.msgpack.encode(_Index(origin, graph, names, sizes))
-        _check_room(path.parent, len(index) + sum(memoryview(sizes).cast("q")))
         self._path, self._draft = path, path.with_name(f"{path.name}.{secrets.token_hex(4)}.part")
         self._seed = xxh3_64_intdigest(index)
         self._blocks = 0
@@ -84,7 +83,7 @@ class Writer:
             os.fsync(self._file)
 
 
-def _check_room(folder: Path, size: int) -> None:
+def check_room(folder: Path, size: int) -> None:
     disk = os.statvfs(folder)
     spare = min(_SPARE_BYTES, disk.f_blocks * disk.f_frsize // 4)
     if disk.f_blocks and disk.f_bavail * disk.f_frsize < size + spare:
