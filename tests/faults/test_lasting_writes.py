@@ -8,14 +8,16 @@ import uuid
 from pathlib import Path
 
 import dask
+import dask.array as da
 import dask.dataframe as dd
 import numpy as np
 import pandas as pd
 import pytest
+import zarr
 from dask._task_spec import Task, TaskRef, convert_legacy_graph
 
 from tests.faults.rig import AMPLE, NO_SPARES, PATIENCE
-from tests.faults.test_two_writers import SIZE, frame
+from tests.faults.test_two_writers import SIZE, filled, frame
 from tests.faults.test_writers import WRITERS, Sources
 from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
@@ -105,6 +107,24 @@ def test_a_write_is_not_repeated_over_a_later_tasks_change(rig, out, is_fused):
     gate.touch()
     rig.add_worker()
     assert Path(job.result(PATIENCE)).read_text().endswith("1\nfooter\n")
+
+
+@pytest.mark.slow
+def test_a_store_is_not_repeated_over_a_later_tasks_change(rig, out):
+    rig.start(1, AMPLE, NO_SPARES)
+    target = zarr.create_array(out, shape=(SIZE,), chunks=(SIZE,), dtype=int)
+    stored = da.store(filled(1), target, compute=False, return_stored=True, lock=False)
+    (block,) = stored.to_delayed()
+    change = dask.delayed(lambda _: zarr.open_array(out).__setitem__(0, 2))(block)
+    wait = waits_for(gate := rig.folder / "gate", started := rig.folder / "started")
+    job = rig.client.submit(dask.delayed(lambda *_: None)(block, dask.delayed(wait)(change)))
+    eventually(started.exists, PATIENCE)
+    eventually(lambda: job.progress().done == job.progress().total - 2, PATIENCE)
+    rig.workers[0].kill()
+    gate.touch()
+    rig.add_worker()
+    job.result(PATIENCE)
+    assert target[:2].tolist() == [2, 1]
 
 
 @pytest.mark.slow

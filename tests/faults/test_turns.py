@@ -100,6 +100,13 @@ def test_an_append_whose_summary_is_out_of_date_is_refused(client, out):
     assert days(out) == {0: SIZE, 2: SIZE}
 
 
+def test_an_array_is_not_emptied_under_the_graph_that_is_filling_it(client, out):
+    job = client.submit(filled(1, slowly).to_zarr(out, compute=False))
+    filled(2).to_zarr(out, overwrite=True)
+    job.result(PATIENCE)
+    assert set(zarr.open_array(out)[:].tolist()) == {2}
+
+
 # Files with one writer.
 
 

@@ -8,6 +8,7 @@ without this. It is the previous file, and what a failure leaves behind, that de
 import contextlib
 import inspect
 import os
+import time
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from functools import partial
@@ -243,14 +244,31 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
     if not is_whole:  # so that regions can be written at once
         with holding(trees=in_memory):
             pass
-    for_graph = given["compute"] and is_dask_collection(data)
+    is_lazy, began = is_dask_collection(data) or _has_lazy_nodes(data), time.time()
+    for_graph = given["compute"] and is_lazy
     beside = [root] * (is_whole and for_graph and not given["group"])
     with holding(beside, [root] * is_whole, for_graph=for_graph):
         result = original(*args, **kwargs)
-    if addresses.is_local(root):
-        durability.sync_trees(in_memory)
+    if is_lazy and addresses.is_local(root):
+        durability.sync_trees(in_memory, began)
         durability.sync_prepared([root])
     return result
+
+
+def _array_to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
+    """Given a path, it makes the array, or empties it."""
+    given = _bind(original, *args, **kwargs).arguments
+    if not isinstance(url := given["url"], str | os.PathLike) or given["region"] is not None:
+        return original(*args, **kwargs)
+    parts = addresses.of(os.fsdecode(url)), *filter(None, (given["component"] or "").split("/"))
+    with holding(trees=["/".join(parts)], for_graph=given["compute"]):
+        return original(*args, **kwargs)
+
+
+def _to_npy_stack(original: Any, dirname: Any, *args: Any, **kwargs: Any) -> Any:
+    """It writes a description of the files first."""
+    with holding(trees=[os.path.realpath(dirname)], for_graph=True):
+        return original(dirname, *args, **kwargs)
 
 
 def _reading(original: Any, *args: Any, **kwargs: Any) -> Any:
@@ -333,7 +351,13 @@ _hooks: Final = Hooks(
         },
         "dask.bag": {"read_text": _reading, "read_avro": _reading},
         "dask.dataframe.dask_expr.io.parquet": {"to_parquet": _to_parquet},
-        "dask.array.core": {"store": _store, "to_hdf5": _to_hdf5, "from_npy_stack": _reading},
+        "dask.array.core": {
+            "store": _store,
+            "to_hdf5": _to_hdf5,
+            "to_zarr": _array_to_zarr,
+            "to_npy_stack": _to_npy_stack,
+            "from_npy_stack": _reading,
+        },
         "rioxarray.raster_array": {"RasterArray.to_raster": _to_raster},
         "icechunk.dask": {"store_dask": _store_dask},
         "iris.io": {"find_saver": _iris_find_saver},

@@ -1,7 +1,6 @@
 """Hand a compiled graph to the scheduler, or find a detached one. Runs in the caller's thread."""
 
 import itertools
-import os
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -25,7 +24,6 @@ from tidegraph.graph.recipes.environment import (
     checked_for_this_python,
     for_this_python,
 )
-from tidegraph.graph.recipes.fencing import Fences
 from tidegraph.protocol.job_ids import parse_job_id
 from tidegraph.protocol.jobs import Attach
 from tidegraph.protocol.names import SMALL_GRAPH, graph_id
@@ -84,9 +82,7 @@ def launch(
         claims = compiled.files.claims
         if isinstance(turns := claims.scheduler, SessionTurns) and turns.session is not session:
             raise SchedulerUnavailable("nothing was submitted: the turn to write was lost")
-        by_folder = {os.path.dirname(fence): fence for fence in claims.fences}
-        fences = Fences(by_folder, claims.has_zarr, claims.has_unfenced)
-        described = replace(described, fences=fences)
+        described = replace(described, fences=claims.for_executors())
 
     def parcels(graph: int) -> Iterator[upload.Parcel]:
         yield upload.preamble_parcel(graph, described, first)

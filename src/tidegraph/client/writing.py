@@ -66,4 +66,5 @@ class WritingJob(Job):
     def _write_here(self) -> None:
         if self._files.ousted():
             self._error = GraphLost(f"job {self.id} lost its turn to write: nothing was written")
-        self._assemble()
+        with self._files.claims.enclosing():  # a task here may read what the graph has written
+            self._assemble()

@@ -9,17 +9,33 @@ class Fences(NamedTuple):
     by_folder: dict[str, str]
     has_zarr: bool
     has_remote: bool = False
+    has_unknown: bool = False  # a Zarr target that a task computes
+    keeps_notes: bool = False  # since a store to Zarr gives a value that can be lost
 
 
 _fences: Fences | None = None  # the running graph's
 _await_lease: Callable[[], None] | None = None
 _is_late = False
+_running_task: Callable[[], int] = int
 
 
-def switch(fences: Fences | None, await_lease: Callable[[], None], is_late: bool) -> None:
+def switch(
+    fences: Fences | None,
+    await_lease: Callable[[], None],
+    is_late: bool,
+    running_task: Callable[[], int],
+) -> None:
     """An executor is about to run tasks of the graph with these fences."""
-    global _fences, _await_lease, _is_late
-    _fences, _await_lease, _is_late = fences, await_lease, is_late
+    global _fences, _await_lease, _is_late, _running_task
+    _fences, _await_lease, _is_late, _running_task = fences, await_lease, is_late, running_task
+
+
+def current() -> Fences:
+    return _fences or Fences({}, has_zarr=False)
+
+
+def running_task() -> int:
+    return _running_task()
 
 
 def is_late() -> bool:

@@ -20,6 +20,7 @@ from collections.abc import Iterator
 from contextvars import ContextVar
 from typing import Final, Protocol
 
+from tidegraph.graph.recipes.fencing import Fences
 from tidegraph.graph.writes import addresses, cleanup, rivals, skeletons, staging
 from tidegraph.protocol.targets import Box, Targets
 
@@ -48,7 +49,7 @@ class Claims:
     def __init__(self) -> None:
         self.name = f".tidegraph-{uuid.uuid4().hex[:16]}"
         self.has_zarr = False
-        self.has_unknown = False  # a target that a task computes
+        self.has_unknown = self.keeps_notes = False  # as in ``Fences``
         self.is_sent = False  # or is about to be
         self.scheduler: Scheduler | None = None  # once it has been asked
         self.targets = addresses.as_targets({}, ())  # likewise
@@ -98,6 +99,11 @@ class Claims:
     @property
     def addresses(self) -> set[str]:
         return {*self._boxes, *self._trees}
+
+    def for_executors(self) -> Fences:
+        by_folder = dict(zip(self._wanted, self.fences, strict=True))
+        kinds = self.has_zarr, self.has_unfenced, self.has_unknown
+        return Fences(by_folder, *kinds, self.keeps_notes)
 
     def take(self, scheduler: Scheduler | None) -> None:
         """Wait for this graph's turn. With no scheduler, only other clusters' ways are used."""
@@ -204,7 +210,8 @@ class Claims:
 def under_way() -> list[Claims]:
     """Those of this process's graphs that have been sent, and have not ended."""
     with _released:
-        return [x for x in _held if x.is_sent and x._lingering is None]
+        sent = [x for x in _held if x.is_sent and x._lingering is None]
+    return [x for x in sent if x.name not in _enclosing.get()]
 
 
 def await_end(claims: list[Claims]) -> None:

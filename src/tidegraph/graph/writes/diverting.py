@@ -7,7 +7,6 @@ that no reader of a data set takes one for data.
 import contextlib
 import copy
 import functools
-import hashlib
 import json
 import os
 import shutil
@@ -16,14 +15,13 @@ from collections.abc import Callable
 from typing import IO, Any, Final, NamedTuple
 
 import numpy as np
-import xxhash
 from dask.utils import apply
 from fsspec import AbstractFileSystem
 from fsspec.core import OpenFile
 
 from tidegraph.graph.dask.calls import class_names
 from tidegraph.graph.recipes.fencing import await_lease, fence_over, is_late
-from tidegraph.graph.writes import cleanup, durability, fences, staging, uploads
+from tidegraph.graph.writes import durability, fences, staging, uploads
 
 _BLOCK: Final = 1 << 20
 
@@ -152,25 +150,11 @@ def commit(folder: str, held_open: frozenset[str], pieces: list[Piece]) -> None:
 
 
 def _replace(replacement: fences.Replacement, target: str, is_redone: bool) -> None:
-    """A write that may be redone leaves a note, so as not to undo what later tasks have done."""
     staging.copy_access(target, replacement.file)
-    if not is_redone or (fence := fence_over(target)) is None or fences.has_ended(target):
+    if is_redone:
+        fences.change_once(replacement, target)
+    else:
         replacement.commit()
-        return
-    note = os.path.join(fence, xxhash.xxh3_128_hexdigest(os.fsencode(target)))
-    with open(replacement.file, "rb") as data:
-        digest = hashlib.file_digest(data, "sha256").hexdigest()
-    with contextlib.suppress(FileNotFoundError), open(note) as file:
-        earlier, signature = json.load(file)
-        if earlier == digest:
-            return
-        if signature != cleanup.signature(target):
-            raise OSError(f"{target} must be written again, but another task has since changed it")
-    replacement.commit()
-    with contextlib.closing(fences.Replacement(note, fence)) as noting:
-        with open(noting.file, "w") as file:
-            json.dump([digest, cleanup.signature(target)], file)
-        noting.commit()
 
 
 def _new_piece(folder: str, target: str, mode: str, pieces: list[Piece]) -> IO[bytes]:

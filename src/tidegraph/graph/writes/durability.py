@@ -9,7 +9,8 @@ from typing import Final
 
 from tidegraph.graph.writes import staging
 
-_METADATA: Final = ("zarr.json", ".zarray", ".zattrs", ".zgroup", ".zmetadata", "info")
+METADATA: Final = ("zarr.json", ".zarray", ".zattrs", ".zgroup", ".zmetadata", "info")
+_COARSEST_TICK: Final = 2.0  # seconds
 
 
 def sync_name(path: str, fence: str | None) -> None:
@@ -34,18 +35,19 @@ def sync_in_place(path: str) -> None:
 def sync_prepared(folders: Iterable[str]) -> None:
     """What a library made before there was a graph: these folders, those above, and metadata."""
     for folder in {above for own in folders for above in _upwards(os.path.realpath(own))}:
-        named = [os.path.join(folder, name) for name in _METADATA]
+        named = [os.path.join(folder, name) for name in METADATA]
         files = [path for path in named if os.path.isfile(path) and os.access(path, os.R_OK)]
         with contextlib.suppress(FileNotFoundError):
             staging.sync(*files, folder)
 
 
-def sync_trees(roots: Iterable[str]) -> None:
-    """Everything in and below these folders."""
+def sync_trees(roots: Iterable[str], since: float) -> None:
+    """All that has changed in and below these folders."""
     for folder, _, names in itertools.chain(*map(os.walk, roots)):
         for path in (*(os.path.join(folder, name) for name in names), folder):
             with contextlib.suppress(FileNotFoundError):
-                staging.sync(path)
+                if os.stat(path).st_mtime > since - _COARSEST_TICK:
+                    staging.sync(path)
 
 
 @functools.lru_cache(4096)

@@ -118,6 +118,7 @@ def plan_stores(
         return
     arrays = {identity: _Array(own) for identity, own in direct.items()}
 
+    claims.keeps_notes |= any(store.arguments.get("return_stored") is True for store in stores)
     read = _also_read(arrays, zarr_reads.arrays_read(scan, nodes), identities)
     in_turn = {identity for identity, array in arrays.items() if not array.is_planned}
     in_turn |= _possible_aliases(arrays)

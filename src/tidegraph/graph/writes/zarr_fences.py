@@ -11,8 +11,8 @@ import os
 from typing import Any
 
 from tidegraph.graph.dask.calls import class_names
-from tidegraph.graph.recipes.fencing import await_lease, fence_over, is_late
-from tidegraph.graph.writes import fences, uploads
+from tidegraph.graph.recipes.fencing import await_lease, current, fence_over, is_late
+from tidegraph.graph.writes import durability, fences, uploads
 from tidegraph.graph.writes.zarr_identity import absolute, local_root
 
 
@@ -35,6 +35,8 @@ def _fenced(original: Any) -> Any:
             _require_same(key, await store.get(key, _prototype()), *args, **named)
         elif store.read_only or not await _change_on_s3(store, key, *args, **named):
             await original(store, key, *args, **named)
+            if current().has_zarr and local_root(store) is not None:
+                await asyncio.to_thread(_sync, store, key)
 
     return change
 
@@ -47,6 +49,8 @@ def _fenced_sync(original: Any) -> Any:
             _require_same(key, store.get_sync(key), *args, **named)
         else:
             original(store, key, *args, **named)
+            if current().has_zarr and local_root(store) is not None:
+                _sync(store, key)
 
     return change
 
@@ -57,13 +61,23 @@ def _fenced_path(store: Any, key: str) -> str | None:
     if store.read_only or (root := local_root(store)) is None:
         return None
     path = absolute(root, key)
-    return None if os.path.isdir(path) else path
+    # Several tasks may well write the same metadata at once, and one would fence the other.
+    may_be_target = current().has_unknown and os.path.basename(key) not in durability.METADATA
+    return path if fence_over(path) or (may_be_target and not os.path.isdir(path)) else None
+
+
+def _sync(store: Any, key: str) -> None:
+    path = os.path.realpath(absolute(str(local_root(store)), key))
+    if os.path.isfile(path):
+        durability.sync_in_place(path)
+    elif os.path.isdir(os.path.dirname(path)):
+        durability.sync_name(path, None)
 
 
 async def _change_on_s3(store: Any, key: str, value: Any = None, byte_range: Any = None) -> bool:
     """Whether it was done, in the way that ``uploads`` describes."""
     file_system = getattr(store, "fs", None)
-    if "S3FileSystem" not in class_names(file_system) or byte_range:
+    if "S3FileSystem" not in class_names(file_system) or byte_range or not current().has_zarr:
         return False
     data = None if value is None else value.to_bytes()
     return await uploads.change_object(file_system, f"{store.path.rstrip('/')}/{key}", data)
@@ -89,9 +103,12 @@ def _change(path: str, value: Any = None) -> None:
         if not is_late():
             os.makedirs(os.path.dirname(path), exist_ok=True)
     with contextlib.closing(fences.Replacement(path)) as replacement:
-        if value is None:
+        if value is not None:
+            with open(replacement.file, "wb") as file:
+                file.write(value.as_buffer_like())
+        if current().keeps_notes:
+            fences.change_once(replacement, path, removes=value is None)
+        elif value is None:
             replacement.remove()
-            return
-        with open(replacement.file, "wb") as file:
-            file.write(value.as_buffer_like())
-        replacement.commit()
+        else:
+            replacement.commit()

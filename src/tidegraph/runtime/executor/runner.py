@@ -282,7 +282,7 @@ class Runner:
         self._settings.switch(graph.environment.settings, graph.opened[1])
         if len(graph.changed) < len(graph.environment.classes):
             graph.changed = list(map(_defined, graph.environment.classes))
-        fencing.switch(graph.environment.fences, self._await_lease, self._late)
+        fencing.switch(graph.environment.fences, self._await_lease, self._late, lambda: self._task)
         return graph.opened[0]
 
     def _pull(self, graph: int, blob: int) -> bytes | bytearray | memoryview:
