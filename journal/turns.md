@@ -30,3 +30,11 @@ A plan can go out of date while it waits: a file that was new exists, or a data 
 ## What it costs
 
 A round trip and a sync of the state for each graph that writes, and two syncs for each file.
+These are medians of three writes, with two workers on four cores of a busy machine and a local disk. Shared storage has not been timed.
+
+| Write | Before | After |
+|---|---|---|
+| Zarr, 1,000 chunks of 8 kB | 1.8 s | 2.4 s |
+| Zarr, 64 chunks of 8 MB | 1.3 s | 2.1 s |
+| 400 small CSV files | 0.87 s | 1.07 s |
+| One small CSV file | 16 ms | 19 ms |
