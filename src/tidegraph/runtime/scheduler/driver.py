@@ -21,9 +21,11 @@ from tidegraph.net.auth.handshake import Door, Identity
 from tidegraph.net.auth.tls import listening_context
 from tidegraph.net.connections import Listener
 from tidegraph.net.mux.transports import Multiplexer
+from tidegraph.net.sockets import is_proxy_for, split_address
 from tidegraph.net.stream.sessions import Sessions
 from tidegraph.protocol.names import Record, split_graph_id
 from tidegraph.protocol.scheduler_io import (
+    CancelRequested,
     DeletePacks,
     Dismiss,
     Expel,
@@ -52,6 +54,7 @@ from tidegraph.runtime.scheduler.sessions.shelves import Shelves
 from tidegraph.runtime.scheduler.sessions.turns import Turns
 from tidegraph.runtime.scheduler.sessions.workers import WorkerSession
 from tidegraph.runtime.scheduler.stalls import StallMeter
+from tidegraph.runtime.scheduler.state import stakes
 from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder
 from tidegraph.runtime.scheduler.state.ledger import Note
 from tidegraph.runtime.scheduler.state.recovery import Recovered, keeping_it_on_error
@@ -207,11 +210,12 @@ class Driver:
         # Anyone may know that a resumed state is an old copy, so all have time to dial first.
         resumed = self.origin != self.cluster.epoch
         self._ticker = self._loop.create_task(self._tick(_WITNESS_SECONDS if resumed else 0.0))
-        tls = self.cluster.tls
+        tls, address = self.cluster.tls, self.cluster.address
         door = Door(
             self.members.key_of,
             lambda: Identity(self.cluster.epoch),
             listening_context(tls.scheduler) if tls else None,
+            address if is_proxy_for(split_address(address)[0], self._sock.getsockname()[0]) else "",
         )
         greet, divert = self._sessions.greet, self._multiplexer.adopt
         self._listener = Listener(self._sock, door, greet, divert=divert)
@@ -229,10 +233,25 @@ class Driver:
             self.stopped.set_exception(error)
         self.state.close()
 
-    def _consider_mark(self, mark: Mark | None) -> None:
-        if self.state.is_outdated_by(mark):
+    def _consider_mark(self, mark: Mark | None) -> bool:
+        """Gives whether the state is kept although it lacks what this mark's holder has seen."""
+        if mark is None or not self.state.is_outdated_by(mark):
+            return False
+        assert isinstance(self.state, StateWriter)
+        old = {n for n, entry in self.state.ledger.graphs.items() if entry.epoch <= mark.epoch}
+        if old.issuperset(stakes.confirmed_jobs(self.core, self.graphs)):
             self._sessions.hang_up()
             self._fail(Outdated("it is an old copy, as a worker or a client has shown"))
+            return False
+        doomed = [n for n in old if stakes.is_unfinished(self.core, n)]
+        logger.error(
+            "the state was once put back from an old copy. It is kept for the jobs that were "
+            "confirmed since, but %d unfinished graphs from that copy are cancelled",
+            len(doomed),
+        )
+        for graph in doomed:
+            self.inbox.post(CancelRequested(graph))
+        return True
 
     async def hand_over(self) -> None:
         """Stop cleanly. With a snapshot and no steps after it, another release can resume."""
