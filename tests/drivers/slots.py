@@ -55,7 +55,7 @@ class VirtualSlot(_Processless):
     def resting(self):
         return self._running is None
 
-    def execute(self, execute, recipes, preamble):
+    def execute(self, execute, recipes, preamble, late=None):
         if execute.generation != self.generation:
             return
         assert self._running is None, "a slot runs one batch at a time"

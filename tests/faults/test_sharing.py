@@ -111,7 +111,7 @@ def test_one_analysts_persist_does_not_push_a_smaller_one_to_disk(rig):
 
     small, large = persist(ada, 5), persist(bob, 120)
     eventually(lambda: rig.count("bytes_spilled") > 100_000_000)
-    assert ada.compute([dask.delayed(len)(x) for x in small]) == ([4_000_000] * 5,)
+    assert ada.compute([dask.delayed(len)(x) for x in small]) == [4_000_000] * 5
     time.sleep(2.5)  # for the worker to send its counters
     assert rig.count("bytes_loaded") == 0
     del large
@@ -164,6 +164,6 @@ def test_taking_a_slot_replays_no_step_of_a_loop_of_persists(rig, diary):
     rig.started(None, times=4)
     assert list(bob.submit(SMALL, list(SMALL)).result(PROMISED_SECONDS)) == list(range(10))
     diary.open("gate")
-    assert ada.compute(kept) == ([1, 1],)
+    assert ada.compute(kept) == [1, 1]
     assert [key[:4] for key in diary.repeats()] == ["slow"]
     ada.close(), bob.close()

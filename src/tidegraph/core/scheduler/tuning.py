@@ -160,6 +160,8 @@ PILE_OVER_MEAN: Final = 1.5
 """Unless it has piled up everywhere. Then a worker may have this much of an even part."""
 STARVED_SECONDS: Final = 10.0
 """After so long without a slot, a user is given one. The promise is 30 s."""
+OVERDRAFT_SECONDS: Final = 25.0
+"""The longest that a task which went out of turn delays the next. With less, length would pay."""
 LOAN_SECONDS: Final = 30.0
 """For so long, a slot that was freed for a user is kept for them, if they have work for it."""
 RESERVED_SHARE: Final = 0.1

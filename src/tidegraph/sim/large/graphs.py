@@ -176,7 +176,9 @@ class Graph:
         outputs = SHAPES[shapes[user % len(shapes)]](builder)
         counts, inputs, groups, seconds = map(np.concatenate, zip(*builder.parts, strict=True))
         edges = Edges.from_counts(counts, inputs)
-        scan = SimpleNamespace(edges=edges, missing=(), has_collections=False)
+        scan = SimpleNamespace(
+            edges=edges, missing=(), has_collections=False, require_futures=lambda _: None
+        )
         nodes, self.edges, number = order_tasks(cast(Scan, scan), outputs.tolist())
         self.groups = groups[nodes]
         self.flags = np.zeros(len(nodes), np.uint8)

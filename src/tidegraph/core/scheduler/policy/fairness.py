@@ -15,6 +15,7 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import (
     HEAD_START_MICROS,
+    OVERDRAFT_SECONDS,
     RESERVED_SHARE,
     STARVED_SECONDS,
 )
@@ -81,7 +82,7 @@ def find_starved(s: Cluster) -> None:
     for user in s.users.values():
         user.share.starved = False
     # However long the last task to go out of turn proved, the next one's wait is bounded.
-    deepest = -int(RESERVED_SHARE * s.slots * STARVED_SECONDS * 1e6)
+    deepest = -int(RESERVED_SHARE * s.slots * OVERDRAFT_SECONDS * 1e6)
     pool.relief = min(2 * tick, max(deepest, pool.relief) + int(RESERVED_SHARE * s.slots * tick))
     since = s.now - STARVED_SECONDS
     for g in s.runnable.values():
