@@ -16,3 +16,5 @@ Two were not reproduced, nor tried: that the readers of a dropped future lack it
 **Fix.** Not yet fixed, and no fix has been tried.
 
 **Test.** In `tests/bugs/test_admitted_waits.py`, expected to fail: `test_the_history_shows_that_a_call_raised`, `test_usage_counts_a_detached_job_that_is_done`, `test_ending_a_batch_spares_calls_that_do_not_read_it` and `test_any_client_is_told_which_future_a_detached_job_lost`.
+
+**Since.** Ending a batch now fails only the calls that read it, by the fix of [J1](bug-j1-source-destroys-finished-job.md). The rest is open.

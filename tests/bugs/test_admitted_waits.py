@@ -48,7 +48,6 @@ def test_usage_counts_a_detached_job_that_is_done(rig):
     expect(counted() == 2, "only the job that was not detached is counted")
 
 
-@open_bug("K13: ending a batch fails calls that read nothing of it")
 def test_ending_a_batch_spares_calls_that_do_not_read_it(rig):
     diary = rig.diary
     rig.start(0)

@@ -11,6 +11,7 @@ from tidegraph.sim.model.timeline import check
 
 _CRASHES_FORGIVEN: Final = 2
 _MISMATCHES_FORGIVEN: Final = 8
+_TIMES_FULL: Final = 10
 
 
 def check_failure(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) -> None:
@@ -70,6 +71,7 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
             witness = scheduler.witness
             statuses = {witness.statuses.get(w, Status.ACTIVE) for w in scheduler.ledgers}
             full = world.disk_filled and Status.FULL in statuses and Status.ACTIVE not in statuses
+            full = full or (world.disk_filled and _suits_only_full_workers(scheduler, history))
             refused = failure.amount > budget and not witness.histories[job.graph].admitted
             return job.spool_failed or (full and not history.announced) or refused
         case Ending.CANCELLED:
@@ -79,6 +81,20 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
             lost = source.removed and (source.failure is not None or job.orphan)
             read = history.has_yet_to_read(task)
             return (lost and (read or lossy or history.changed)) or plan.trespassing
+    return False
+
+
+def _suits_only_full_workers(scheduler: JudgedScheduler, history: History) -> bool:
+    """Each that could run some unfinished task is full, or together they have often been."""
+    witness, plan = scheduler.witness, history.job.plan
+    workers = [w for w in scheduler.members() if history.versions in (None, w.machine.versions)]
+    workers = [w for w in workers if witness.statuses.get(w.id) != Status.DRAINING]
+    for size in {_input_bytes(plan, task) for task in range(len(plan.inputs))}:
+        able = [w.id for w in workers if size <= w.memory_limit]
+        times = [witness.times_full[worker] for worker in able]
+        full = all(witness.statuses.get(worker) == Status.FULL for worker in able)
+        if able and (full or (all(times) and sum(witness.times_full.values()) >= _TIMES_FULL)):
+            return True
     return False
 
 

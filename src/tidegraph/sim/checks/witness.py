@@ -149,6 +149,7 @@ class Witness:
         self._refusals: Counter[int] = Counter()  # copies of each value that never arrived
         self.accused: Counter[int] = Counter()  # reports that each holder was unreachable
         self.unlinked: set[int] = set()
+        self.times_full: Counter[int] = Counter()
         self.statuses: dict[int, control.Status] = {}
         self.leases: dict[int, float] = {}  # the end of the latest, by the worker's own clock
         self.heard: dict[int, float] = {}  # each worker's clock, when it was last heard from
@@ -235,6 +236,7 @@ class Witness:
             self.respites[user] += capped or self.bytes_of(own, living=True) <= cap
 
     def note_status(self, worker: int, status: control.Status) -> None:
+        self.times_full[worker] += status == control.Status.FULL
         if self.statuses.get(worker) != control.Status.DRAINING:
             self.statuses[worker] = status
 

@@ -208,12 +208,13 @@ def _is_at_cap(world: World, g: Graph) -> bool:
     users = {scheduler.clients[client].user for client in scheduler.clients}
     slots = sum([worker.machine.slots for worker in _working(world) if not worker.draining])
     runs = [scheduler.witness.runs[x] for ledger in scheduler.ledgers.values() for x in ledger.runs]
-    count = sum(
-        task in history.job.plan.writes | history.job.plan.at_most_once
+    owners = [
+        scheduler.core.graphs[history.job.graph].user
         for history, task, _ in runs
-        if scheduler.core.graphs[history.job.graph].user is g.user
-    )
-    return bool(users - {g.user.name}) and count >= slots - max(1, slots // 10) > 0
+        if task in history.job.plan.writes | history.job.plan.at_most_once
+    ]
+    most = slots - (max(1, slots // 10) if g.user in owners else 1)
+    return bool(users - {g.user.name}) and len(owners) >= most > 0
 
 
 def _has_memory(worker: Worker, size: int) -> bool:

@@ -36,17 +36,30 @@ def on_returned(s: Cluster, w: Worker, g: Graph, report: Returned) -> None:
         g.attempts.granted.discard(task)
         repair.unassign(s, g, task)
     if w.status == Status.FULL:
-        _count_lack_of_room(s, g, report.tasks)
+        _count_lack_of_room(s, w, g, report.tasks)
 
 
-def _count_lack_of_room(s: Cluster, g: Graph, tasks: list[int]) -> None:
+def _count_lack_of_room(s: Cluster, w: Worker, g: Graph, tasks: list[int]) -> None:
     """A worker that has no room for a task's inputs is active again once it has handed it back."""
     for task in tasks:
         g.attempts.no_room[task] = count = g.attempts.no_room.get(task, 0) + 1
-        if count >= PATIENT_TICKS and keeping.may_be_ended(g):
+        if count >= PATIENT_TICKS and keeping.may_be_ended(g) and not _has_room(s, w, g, task):
             inputs = [g.size[x] for x in g.inputs_of(task)]
             inputs += [source.size[x] for source, x in g.imported_inputs(task)]
             s.fail(g, Ending.NO_SPACE, task if g.submit.separate else -1, amount=sum(inputs) or 1)
+
+
+def _has_room(s: Cluster, w: Worker, g: Graph, task: int) -> bool:
+    """Whether some worker that suits it may: it has not been full since this graph came."""
+    size = g.attempts.needs_memory.get(task, 0)
+    able = [x for x in _suited(s, w, g, task) if size <= x.memory_limit and not s.leaving[x.id]]
+    return any(x.status != Status.FULL and x.full_at < g.submitted_at for x in able)
+
+
+def _suited(s: Cluster, like: Worker, g: Graph, task: int) -> list[Worker]:
+    need = g.submit.needs[g.needs[task]] if task in g.needs else {}
+    alike = [x for x in s.workers.values() if x.environment == like.environment]
+    return [x for x in alike if all(x.resources.get(k, 0) >= n for k, n in need.items())]
 
 
 def on_unreachable(s: Cluster, w: Worker, report: Unreachable) -> None:
@@ -126,10 +139,7 @@ def _largest_worker(s: Cluster) -> int:
 
 def _send_to_the_largest(s: Cluster, w: Worker, g: Graph, task: int) -> None:
     """So that a task is blamed only for what no worker that suits it could give."""
-    need = g.submit.needs[g.needs[task]] if task in g.needs else {}
-    alike = [x for x in s.workers.values() if x.environment == w.environment]
-    suited = [x for x in alike if all(x.resources.get(k, 0) >= n for k, n in need.items())]
-    if (most := max([0, *(x.memory_limit for x in suited)])) > w.memory_limit:
+    if (most := max([0, *(x.memory_limit for x in _suited(s, w, g, task))])) > w.memory_limit:
         g.attempts.needs_memory[task] = most
         g.attempts.outgrown.add(task)
 
