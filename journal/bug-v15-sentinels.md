@@ -6,8 +6,6 @@
 
 **Cause.** The table of sentinels was rebuilt only when the set of modules changed, and had only globals.
 
-**Fix.** A name is checked before it is used, a client searches afresh before it invents one, and classes are searched too.
+**Fix.** A name is checked before it is used, a reload counts as a change of modules, and classes are searched too.
 
 **Test.** `test_a_sentinel_is_itself_in_a_class_and_after_a_reload`.
-
-**Cost.** One search of all modules for each new anonymous sentinel that a client sends.

@@ -16,13 +16,14 @@ Name = tuple[str, str]  # a module and a global, or else nothing and a token
 
 _by_name: Final[dict[Name, object]] = {}  # those that no module here has
 _names: Final[dict[int, Name]] = {}  # of the same, by id
+_specs: Final[list[Any]] = []  # of the modules that were last searched
 
 
 def reduce_sentinel(sentinel: object, invent: bool) -> Any:
     """A reduction, or ``NotImplemented`` if it has no name and we may not ``invent`` one."""
     name = _names.get(id(sentinel))
     if name is None:
-        name = _global_name(sentinel, thorough=invent)
+        name = _global_name(sentinel)
     if name is None:
         if not invent:
             return NotImplemented
@@ -46,13 +47,14 @@ def _register(name: Name, sentinel: object) -> object:
     return sentinel
 
 
-def _global_name(sentinel: object, thorough: bool) -> Name | None:
-    """A module may have been reloaded, or a name bound again, since the last search."""
-    loaded = tuple(map(id, sys.modules.copy().values()))
+def _global_name(sentinel: object) -> Name | None:
+    """A reload gives a module a new spec. A name may also have been bound again without one."""
+    modules = list(sys.modules.copy().values())
+    specs = [vars(x).get("__spec__") for x in modules if type(x) is types.ModuleType]
+    loaded = tuple(map(id, modules + specs))
     found = _globals(loaded).get(id(sentinel))
-    if found is not None and _look_up(sys.modules.get(found[0][0]), found[0][1]) is sentinel:
-        return found[0]
-    if found is not None or thorough:
+    _specs[:] = specs  # so that no new one can have the id of one of these
+    if found is not None and _look_up(sys.modules.get(found[0][0]), found[0][1]) is not sentinel:
         _globals.cache_clear()
         found = _globals(loaded).get(id(sentinel))
     return None if found is None else found[0]
