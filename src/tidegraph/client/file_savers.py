@@ -8,6 +8,7 @@ without this. It is the previous file, and what a failure leaves behind, that de
 import contextlib
 import inspect
 import os
+import time
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from functools import partial
@@ -15,10 +16,24 @@ from typing import Any, Final
 
 import dask.config
 from dask.base import is_dask_collection
+from fsspec.utils import stringify_path
 
+from tidegraph.client.holding import holding
 from tidegraph.graph.recipes.library_hooks import Hooks
-from tidegraph.graph.writes import claims, file_targets, sidecars, skeletons, staging, zarr_identity
+from tidegraph.graph.writes import (
+    addresses,
+    appends,
+    durability,
+    file_targets,
+    locks,
+    reads,
+    sidecars,
+    skeletons,
+    staging,
+    zarr_identity,
+)
 
+_TABULAR: Final = ("csv", "table", "fwf", "json", "parquet", "orc", "hdf")
 _GDAL_TRUE: Final = ("true", "yes", "on", "1")
 
 _protected: Final = ContextVar("protected", default=False)  # one saver may call another
@@ -41,13 +56,25 @@ def _protecting(
 ) -> Iterator[Any]:
     """Gives what to save to, instead of ``named``."""
     path = None if _protected.get() else file_targets.local_path(named)
-    if path is not None:
-        skeletons.await_writers(path)
-    if path is None or not lazy:
+    if path is None:
         yield named
         return
+    with holding([path] * lazy, [path], for_graph=lazy and compute):
+        skeletons.await_writers(path)
+        if not lazy:
+            yield named
+            return
+        with _keeping_previous(named, path, compute, mode, beside) as place:
+            yield place
+
+
+@contextlib.contextmanager
+def _keeping_previous(
+    named: Any, path: str, compute: bool, mode: str, beside: Callable[[], list[str]]
+) -> Iterator[Any]:
     with skeletons.flushing(path):
         file_targets.close_handles(path)
+    locks.require_free(path)
     with _noting_stores() as targets:
         saving = skeletons.Saving(
             appending=mode != "w",
@@ -149,6 +176,8 @@ def _save_mfdataset(original: Any, *args: Any, **kwargs: Any) -> Any:
         places: dict[Any, Any] = {}  # several groups may go to one file
         names = map(_as_text, map(_expanded, given["paths"]))
         paths = [(file_targets.local_path(name) or name, name) for name in names]
+        local = list(filter(None, (file_targets.local_path(named) for _, named in paths)))
+        stack.enter_context(holding(local, for_graph=compute))  # at once, or two might deadlock
         for path, named in paths:
             if path not in places:
                 protection = _protecting(named, lazy=True, compute=compute, mode=given["mode"])
@@ -182,10 +211,18 @@ def _to_raster(original: Any, array: Any, raster_path: Any, *args: Any, **kwargs
 
 def _to_parquet(original: Any, *args: Any, **kwargs: Any) -> Any:
     """Before there is a graph, it empties the folder or numbers its files after those there."""
-    given = _bind(original, *args, **kwargs).arguments
-    if given["append"] or given["overwrite"]:
-        claims.await_writers_under(str(_expanded(given["path"])))
-    return original(*args, **kwargs)
+    bound = _bind(original, *args, **kwargs)
+    given = bound.arguments
+    if not (given["append"] or given["overwrite"]):
+        return original(*args, **kwargs)
+    if given["append"] and callable(names := given["name_function"] or appends.usual_name):
+        given["name_function"] = appends.Names(names)
+    own = given.get("filesystem")
+    path = stringify_path(given["path"])
+    address = addresses.of(str(path), None if isinstance(own, str) else own)
+    # Other clusters see a claim beside the folder, which lasts when that is removed.
+    with holding([address], [address], for_graph=given["compute"]):
+        return original(*bound.args, **bound.kwargs)
 
 
 def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
@@ -194,14 +231,62 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
     data, store = next(iter(given.values())), _expanded(given["store"])
     if store is None or isinstance(store, dict):  # in memory
         return original(*args, **kwargs)
-    if given["mode"] == "w" or hasattr(type(data), "subtree"):
-        names = [""]
-    else:
-        names = [str(name) for name, values in data.variables.items() if values.chunks is None]
-    root = store if isinstance(store, str) else zarr_identity.store_address(store)
-    for name in names:
-        parts = root.rstrip("/"), (given["group"] or "").strip("/"), name
-        claims.await_writers_under("/".join(filter(None, parts)))
+    root = addresses.of(store if isinstance(store, str) else zarr_identity.store_address(store))
+    root = "/".join([root, *filter(None, (given["group"] or "").split("/"))])
+    is_tree = hasattr(type(data), "subtree")
+    in_memory = [
+        f"{root}{node.path.rstrip('/') if is_tree else ''}/{name}"
+        for node in (data.subtree if is_tree else [data])
+        for name, values in node.variables.items()
+        if values.chunks is None
+    ]
+    is_whole = is_tree or given["mode"] == "w" or given.get("append_dim") is not None
+    if not is_whole:  # so that regions can be written at once
+        with holding(trees=in_memory):
+            pass
+    is_lazy, began = is_dask_collection(data) or _has_lazy_nodes(data), time.time()
+    for_graph = given["compute"] and is_lazy
+    beside = [root] * (is_whole and for_graph and not given["group"])
+    with holding(beside, [root] * is_whole, for_graph=for_graph):
+        result = original(*args, **kwargs)
+    if is_lazy and addresses.is_local(root):
+        durability.sync_trees(in_memory, began)
+        durability.sync_prepared([root])
+    return result
+
+
+def _array_to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
+    """Given a path, it makes the array, or empties it."""
+    given = _bind(original, *args, **kwargs).arguments
+    if not isinstance(url := given["url"], str | os.PathLike) or given["region"] is not None:
+        return original(*args, **kwargs)
+    parts = addresses.of(os.fsdecode(url)), *filter(None, (given["component"] or "").split("/"))
+    with holding(trees=["/".join(parts)], for_graph=given["compute"]):
+        return original(*args, **kwargs)
+
+
+def _to_npy_stack(original: Any, dirname: Any, *args: Any, **kwargs: Any) -> Any:
+    """It writes a description of the files first."""
+    with holding(trees=[os.path.realpath(dirname)], for_graph=True):
+        return original(dirname, *args, **kwargs)
+
+
+def _reading(original: Any, *args: Any, **kwargs: Any) -> Any:
+    """It lists its files, or looks inside them, before there is a graph."""
+    reads.await_writers_of(args[:1] or list(kwargs.values()))
+    return original(*args, **kwargs)
+
+
+def _reading_table(original: Any, *args: Any, **kwargs: Any) -> Any:
+    if isinstance(uri := args[1] if len(args) > 1 else kwargs.get("con"), str):
+        reads.await_writers_of([addresses.of_database(uri)])
+    return original(*args, **kwargs)
+
+
+def _open_dataset(original: Any, *args: Any, **kwargs: Any) -> Any:
+    """A Zarr store has its layout already, so only a graph that reads its chunks need wait."""
+    if kwargs.get("chunks") is not None and kwargs.get("engine") != "zarr":
+        reads.await_writers_of(args[:1] or [kwargs.get("filename_or_obj")])
     return original(*args, **kwargs)
 
 
@@ -254,9 +339,25 @@ _hooks: Final = Hooks(
             "to_zarr": _to_zarr,
             "_datatree_to_zarr": _to_zarr,
         },
-        "xarray.backends.api": {"delayed_close_after_writes": _delayed_close},
+        "xarray.backends.api": {
+            "delayed_close_after_writes": _delayed_close,
+            "open_dataset": _open_dataset,
+            "open_mfdataset": _reading,
+        },
+        "dask.dataframe": {
+            **{f"read_{kind}": _reading for kind in _TABULAR},
+            "read_sql_table": _reading_table,
+            "read_sql_query": _reading_table,
+        },
+        "dask.bag": {"read_text": _reading, "read_avro": _reading},
         "dask.dataframe.dask_expr.io.parquet": {"to_parquet": _to_parquet},
-        "dask.array.core": {"store": _store, "to_hdf5": _to_hdf5},
+        "dask.array.core": {
+            "store": _store,
+            "to_hdf5": _to_hdf5,
+            "to_zarr": _array_to_zarr,
+            "to_npy_stack": _to_npy_stack,
+            "from_npy_stack": _reading,
+        },
         "rioxarray.raster_array": {"RasterArray.to_raster": _to_raster},
         "icechunk.dask": {"store_dask": _store_dask},
         "iris.io": {"find_saver": _iris_find_saver},

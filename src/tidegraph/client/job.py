@@ -38,12 +38,14 @@ class Plan(NamedTuple):
     fusion: Fusion
     restore: Callable[[Any], Any] | None
     fences: tuple[str, ...]  # for whoever sees it end to remove
+    writes: bool = False
 
     @classmethod
     def of(cls, graph: CompiledGraph, restore: Callable[[Any], Any] | None) -> "Plan":
         fences = tuple(graph.files.claims.fences) if graph.files else ()
         once, fusion = graph.at_most_once, graph.fusion
-        return cls(graph.tasks, graph.outputs, graph.answer, once, fusion, restore, fences)
+        rest = once, fusion, restore, fences, graph.files is not None
+        return cls(graph.tasks, graph.outputs, graph.answer, *rest)
 
     def result(self, values: Sequence[Any]) -> Any:
         shaped = self.answer.assemble(values)
@@ -181,7 +183,9 @@ class Job:
                     self._result = (self._plan.result(self._values()),)
                 except Exception as error:
                     self._error = error
-                self._remote.outputs, self._compiled = [], None
+                if not self._remote.shared:
+                    self._remote.outputs = []
+                self._compiled = None
                 self._sources, self._batches = [], set()
 
     def _lighten(self) -> Self:
@@ -275,6 +279,8 @@ class Job:
         values = []
         for task, blob in zip(self._plan.outputs, self._remote.outputs, strict=True):
             try:
+                if blob is not None and self._remote.shared:
+                    blob = bytearray(blob)
                 values.append(None if blob is None else decode(blob))
             except Exception as error:
                 reason = f"returned a value that the client cannot unpickle: {error!r}"

@@ -1,7 +1,6 @@
 """Hand a compiled graph to the scheduler, or find a detached one. Runs in the caller's thread."""
 
 import itertools
-import os
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -16,7 +15,8 @@ from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.job import PersistedOutputs, Plan
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.session import Session
-from tidegraph.errors import ClusterError, GraphError, GraphLost
+from tidegraph.client.turns import SessionTurns
+from tidegraph.errors import ClusterError, GraphError, GraphLost, SchedulerUnavailable
 from tidegraph.graph.compile.compiler import CompiledGraph
 from tidegraph.graph.recipes.environment import (
     MODULES_BLOB,
@@ -24,7 +24,6 @@ from tidegraph.graph.recipes.environment import (
     checked_for_this_python,
     for_this_python,
 )
-from tidegraph.graph.recipes.fencing import Fences
 from tidegraph.protocol.job_ids import parse_job_id
 from tidegraph.protocol.jobs import Attach
 from tidegraph.protocol.names import SMALL_GRAPH, graph_id
@@ -81,8 +80,9 @@ def launch(
         described = replace(described, classes=kept_classes.changed())
     if compiled.files is not None:
         claims = compiled.files.claims
-        fences = {os.path.dirname(fence): fence for fence in claims.fences}
-        described = replace(described, fences=Fences(fences, claims.has_zarr))
+        if isinstance(turns := claims.scheduler, SessionTurns) and turns.session is not session:
+            raise SchedulerUnavailable("nothing was submitted: the turn to write was lost")
+        described = replace(described, fences=claims.for_executors())
 
     def parcels(graph: int) -> Iterator[upload.Parcel]:
         yield upload.preamble_parcel(graph, described, first)
@@ -118,9 +118,9 @@ def launch(
             )
             submit.tentative = True
             connection.post(remote.open, submit, _description(remote.graph, compiled, options))
-        while not remote.accepted.is_set() and patience.wait(remote.accepted):
+        while not remote.accepted.is_set() and patience.wait(remote.accepted, session):
             pass
-        if refusable and remote.withdraw():
+        if (refusable or connection.closed) and remote.withdraw():
             raise connection.unavailable()
         if not whole:
             _stream(connection, remote, rest)
@@ -153,7 +153,9 @@ def attach(connection: Connection, job: str | int) -> tuple[RemoteGraph, Plan]:
     plan: Plan = decoded if isinstance(decoded, Plan) else decoded[1]
 
     async def follow(_: Session) -> RemoteGraph:
-        if not isinstance(remote := session.graphs.get(graph), RemoteGraph):
+        if isinstance(remote := session.graphs.get(graph), RemoteGraph):
+            remote.shared = True
+        else:
             remote = RemoteGraph(session, graph, detached=True)
             remote.accepted.set()
             remote.open(Attach(graph))
@@ -162,23 +164,13 @@ def attach(connection: Connection, job: str | int) -> tuple[RemoteGraph, Plan]:
     return connection.call(follow, Patience()), plan
 
 
-def is_running(connection: Connection, job: str) -> bool:
-    """False too for a job that this client may not see."""
-    origin, graph = parse_job_id(job)
-    if origin != connection.session(Patience()).origin:
-        return False
-    view = connection.ask(AskProgress, graph).result
-    return isinstance(view, GraphView) and not (
-        view.announced or view.state in ("done", "cancelled", "failed")
-    )
-
-
 def _description(graph: int, compiled: CompiledGraph, options: Options) -> Description:
     name, *operations = [
         text.encode(errors="replace").decode() for text in (options.name, *compiled.group_names)
     ]
     seconds = time.monotonic() - options.began
-    return Description(graph, name, operations, compiled.group_sizes(), seconds)
+    turn = compiled.files.claims.name if compiled.files else ""
+    return Description(graph, name, operations, compiled.group_sizes(), seconds, turn)
 
 
 def _pickle_plan(plan: Plan) -> bytes:

@@ -7,10 +7,12 @@ object holds, and costs nothing when a graph is compiled.
 import asyncio
 import contextlib
 import functools
+import os
 from typing import Any
 
-from tidegraph.graph.recipes.fencing import await_lease, fence_over
-from tidegraph.graph.writes import fences
+from tidegraph.graph.dask.calls import class_names
+from tidegraph.graph.recipes.fencing import await_lease, current, fence_over, is_late
+from tidegraph.graph.writes import durability, fences, uploads
 from tidegraph.graph.writes.zarr_identity import absolute, local_root
 
 
@@ -29,8 +31,12 @@ def _fenced(original: Any) -> Any:
     async def change(store: Any, key: str, *args: Any, **named: Any) -> None:
         if path := _fenced_path(store, key):
             await asyncio.to_thread(_change, path, *args, **named)
-        else:
+        elif is_late():
+            _require_same(key, await store.get(key, _prototype()), *args, **named)
+        elif store.read_only or not await _change_on_s3(store, key, *args, **named):
             await original(store, key, *args, **named)
+            if current().has_zarr and local_root(store) is not None:
+                await asyncio.to_thread(_sync, store, key)
 
     return change
 
@@ -39,8 +45,12 @@ def _fenced_sync(original: Any) -> Any:
     def change(store: Any, key: str, *args: Any, **named: Any) -> None:
         if path := _fenced_path(store, key):
             _change(path, *args, **named)
+        elif is_late():
+            _require_same(key, store.get_sync(key), *args, **named)
         else:
             original(store, key, *args, **named)
+            if current().has_zarr and local_root(store) is not None:
+                _sync(store, key)
 
     return change
 
@@ -51,14 +61,54 @@ def _fenced_path(store: Any, key: str) -> str | None:
     if store.read_only or (root := local_root(store)) is None:
         return None
     path = absolute(root, key)
-    return path if fence_over(path) else None
+    # Several tasks may well write the same metadata at once, and one would fence the other.
+    may_be_target = current().has_unknown and os.path.basename(key) not in durability.METADATA
+    return path if fence_over(path) or (may_be_target and not os.path.isdir(path)) else None
+
+
+def _sync(store: Any, key: str) -> None:
+    path = os.path.realpath(absolute(str(local_root(store)), key))
+    if os.path.isfile(path):
+        durability.sync_in_place(path)
+    elif os.path.isdir(os.path.dirname(path)):
+        durability.sync_name(path, None)
+
+
+async def _change_on_s3(store: Any, key: str, value: Any = None, byte_range: Any = None) -> bool:
+    """Whether it was done, in the way that ``uploads`` describes."""
+    file_system = getattr(store, "fs", None)
+    if "S3FileSystem" not in class_names(file_system) or byte_range or not current().has_zarr:
+        return False
+    data = None if value is None else value.to_bytes()
+    return await uploads.change_object(file_system, f"{store.path.rstrip('/')}/{key}", data)
+
+
+def _prototype() -> Any:
+    from zarr.core.buffer import default_buffer_prototype
+
+    return default_buffer_prototype()
+
+
+def _require_same(key: str, stored: Any, value: Any = None) -> None:
+    """A lost value of a finished graph is being made again, and its write must change nothing."""
+    old, new = (None if buffer is None else buffer.to_bytes() for buffer in (stored, value))
+    if old != new:
+        raise fences.refusal(key)
 
 
 def _change(path: str, value: Any = None) -> None:
-    with contextlib.closing(fences.Replacement(path)) as replacement:
+    if fence_over(path) is None and not os.path.isdir(os.path.dirname(path)):
         if value is None:
-            replacement.remove()
             return
-        with open(replacement.file, "wb") as file:
-            file.write(value.as_buffer_like())
-        replacement.commit()
+        if not is_late():
+            os.makedirs(os.path.dirname(path), exist_ok=True)
+    with contextlib.closing(fences.Replacement(path)) as replacement:
+        if value is not None:
+            with open(replacement.file, "wb") as file:
+                file.write(value.as_buffer_like())
+        if current().keeps_notes:
+            fences.change_once(replacement, path, removes=value is None)
+        elif value is None:
+            replacement.remove()
+        else:
+            replacement.commit()

@@ -8,7 +8,7 @@ import time
 import warnings
 from typing import Any, Final, NoReturn
 
-from tidegraph.graph.recipes import fencing
+from tidegraph.graph.recipes import fencing, listings
 from tidegraph.graph.recipes.environment import MODULES_BLOB, Environment, unpack_preamble
 from tidegraph.graph.recipes.interpreter import Interpreter, RecipeError, is_private
 from tidegraph.protocol.names import NONE_SIZE, fencing_token
@@ -28,18 +28,21 @@ from tidegraph.runtime.executor.journal import (
 )
 from tidegraph.runtime.executor.messages import (
     BLOB_STAMP,
+    LONGEST_MESSAGE,
     Batch,
     Blob,
     CloseGraph,
     Imported,
     OpenGraph,
     Raised,
+    Ready,
     Rest,
     SegmentAt,
     WantBlob,
     WantKernel,
 )
 from tidegraph.runtime.executor.modules import Modules, ModuleSwitcher
+from tidegraph.runtime.executor.notices import BRIEF_SECONDS, notices
 from tidegraph.runtime.executor.passing import Passing
 from tidegraph.runtime.executor.printing import Allowance, Printer
 from tidegraph.runtime.executor.read_ahead import ReadAhead
@@ -80,6 +83,7 @@ class Runner:
         self._graph = self._no_graph = _Graph(0, b"")
         self._task = self._assignment = 0
         self._recipe = b""
+        self._late = False  # as in ``Batch``
         self._origins = origins.current = origins.Origins()
         self._switcher = ModuleSwitcher()
         self._settings = Settings()
@@ -96,10 +100,11 @@ class Runner:
 
     def serve(self) -> None:
         channel, modules = self._channel, len(sys.modules)
+        channel.send(Ready())
         while True:
             message, self._handed.descriptors = channel.receive()
             if type(message) is Batch:
-                self._runs = message.assignments, message.inputs
+                self._runs, self._late = (message.assignments, message.inputs), message.late
                 failure = self._run(message)
                 self._handed.close()  # now, or the worker could not reuse what it frees next
                 if self._gathered:
@@ -142,7 +147,7 @@ class Runner:
         journal, values, selecting = self._journal, batch.values, self._selecting
         memory, lease = journal.memory, journal.lease
         no_ticket, publish, write_row = journal.no_ticket, journal.publish, ROW.pack_into
-        values[0] = _NONE
+        values[0], notices.signal = _NONE, 0
         row, end = ROWS_AT, DATA_AT
         call = None
         began = clock()
@@ -187,6 +192,8 @@ class Runner:
                 stage = _RUNNING
                 result = call(recipe, inputs)
                 del inputs
+                if (took := clock() - began) > BRIEF_SECONDS:
+                    notices.after_success(took)
                 stage, self._recipe = _ENCODING, recipe
                 box: list[Any] = []
                 if inner and self._assignment in inner:
@@ -247,6 +254,7 @@ class Runner:
 
     def _failure(self, error: BaseException, stage: Stage, position: int) -> bytes:
         opened = self._graph.opened
+        notices.after_failure()
         if isinstance(error, OSError) and (unseen := self._switcher.unseen):
             with contextlib.suppress(Exception):
                 error.add_note(f"This worker cannot see {unseen}, where relative paths start.")
@@ -262,6 +270,9 @@ class Runner:
             self.printer.take_over()
             with warnings.catch_warnings():
                 pass  # leaving it makes Python forget which warnings another graph has seen
+        fences = graph.environment.fences
+        if graph.opened is None or (fences and fences.has_remote):
+            listings.forget()  # another process may have written since
         if graph.opened is None:
             preamble, environment = unpack_preamble(graph.preamble)
             name = graph.id
@@ -278,7 +289,7 @@ class Runner:
         self._settings.switch(graph.environment.settings, graph.opened[1])
         if len(graph.changed) < len(graph.environment.classes):
             graph.changed = list(map(_defined, graph.environment.classes))
-        fencing.switch(graph.environment.fences, self._await_lease)
+        fencing.switch(graph.environment.fences, self._await_lease, self._late, lambda: self._task)
         return graph.opened[0]
 
     def _pull(self, graph: int, blob: int) -> bytes | bytearray | memoryview:
@@ -291,6 +302,8 @@ class Runner:
             return data if isinstance(data, bytes) else _read(handed, BLOB_STAMP, data)
 
     def kernel(self, description: bytes) -> bytes | None:
+        if 2 * len(description) > LONGEST_MESSAGE:
+            return None
         answer, _ = self._channel.ask(WantKernel(description))
         return answer.data if isinstance(answer, Blob) and type(answer.data) is bytes else None
 

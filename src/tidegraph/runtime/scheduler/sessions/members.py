@@ -9,7 +9,7 @@ from collections import Counter
 import psutil
 
 from tidegraph.net.auth.credentials import ADMIN, WORKER, Principal, Role
-from tidegraph.net.auth.users import User, list_users, users_path
+from tidegraph.net.auth.users import User, read_users, users_path
 from tidegraph.net.failures import Rejected
 from tidegraph.net.sockets import is_loopback, split_address
 from tidegraph.net.stream.reliable import Open
@@ -31,6 +31,7 @@ logger = logging.getLogger(__name__)
 _JOIN_COST = 100
 _LONGEST_USER = 256
 _REDIAL_SECONDS = 1.5
+_CLIENTS_PER_SECOND = 4
 
 _Versions = tuple[tuple[str, str], ...]
 
@@ -66,7 +67,7 @@ class Members:
     def restore(self, ledger: Ledger, sessions: Sessions, claimed_at: float) -> None:
         """Expect back everyone whom a predecessor knew. It granted no lease after the claim."""
         self._worker_ids = itertools.count(len(self._context.core.responsive))
-        self._client_ids = itertools.count(ledger.last_client + 1)
+        self._client_ids = itertools.count(_first_client(ledger, self._context.cluster.epoch))
         for worker in ledger.workers.values():
             local = _was_here(worker.hello)
             doubt = min(_REDIAL_SECONDS, self._config.settings.lease)
@@ -192,11 +193,13 @@ class Members:
         cluster_file = self._config.cluster_file
         path = users_path(cluster_file)
         try:
-            status = path.stat() if path.exists() else None
-            stamp = (status.st_ino, status.st_mtime_ns) if status else None
+            status = path.stat()
+            stamp = status.st_ino, status.st_mtime_ns
             if stamp == self._users_stamp and not restored:
                 return
-            users = {user.principal: user for user in list_users(cluster_file)}
+            users = {user.principal: user for user in read_users(path)}
+        except FileNotFoundError:
+            return  # revoking never removes it, so nobody has been added yet, or its disk is away
         except OSError as error:
             logger.warning("keeping the old list of users: %s", error)
             return
@@ -217,6 +220,12 @@ class Members:
         for data in self._context.graphs:
             if data.owner in revoked:
                 self._context.inbox.post(CancelRequested(data.id))
+
+
+def _first_client(ledger: Ledger, epoch: int) -> int:
+    """By the clock, so that a state which is put back from a backup gives out no job's id again."""
+    by_clock = _CLIENTS_PER_SECOND * (epoch - ledger.origin)
+    return max(ledger.last_client, by_clock if by_clock < 1 << 30 else 0) + 1
 
 
 def _was_here(hello: WorkerHello) -> bool:
