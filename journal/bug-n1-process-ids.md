@@ -8,6 +8,6 @@
 
 **Fix.** A result's pickle now leaves out the ones that we know (`values/process_ids.py`): xarray's file ids and locks, the pointers in SciPy's trees, and the ids of plain named tuples. Of forty everyday values from xarray, SciPy, scikit-learn and `numpy.ma`, four still differ between processes.
 
-**Still open** for those: SciPy's smoothing and interpolating splines and `masked_all`, which hold memory that was never written, and objects of a class that the task defines. Only a second copy can save values of every kind.
+**Still open** for those: SciPy's smoothing and interpolating splines and `masked_all`, which hold memory that was never written, and objects of a class that the task defines. Only a second copy can save values of every kind, and [K12](bug-k12-one-death-fails-unseeded-values.md) now makes one. So it takes the loss of both workers, or of a lone one.
 
-**Test.** `tests/values/test_stable_pickles.py`. `test_an_object_of_a_class_that_its_task_defines_survives_one_death` is expected to fail.
+**Test.** `tests/values/test_stable_pickles.py`. `test_an_object_of_a_class_that_its_task_defines_survives_one_death` passes with two workers, and is expected to fail with one.

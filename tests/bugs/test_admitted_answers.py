@@ -69,8 +69,10 @@ def test_the_readers_of_a_generator_draw_different_numbers(client):
         expect(len(set(drawn)) == 2, f"they drew {drawn}")
 
 
-@open_bug("N1: a value whose pickle differs between processes fails after one death")
-def test_an_object_of_a_class_that_its_task_defines_survives_one_death(rig):
+@pytest.mark.parametrize(
+    "workers", [2, pytest.param(1, marks=open_bug("N1: its pickle differs, and it had no copy"))]
+)
+def test_an_object_of_a_class_that_its_task_defines_survives_one_death(rig, workers):
     diary = rig.diary
 
     def make():
@@ -79,10 +81,11 @@ def test_an_object_of_a_class_that_its_task_defines_survives_one_death(rig):
 
         return diary.note(Local())
 
-    rig.start(2)
+    rig.start(workers)
     wait(future := rig.client.submit(make))
     (holder := rig.host_of(diary.runs()[-1])).kill()
     rig.await_state(holder, "gone")
+    rig.add_workers(2 - workers)
     try:
         future.result(PATIENCE)
     except TaskError as error:
