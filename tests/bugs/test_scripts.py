@@ -74,6 +74,11 @@ NEEDS = [
         lambda: not os.geteuid() and is_for_anybody(),
         ("revoke_as_root_",),
     ),
+    (
+        "root and a mount namespace",
+        lambda: not os.geteuid() and may_unshare("--mount"),
+        ("one_upload_",),
+    ),
     ("FUSE", lambda: os.access("/dev/fuse", os.R_OK | os.W_OK), ("hung_spill_disk_",)),
     (
         "a C compiler",

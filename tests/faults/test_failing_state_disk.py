@@ -255,3 +255,35 @@ def test_jobs_confirmed_between_spells_of_a_full_disk_all_survive(small_disk, tm
             submitter.result(PATIENCE)
         assert {job: collect(rig, job) for job in confirmed} == confirmed
         assert not rig.diary.repeats()
+
+
+@pytest.mark.parametrize("then", ["killed", "given room"])
+def test_data_that_the_disk_has_no_room_for_stops_nothing_and_is_saved_later(
+    small_disk, tmp_path, then
+):
+    if small_disk is None:
+        return
+    with Rig(tmp_path) as rig:
+        (small_disk / "filler").write_bytes(bytes(160 << 20))
+        rig.start(2, AMPLE, f"--state-dir={small_disk / 'state'}")
+        job = rig.client.submit({"x": (abs, -1)}, "x", detach=True)
+        assert job.result(PATIENCE) == 1
+        graph = {"wait": (rig.diary.wait, "open", 0), "size": (len, os.urandom(50 << 20))}
+        large = rig.client.submit(graph, ["wait", "size"])
+        eventually(lambda: "no room" in rig.client.status().driver.state_error, 20)
+        assert rig.client.get({"x": (abs, -7)}, "x") == 7
+        with pytest.raises(ClusterError, match=r"cannot be kept.*no room"):
+            rig.client.submit({"x": (len, os.urandom(50 << 20))}, "x", detach=True)
+        if then == "killed":
+            rig.restart()
+            with pytest.raises(ClusterError, match="disk"):
+                large.result(PATIENCE)
+        else:
+            (small_disk / "filler").unlink()
+            eventually(lambda: not rig.client.status().driver.state_error, PATIENCE)
+            os.kill(rig.scheduler.pid, signal.SIGTERM)
+            rig.scheduler.process.wait(PATIENCE)
+            rig.start_scheduler()
+            rig.diary.open("open")
+            assert list(large.result(PATIENCE)) == [0, 50 << 20]
+        assert collect(rig, job.id) == 1

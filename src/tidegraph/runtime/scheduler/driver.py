@@ -321,16 +321,17 @@ class Driver:
             dashboard_certificate=self.dashboard_certificate,
             origin=self.origin,
             state_dir=str(self.config.state_dir or ""),
-            state_error=(self.state.lapse or self.state.problem) + self._standstill(),
+            state_error=self._state_error(),
         )
         cluster = views.status(self.core)
         for graph in cluster.graphs:
             self.jobs.fill_in(graph)
         return StatusReport(cluster, process)
 
-    def _standstill(self) -> str:
-        still = self.state.stands_still()
-        return "; all work waits for that, so that no detached job is lost" if still else ""
+    def _state_error(self) -> str:
+        if (state := self.state).stands_still():
+            return f"{state.lapse}; all work waits for that, so that no detached job is lost"
+        return state.lapse or state.problem or state.shortage()
 
     def _tell_worker(self, worker: int, message: Record) -> None:
         if (session := self.members.workers.get(worker)) is not None:

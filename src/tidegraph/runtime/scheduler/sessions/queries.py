@@ -80,8 +80,9 @@ class _Reply:
             return
         self.sent, state = True, self._context.state
         self._call_off()
-        if isinstance(self._query, AskSaved) and state.lapse:  # our own sync may have failed
-            answer = Answer(answer.request, error=state.lapse)
+        query = self._query
+        if isinstance(query, AskSaved) and (why := state.obstacle(query.graph)):
+            answer = Answer(answer.request, error=why)  # our own sync may have failed
         elif answer.result is None and not answer.error and (job := self._new_job()):
             job.unconfirmed = False
         if news := self._client.news_of(state.mark):

@@ -38,9 +38,15 @@ class GraphEntry(_Entry):
     owner: Principal
     user: str
     epoch: int = 0  # in which it was submitted
-    whole: bool = True  # unless some of its user data could not be read back
+    whole: bool = True  # unless some of its user data found no room, or could not be read back
     messages: int = 0  # of user data, up to the last step
     filed: dict[int, int] = {}  # how many of them each snapshot has put in a file
+
+
+class Unsaved(_Entry):
+    """The disk has no room for the rest of this graph's data. See ``room``."""
+
+    graph: int
 
 
 class Heard(_Entry):
@@ -65,7 +71,7 @@ class TurnEnded(_Entry):
     name: str
 
 
-Entry = WorkerEntry | ClientEntry | GraphEntry | Heard | TurnEntry | TurnEnded
+Entry = WorkerEntry | ClientEntry | GraphEntry | Unsaved | Heard | TurnEntry | TurnEnded
 Note = Entry | UserData
 
 
@@ -82,6 +88,8 @@ class Ledger(msgspec.Struct):
         match entry:
             case Heard() if entry.client in self.clients:
                 self.clients[entry.client].heard = entry.count
+            case Unsaved() if entry.graph in self.graphs:
+                self.graphs[entry.graph].whole = False
             case GraphEntry():
                 self.graphs[entry.id] = entry
             case TurnEntry():

@@ -1,14 +1,19 @@
 """What would be lost if the scheduler ran ahead of its state, and then ended."""
 
-from tidegraph.core.scheduler import SchedulerCore
+from tidegraph.core.scheduler import SchedulerCore, views
 from tidegraph.protocol.names import AT_MOST_ONCE
 from tidegraph.runtime.scheduler.storage.graphs import Graphs
 
 
 def confirmed_jobs(core: SchedulerCore, graphs: Graphs) -> list[int]:
-    living = (g.id for g in core.graphs.values() if g.submit.keep_seconds and not g.closed)
+    whole = (g for g in core.graphs.values() if g.submit.keep_seconds and g.fully_arrived)
+    living = (g.id for g in whole if not g.closed)
     jobs = {*core.detached, *living}
     return [job for job in jobs if (data := graphs.get(job)) and not data.unconfirmed]
+
+
+def with_sources(core: SchedulerCore, jobs: list[int]) -> set[int]:
+    return {*jobs, *(source.id for job in jobs for source in views.sources(core, job))}
 
 
 def has_unrepeatable_work(core: SchedulerCore) -> bool:

@@ -12,6 +12,7 @@ lapse, for every graph.
 
 import asyncio
 import contextlib
+import functools
 import logging
 import math
 import os
@@ -28,14 +29,15 @@ from tidegraph.core.scheduler import SchedulerCore
 from tidegraph.eventlog import frames, huge_pages, snapshots
 from tidegraph.net.auth.clusterfile import ClusterFile, write_private
 from tidegraph.net.failures import ClusterFileError
-from tidegraph.protocol.wire import Mark
+from tidegraph.protocol.wire import Mark, Uploaded
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.scheduler.state import files, stakes
 from tidegraph.runtime.scheduler.state.files import LogFile
 from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder, Superseded, sync_path
-from tidegraph.runtime.scheduler.state.ledger import Entry, Ledger, Note
+from tidegraph.runtime.scheduler.state.ledger import Entry, GraphEntry, Ledger, Note, Unsaved
 from tidegraph.runtime.scheduler.state.marks import Marks
 from tidegraph.runtime.scheduler.state.recovery import Recovered
+from tidegraph.runtime.scheduler.state.room import Room
 from tidegraph.runtime.scheduler.storage.graphs import Graphs
 
 logger = logging.getLogger(__name__)
@@ -46,6 +48,8 @@ _MOST_UNSYNCED: Final = 64 << 20
 _REPLAY_SECONDS: Final = 6.0  # a snapshot is due when the log would take this long to replay
 _LOG_BYTES: Final = 256 << 20  # or is this long, and longer than a snapshot
 _SNAPSHOT_SECONDS: Final = 300.0  # or this old, since it has the data of graphs that have ended
+_LEAST_LOG_BYTES: Final = 1 << 20  # or is longer than this, and than the room that is left
+_SHORTAGE_SECONDS: Final = 30.0
 _RETRY_SECONDS: Final = 5.0
 
 _WORK_GOES_ON: Final = "Work goes on, but a restart before that is mended may lose it"
@@ -80,6 +84,13 @@ class NoState:
     def may_step(self) -> bool:
         """False while the disk is too far behind, and once a successor has come."""
         return True
+
+    def obstacle(self, graph: int) -> str:
+        """Why this job would not survive a restart, if it would not."""
+        return ""
+
+    def shortage(self) -> str:
+        return ""
 
     def stands_still(self) -> bool:
         """Whether everything waits for a disk that has failed."""
@@ -142,6 +153,9 @@ class StateWriter(NoState):
         self._left_behind = False  # the folder has a state that lacks the steps since a lapse
         self._precious = False  # that state has a confirmed job
         self._unrepeatable = False  # it also has work that a restart could not do again
+        self._room = Room(folder.path, core)
+        self._unlogged: set[int] = set()  # graphs whose data there is no room for
+        self._notices: list[Unsaved] = []  # of that, for the next step
         self._impatient: dict[Action, None] = {}
         self._spoilt: list[LogFile] | None = None  # logs for which the thread has met an error
         self._snapshot: asyncio.Task[None] | None = None
@@ -212,7 +226,7 @@ class StateWriter(NoState):
         self.ledger.steps[self._epoch] = self._steps = self._steps + 1
         self._replay_seconds += time.monotonic() - self._step_began
         data = frames.encode(now, digest, stimuli)
-        if notes:
+        if notes or self._notices:
             data = b"".join([*self._take_notes(notes), data])
         self._write(data)
         self._unsynced_from = min(self._unsynced_from, self._step_began)
@@ -220,15 +234,45 @@ class StateWriter(NoState):
             self._timer = self._loop.call_later(_SYNC_SECONDS, self._sync)
 
     def _take_notes(self, notes: list[Note]) -> list[bytes]:
-        entries = [note for note in notes if isinstance(note, Entry)]
-        parts = [frames.encode(files.ENTRIES, 0, _encode(entries))] if entries else []
+        parts, vital = [], functools.cache(self._vital)
         for note in notes:
             if isinstance(note, Entry):
                 self.ledger.enter(note)
             elif graph := self.ledger.graphs.get(note.graph):
                 graph.messages += 1
-                parts.append(frames.encode(files.USER_DATA, note.graph, _encode(note)))
-        return parts
+                if graph.id in self._unlogged:
+                    continue
+                part = frames.encode(files.USER_DATA, note.graph, _encode(note))
+                # A job whose client is still sending it has not been confirmed.
+                if self._room.fits(len(part)) or (type(note) is Uploaded and graph.id in vital()):
+                    self._room.logged(len(part))
+                    parts.append(part)
+                else:
+                    self._leave_unsaved(graph)
+        entries = [note for note in (*notes, *self._notices) if isinstance(note, Entry)]
+        self._notices = []
+        return [frames.encode(files.ENTRIES, 0, _encode(entries)), *parts] if entries else parts
+
+    def _vital(self) -> set[int]:
+        return stakes.with_sources(self._core, stakes.confirmed_jobs(self._core, self._graphs))
+
+    def _leave_unsaved(self, graph: GraphEntry) -> None:
+        if graph.whole:
+            logger.warning("no room in %s for the data of graph %d", self._folder.root, graph.id)
+        graph.whole = False
+        self._unlogged.add(graph.id)
+        self._notices.append(Unsaved(graph.id))
+
+    def obstacle(self, graph: int) -> str:
+        entries = map(self.ledger.graphs.get, stakes.with_sources(self._core, [graph]))
+        if graph in self._core.graphs and any(entry and not entry.whole for entry in entries):
+            return self.lapse or f"there is no room for its data in {self._folder.root}"
+        return self.lapse
+
+    def shortage(self) -> str:
+        if count := sum(graph in self._core.graphs for graph in self._unlogged):
+            return f"no room in {self._folder.root} for {count} graphs, which a restart would fail"
+        return ""
 
     def _write(self, data: bytes) -> None:
         if self._file is None:
@@ -363,6 +407,8 @@ class StateWriter(NoState):
             or len(self._logs) > 1
             or self._replay_seconds > _REPLAY_SECONDS
             or self._logs[-1].length > max(_LOG_BYTES, self._core.footprint)
+            or self._logs[-1].length > max(self._room.look(), _LEAST_LOG_BYTES)
+            or (self.shortage() and now > self._snapshot_at + _SHORTAGE_SECONDS)
             or (self._replay_seconds and now > self._snapshot_at + _SNAPSHOT_SECONDS)
         ):
             self._snapshot = self._loop.create_task(self._save())
@@ -401,15 +447,23 @@ class StateWriter(NoState):
         state, number = self._folder.path, self._number
         self._snapshot_at, self._replay_seconds = time.monotonic(), 0.0
         graphs, unfiled, spools = dict(self.ledger.graphs), {}, set[int]()
+        sizes = {n: data.size for n in graphs if (data := self._graphs.get(n))}
+        left_out = self._room.too_large(sizes, graphs, self._vital())
+        # A notice that has yet to be logged must still be true when it is.
+        left_out.update(note.graph for note in self._notices)
+        self._unlogged.clear()
         for n, graph in graphs.items():
             data, filed = self._graphs.get(n), sum(graph.filed.values())
             if data is None or data.broken:
                 graph.whole = False
+            elif n in left_out and filed < graph.messages:
+                self._leave_unsaved(graph)
             elif filed < graph.messages:  # the spools may have more, which is still in the inbox
                 unfiled[files.user_data_path(state, n, number)] = data.added(filed, graph.messages)
                 spools.update(spool.file for spool in data.spools)
                 now_filed = graph.filed | {number: graph.messages - filed}
-                graphs[n] = msgspec.structs.replace(graph, filed=now_filed)
+                graphs[n] = msgspec.structs.replace(graph, filed=now_filed, whole=True)
+        self._room.filed()
         ledger = _encode(msgspec.structs.replace(self.ledger, graphs=graphs))
         draft = state / "snapshot.draft"
         draft.unlink(missing_ok=True)  # a predecessor's child may still be writing to it
@@ -445,7 +499,8 @@ class StateWriter(NoState):
         self._sync()  # for whatever has stood still
         del self._logs[:-1]
         for graph in graphs.values():
-            self.ledger.graphs[graph.id].filed = graph.filed
+            entry = self.ledger.graphs[graph.id]
+            entry.filed, entry.whole = graph.filed, graph.whole and graph.id not in self._unlogged
         await self._slow.run(lambda: files.remove_unneeded(state, number, graphs))
         await self._slow.run(lambda: files.make_spare(state, number))
 

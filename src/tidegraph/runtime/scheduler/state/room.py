@@ -1,0 +1,74 @@
+"""Keep graphs' data from filling the state's disk.
+
+A snapshot needs room before it frees any, so a state that filled its own disk could never be saved
+again. A graph whose data does not fit is therefore left *unsaved*: it runs as usual, but a restart
+would fail it, and no detached job may rest on it. A later snapshot takes it in, if there is room.
+"""
+
+import contextlib
+import math
+import os
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Final
+
+from tidegraph.core.scheduler import SchedulerCore
+from tidegraph.runtime.scheduler.state.files import user_data_path
+from tidegraph.runtime.scheduler.state.ledger import GraphEntry
+
+_RESERVE: Final = 256 << 20  # for steps, or a tenth of a smaller disk
+_LOOK_BYTES: Final = 1 << 20
+
+
+class Room:
+    def __init__(self, state: Path, core: SchedulerCore) -> None:
+        self._state = state
+        self._core = core
+        self._spare = 0.0  # at the last look
+        self._since = 0  # bytes logged after that
+        self._unfiled = 0  # bytes logged since the last snapshot, which the next may write again
+
+    def look(self) -> float:
+        """How much may be used. A disk that will not say is left to fail by itself."""
+        self._spare, self._since = math.inf, 0
+        with contextlib.suppress(OSError):
+            if (disk := os.statvfs(self._state)).f_blocks:
+                reserve = min(_RESERVE, disk.f_blocks * disk.f_frsize // 10)
+                self._spare = disk.f_bavail * disk.f_frsize - reserve - self._core.footprint
+        return self._spare
+
+    def fits(self, size: int) -> bool:
+        """Whether this much can be logged now, and filed later."""
+        if self._since + size > _LOOK_BYTES or not self._has(size):
+            self.look()
+        return self._has(size)
+
+    def logged(self, size: int) -> None:
+        self._since += size
+        self._unfiled += size
+
+    def filed(self) -> None:
+        self._unfiled = 0
+
+    def _has(self, size: int) -> bool:
+        return self._since + self._unfiled + 2 * size <= self._spare
+
+    def too_large(
+        self, sizes: Mapping[int, int], entries: Mapping[int, GraphEntry], vital: set[int]
+    ) -> set[int]:
+        """Of graphs that have so many bytes in all, those that a snapshot must leave out."""
+        if sum(sizes.values()) <= (left := self.look()):
+            return set()
+        needs = {n: max(size - self._on_disk(entries[n]), 0) for n, size in sizes.items()}
+        left_out = set()
+        for graph in sorted(needs, key=lambda n: (n not in vital, not entries[n].whole, needs[n])):
+            if graph in vital or needs[graph] <= left:
+                left -= needs[graph]
+            else:
+                left_out.add(graph)
+        return left_out
+
+    def _on_disk(self, entry: GraphEntry) -> int:
+        with contextlib.suppress(OSError):
+            return sum(user_data_path(self._state, entry.id, n).stat().st_size for n in entry.filed)
+        return 0
