@@ -80,7 +80,7 @@ class Nemesis:
     async def storm(self, seconds: float, gap: float) -> None:
         """Inject a fault about every ``gap`` seconds, and return when all have been undone."""
         while self._frozen:  # not before now, since a kill could rescue a cluster that is stuck
-            self._frozen.pop().process.destroy()
+            await asyncio.to_thread(self._frozen.pop().process.destroy)  # the proxies run here too
         deadline = time.monotonic() + seconds
         while time.monotonic() < deadline:
             self._inject(self._deal())

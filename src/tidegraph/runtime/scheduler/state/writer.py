@@ -234,7 +234,9 @@ class StateWriter(NoState):
             self._timer = self._loop.call_later(_SYNC_SECONDS, self._sync)
 
     def _take_notes(self, notes: list[Note]) -> list[bytes]:
-        parts, vital = [], functools.cache(self._vital)
+        entries = [note for note in notes if isinstance(note, Entry)]  # as yet unchanged
+        parts = [frames.encode(files.ENTRIES, 0, _encode(entries))] if entries else []
+        vital = functools.cache(self._vital)
         for note in notes:
             if isinstance(note, Entry):
                 self.ledger.enter(note)
@@ -249,9 +251,10 @@ class StateWriter(NoState):
                     parts.append(part)
                 else:
                     self._leave_unsaved(graph)
-        entries = [note for note in (*notes, *self._notices) if isinstance(note, Entry)]
-        self._notices = []
-        return [frames.encode(files.ENTRIES, 0, _encode(entries)), *parts] if entries else parts
+        if self._notices:
+            parts.append(frames.encode(files.ENTRIES, 0, _encode(self._notices)))
+            self._notices = []
+        return parts
 
     def _vital(self) -> set[int]:
         return stakes.with_sources(self._core, stakes.confirmed_jobs(self._core, self._graphs))
