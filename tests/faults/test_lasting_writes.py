@@ -153,9 +153,10 @@ def test_a_repeat_of_a_finished_write_is_not_led_astray_by_links(rig, out, link)
 
 
 def test_a_staged_write_does_not_make_its_folder_again(client, out, tmp_path):
-    frame(0).to_parquet(out)
-    held = frame(1, waits_for(gate := tmp_path / "gate"))
+    frame(0).repartition(npartitions=2).to_parquet(out)
+    held = frame(1, waits_for(gate := tmp_path / "gate")).repartition(npartitions=2)
     job = client.submit(held.to_parquet(out, write_metadata_file=True, compute=False))
+    assert len(list(out.glob(".tidegraph-*"))) == 2  # its fence, and its staging folder
     for folder in out.glob(".tidegraph-*"):
         staging.discard(str(folder))
     gate.touch()

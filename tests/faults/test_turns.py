@@ -169,7 +169,7 @@ def test_a_file_that_another_program_is_writing_is_left_to_it(rig, out):
 
 @pytest.mark.slow
 def test_a_killed_clients_rows_do_not_reach_the_next_table(rig, out):
-    rig.start(2, BRIEF)
+    rig.start(2, 4 * BRIEF)  # for which its graph outlives it
     path, wait = out / "db", waits_for(gate := out / "gate", started := out / "started")
     first = elsewhere(rig, replacing(path, 1, wait))
     eventually(started.exists, PATIENCE)
