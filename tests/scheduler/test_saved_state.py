@@ -5,12 +5,14 @@ import errno
 import io
 import os
 import pickle
+from collections import Counter
 from pathlib import Path
 
 import pytest
 from xxhash import xxh3_64
 
 from tidegraph import Client, at_most_once
+from tidegraph.core.worker.state import Slot
 from tidegraph.eventlog import flat_pickle
 from tidegraph.protocol.control import Failure, Status
 from tidegraph.protocol.jobs import Ending
@@ -44,6 +46,17 @@ def test_a_snapshot_reaches_no_attribute_but_an_enums_members(name):
 
     with pytest.raises(pickle.UnpicklingError):
         loaded(pickle.dumps(Forged()) + pickle.dumps([]))
+
+
+@pytest.mark.parametrize("target", [Slot, Counter, Status.ACTIVE, flat_pickle._same])
+def test_a_snapshot_changes_nothing_that_it_did_not_make(target):
+    named, state = (pickle.dumps(x, 2)[2:-1] for x in (target, (None, {"planted": 1})))
+    try:
+        with pytest.raises(pickle.UnpicklingError, match="may not change"):
+            loaded(named + state + pickle.BUILD + pickle.STOP + pickle.dumps([]))
+    finally:
+        if hasattr(target, "planted"):
+            del target.planted
 
 
 @pytest.mark.parametrize("stranger", [os.getcwd, by_name, Path("x")])

@@ -47,7 +47,7 @@ def why(
 def replay(log_dirs: tuple[Path, ...], from_snapshots: bool, jobs: int | None) -> None:
     """Check that the cores, given what was logged, decide exactly as they did.
 
-    Snapshots are pickles, so replay only logs whose authors you would let run code.
+    A log is only data. Its author can mislead you, but cannot run code.
     """
     from tidegraph.eventlog.reader import find_logs
     from tidegraph.eventlog.replay import check_afresh

@@ -4,7 +4,8 @@ Pickle recurses, and a worker's runs and values refer to each other in chains as
 queue. So each plain object is first written as an empty shell, and filled in by a later round.
 
 Whoever can write to a log folder chooses what is unpickled, and an administrator is the one who
-reads it. So loading can make only containers and the cores' own classes, which do no I/O.
+reads it. So loading can make only containers and instances of the cores' own classes, which do no
+I/O, and can change only what it has made.
 Anything else is refused when it is written too, or a snapshot could replace a log and not load.
 """
 
@@ -22,6 +23,7 @@ if TYPE_CHECKING:
     from _typeshed import SupportsWrite
 
 _PURE_PACKAGES: Final = ("tidegraph.core.", "tidegraph.protocol.")
+_SHARED: Final = (type, FunctionType, enum.Enum)  # what loading can reach, and did not make
 
 
 def dump(root: object, file: "SupportsWrite[bytes]") -> None:
@@ -34,8 +36,9 @@ def dump(root: object, file: "SupportsWrite[bytes]") -> None:
             return
 
 
-def load(file: BinaryIO) -> Any:
-    unpickler = _Unpickler(file)
+def load(file: BinaryIO, *, trusted: bool = False) -> Any:
+    """One that is ``trusted``, as the scheduler's own state is, loads several times faster."""
+    unpickler = _Unpickler(file) if trusted else _WaryUnpickler(file)
     root = unpickler.load()
     while unpickler.load():
         pass
@@ -76,6 +79,20 @@ class _Unpickler(pickle.Unpickler):
         if (found := _find(module, name)) is None:
             raise pickle.UnpicklingError(f"{module}.{name} is no part of a core")
         return found
+
+
+class _WaryUnpickler(pickle._Unpickler):
+    """Pickle sets attributes on whatever it is told to. Only its Python version can be stopped."""
+
+    stack: list[object]
+    find_class = _Unpickler.find_class
+
+    def _build(self) -> None:
+        if isinstance(target := self.stack[-2], _SHARED):
+            raise pickle.UnpicklingError(f"a snapshot may not change {target!r}")
+        pickle._Unpickler.dispatch[pickle.BUILD[0]](self)  # type: ignore[arg-type]
+
+    dispatch = pickle._Unpickler.dispatch | {pickle.BUILD[0]: _build}  # type: ignore[assignment]
 
 
 def _find(module: str, name: str) -> object:

@@ -67,7 +67,7 @@ def is_complete(path: Path) -> bool:
         return False
 
 
-def load(path: Path) -> Any:
+def load(path: Path, *, trusted: bool = False) -> Any:
     """Unpickle a complete snapshot. Its author can mislead, but cannot run code."""
     with path.open("rb") as file:
         checksum = xxh3_64()
@@ -79,7 +79,7 @@ def load(path: Path) -> Any:
             raise LogError(f"{path} is corrupt")
         file.seek(0)
         try:
-            return flat_pickle.load(file)
+            return flat_pickle.load(file, trusted=trusted)
         except (OSError, MemoryError):
             raise
         except Exception as error:

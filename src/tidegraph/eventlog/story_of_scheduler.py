@@ -160,6 +160,7 @@ class SchedulerStory:
                     control.Failure.TOO_BIG: f"cannot fit its {amount:,} bytes of inputs"
                     if amount
                     else "cannot fit the bundles that it shares with other merges",
+                    control.Failure.CROWDED: "was stopped to make room for others",
                     control.Failure.TIMED_OUT: f"timed out after {amount / 1000:g} s",
                 }
                 return f"run {run} {how[failure]} on worker {worker}"

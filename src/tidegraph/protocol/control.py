@@ -206,6 +206,7 @@ class Failure(enum.IntEnum):
     OUT_OF_MEMORY = 3  # ``amount`` is how many bytes it was using when it was stopped
     TOO_BIG = 4  # it never started: ``amount`` is the bytes of its inputs, or 0 if not known
     TIMED_OUT = 5  # ``amount`` is its timeout, in milliseconds
+    CROWDED = 6  # it was stopped for memory, but might fit alone: ``amount`` is what was in use
 
 
 class Failed(TaskReport):
@@ -229,6 +230,7 @@ class Dropped(TaskReport):
     """The worker does not have these values after all, and is not trying to get them."""
 
     passed_on: bool = False  # they were inner values, which went straight to their readers
+    stalled: bool = False  # it does have them, on a disk that hangs, and keeps them until released
 
 
 class Unreachable(Record):

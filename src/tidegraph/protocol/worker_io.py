@@ -114,6 +114,12 @@ class SpillDamaged(Record):
     values: list[int]
 
 
+class SpillStalled(Record):
+    """These values are wanted from a disk that has stopped answering. It may yet recover."""
+
+    values: list[int]
+
+
 class MemorySampled(Record):
     """Bytes in use outside the store: by the worker process, and by each slot's executor."""
 
@@ -142,6 +148,7 @@ WorkerStimulus = (
     | Stored
     | Loaded
     | SpillDamaged
+    | SpillStalled
     | MemorySampled
     | DrainRequested
     | Rejoined

@@ -13,11 +13,13 @@ Two rules make that safe with readers in other processes:
 * The first bytes are a stamp that names the value. Recycling erases it, and a reader checks it
   after taking its lock, so a late reader finds nothing instead of the wrong value.
 
-Executors are not trusted, and may keep a descriptor for ever. Two more rules limit what that does:
+Executors are not trusted, and may keep a descriptor for ever. Three more rules limit that:
 
 * A segment is used again only for the client that it has been used for. So a task can read or
   spoil no value but its own client's.
 * A segment is sealed against shrinking, which would kill a worker that has it mapped.
+* A task can stamp its own segments as it likes, and a descriptor's number is soon used again. So a
+  holder names the inode too, and a reader in another process checks that.
 """
 
 from __future__ import annotations
@@ -184,11 +186,14 @@ def machine_id() -> str:
         return f"{boot.read().strip()}/{os.stat('/proc/self/ns/pid').st_ino}/{os.geteuid()}"
 
 
-def _open(pid: int, fd: int, access: int) -> int | None:
+def _open(pid: int, fd: int, inode: int | None, access: int) -> int | None:
     path = f"/proc/{pid}/fd/{fd}"
     with contextlib.suppress(OSError):
         if os.readlink(path).startswith(f"/memfd:{_NAME}"):
-            return os.open(path, access | os.O_NONBLOCK | os.O_NOCTTY)
+            own = os.open(path, access | os.O_NONBLOCK | os.O_NOCTTY)
+            if inode in (None, os.fstat(own).st_ino):
+                return own
+            os.close(own)
     return None
 
 
@@ -212,10 +217,10 @@ def read_opened(own: int, epoch: int, value: int, size: int) -> bytearray | memo
 
 
 def read_segment(
-    pid: int, fd: int, epoch: int, value: int, size: int
+    pid: int, fd: int, epoch: int, value: int, size: int, inode: int | None = None
 ) -> bytearray | memoryview | None:
-    """Like :func:`read_opened`, given some process's descriptor."""
-    if (own := _open(pid, fd, os.O_RDONLY)) is None:
+    """Like :func:`read_opened`, given some process's descriptor. Another's needs the ``inode``."""
+    if (own := _open(pid, fd, inode, os.O_RDONLY)) is None:
         return None
     try:
         return read_opened(own, epoch, value, size)
@@ -349,9 +354,9 @@ class SegmentPool:
         if isinstance(stored, Segment):
             os.pwrite(stored.fd, _STAMP.pack(self.epoch, value, stored.size), 0)
 
-    def adopt(self, pid: int, fd: int, value: int, size: int) -> Stored | None:
+    def adopt(self, pid: int, fd: int, value: int, size: int, inode: int) -> Stored | None:
         """Hold another worker's segment too. It outlives that worker."""
-        if self._budget <= 0 or (own := _open(pid, fd, os.O_RDWR)) is None:
+        if self._budget <= 0 or (own := _open(pid, fd, inode, os.O_RDWR)) is None:
             return None
         if not _lock(own, self.epoch, value, size):
             os.close(own)

@@ -57,6 +57,8 @@ def abandon(w: WorkerState, runs: Iterable[Run]) -> list[Run]:
             continue  # it keeps its inputs until the executor has let go of them
         if state == DEFERRED:
             w.deferred.pop(run.name, None)
+        elif state == READY:
+            w.held.pop(run.name, None)
         elif state == ASKING:
             next(slot for slot in w.slots if slot.reserved is run).reserved = None
         let_go(w, run, staged=state != DEFERRED)

@@ -85,9 +85,11 @@ class WorkerCore(WorkerState):
                 memory.start_loads(self)
             if self.backlogged:
                 fetching.start_fetches(self)
+            if self.held:
+                running.release_held(self)
             if self.turns and now < self.lease_until:
                 running.start_runs(self)
-        if self.deferred or self.oversized or self.starved_at != NEVER:
+        if self.deferred or self.oversized or self.held or self.starved_at != NEVER:
             running.watch_starvation(self)
         if self.status == Status.DRAINING:
             self._exit_if_drained()
@@ -221,6 +223,7 @@ _HANDLERS: Final[dict[type, Callable[[WorkerState, Any], None]]] = {
     worker_io.Stored: _on_stored,
     worker_io.Loaded: memory.on_loaded,
     worker_io.SpillDamaged: memory.on_spill_damaged,
+    worker_io.SpillStalled: memory.on_spill_stalled,
     worker_io.MemorySampled: memory.on_memory_sampled,
     worker_io.DrainRequested: _on_drain,
     worker_io.Rejoined: rejoining.on_rejoined,

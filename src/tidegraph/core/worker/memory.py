@@ -7,13 +7,15 @@ Throttled for a second, it pauses and hands back its queue. It serves its data t
 
 Being throttled needs a spill in progress or a failing disk. When spilling has done all it can,
 waiting would free nothing, so work goes on and an executor that passes the limit is stopped.
+``crowding`` says which, and whether its task is to blame.
 """
 
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterator
 from typing import Final
 
-from tidegraph.core.worker.abandoning import hand_back_queue, lose, stop_keeping
+from tidegraph.core.worker import crowding
+from tidegraph.core.worker.abandoning import hand_back, hand_back_queue, lose, stop_keeping
 from tidegraph.core.worker.holdings import arrive
 from tidegraph.core.worker.state import (
     DISK,
@@ -23,12 +25,13 @@ from tidegraph.core.worker.state import (
     NEVER,
     TO_DISK,
     Lane,
+    Run,
     Slot,
     Value,
     WorkerState,
 )
-from tidegraph.protocol.control import Status, StatusChanged
-from tidegraph.protocol.names import client_of
+from tidegraph.protocol.control import Dropped, Status, StatusChanged
+from tidegraph.protocol.names import SENIOR, client_of
 from tidegraph.protocol.worker_io import (
     Evict,
     KillExecutor,
@@ -38,6 +41,7 @@ from tidegraph.protocol.worker_io import (
     Spill,
     SpillDamaged,
     Spilled,
+    SpillStalled,
 )
 
 # Shares of the memory limit.
@@ -251,6 +255,21 @@ def on_spill_damaged(w: WorkerState, damage: SpillDamaged) -> None:
     _lose_spilled(w, [value for value in values if value.state == DISK])
 
 
+def on_spill_stalled(w: WorkerState, stall: SpillStalled) -> None:
+    """Only the scheduler knows which of these can be made again, so none is given up here."""
+    values = [w.values[name] for name in stall.values if name in w.values]
+    values = [value for value in values if value.state in (DISK, LOADING)]
+    by_graph: dict[int, Dropped] = {}
+    for value in values:
+        if value.lane is not None:
+            graph = value.lane.graph
+            report = by_graph.setdefault(graph, Dropped(graph, [], [], stalled=True))
+            report.tasks.append(value.task)
+            report.assignments.append(value.name)
+    w.reports.extend(by_graph.values())
+    hand_back(w, [run for value in values for run in value.readers.values()])
+
+
 def _lose_spilled(w: WorkerState, values: list[Value]) -> None:
     if values:
         w.counters["spilled values lost"] += len(values)
@@ -270,15 +289,33 @@ def _police_executors(w: WorkerState) -> None:
     if w.spills:
         return  # relief is on its way
     largest = max(w.slots, key=lambda slot: slot.memory)
+    small = (1 - THROTTLED_ABOVE) * w.settings.memory_limit / len(w.slots)
     # Stopping a small executor would not help, and would blame its task for others' data.
-    if largest.batch and largest.memory > (1 - THROTTLED_ABOVE) * w.settings.memory_limit / len(
-        w.slots
-    ):
-        w.counters["executors killed for memory"] += 1
-        largest.killed_at_bytes = w.memory_in_use()
-        kill(w, largest)
+    if (run := crowding.first_run(largest)) and largest.memory > small:
+        if run.flags & SENIOR and not crowding.is_hopeless(w, largest):
+            _make_way(w, largest, run)
+        else:
+            _kill_for_memory(w, largest)
     elif largest.free:  # it was measured only after its last batch, and may never get another
         inspect_if_swollen(w, largest)
+
+
+def _make_way(w: WorkerState, senior: Slot, run: Run) -> None:
+    if queue := crowding.heavy_queue(w, run):
+        w.counters["handed back for want of memory"] += len(queue)
+        hand_back(w, queue)
+        _make_room(w)
+        _police_executors(w)
+    else:
+        _kill_for_memory(w, crowding.junior_to_stop(w, senior) or senior)
+
+
+def _kill_for_memory(w: WorkerState, slot: Slot) -> None:
+    w.counters["executors killed for memory"] += 1
+    slot.killed_at_bytes = w.memory_in_use()
+    if (run := crowding.first_run(slot)) and crowding.is_to_blame(w, slot, run):
+        slot.to_blame = run.name
+    kill(w, slot)
 
 
 def inspect_if_swollen(w: WorkerState, slot: Slot) -> None:

@@ -1,10 +1,10 @@
 """From an assignment to a result: accepting runs, batching them, and hearing how they went."""
 
-from heapq import heappop
+from heapq import heappop, heappush
 from itertools import islice
 from typing import Final
 
-from tidegraph.core.worker import bundles, grouping, memory
+from tidegraph.core.worker import bundles, crowding, grouping, memory
 from tidegraph.core.worker.abandoning import abandon, fail, hand_back, hand_back_queue
 from tidegraph.core.worker.grouping import SOLITARY
 from tidegraph.core.worker.holdings import STAGING_SHARE, arrive, let_go, make_ready, stage
@@ -48,6 +48,7 @@ from tidegraph.protocol.names import (
     INLINE_BYTES,
     INNER,
     NO_WORKER,
+    SENIOR,
     SIDE_EFFECTS,
     SPLIT,
 )
@@ -151,13 +152,14 @@ def watch_starvation(w: WorkerState) -> None:
 
     No retraction would come for them: by its count of runs, the scheduler takes them to be running.
     """
-    waiting = w.deferred or w.oversized
+    waiting = w.deferred or w.oversized or w.held
     if not waiting or not any(slot.free for slot in w.slots) or _inputs_are_coming(w):
         w.starved_at = NEVER
     elif w.now < w.starved_at:
         w.starved_at = min(w.starved_at, w.now + STARVED_AFTER)
     else:
         starved = w.deferred | {k: run for value in w.oversized for k, run in value.readers.items()}
+        starved |= w.held
         w.counters["handed back for want of memory"] += len(starved)
         w.starved_at = NEVER
         hand_back(w, list(starved.values()))
@@ -174,6 +176,13 @@ def _inputs_are_coming(w: WorkerState) -> bool:
     )
 
 
+def release_held(w: WorkerState) -> None:
+    for run in [run for run in w.held.values() if not crowding.must_wait(w, run)]:
+        del w.held[run.name]
+        heappush(run.lane.ready, (run.task, run.name))
+        w.turns[run.lane.graph] = run.lane
+
+
 def start_runs(w: WorkerState) -> None:
     """Give each free slot a batch from the lane whose turn it is."""
     free = [slot for slot in w.slots if slot.free]
@@ -188,8 +197,11 @@ def start_runs(w: WorkerState) -> None:
             w.turns[lane.graph] = lane
         if not batch:
             continue
-        slot = free.pop()
         first = next(iter(batch.values()))
+        if first.flags & SENIOR and crowding.must_wait(w, first):
+            w.held[first.name] = first
+            continue
+        slot = free.pop()
         if first.flags & AT_MOST_ONCE:
             # Asking only now, with a slot held, keeps short the time in which a death would
             # fail the graph over a task that never started.
@@ -410,16 +422,28 @@ def in_progress(w: WorkerState) -> list[Running]:
     ]
 
 
+def _too_large_to_start(slot: Slot) -> int:
+    """An executor can pass the limit as it takes in a run's inputs, and would do so for ever."""
+    run = crowding.first_run(slot)
+    if run is None or not slot.killed_at_bytes:
+        return 0
+    return run.name if slot.to_blame == run.name or not run.flags & AT_MOST_ONCE else 0
+
+
 def on_executor_died(w: WorkerState, death: ExecutorDied) -> None:
     slot = w.slots[death.slot]
-    _requeue(w, slot, [name for name in slot.batch if name != death.culprit])
-    culprit = slot.batch.pop(death.culprit, None)
+    suspect = death.culprit or _too_large_to_start(slot)
+    _requeue(w, slot, [name for name in slot.batch if name != suspect])
+    culprit = slot.batch.pop(suspect, None)
     if culprit is None:
         pass
     elif culprit.state == ENDED:
         _bury(w, culprit)
     elif slot.killed_at_bytes:
-        fail(w, culprit, Failure.OUT_OF_MEMORY, slot.killed_at_bytes)
+        # One that had not started may have been judged by what the last batch left behind.
+        sure = slot.to_blame == suspect and (death.culprit or culprit.flags & SOLITARY)
+        crowding.lose_place(culprit)
+        fail(w, culprit, Failure.OUT_OF_MEMORY if sure else Failure.CROWDED, slot.killed_at_bytes)
     elif slot.overran == culprit.name:
         fail(w, culprit, Failure.TIMED_OUT, round(1000 * culprit.timeout))
     elif slot.dying:
@@ -432,6 +456,6 @@ def on_executor_died(w: WorkerState, death: ExecutorDied) -> None:
         fail(w, culprit, Failure.CRASHED, death.status)
     w.counters["executor deaths"] += 1
     slot.generation += 1
-    slot.dying = False
+    slot.dying, slot.to_blame = False, 0
     slot.memory = slot.killed_at_bytes = slot.overran = 0
     slot.kill_at = slot.inspect_at = NEVER

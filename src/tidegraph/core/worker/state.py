@@ -199,6 +199,7 @@ class Lane:
         self.directories: dict[int, Directory] = {}  # by assignment
         self.unwritten: list[Value] = []  # its newest splits: see ``memory.write_splits``
         self.unwritten_bytes = 0
+        self.senior_since: dict[int, float] = {}  # by task: see ``crowding``
         self.bulky = False  # some run has had an inner value: see ``grouping``
 
 
@@ -212,6 +213,7 @@ class Slot:
         self.memory = 0
         self.dying = False  # killed, and its end not yet reported
         self.killed_at_bytes = 0  # if it was killed for its size
+        self.to_blame = 0  # the run that would then not have fitted even alone
         self.overran = 0  # the run that it was killed for taking too long over
         self.kill_at = NEVER  # when a cancelled run has had long enough to end by itself
         self.inspect_at = NEVER  # a swollen executor rests until then, to show if it leaked
@@ -265,6 +267,7 @@ class WorkerState:
 
         self.runs: dict[int, Run] = {}
         self.deferred: dict[int, Run] = {}  # in order of assignment, so makers precede readers
+        self.held: dict[int, Run] = {}  # ready, but waiting for room: see ``crowding``
         self.lanes: dict[int, Lane] = {}
         self.turns: dict[int, Lane] = {}  # lanes that may have a ready run, next turn first
         self.slots = [Slot(index) for index in range(settings.slots)]

@@ -19,6 +19,7 @@ _LINGER = 1.0
 _BULK_READ = 16 << 10
 _BULK_PER_TURN = 1 << 20
 _RESUMES_PER_TURN = 4
+_BYTES_PER_COST = 1024  # a read that leaves the core less to do than this is mere data
 _REMEMBERED_ENDS = 4096
 
 
@@ -203,20 +204,28 @@ class Pacer:
 
     Left alone, the loop reads megabytes from every busy socket before it runs anything else.
     Small reads are never held back, so control messages overtake other connections' uploads.
+
+    So a busy core may be behind for hours, and no link may wait for that to end. Data that gives
+    the core nothing to do is read regardless. A few of the other links are resumed each time that
+    the core has got through its backlog, however much has come since.
     """
 
     def __init__(self) -> None:
-        self.behind: Callable[[], bool] = lambda: False  # while true, paused links stay paused
+        self.behind: Callable[[], bool] = lambda: False
+        self.backlog: Callable[[], int] = lambda: 0  # of the core's work
+        self.in_turn: Callable[[Callable[[], None]], None] = lambda _: None  # after that backlog
         self._spent = 0
-        self._paused: deque[Link] = deque()
-        self._turn_due = False
+        self._paused: deque[Link] = deque()  # until the core has caught up
+        self._owed: deque[Link] = deque()  # until a later turn
+        self._turn_due = self._in_line = False
         self._loop = asyncio.get_running_loop()
 
-    def spend(self, link: Link, size: int) -> None:
+    def spend(self, link: Link, size: int, cost: int) -> None:
         self._spent += size
-        if self._spent >= _BULK_PER_TURN or self.behind():
+        is_work = cost * _BYTES_PER_COST > size
+        if self._spent >= _BULK_PER_TURN or (is_work and self.behind()):
             link.hold()
-            self._paused.append(link)
+            (self._paused if is_work else self._owed).append(link)
         if not self._turn_due:
             self._turn_due = True
             self._loop.call_soon(self._turn)
@@ -224,11 +233,23 @@ class Pacer:
     def _turn(self) -> None:
         self._spent = 0
         if not self.behind():
-            for _ in range(min(len(self._paused), _RESUMES_PER_TURN)):
-                self._paused.popleft().release()
-        self._turn_due = bool(self._paused)
+            _release_some(self._paused)
+        elif self._paused and not self._in_line:
+            self._in_line = True
+            self.in_turn(self._come_round)
+        _release_some(self._owed)
+        self._turn_due = bool(self._paused or self._owed)
         if self._turn_due:
             self._loop.call_soon(self._turn)
+
+    def _come_round(self) -> None:
+        self._in_line = False
+        _release_some(self._paused)
+
+
+def _release_some(links: deque[Link]) -> None:
+    for _ in range(min(len(links), _RESUMES_PER_TURN)):
+        links.popleft().release()
 
 
 class _PacedLink(Link):
@@ -242,6 +263,9 @@ class _PacedLink(Link):
         self._pacer = pacer
 
     def data_received(self, data: bytes) -> None:
+        if len(data) < _BULK_READ:
+            Link.data_received(self, data)
+            return
+        before = self._pacer.backlog()
         Link.data_received(self, data)
-        if len(data) >= _BULK_READ:
-            self._pacer.spend(self, len(data))
+        self._pacer.spend(self, len(data), self._pacer.backlog() - before)

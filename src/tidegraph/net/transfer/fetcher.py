@@ -69,7 +69,7 @@ class Landing(Protocol[V]):
 
     def seal(self, value: int, stored: V) -> None: ...
 
-    def adopt(self, pid: int, fd: int, value: int, size: int) -> V | None: ...
+    def adopt(self, pid: int, fd: int, value: int, size: int, inode: int) -> V | None: ...
 
 
 @dataclass(frozen=True)
@@ -85,8 +85,10 @@ class PrivateMemory:
     def seal(self, value: int, stored: bytearray | memoryview) -> None:
         """There is nobody to publish it to."""
 
-    def adopt(self, pid: int, fd: int, value: int, size: int) -> bytearray | memoryview | None:
-        return read_segment(pid, fd, self.epoch, value, size)
+    def adopt(
+        self, pid: int, fd: int, value: int, size: int, inode: int
+    ) -> bytearray | memoryview | None:
+        return read_segment(pid, fd, self.epoch, value, size, inode)
 
 
 class Arrivals(Generic[V]):
@@ -345,8 +347,8 @@ class _Connection(FrameReader, Generic[V]):
             self._transport.write(frame(Kind.REQUEST, request))
 
     def _adopt(self, fetch: _Fetch[V], shared: Shared) -> None:
-        for value, fd, size in shared.segments:
-            stored = self._fetcher.landing.adopt(shared.pid, fd, value, size)
+        for value, fd, size, inode in shared.segments:
+            stored = self._fetcher.landing.adopt(shared.pid, fd, value, size, inode)
             if stored is None:
                 fetch.unasked.append(value)
                 fetch.share = False

@@ -62,7 +62,7 @@ class Request(msgspec.Struct, array_like=True, gc=False):
 
 class Shared(msgspec.Struct, array_like=True, gc=False):
     pid: int
-    segments: list[tuple[int, int, int]]  # value, descriptor, size
+    segments: list[tuple[int, int, int, int]]  # value, descriptor, size, inode
 
 
 class TransferError(ConnectionError):

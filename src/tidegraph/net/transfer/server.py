@@ -176,7 +176,7 @@ def _answer_at_once(holdings: Holdings, values: list[int], share: bool) -> tuple
         stored = memory.get(value)
         if isinstance(stored, Segment):
             if share:
-                shared.append((value, stored.fd, stored.size))
+                shared.append((value, stored.fd, stored.size, os.fstat(stored.fd).st_ino))
             else:
                 later.append(value)
         elif stored is not None and room > 0 and len(stored) < LARGE:

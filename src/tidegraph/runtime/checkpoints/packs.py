@@ -1,24 +1,26 @@
 """A pack: one file with some values of one graph. Everything here that takes a path can block.
 
-The values come first, end to end. Then comes an index, and last the index's length and checksum.
-The index names the pack, and has each value's assignment, size and checksum. So a file that was
-damaged, cut short or put in another's place yields nothing, or only what is still right.
+The values come first, end to end. Then comes an index, and last the index's length and signature.
+The index names the pack, and has each value's assignment, size and SHA-256. So a file that was
+damaged, cut short or put in another's place yields nothing, or only what is still right. Values
+are unpickled, and the storage is shared, so the signature needs a key that only workers have.
 """
 
 import contextlib
+import hmac
 import itertools
 import os
 import struct
 from collections.abc import Callable, Iterable
+from hashlib import sha256
 from pathlib import Path
 from typing import Final, NamedTuple
 
 import msgspec
-from xxhash import xxh3_64, xxh3_64_intdigest
 
 from tidegraph.protocol.wire import PIECE_BYTES
 
-_FOOTER: Final = struct.Struct("<QQ")
+_FOOTER: Final = struct.Struct("<Q32s")
 _LONGEST_INDEX: Final = 256 << 20
 
 Progress = Callable[[], None]
@@ -44,18 +46,23 @@ class PackName(NamedTuple):
 class Entry(NamedTuple):
     start: int
     size: int
-    checksum: int
+    checksum: bytes
 
 
 class _Index(msgspec.Struct, array_like=True):
     name: PackName
     assignments: list[int]
     sizes: list[int]
-    checksums: list[int]
+    checksums: list[bytes]
+
+
+def _sign(key: bytes, index: bytes) -> bytes:
+    return hmac.digest(hmac.digest(key, b"packs", "sha256"), index, "sha256")
 
 
 def write(
     root: Path,
+    key: bytes,
     name: PackName,
     assignments: list[int],
     pieces_of: Callable[[int], Iterable[memoryview]],
@@ -69,15 +76,15 @@ def write(
     try:
         with open(unfinished, "xb", buffering=PIECE_BYTES // 4) as file:
             for assignment in assignments:
-                checksum, size = xxh3_64(), 0
+                checksum, size = sha256(), 0
                 for piece in pieces_of(assignment):
                     progress()
                     checksum.update(piece)
                     size += file.write(piece)
                 index.sizes.append(size)
-                index.checksums.append(checksum.intdigest())
+                index.checksums.append(checksum.digest())
             encoded = msgspec.msgpack.encode(index)
-            file.write(encoded + _FOOTER.pack(len(encoded), xxh3_64_intdigest(encoded)))
+            file.write(encoded + _FOOTER.pack(len(encoded), _sign(key, encoded)))
             file.flush()
             os.fsync(file.fileno())
         progress()
@@ -89,26 +96,26 @@ def write(
     return sum(index.sizes)
 
 
-def find(root: Path, name: PackName, wanted: list[int]) -> dict[int, Entry]:
+def find(root: Path, key: bytes, name: PackName, wanted: list[int]) -> dict[int, Entry]:
     """Where those of the wanted values are that the pack has. Raises ``OSError`` if it is bad."""
     with name.path(root).open("rb") as file:
         end = file.seek(-_FOOTER.size, os.SEEK_END)
-        length, checksum = _FOOTER.unpack(file.read(_FOOTER.size).ljust(_FOOTER.size))
+        length, signature = _FOOTER.unpack(file.read(_FOOTER.size).ljust(_FOOTER.size))
         if length > min(end, _LONGEST_INDEX):
             raise OSError(f"{file.name} is damaged")
         file.seek(end - length)
         encoded = file.read(length)
     try:
-        if xxh3_64_intdigest(encoded) != checksum:
+        if not hmac.compare_digest(_sign(key, encoded), signature):
             raise msgspec.DecodeError
         index = msgspec.msgpack.decode(encoded, type=_Index)
     except msgspec.DecodeError:
-        raise OSError(f"{file.name} is damaged") from None
+        raise OSError(f"{file.name} is damaged or forged") from None
     if index.name != name:
         raise OSError(f"{file.name} is another pack")
     starts, chosen = itertools.accumulate(index.sizes, initial=0), set(wanted)
     rows = zip(index.assignments, starts, index.sizes, index.checksums, strict=False)
-    return {assignment: Entry(*entry) for assignment, *entry in rows if assignment in chosen}
+    return {value: Entry(at, size, digest) for value, at, size, digest in rows if value in chosen}
 
 
 def read(
@@ -118,12 +125,12 @@ def read(
     intact = []
     with name.path(root).open("rb") as file:
         for assignment, (entry, room) in rooms.items():
-            checksum = xxh3_64()
+            checksum = sha256()
             file.seek(entry.start)
             for offset in range(0, entry.size, PIECE_BYTES):
                 progress()
                 piece = room[offset : offset + PIECE_BYTES]
                 checksum.update(piece[: file.readinto(piece)])
-            if checksum.intdigest() == entry.checksum:
+            if checksum.digest() == entry.checksum:
                 intact.append(assignment)
     return intact

@@ -4,13 +4,13 @@ import asyncio
 import threading
 from collections import deque
 from collections.abc import Callable
-from concurrent.futures import Future
+from concurrent.futures import Executor, Future
 from typing import Any, TypeVar
 
 T = TypeVar("T")
 
 
-class DaemonPool:
+class DaemonPool(Executor):
     """Like ``ThreadPoolExecutor``, whose threads would keep the process from exiting.
 
     Calls start in order. A thread ends when it finds nothing to do, so there is nothing to close.
@@ -24,6 +24,9 @@ class DaemonPool:
 
     def run(self, call: Callable[[], T]) -> asyncio.Future[T]:
         """Cancelling the result drops the call, unless it has started."""
+        return asyncio.wrap_future(self.submit(call))
+
+    def submit(self, call: Callable[[], T], /) -> Future[T]:  # type: ignore[override]
         future: Future[T] = Future()
         with self._lock:
             self._queue = deque(job for job in self._queue if not job[0].cancelled())
@@ -31,7 +34,7 @@ class DaemonPool:
             if self._spare:
                 threading.Thread(target=self._work, name=self._name, daemon=True).start()
                 self._spare -= 1
-        return asyncio.wrap_future(future)
+        return future
 
     def _work(self) -> None:
         while True:

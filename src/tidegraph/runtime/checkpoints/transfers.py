@@ -49,11 +49,14 @@ class _Lane:
 
 
 class PackTransfers:
-    def __init__(self, root: Path, epoch: int, pool: SegmentPool, patience: float) -> None:
+    def __init__(
+        self, root: Path, epoch: int, pool: SegmentPool, patience: float, key: bytes
+    ) -> None:
         self.bytes_saved = 0
         self.bytes_restored = 0
         self.root = root  # a restarted scheduler may name another
         self._epoch = epoch
+        self._key = key
         self._pool = pool
         self._writers = _Lane(_WRITERS, "tidegraph-save", patience)
         self._readers = _Lane(_READERS, "tidegraph-restore", patience)
@@ -70,7 +73,9 @@ class PackTransfers:
         name = PackName(self._epoch, graph, pack)
         try:
             size = await self._writers.run(
-                lambda progress: packs.write(self.root, name, values, pieces_of, progress)
+                lambda progress: packs.write(
+                    self.root, self._key, name, values, pieces_of, progress
+                )
             )
         except OSError as error:
             self._warn("Cannot write a checkpoint: %s", error)
@@ -82,7 +87,9 @@ class PackTransfers:
         """Those of the values that are intact. Raises ``OSError`` if the pack cannot be read."""
         name = PackName(self._epoch, graph, pack)
         try:
-            entries = await self._readers.run(lambda _: packs.find(self.root, name, values))
+            entries = await self._readers.run(
+                lambda _: packs.find(self.root, self._key, name, values)
+            )
             made = {value: self._pool.allocate(value, x.size) for value, x in entries.items()}
             rooms = {value: (entries[value], room) for value, (_, room) in made.items()}
             intact = await self._readers.run(

@@ -153,6 +153,8 @@ class Driver:
         self._listener: Listener | None = None
         self._sessions = Sessions(cluster.epoch, self.members.begin)
         self._sessions.pacer.behind = self.inbox.is_behind
+        self._sessions.pacer.backlog = self.inbox.backlog
+        self._sessions.pacer.in_turn = self.inbox.post
         self._sessions.witnessed = self._consider_mark
         certificate = cluster.tls.scheduler if cluster.tls else None
         self._multiplexer = Multiplexer(certificate, self._needs_multiplexer)

@@ -32,6 +32,9 @@ class Inbox:
     def is_behind(self) -> bool:
         return self._cost > BATCH_COST
 
+    def backlog(self) -> int:
+        return self._cost
+
     def post(self, item: SchedulerStimulus | Action, cost: int = MESSAGE_COST) -> None:
         """Queue a stimulus, or an action to take once the core has seen everything before it."""
         if not self._waiting:

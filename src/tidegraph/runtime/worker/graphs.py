@@ -109,6 +109,12 @@ class Blobs:
         if any(name[0] == graph for name in self._oversize):
             self._oversize.clear()
 
+    def shed(self) -> None:
+        """Memory is short, and no task must be stopped for arguments that nobody is using."""
+        self._oversize.clear()
+        self._cached.clear()
+        self._cached_bytes = 0
+
     def tick(self, now: float) -> None:
         if now - self._oversize_used_at > _OVERSIZE_SECONDS:
             self._oversize.clear()

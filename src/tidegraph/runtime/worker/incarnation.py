@@ -123,7 +123,7 @@ class Incarnation:
         self._fetches: dict[int, asyncio.Future[dict[int, Stored]]] = {}
         self._errands: set[asyncio.Task[None]] = set()  # answers to the relay, and writes of packs
         root = Path(welcome.checkpoint_dir)
-        self._packs = PackTransfers(root, self.epoch, store.pool, patience=welcome.lease)
+        self._packs = PackTransfers(root, self.epoch, store.pool, welcome.lease, ticket.key)
 
         self._sample: io.MemorySampled | None = None
         self._swollen = self._dozing = False
@@ -466,6 +466,7 @@ class Incarnation:
             pool.trim()
         else:
             pool.age()
+        self._store.tick(now)
         self._store.trim_heap()
         self._blobs.tick(now)
         self._executors.tick(now)
@@ -487,9 +488,12 @@ class Incarnation:
     def _sample_memory(self) -> None:
         own = max(private_bytes(os.getpid()) - self._store.heap_bytes, 0)
         spares = self._store.pool.idle_bytes + sum([slot.spare_bytes() for slot in self._slots])
-        overhead = own + spares + self._blobs.segment_bytes()
-        overhead += self._executors.server.private_bytes()
         executors = [slot.private_bytes() for slot in self._slots]
+        overhead = own + spares + self._executors.server.private_bytes()
+        held = overhead + self._blobs.segment_bytes() + self._core.core.stored
+        if held + sum(executors) > self._limit:
+            self._blobs.shed()
+        overhead += self._blobs.segment_bytes()
         free = self._limit - self._core.core.stored - overhead - sum(executors)
         room = free - int(_RESERVED_SHARE * self._limit)
         overhead += self._executors.shrink_to(int(_IDLE_EXECUTORS_SHARE * free), room)

@@ -10,7 +10,7 @@ import os
 import tempfile
 import weakref
 from array import array
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -90,14 +90,14 @@ class SpillWriter:
         self._dispose = dispose
         self._newest: Callable[[], _File | None] = lambda: None
 
-    def write(self, values: dict[int, Stored], held: Container[int]) -> dict[int, Place]:
-        """Write all of them, or raise ``OSError``. One that leaves ``held`` is given up."""
+    def write(self, values: dict[int, Stored], is_held: Callable[[int], bool]) -> dict[int, Place]:
+        """Write all of them, or raise ``OSError``. One that is no longer held is given up."""
         file = self._newest()
         if file is None or file.end >= _FILE_BYTES:
             file = _File(self._folder, self._dispose)
             self._newest = weakref.ref(file)
         try:
-            return _append(file, values, held)
+            return _append(file, values, is_held)
         except OSError:
             # The trouble may be this file's, such as a limit on its size, so try another next.
             self._newest = lambda: None
@@ -106,14 +106,16 @@ class SpillWriter:
             raise
 
 
-def _append(file: _File, values: dict[int, Stored], held: Container[int]) -> dict[int, Place]:
+def _append(
+    file: _File, values: dict[int, Stored], is_held: Callable[[int], bool]
+) -> dict[int, Place]:
     places = {}
     written, gathered = file.end, bytearray()
     for value, stored in values.items():
         view, start, checksums = view_of(stored), written + len(gathered), array("Q")
         block = _SPLIT_BLOCK if view and view[0] == PIECES else PIECE_BYTES
         for offset in range(0, len(view), PIECE_BYTES):
-            if value not in held:
+            if not is_held(value):
                 break
             piece = view[offset : offset + PIECE_BYTES]
             checksums.extend(_checksums(piece, block))

@@ -2,6 +2,9 @@
 
 The core says what to keep where. Whatever might block happens in threads, and comes back to the
 event loop as a stimulus.
+
+While the disk hangs nothing more is spilled, and the core is told which values are being waited
+for. The scheduler has those made again that can be, and the wait for them ends as they are deleted.
 """
 
 import asyncio
@@ -9,15 +12,15 @@ import logging
 import os
 import threading
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from queue import SimpleQueue
 from typing import Final
 
 from tidegraph.protocol.wire import MISSING, PIECE_BYTES
-from tidegraph.protocol.worker_io import Loaded, SpillDamaged, Spilled, WorkerStimulus
+from tidegraph.protocol.worker_io import Loaded, SpillDamaged, Spilled, SpillStalled, WorkerStimulus
 from tidegraph.runtime.executor import heap
 from tidegraph.runtime.worker.spill import Place, SpillWriter, free_space
+from tidegraph.runtime.worker.stalls import Threads
 from tidegraph.values.segments import (
     LARGE,
     Segment,
@@ -32,6 +35,13 @@ logger = logging.getLogger(__name__)
 
 _NOTHING: Final = memoryview(b"")
 _MOST_IDLE_BYTES: Final = 1 << 30
+_READ_PATIENCE: Final = 10.0
+_WRITE_PATIENCE: Final = 30.0  # the kernel holds a writer up while it flushes
+_HOPELESS_SECONDS: Final = 300.0  # then even a value that cannot be replaced counts as lost
+_REMINDER_SECONDS: Final = 1.0
+_HUNG: Final = OSError("it has stopped answering")
+
+_Read = tuple[int, Place, int, memoryview]  # a value, its place, an offset, and room to fill
 
 
 class _Closer:
@@ -76,10 +86,11 @@ class Store:
         self._disk: dict[int, Place] = {}
         self._heap_peak, self._heap_slack = 0, min(memory_limit // 50, 64 << 20)
         self._post = post
-        self._loop = asyncio.get_running_loop()
         self._files = SpillWriter(spill_dir, _close_soon)
-        self._writer = ThreadPoolExecutor(1, "tidegraph-spill")
-        self._readers = ThreadPoolExecutor(2, "tidegraph-load")
+        self._writer = Threads[dict[int, Place]](1, "tidegraph-spill", _WRITE_PATIENCE)
+        self._readers = Threads[set[int]](2, "tidegraph-load", _READ_PATIENCE)
+        self._ticked_at = self._reminded_at = self._stalled_for = 0.0
+        self._closed = False
         self._spill_failing = False
 
     @property
@@ -103,7 +114,47 @@ class Store:
         if self._disk:
             places = [self._disk.pop(value, None) for value in values]
             if large := [place for place in places if place and place.size >= LARGE]:
-                self._writer.submit(free_space, large)
+                self._writer.run([], lambda step: _free(large, step))
+            if self._readers.stalled:
+                self._end_pointless_waits()
+
+    def tick(self, now: float) -> None:
+        elapsed, self._ticked_at = now - self._ticked_at, now
+        self._readers.tick(elapsed)
+        self._writer.tick(elapsed)
+        if self._writer.stalled:
+            self._writer.cancel()
+        if not self._readers.stalled:
+            self._stalled_for = 0.0
+            return
+        if not self._stalled_for:
+            logger.warning("The spill disk has stopped answering")
+        self._stalled_for += min(elapsed, _REMINDER_SECONDS)
+        self._end_pointless_waits()
+        awaited = [v for call in self._readers.calls for v in call.values if v in self._disk]
+        if self._stalled_for > _HOPELESS_SECONDS:
+            self._lose(awaited)
+            self._end_pointless_waits()
+        elif awaited and now >= self._reminded_at + _REMINDER_SECONDS:
+            self._reminded_at = now
+            self._post(SpillStalled(list(dict.fromkeys(awaited))))
+
+    def _end_pointless_waits(self) -> None:
+        for call in self._readers.calls:
+            if not call.future.done() and self._disk.keys().isdisjoint(call.values):
+                call.future.set_result(set(call.values))
+
+    def _lose(self, values: list[int]) -> None:
+        if lost := [value for value in values if self._disk.pop(value, None)]:
+            self._post(SpillDamaged(lost))
+
+    def _start_reading(self, reads: list[_Read], loading: bool) -> asyncio.Future[set[int]]:
+        """Gives the values that could not be read."""
+        values = list(dict.fromkeys([read[0] for read in reads]))
+        if self._readers.stalled:
+            self._post(SpillStalled(values))
+        work = _load_all if loading else _read_scattered
+        return self._readers.run(values, lambda step: work(reads, step))
 
     def evict(self, values: Iterable[int]) -> None:
         self._heap_peak = max(self._heap_peak, self.heap_bytes)
@@ -122,8 +173,9 @@ class Store:
             heap.trim()
 
     def close(self) -> None:
-        self._writer.shutdown(wait=False, cancel_futures=True)
-        self._readers.shutdown(wait=False, cancel_futures=True)
+        self._closed = True
+        self._writer.cancel()
+        self._readers.cancel()
         self.memory.clear()
         self._disk.clear()
         heap.trim()
@@ -131,9 +183,10 @@ class Store:
 
     def spill(self, spill: int, values: list[int]) -> None:
         def written(writing: asyncio.Future[dict[int, Place]]) -> None:
-            if writing.cancelled():
+            if self._closed:
                 return
-            if (error := writing.exception()) is None:
+            error = _HUNG if writing.cancelled() else writing.exception()
+            if error is None:
                 for value, place in writing.result().items():
                     self.bytes_spilled += place.size
                     if value in self.memory:
@@ -146,8 +199,18 @@ class Store:
             self._post(Spilled(spill, error is None))
 
         new = {value: self.memory[value] for value in values if value not in self._disk}
-        writing = self._loop.run_in_executor(self._writer, self._files.write, new, self.memory)
-        writing.add_done_callback(written)
+
+        def write(step: Callable[[], None]) -> dict[int, Place]:
+            def is_held(value: int) -> bool:
+                step()
+                return value in self.memory
+
+            return self._files.write(new, is_held)
+
+        if self._readers.stalled or self._writer.stalled:
+            self._post(Spilled(spill, False))
+        else:
+            self._writer.run(values, write).add_done_callback(written)
 
     def load(self, load: int, values: list[int]) -> None:
         def read(reading: asyncio.Future[set[int]]) -> None:
@@ -167,7 +230,7 @@ class Store:
         places = {value: self._disk[value] for value in values if value in self._disk}
         rooms = {value: self.pool.allocate(value, place.size) for value, place in places.items()}
         reads = [(value, place, 0, rooms[value][1]) for value, place in places.items()]
-        self._loop.run_in_executor(self._readers, _load_all, reads).add_done_callback(read)
+        self._start_reading(reads, loading=True).add_done_callback(read)
 
     def pieces_of(self, value: int) -> Iterator[memoryview]:
         """For another thread, since it may wait for the disk. Raises ``OSError`` if it has gone."""
@@ -223,7 +286,7 @@ class Store:
     ) -> bool:
         """For each (value, offset, start, end), fill ``room[start:end]``. False if one has gone."""
         memory = self.memory
-        reads: list[tuple[int, Place, int, memoryview]] = []
+        reads: list[_Read] = []
         for value, offset, start, end in ranges:
             if type(stored := memory.get(value)) is Segment:
                 if not stored.read_into(room[start:end], offset):
@@ -238,30 +301,42 @@ class Store:
                 return False
         return not (reads and await self._read_disk(reads))
 
-    async def _read_disk(self, reads: list[tuple[int, Place, int, memoryview]]) -> set[int]:
-        damaged = await self._loop.run_in_executor(self._readers, _read_scattered, reads)
+    async def _read_disk(self, reads: list[_Read]) -> set[int]:
+        damaged = await self._start_reading(reads, loading=False)
         # A value that was deleted while it was being read only looks damaged.
-        lost = {v: None for v, place, _, _ in reads if v in damaged and self._disk.get(v) is place}
-        if lost:
-            for value in lost:
-                del self._disk[value]
-            self._post(SpillDamaged(list(lost)))
+        self._lose([v for v, place, _, _ in reads if v in damaged and self._disk.get(v) is place])
         return damaged
 
 
-def _read_scattered(reads: list[tuple[int, Place, int, memoryview]]) -> set[int]:
+def _free(places: list[Place], step: Callable[[], None]) -> dict[int, Place]:
+    for place in places:
+        step()
+        free_space([place])
+    return {}
+
+
+def _read_scattered(reads: list[_Read], step: Callable[[], None]) -> set[int]:
     for _, place, offset, room in reads[1:]:
+        step()
         place.prefetch(offset, len(room))
-    return _read_all(reads)
+    return _read_all(reads, step)
 
 
-def _load_all(reads: list[tuple[int, Place, int, memoryview]]) -> set[int]:
+def _load_all(reads: list[_Read], step: Callable[[], None]) -> set[int]:
     for *_, room in reads:
         if len(room) >= LARGE:
+            step()
             prefault(room)
-    return _read_all(reads)
+    return _read_all(reads, step)
 
 
-def _read_all(reads: list[tuple[int, Place, int, memoryview]]) -> set[int]:
+def _read_all(reads: list[_Read], step: Callable[[], None]) -> set[int]:
     """Gives the values that could not be read."""
-    return {value for value, place, offset, room in reads if not place.read_into(room, offset)}
+    damaged = set()
+    for value, place, offset, room in reads:
+        for at in range(0, len(room), PIECE_BYTES):
+            step()
+            if not place.read_into(room[at : at + PIECE_BYTES], offset + at):
+                damaged.add(value)
+                break
+    return damaged

@@ -20,6 +20,7 @@ from tidegraph.core.worker.state import (
     Value,
     WorkerState,
 )
+from tidegraph.protocol.names import SENIOR
 from tidegraph.sim.model.nodes import WorkerNode
 from tidegraph.sim.model.timeline import NEVER, Violation, check
 
@@ -54,7 +55,7 @@ def _audit_runs(worker: WorkerNode, executing: dict[int, Run]) -> None:
             if value.state != MEMORY:
                 missing += 1
         if state == READY:
-            owned = not missing and name in queued
+            owned = not missing and (name in queued or name in w.held)
         elif state == GATHERING:
             owned = 0 < missing == run.missing
         elif state == RUNNING:
@@ -156,4 +157,8 @@ def _audit_progress(w: WorkerState, wake_at: float) -> None:
         return
     check(not w.to_load, "values wait to be loaded")
     if w.now < w.lease_until and any(slot.free for slot in w.slots):
-        check(all(run.state != READY for run in w.runs.values()), "a ready run and a free slot")
+        ready = {name for name, run in w.runs.items() if run.state == READY}
+        check(ready <= w.held.keys(), "a ready run and a free slot")
+    if w.held:
+        check(any(slot.batch for slot in w.slots), "a senior run waits for nothing")
+        check(all(run.flags & SENIOR for run in w.held.values()), "an ordinary run is held")

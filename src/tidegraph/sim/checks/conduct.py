@@ -8,7 +8,7 @@ from itertools import islice
 
 from tidegraph.protocol import control
 from tidegraph.protocol import worker_io as io
-from tidegraph.protocol.names import ALONE, AT_MOST_ONCE, SIDE_EFFECTS
+from tidegraph.protocol.names import ALONE, AT_MOST_ONCE, SENIOR, SIDE_EFFECTS
 from tidegraph.sim.model.nodes import WorkerNode
 from tidegraph.sim.model.timeline import NEVER, Violation, check
 
@@ -38,6 +38,9 @@ class Conduct:
         self._killed: list[int] = []  # slots, in this step
         self._stopped: set[Executor] = set()  # all that it has ever asked to have killed
         self._measured: set[Executor] = set()  # all that have been seen to use memory
+        self._sizes: dict[Executor, int] = {}  # as last sampled
+        self._crowded: set[Executor] = set()  # stopped when another's memory made the difference
+        self._seniors: set[int] = set()  # runs
         self._raised: set[int] = set()  # runs
         self._interrupted: dict[int, io.ExecutorDied] = {}  # by run
         self._solitary: set[int] = set()  # runs that need a batch of their own
@@ -60,6 +63,8 @@ class Conduct:
                 self.inputs[name] = list(islice(inputs, order.input_counts[name - order.first]))
                 if flags & (ALONE | AT_MOST_ONCE):
                     self._solitary.add(name)
+                if flags & SENIOR:
+                    self._seniors.add(name)
                 if flags & SIDE_EFFECTS:
                     self._fragile.add(name)
                 if flags & AT_MOST_ONCE:
@@ -96,8 +101,9 @@ class Conduct:
             self._suspect.update(event.values)
         elif type(event) is io.MemorySampled:
             self._swollen.update(slot for slot, size in enumerate(event.executors) if size)
-            sampled = zip(enumerate(event.generations), event.executors, strict=True)
-            self._measured.update(executor for executor, size in sampled if size)
+            sampled = dict(zip(enumerate(event.generations), event.executors, strict=True))
+            self._measured.update(executor for executor, size in sampled.items() if size)
+            self._sizes.update(sampled)
         elif type(event) is io.Executed and event.raised:
             self._raised.add(event.raised)
         elif type(event) is io.Overran:
@@ -105,6 +111,8 @@ class Conduct:
         elif type(event) is io.ExecutorDied:
             self._swollen.discard(event.slot)
             self._interrupted[event.culprit] = event
+            if not event.culprit and (event.slot, event.generation) in self._stopped:
+                self._interrupted.update(dict.fromkeys(self._batches.get(event.slot, ()), event))
         elif type(event) is io.DrainRequested:
             self._note_drain(event.grace)
 
@@ -137,7 +145,9 @@ class Conduct:
             check(instruction.until <= self._lease, "a lease that was not given:", instruction)
         elif type(instruction) is io.KillExecutor:
             self._killed.append(instruction.slot)
-            self._stopped.add((instruction.slot, instruction.generation))
+            self._stopped.add(executor := (instruction.slot, instruction.generation))
+            if self._is_crowded(executor):
+                self._crowded.add(executor)
         elif type(instruction) is io.Exit:
             ledger = self._worker.ledger
             holding = ledger.runs or self._promised & ledger.values.keys()
@@ -154,6 +164,13 @@ class Conduct:
         elif type(instruction) is io.Evict:
             spoilt = self._damaged.intersection(instruction.values)
             check(not spoilt, "evicted, though its file is known to be damaged:", spoilt)
+
+    def _is_crowded(self, executor: Executor) -> bool:
+        """Whether it would fit alone, inputs and all, and another executor is large."""
+        worker, limit = self._worker, self._worker.memory_limit
+        others = [other for other in enumerate(worker.generations_seen) if other != executor]
+        own = self._sizes.get(executor, 0) + sum([x.size for x in worker.store.memory.values()])
+        return own <= limit and any(self._sizes.get(other, 0) > limit / 10 for other in others)
 
     def _judge_holding(self, batch: io.Report) -> None:
         """A report is held back only briefly, and never if losing it could repeat a side effect."""
@@ -231,7 +248,10 @@ class Conduct:
             return report.failure == control.Failure.CRASHED and report.amount == death.status
         if report.failure == control.Failure.TIMED_OUT:
             return run in self._overran
-        return report.failure == control.Failure.OUT_OF_MEMORY and executor in self._measured
+        if report.failure == control.Failure.CROWDED:
+            return executor in self._measured or bool(self._seniors)
+        guilty = executor in self._measured and executor not in self._crowded
+        return report.failure == control.Failure.OUT_OF_MEMORY and guilty
 
     def end_step(self) -> None:
         """The order of events within a step cannot be seen from outside, so they count from now."""
@@ -241,6 +261,7 @@ class Conduct:
             batch = self._batches.get(slot, ())
             wanted = all(name in runs for name in batch) and self._overran.isdisjoint(batch)
             wanted &= self._preempted.isdisjoint(batch) or not self._fragile.isdisjoint(batch)
+            wanted &= all(self._seniors.isdisjoint(other) for other in self._batches.values())
             check(not wanted or slot in self._swollen, "an executor is killed for nothing:", slot)
         if self._confirming:
             self._promised.update(

@@ -21,6 +21,7 @@ from tidegraph.protocol.names import (
     INLINE_BYTES,
     NO_WORKER,
     NONE_SIZE,
+    SENIOR,
     SHELF,
     split_graph_id,
 )
@@ -53,6 +54,7 @@ class History:
         self.granted: set[int] = set()
         self.raised: Counter[int] = Counter()
         self.crashed: Counter[int] = Counter()
+        self.crowded: Counter[int] = Counter()
         self.outputs_left = len(plan.outputs)
         self.completed_at = NEVER  # when each output had been made at least once
         self.unreported: dict[int, int] = {}  # each kept output's latest value, until then
@@ -251,6 +253,8 @@ class Witness:
             case control.Failed(graph, failure=failure) if failure != control.Failure.TOO_BIG:
                 history = self.histories[graph]
                 counts = history.raised if failure in _OWN_FAULTS else history.crashed
+                if failure == control.Failure.CROWDED:
+                    counts = history.crowded
                 counts.update(_current_tasks(report, ledger.runs))
             case control.Returned(graph):
                 self.histories[graph].granted.difference_update(_current_tasks(report, ledger.runs))
@@ -470,7 +474,9 @@ class Witness:
             if task in plan.writes and task in history.fingerprints and not history.changed:
                 self.irrevocable = "a repeated write"
             special = AT_MOST_ONCE * (task in history.job.plan.at_most_once)
-            if flags & (AT_MOST_ONCE | ALONE) != special + ALONE * (task in history.crashed):
+            special |= ALONE * (task in history.crashed)
+            special |= (ALONE | SENIOR) * (task in history.crowded)
+            if flags & (AT_MOST_ONCE | ALONE | SENIOR) != special:
                 raise Violation(f"task {task} has the wrong flags in {assign}")
             inputs = self._inputs(history, task)
             if count != len(inputs):

@@ -206,6 +206,8 @@ class Worker(JudgedWorker):
 
     def is_saving_memory(self) -> bool:
         """Whether its oldest waiting run truly has no room beside the inputs of other runs."""
+        if self.core.held:
+            return True
         if not self.core.deferred or not self.core.pinned:
             return False
         run = next(iter(self.core.deferred.values()))

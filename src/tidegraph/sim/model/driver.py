@@ -106,7 +106,7 @@ class Driver(Process, ABC):
             if forged is not None and self.is_stale(forged):
                 stimuli.insert(0, forged)
         elif 1 - chance < conditions.snapshot_rate and self._twin is None:
-            self._twin = flat_pickle.load(io.BytesIO(_snapshot(self.core)))
+            self._twin = flat_pickle.load(io.BytesIO(_snapshot(self.core)), trusted=True)
             self._twin_steps = _TWIN_STEPS
             world.tally["snapshots restored"] += 1
 

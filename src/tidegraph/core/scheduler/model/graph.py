@@ -95,6 +95,7 @@ class Attempts:
     bounces: dict[tuple[int, int], int] = field(default_factory=dict)  # by task and failed holder
     bounced_at: dict[tuple[int, int], float] = field(default_factory=dict)  # the first of those
     needs_memory: dict[int, int] = field(default_factory=dict)
+    crowded: set[int] = field(default_factory=set)  # their runs are ``SENIOR``
     granted: set[int] = field(default_factory=set)
     asking: list[tuple[int, int]] = field(default_factory=list)  # for a grant, with assignments
     interrupted: set[int] = field(default_factory=set)

@@ -19,7 +19,7 @@ from tidegraph.core.scheduler.safety import copies, exchanges, imports
 from tidegraph.core.scheduler.safety.keeping import is_fragile
 from tidegraph.core.scheduler.safety.moves import TO_AHEAD, TO_ASSIGNED
 from tidegraph.protocol.control import Assign
-from tidegraph.protocol.names import AT_MOST_ONCE, INNER, NO_WORKER, SIDE_EFFECTS
+from tidegraph.protocol.names import AT_MOST_ONCE, INNER, NO_WORKER, SENIOR, SIDE_EFFECTS
 
 
 def may_be_followed(g: Graph, task: int) -> bool:
@@ -154,6 +154,8 @@ def _complete(s: Cluster, g: Graph, blanks: list[tuple[Worker, Assign]]) -> None
             old if old or g.is_shared(task) or task in g.copies.pinned else INNER
             for task, old in zip(tasks, flags, strict=True)
         ]
+    if crowded := g.attempts.crowded:
+        flags = [old | SENIOR * (task in crowded) for task, old in zip(tasks, flags, strict=True)]
     unmade = states.translate(_IS_UNMADE)
     assert not states.translate(None, _READABLE), "an input that nobody is making"
 

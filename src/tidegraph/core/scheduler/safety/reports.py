@@ -77,6 +77,10 @@ def on_failed(s: Cluster, w: Worker, g: Graph, report: Failed) -> None:
         if report.failure == Failure.TOO_BIG:
             attempts.needs_memory[task] = report.amount
             again = any(report.amount <= other.memory_limit for other in s.workers.values())
+        elif report.failure == Failure.CROWDED:  # no strike, and its next run goes first
+            attempts.crowded.add(task)
+            g.flags[task] |= ALONE
+            again = True
         elif report.failure in (Failure.RAISED, Failure.TIMED_OUT):
             attempts.failures[task] = attempts.failures.get(task, 0) + 1
             again = attempts.failures[task] <= retries
@@ -88,6 +92,8 @@ def on_failed(s: Cluster, w: Worker, g: Graph, report: Failed) -> None:
             finishing.bill(g, int(1e6 * g.timeout(task)))
         if again and task not in attempts.granted:
             s.counters[f"retries after {report.failure.name.lower()}"] += 1
+        elif report.failure == Failure.CROWDED:
+            s.fail(g, Ending.NOT_REPEATABLE, task)
         else:
             s.fail(g, Ending[report.failure.name], task, assignment, report.amount)
         repair.unassign(s, g, task)
@@ -135,7 +141,18 @@ def on_copied(s: Cluster, w: Worker, g: Graph, report: Copied) -> None:
     s.stirred[g.id] = g
 
 
+def _on_stalled(s: Cluster, w: Worker, g: Graph, report: Dropped) -> None:
+    """The disk may yet answer, so what cannot be replaced is waited for."""
+    for task in report.tasks:
+        if g.state[task] == DONE and g.is_at(task, w.id) and not keeping.is_precious(s, g, task):
+            s.counters["copies written off"] += 1
+            remove_copy(s, g, task, w.id)
+
+
 def on_dropped(s: Cluster, w: Worker, g: Graph, report: Dropped) -> None:
+    if report.stalled:
+        _on_stalled(s, w, g, report)
+        return
     s.counters["copies dropped"] += 0 if report.passed_on else len(report.tasks)
     for task in report.tasks:
         if g.state[task] == RESTORING:

@@ -112,7 +112,7 @@ def _load(path: Path, about: About) -> Recovered:
     if not saved:
         raise LogError("its snapshot is missing")
     try:
-        core, ledger = snapshots.load(files.snapshot_path(path, saved[-1]))
+        core, ledger = snapshots.load(files.snapshot_path(path, saved[-1]), trusted=True)
     except snapshots.Unloadable as error:
         raise files.unreadable(path, str(error), about.release) from error
     state = Recovered(path, core, msgspec.msgpack.decode(ledger, type=Ledger))

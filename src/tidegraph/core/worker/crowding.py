@@ -1,0 +1,86 @@
+"""Whose fault it is that memory has run out. A task is blamed only if it would not fit alone.
+
+A run that is stopped while others hold memory gets no strike, and comes back *senior*. A senior
+run waits for the heavy runs that were there before it, and for any other senior one. From then on
+it is the others that make way. So it either finishes, or runs out of memory by itself.
+"""
+
+from typing import Final
+
+from tidegraph.core.worker.state import DEFERRED, RUNNING, Run, Slot, WorkerState
+from tidegraph.protocol.names import AT_MOST_ONCE, SENIOR
+
+# Shares of the memory limit.
+SLIGHT: Final = 0.05  # what is not worth waiting for, or stopping anything for
+USUAL_OVERHEAD: Final = 0.25  # any more is taken to be the arguments of running tasks
+
+
+def first_run(slot: Slot) -> Run | None:
+    return next(iter(slot.batch.values()), None)
+
+
+def _input_bytes(run: Run | None) -> int:
+    return sum([value.size for value in run.inputs]) if run else 0
+
+
+def weight(w: WorkerState, slot: Slot) -> float:
+    """What ending this executor might free."""
+    if not slot.batch:
+        return slot.memory
+    arguments = max(0, w.overhead - USUAL_OVERHEAD * w.settings.memory_limit)
+    inputs = {value.name: value.size for run in slot.batch.values() for value in run.inputs}
+    return slot.memory + sum(inputs.values()) + arguments
+
+
+def heavy_neighbours(w: WorkerState, slot: Slot | None) -> list[Slot]:
+    slight = SLIGHT * w.settings.memory_limit / len(w.slots)
+    return [other for other in w.slots if other is not slot and weight(w, other) > slight]
+
+
+def heavy_queue(w: WorkerState, run: Run) -> list[Run]:
+    """The waiting runs that keep other inputs than this one's in memory, if that comes to much."""
+    own = {value.name for value in run.inputs}
+    queue, held = [], {}
+    for other in w.runs.values():
+        if other.state not in (DEFERRED, RUNNING):
+            inputs = {value.name: value.size for value in other.inputs if value.name not in own}
+            if any(inputs.values()):
+                queue.append(other)
+                held.update(inputs)
+    return queue if sum(held.values()) > SLIGHT * w.settings.memory_limit else []
+
+
+def is_hopeless(w: WorkerState, slot: Slot) -> bool:
+    """Whether its run is too large for this worker, whatever else were to go."""
+    return slot.memory + _input_bytes(first_run(slot)) > w.settings.memory_limit
+
+
+def is_to_blame(w: WorkerState, slot: Slot, run: Run) -> bool:
+    company = len(slot.batch) > 1 or heavy_neighbours(w, slot) or heavy_queue(w, run)
+    return is_hopeless(w, slot) or not company
+
+
+def senior_slot(w: WorkerState) -> Slot | None:
+    return next((s for s in w.slots if (run := first_run(s)) and run.flags & SENIOR), None)
+
+
+def junior_to_stop(w: WorkerState, senior: Slot) -> Slot | None:
+    """Idle executors go first. A run that cannot be repeated never goes for another's sake."""
+    juniors = [
+        slot
+        for slot in heavy_neighbours(w, senior)
+        if not any(run.flags & AT_MOST_ONCE for run in slot.batch.values())
+    ]
+    return max(juniors, key=lambda slot: (not slot.batch, weight(w, slot)), default=None)
+
+
+def must_wait(w: WorkerState, run: Run) -> bool:
+    """A senior run keeps its place while it is handed back, so that its turn must come."""
+    since = run.lane.senior_since.setdefault(run.task, w.now)
+    elders = [slot for slot in heavy_neighbours(w, None) if slot.batch and slot.since <= since]
+    return bool(elders or senior_slot(w))
+
+
+def lose_place(run: Run) -> None:
+    """It has been stopped, so whatever runs now is ahead of it."""
+    run.lane.senior_since.pop(run.task, None)
