@@ -58,7 +58,7 @@ class ExecutorDied(Record):
 
 
 class Overran(Record):
-    """The run in progress has used up its timeout.
+    """The run in progress has used up its timeout, or wants an argument that cannot fit here.
 
     Only the driver can tell, because time does not count while the executor is starting, is
     waiting for the scheduler, or is frozen with its machine.
@@ -67,6 +67,7 @@ class Overran(Record):
     slot: int
     generation: int
     assignment: int
+    argument: int = 0  # its size
 
 
 class Fetched(Record):

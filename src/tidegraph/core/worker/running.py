@@ -310,10 +310,17 @@ def on_executed(w: WorkerState, news: Executed) -> None:
         if run.state == ENDED:
             _bury(w, run)
         else:
-            w.instructions.append(Upload(run.lane.graph, [run.name]))
-            fail(w, run, Failure.RAISED, 0)
+            _raised(w, run)
     if slot.kill_at != NEVER and all(run.state != ENDED for run in slot.batch.values()):
         slot.kill_at = NEVER
+
+
+def _raised(w: WorkerState, run: Run) -> None:
+    if w.status == Status.DRAINING and not run.flags & AT_MOST_ONCE:
+        hand_back(w, [run])  # the notice may have ended its subprocess, or taken its files
+    else:
+        w.instructions.append(Upload(run.lane.graph, [run.name]))
+        fail(w, run, Failure.RAISED, 0)
 
 
 def _finish(w: WorkerState, slot: Slot, news: Executed) -> None:
@@ -399,7 +406,7 @@ def _bury(w: WorkerState, run: Run) -> None:
 def on_overran(w: WorkerState, overran: Overran) -> None:
     slot = w.slots[overran.slot]
     if overran.assignment in slot.batch and not slot.dying:
-        slot.overran = overran.assignment
+        slot.overran, slot.argument = overran.assignment, overran.argument
         memory.kill(w, slot)
 
 
@@ -444,6 +451,8 @@ def on_executor_died(w: WorkerState, death: ExecutorDied) -> None:
         sure = slot.to_blame == suspect and (death.culprit or culprit.flags & SOLITARY)
         crowding.lose_place(culprit)
         fail(w, culprit, Failure.OUT_OF_MEMORY if sure else Failure.CROWDED, slot.killed_at_bytes)
+    elif slot.overran == culprit.name and slot.argument:
+        fail(w, culprit, Failure.TOO_BIG, slot.argument)
     elif slot.overran == culprit.name:
         fail(w, culprit, Failure.TIMED_OUT, round(1000 * culprit.timeout))
     elif slot.dying:

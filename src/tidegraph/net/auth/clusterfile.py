@@ -27,6 +27,7 @@ class ClusterFile(msgspec.Struct, frozen=True):
     credential: Credential
     tls: Certificates | None = None  # None if no link is encrypted
     epoch: int = 0  # of the scheduler that wrote it, so that the next one takes a later epoch
+    home: str = ""  # ``address`` as it was written. Whoever changes that has chosen a proxy
 
     def __post_init__(self) -> None:
         split_address(self.address)
@@ -62,14 +63,18 @@ class ClusterFile(msgspec.Struct, frozen=True):
             os.fsync(file.fileno())
 
     def redirect_issued(self, cluster_file: Path, old_address: str) -> list[str]:
-        """Put a new address in the files that were issued with the old one. Gives what failed."""
+        """Bring the issued files up to date, however many moves they missed. Gives what failed."""
         failures = []
         listing = issued_list(cluster_file)
         for path in set(listing.read_bytes().splitlines() if listing.exists() else ()):
+            if not os.path.exists(path):
+                continue
             try:
                 issued = self.read(os.fsdecode(path))
                 current = self.issue(issued.credential.principal)
-                if (issued.address, issued.credential) == (old_address, current.credential):
+                if issued.address not in (issued.home, old_address):  # it leads through a proxy
+                    current = msgspec.structs.replace(current, address=issued.address)
+                if issued.credential == current.credential and issued != current:
                     current._overwrite(os.fsdecode(path))
             except OSError as error:
                 failures.append(str(error))
@@ -85,21 +90,23 @@ class ClusterFile(msgspec.Struct, frozen=True):
             tls = Certificates(
                 tls.scheduler.public(), tls.workers if listens else tls.workers.public()
             )
-        return ClusterFile(self.address, self.credential.issue(principal), tls)
+        return ClusterFile(self.address, self.credential.issue(principal), tls, home=self.home)
 
     def scheduler_ticket(self) -> Ticket:
         context = dialing_context(self.tls.scheduler) if self.tls else None
-        return Ticket(self.credential.principal, self.credential.key, context)
+        return Ticket(self.credential.principal, self.credential.key, context, self.home)
 
     def worker_ticket(self) -> Ticket:
         """For dialing any worker's port."""
         context = dialing_context(self.tls.workers) if self.tls else None
-        return Ticket(self.credential.principal, self.credential.peer_key, context)
+        home = None if self.home else ""  # a file from before there were routes is bound to none
+        return Ticket(self.credential.principal, self.credential.peer_key, context, home)
 
     def worker_door(
         self,
         identity: Callable[[], Identity],
         is_welcome: Callable[[Principal], bool] = lambda principal: True,
+        alias: str = "",
     ) -> Door:
         """For a worker's own port. ``identity`` gives its current epoch and incarnation.
 
@@ -109,12 +116,26 @@ class ClusterFile(msgspec.Struct, frozen=True):
             raise ClusterFileError("an analyst's cluster file cannot be used to run a worker")
         context = listening_context(self.tls.workers) if self.tls else None
         key_of = self.credential.peer_key_of
-        return Door(lambda who: key_of(who) if is_welcome(who) else None, identity, context)
+        return Door(lambda who: key_of(who) if is_welcome(who) else None, identity, context, alias)
 
 
 def private_folder(cluster_file: Path) -> Path:
     """Where a scheduler keeps its other files. Tasks cannot see into it, whatever is put there."""
-    return cluster_file.with_name(f"{cluster_file.name}.private")
+    real, typed = (
+        x.with_name(f"{x.name}.private") for x in (real_name(cluster_file), cluster_file)
+    )
+    # Earlier releases put it beside a link, and a cluster's state may still be there.
+    return typed if real != typed and typed.is_dir() and not real.is_dir() else real
+
+
+def real_name(cluster_file: Path) -> Path:
+    """A link leads to the same cluster. One that dangles is followed only if it is ours."""
+    with contextlib.suppress(OSError):
+        if cluster_file.is_symlink() and (
+            cluster_file.exists() or cluster_file.lstat().st_uid in (0, os.geteuid())
+        ):
+            return Path(os.path.realpath(cluster_file))
+    return cluster_file
 
 
 def make_private_folder(cluster_file: Path) -> None:

@@ -11,11 +11,13 @@ import traceback
 from typing import Final, NoReturn
 
 from tidegraph.graph import once
+from tidegraph.net.spawn import NOWHERE
 from tidegraph.runtime.confinement import confine
 from tidegraph.runtime.executor import current, kernels, libraries
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.journal import Journal
 from tidegraph.runtime.executor.messages import PID, Descriptors, Start
+from tidegraph.runtime.executor.notices import notices
 from tidegraph.runtime.executor.runner import Runner
 
 _WORKERS_SIGNALS: Final = (signal.SIGHUP, signal.SIGINT, signal.SIGTERM)
@@ -27,13 +29,14 @@ def outlive_workers_signals() -> None:
     # A stopped executor gets SIGHUP as its worker dies, and must keep the lifeline open until
     # that has killed the whole group.
     for number in _WORKERS_SIGNALS:
-        signal.signal(number, lambda *_: None)
+        signal.signal(number, notices.received)
     signal.pthread_sigmask(signal.SIG_SETMASK, ())
 
 
 def run(start: Start, descriptors: Descriptors) -> NoReturn:
     try:
         _set_apart(descriptors)
+        _enter_folder(start.folder)
         # Here it has one thread, only its own descriptors, and nothing of any client's.
         confine(start.policy)
         _serve(start, descriptors)
@@ -61,6 +64,14 @@ def _set_apart(descriptors: Descriptors) -> None:
     with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "w") as score:
         score.write("500")  # if the kernel must kill, an executor's death loses no data
     libraries.reseed()
+
+
+def _enter_folder(folder: bytes) -> None:
+    """A task may have removed it. Until it is back, relative paths just fail."""
+    try:
+        os.chdir(folder or os.getcwd())
+    except OSError:
+        os.chdir(NOWHERE)
 
 
 def _serve(start: Start, descriptors: Descriptors) -> None:

@@ -11,7 +11,7 @@ from typing import Final
 import msgspec
 import psutil
 
-from tidegraph.net.spawn import python_command
+from tidegraph.net.spawn import folder_to_start_in, python_command
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.confinement import Policy, paths
 
@@ -53,7 +53,8 @@ async def hide_from_running(policy: Policy) -> None:
 
     def run() -> None:
         request = msgspec.msgpack.encode(policy)
-        subprocess.run(python_command(_PROGRAM), input=request, timeout=_HIDING_SECONDS)
+        command, folder = python_command(_PROGRAM), folder_to_start_in()
+        subprocess.run(command, input=request, cwd=folder, timeout=_HIDING_SECONDS)
 
     try:
         await DaemonPool(1, "tidegraph-guard").run(run)
