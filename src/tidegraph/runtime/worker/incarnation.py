@@ -91,7 +91,9 @@ class Incarnation:
         self._wake_at = math.inf
         self._alarm: asyncio.TimerHandle | None = None
 
-        self._store = store = Store(self.epoch, limit, config.spill_dir, self.post, self._client_of)
+        self._store = store = Store(
+            self.epoch, limit, config.spill_dir, self.post, self._client_of, welcome.lease
+        )
         self._slicer = Slicer(store)
         self._recipes: dict[int, bytes] = {}
         self._graphs: dict[int, Graph] = {}

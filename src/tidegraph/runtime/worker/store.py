@@ -5,6 +5,7 @@ event loop as a stimulus.
 
 While the disk hangs nothing more is spilled, and the core is told which values are being waited
 for. The scheduler has those made again that can be, and the wait for them ends as they are deleted.
+If it goes on hanging, even the others count as lost.
 """
 
 import asyncio
@@ -37,7 +38,8 @@ _NOTHING: Final = memoryview(b"")
 _MOST_IDLE_BYTES: Final = 1 << 30
 _READ_PATIENCE: Final = 10.0
 _WRITE_PATIENCE: Final = 30.0  # the kernel holds a writer up while it flushes
-_HOPELESS_SECONDS: Final = 300.0  # then even a value that cannot be replaced counts as lost
+_HOPELESS_LEASES: Final = 3  # a worker that stood still would have lost everything after one
+_USUAL_LEASE: Final = 15.0
 _REMINDER_SECONDS: Final = 1.0
 _HUNG: Final = OSError("it has stopped answering")
 
@@ -76,7 +78,9 @@ class Store:
         spill_dir: Path | None,
         post: Callable[[WorkerStimulus], None],
         client_of: Callable[[int], int],
+        lease: float = _USUAL_LEASE,
     ) -> None:
+        self._hopeless_after = _HOPELESS_LEASES * max(lease, _USUAL_LEASE) - _READ_PATIENCE
         self.memory: dict[int, Stored] = {}
         self._most_idle = min(memory_limit // 8, _MOST_IDLE_BYTES)
         self.pool = SegmentPool(epoch, self._most_idle, descriptor_budget(), _close_soon, client_of)
@@ -132,7 +136,7 @@ class Store:
         self._stalled_for += min(elapsed, _REMINDER_SECONDS)
         self._end_pointless_waits()
         awaited = [v for call in self._readers.calls for v in call.values if v in self._disk]
-        if self._stalled_for > _HOPELESS_SECONDS:
+        if self._stalled_for > self._hopeless_after:
             self._lose(awaited)
             self._end_pointless_waits()
         elif awaited and now >= self._reminded_at + _REMINDER_SECONDS:
@@ -151,6 +155,9 @@ class Store:
     def _start_reading(self, reads: list[_Read], loading: bool) -> asyncio.Future[set[int]]:
         """Gives the values that could not be read."""
         values = list(dict.fromkeys([read[0] for read in reads]))
+        if self._stalled_for > self._hopeless_after:
+            (refused := asyncio.Future[set[int]]()).set_result(set(values))
+            return refused
         if self._readers.stalled:
             self._post(SpillStalled(values))
         work = _load_all if loading else _read_scattered
