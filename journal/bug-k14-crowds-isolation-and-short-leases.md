@@ -8,6 +8,6 @@ The other two parts were not reproduced, nor tried, since they showed only with 
 
 **Cause.** Workers and clients wait 10 s in a handshake with the frozen scheduler, and give up early only if the cluster file has another address. Meanwhile the new scheduler's lease runs out. Isolated workers were probably too busy to answer a knock.
 
-**Fix.** Not yet fixed, and no fix has been tried.
+**Fix.** The failover is fixed. With a short lease, a long attempt is watched by short ones to the same address, and is given up once one of them meets a later epoch (`net/stream/dialer.py`). That costs a handshake every fifth of a lease, only while an attempt hangs. The other two parts are open.
 
-**Test.** In `tests/bugs/test_admitted_waits.py`, expected to fail: `test_graphs_survive_a_failover_by_name[4.0]`. It depends on when each handshake began, so it may also pass.
+**Test.** `test_graphs_survive_a_failover_by_name[4.0]`, in `tests/bugs/test_admitted_waits.py`.

@@ -5,10 +5,10 @@
 **How it showed.** - The README's headline of 50 to 65 s was not in its table.
 - "A lost machine is no error", "made safe" and "on two workers" had exceptions on other pages.
 - The steps for systemd copied `worker.json` and set no `--advertise`, so workers would not have found a standby.
-- `replay --help` says that a log can run code, and `docs/security.md` that it cannot.
+- `replay --help` said that a log can run code, and `docs/security.md` that it cannot.
 
 **Cause.** Each page was changed without the others. The tables are generated, and the sentences about them are not. The help of `replay` is older than the loader that builds only containers and the cores' classes.
 
-**Fix.** The headline is now the table's figure, and says which runs it can be compared with. The three sentences lead to their exceptions, none of which is new. The steps for systemd name the setting. The help of `replay` is not yet corrected.
+**Fix.** The headline is now the table's figure, and says which runs it can be compared with. The three sentences lead to their exceptions, none of which is new. The steps for systemd name the setting. The help of `replay` now agrees with `docs/security.md`, which [needed a fix](bug-i-lead-snapshot-changes-classes.md) to be true.
 
 **Test.** `test_the_headline_is_in_its_table`, in `tests/docs/test_results.py`. The rest was checked by reading, and the steps for systemd have not been run.

@@ -82,7 +82,7 @@ def test_any_client_is_told_which_future_a_detached_job_lost(rig):
 
 @pytest.mark.parametrize(
     "lease",
-    [AMPLE, pytest.param(4.0, marks=open_bug("K14: a failover loses every graph", varies=True))],
+    [AMPLE, 4.0],
 )
 def test_graphs_survive_a_failover_by_name(rig, lease):
     """A proxy stands for the name. It leads to the new scheduler once that has taken over."""

@@ -22,7 +22,7 @@ from tidegraph.protocol.control import Peer
 from tidegraph.protocol.wire import PIECE_BYTES, RelayPiece, RelayRefused
 from tidegraph.protocol.worker_io import SpillDamaged
 from tidegraph.runtime.worker.store import Store
-from tidegraph.values.segments import LARGE
+from tidegraph.values.segments import LARGE, fill_segment
 
 SIZES = [1, 100, LARGE - 1, LARGE, 5000, PIECE_BYTES, PIECE_BYTES + 1, 7, 3_500_000, *[50_000] * 50]
 PRIVATE = PrivateMemory(EPOCH)
@@ -313,3 +313,28 @@ async def test_the_relay_carries_values_of_every_size():
             await relay.fetch(holder.peer, [1], 30)
         with pytest.raises(TransferError, match="silent"):
             await RelayFetcher(lambda pull: None, PRIVATE).fetch(holder.peer, [1], 0.25)
+
+
+@on_loop
+async def test_a_segment_that_a_task_has_stamped_as_anothers_value_is_not_adopted(monkeypatch):
+    """The holder lets go of the value, and its descriptor goes to a spare, before it is opened."""
+    monkeypatch.delenv("TIDEGRAPH_SHARE_MEMORY", raising=False)
+    store = Store(EPOCH, MEMORY, None, print, lambda _: 1)
+    for landing in (PRIVATE, store.pool):
+        with Holder() as holder:
+            fill(holder, [LARGE])
+            ((spare, _),) = holder.store.pool.lend(2, 1)
+            fill_segment(spare, EPOCH, 1, LARGE, [bytes(LARGE)])
+            fetcher = holder.fetcher(LateLanding(landing, holder, spare), share_memory=True)
+            assert contents(await fetcher.fetch(holder.peer, [1], 30)) == {}
+    store.close()
+
+
+class LateLanding:
+    def __init__(self, landing, holder, spare):
+        self._landing, self._holder, self._spare = landing, holder, spare
+
+    def adopt(self, pid, fd, *rest):
+        self._holder.store.delete([1])
+        os.dup2(self._spare, fd)
+        return self._landing.adopt(pid, fd, *rest)

@@ -24,17 +24,19 @@ class Call(Generic[T]):
         self.steps += 1
 
 
-class Threads(Generic[T]):
+class Threads(DaemonPool, Generic[T]):
     """They are ``stalled`` while one has been in the same operation for ``patience`` seconds."""
 
     def __init__(self, count: int, name: str, patience: float) -> None:
+        super().__init__(count, name)
         self.calls: dict[Call[T], None] = {}  # that somebody waits for
         self.stalled = False
         self.patience = patience
-        self._pool = DaemonPool(count, name)
         self._working: set[Call[T]] = set()  # changed by the threads
 
-    def run(self, values: list[int], work: Callable[[Callable[[], None]], T]) -> asyncio.Future[T]:
+    def start(
+        self, values: list[int], work: Callable[[Callable[[], None]], T]
+    ) -> asyncio.Future[T]:
         call = Call[T](values)
 
         def watched() -> T:
@@ -57,7 +59,7 @@ class Threads(Generic[T]):
             del self.calls[call]
             working.cancel()
 
-        working = asyncio.get_running_loop().run_in_executor(self._pool, watched)
+        working = asyncio.get_running_loop().run_in_executor(self, watched)
         working.add_done_callback(returned)
         call.future.add_done_callback(answered)
         self.calls[call] = None

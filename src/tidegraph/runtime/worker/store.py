@@ -118,7 +118,7 @@ class Store:
         if self._disk:
             places = [self._disk.pop(value, None) for value in values]
             if large := [place for place in places if place and place.size >= LARGE]:
-                self._writer.run([], lambda step: _free(large, step))
+                self._writer.start([], lambda step: _free(large, step))
             if self._readers.stalled:
                 self._end_pointless_waits()
 
@@ -161,7 +161,7 @@ class Store:
         if self._readers.stalled:
             self._post(SpillStalled(values))
         work = _load_all if loading else _read_scattered
-        return self._readers.run(values, lambda step: work(reads, step))
+        return self._readers.start(values, lambda step: work(reads, step))
 
     def evict(self, values: Iterable[int]) -> None:
         self._heap_peak = max(self._heap_peak, self.heap_bytes)
@@ -217,7 +217,7 @@ class Store:
         if self._readers.stalled or self._writer.stalled:
             self._post(Spilled(spill, False))
         else:
-            self._writer.run(values, write).add_done_callback(written)
+            self._writer.start(values, write).add_done_callback(written)
 
     def load(self, load: int, values: list[int]) -> None:
         def read(reading: asyncio.Future[set[int]]) -> None:

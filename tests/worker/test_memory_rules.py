@@ -1,0 +1,53 @@
+"""The cores alone: whom they blame for memory, and what they do about a disk that hangs."""
+
+import pytest
+
+from tests.scheduler.stepping import Stepper
+from tidegraph.core.worker import WorkerCore
+from tidegraph.protocol import control, scheduler_io
+from tidegraph.protocol import worker_io as io
+from tidegraph.protocol.control import Failure
+from tidegraph.protocol.names import ALONE
+
+LIMIT = 1_000_000
+
+
+def worker_running(flags):
+    core = WorkerCore(io.WorkerSettings(1, 1, LIMIT, 15.0, False))
+    assign = control.Assign(7, 1, [0], [flags], [0], [], [], [])
+    core.step(0, [io.FromScheduler([control.Ping(0.0, 0.0), assign])])
+    return core
+
+
+def failures(instructions):
+    reports = [m for each in instructions if type(each) is io.Report for m in each.messages]
+    return [(m.failure, m.amount) for m in reports if type(m) is control.Failed]
+
+
+@pytest.mark.parametrize(("flags", "why"), [(0, Failure.CROWDED), (ALONE, Failure.OUT_OF_MEMORY)])
+def test_a_run_whose_executor_overflows_before_it_starts_is_counted(flags, why):
+    core = worker_running(flags)
+    assert io.KillExecutor(0, 0) in core.step(1, [io.MemorySampled(LIMIT // 2, [LIMIT], [0])])
+    assert failures(core.step(2, [io.ExecutorDied(0, 0, 0, -9)])) == [(why, 3 * LIMIT // 2)]
+
+
+def test_an_argument_that_cannot_fit_is_not_the_tasks_exception():
+    core = worker_running(0)
+    assert io.KillExecutor(0, 0) in core.step(1, [io.Overran(0, 0, 1, 2 * LIMIT)])
+    assert failures(core.step(2, [io.ExecutorDied(0, 0, 1, -9)])) == [(Failure.TOO_BIG, 2 * LIMIT)]
+
+
+@pytest.mark.parametrize("replaceable", [True, False])
+def test_only_what_can_be_replaced_is_written_off_for_a_stall(replaceable):
+    cluster = Stepper(1)
+    g = cluster.submit("ada", {"x": (abs, 1)}, ["x"])
+    g.attempts.losable_writes = not replaceable
+    cluster.step(1, lambda _: 1)
+    for report in cluster.stimuli[0].messages:
+        if type(report) is control.Finished:
+            report.sizes = [1_000_000]
+    cluster.step(2, lambda _: 1)
+    stalled = control.Dropped(g.id, [0], [g.assignment[0]], stalled=True)
+    cluster.stimuli.append(scheduler_io.FromWorker(1, [stalled]))
+    cluster.step(3, lambda _: 1)
+    assert cluster.core.counters["values lost"] == replaceable
