@@ -305,8 +305,7 @@ def _make_way(w: WorkerState, senior: Slot, run: Run) -> None:
         w.counters["handed back for want of memory"] += len(queue)
         hand_back(w, queue)
         _make_room(w)
-        _police_executors(w)
-    else:
+    if not w.spills and w.memory_in_use() > w.settings.memory_limit:
         _kill_for_memory(w, crowding.junior_to_stop(w, senior) or senior)
 
 

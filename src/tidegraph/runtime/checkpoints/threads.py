@@ -5,6 +5,7 @@ import threading
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Executor, Future
+from functools import partial
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -26,11 +27,11 @@ class DaemonPool(Executor):
         """Cancelling the result drops the call, unless it has started."""
         return asyncio.wrap_future(self.submit(call))
 
-    def submit(self, call: Callable[[], T], /) -> Future[T]:  # type: ignore[override]
+    def submit(self, call: Callable[..., T], /, *args: Any, **named: Any) -> Future[T]:
         future: Future[T] = Future()
         with self._lock:
             self._queue = deque(job for job in self._queue if not job[0].cancelled())
-            self._queue.append((future, call))
+            self._queue.append((future, partial(call, *args, **named)))
             if self._spare:
                 threading.Thread(target=self._work, name=self._name, daemon=True).start()
                 self._spare -= 1
