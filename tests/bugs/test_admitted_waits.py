@@ -48,7 +48,6 @@ def test_usage_counts_a_detached_job_that_is_done(rig):
     expect(counted() == 2, "only the job that was not detached is counted")
 
 
-@open_bug("K13: ending a batch fails calls that read nothing of it")
 def test_ending_a_batch_spares_calls_that_do_not_read_it(rig):
     diary = rig.diary
     rig.start(0)
@@ -124,9 +123,7 @@ def test_a_new_client_is_served_while_checkpoint_storage_hangs(rig):
             expect(False, "a trivial task has waited for 65 s")
 
 
-@pytest.mark.parametrize(
-    "seconds", [230, pytest.param(2300, marks=open_bug("H18: long tasks count as stragglers"))]
-)
+@pytest.mark.parametrize("seconds", [230, 2300])
 def test_a_long_task_that_is_like_its_kind_is_not_restarted(seconds):
     """The core alone, in virtual time. Of 22 equal tasks, four start a minute late."""
     joins = [io.WorkerJoined(control.Peer(n, "", ""), 8, 1 << 32, 0.0) for n in (1, 2, 3)]

@@ -20,6 +20,7 @@ from tidegraph.core.scheduler.safety import (
     storage,
 )
 from tidegraph.core.scheduler.safety.copies import pin, unpin
+from tidegraph.core.scheduler.safety.doubling import lacking_copies, make_room
 from tidegraph.core.scheduler.safety.keeping import (
     end_for_room,
     is_confirmed,
@@ -33,6 +34,7 @@ from tidegraph.core.scheduler.safety.orders import (
     has_sources,
     may_be_followed,
 )
+from tidegraph.core.scheduler.safety.reports import on_too_big
 from tidegraph.core.scheduler.safety.shelving import free_workers
 from tidegraph.core.scheduler.safety.storage import delete_packs
 from tidegraph.protocol.control import Cancel, PeersSilent, Preempt, Retract, Running, TryLink
@@ -46,9 +48,12 @@ __all__ = [
     "has_inner_values",
     "has_sources",
     "is_confirmed",
+    "lacking_copies",
+    "make_room",
     "may_be_ended",
     "may_be_followed",
     "may_write_off",
+    "on_too_big",
     "pin",
     "unpin",
 ]

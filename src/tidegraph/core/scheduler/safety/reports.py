@@ -4,8 +4,16 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
-from tidegraph.core.scheduler.safety import copies, exchanges, finishing, keeping, repair, storage
-from tidegraph.core.scheduler.tuning import MAX_STRIKES
+from tidegraph.core.scheduler.safety import (
+    copies,
+    doubling,
+    exchanges,
+    finishing,
+    keeping,
+    repair,
+    storage,
+)
+from tidegraph.core.scheduler.tuning import MAX_STRIKES, PATIENT_TICKS, RETURN_LEASES
 from tidegraph.protocol.control import (
     Copied,
     Dropped,
@@ -14,6 +22,7 @@ from tidegraph.protocol.control import (
     Grant,
     MayStart,
     Returned,
+    Status,
     Unreachable,
 )
 from tidegraph.protocol.jobs import Ending
@@ -26,6 +35,31 @@ def on_returned(s: Cluster, w: Worker, g: Graph, report: Returned) -> None:
     for task in report.tasks:
         g.attempts.granted.discard(task)
         repair.unassign(s, g, task)
+    if w.status == Status.FULL:
+        _count_lack_of_room(s, w, g, report.tasks)
+
+
+def _count_lack_of_room(s: Cluster, w: Worker, g: Graph, tasks: list[int]) -> None:
+    """A worker that has no room for a task's inputs is active again once it has handed it back."""
+    for task in tasks:
+        g.attempts.no_room[task] = count = g.attempts.no_room.get(task, 0) + 1
+        if count >= PATIENT_TICKS and keeping.may_be_ended(g) and not _has_room(s, w, g, task):
+            inputs = [g.size[x] for x in g.inputs_of(task)]
+            inputs += [source.size[x] for source, x in g.imported_inputs(task)]
+            s.fail(g, Ending.NO_SPACE, task if g.submit.separate else -1, amount=sum(inputs) or 1)
+
+
+def _has_room(s: Cluster, w: Worker, g: Graph, task: int) -> bool:
+    """Whether some worker that suits it may: it has not been full since this graph came."""
+    size = g.attempts.needs_memory.get(task, 0)
+    able = [x for x in _suited(s, w, g, task) if size <= x.memory_limit and not s.leaving[x.id]]
+    return any(x.status != Status.FULL and x.full_at < g.submitted_at for x in able)
+
+
+def _suited(s: Cluster, like: Worker, g: Graph, task: int) -> list[Worker]:
+    need = g.submit.needs[g.needs[task]] if task in g.needs else {}
+    alike = [x for x in s.workers.values() if x.environment == like.environment]
+    return [x for x in alike if all(x.resources.get(k, 0) >= n for k, n in need.items())]
 
 
 def on_unreachable(s: Cluster, w: Worker, report: Unreachable) -> None:
@@ -76,7 +110,8 @@ def on_failed(s: Cluster, w: Worker, g: Graph, report: Failed) -> None:
         retries = attempts.retries.get(task, g.submit.retries)
         if report.failure == Failure.TOO_BIG:
             attempts.needs_memory[task] = report.amount
-            again = any(report.amount <= other.memory_limit for other in s.workers.values())
+            attempts.outgrown.discard(task)
+            again = report.amount <= _largest_worker(s)
         elif report.failure == Failure.CROWDED:  # no strike, and its next run goes first
             attempts.crowded.add(task)
             g.flags[task] |= ALONE
@@ -87,6 +122,8 @@ def on_failed(s: Cluster, w: Worker, g: Graph, report: Failed) -> None:
         else:
             attempts.crashes[task] = attempts.crashes.get(task, 0) + 1
             g.flags[task] |= ALONE
+            if report.failure == Failure.OUT_OF_MEMORY:
+                _send_to_the_largest(s, w, g, task)
             again = attempts.crashes[task] < max(MAX_STRIKES, retries + 1)
         if report.failure == Failure.TIMED_OUT:  # or hanging would be a way to get slots for free
             finishing.bill(g, int(1e6 * g.timeout(task)))
@@ -97,6 +134,32 @@ def on_failed(s: Cluster, w: Worker, g: Graph, report: Failed) -> None:
         else:
             s.fail(g, Ending[report.failure.name], task, assignment, report.amount)
         repair.unassign(s, g, task)
+
+
+def _largest_worker(s: Cluster) -> int:
+    """Its memory. One that went a moment ago may be on its way back."""
+    since = s.now - RETURN_LEASES * s.settings.lease
+    sizes = [size for size, at in s.sizes_gone.items() if at > since]
+    return max([0, *sizes, *(w.memory_limit for w in s.workers.values())])
+
+
+def _send_to_the_largest(s: Cluster, w: Worker, g: Graph, task: int) -> None:
+    """So that a task is blamed only for what no worker that suits it could give."""
+    if (most := max([0, *(x.memory_limit for x in _suited(s, w, g, task))])) > w.memory_limit:
+        g.attempts.needs_memory[task] = most
+        g.attempts.outgrown.add(task)
+
+
+def on_too_big(s: Cluster, g: Graph, task: int) -> None:
+    """No worker that is here has the memory that this task is waiting for."""
+    size, since = g.attempts.needs_memory[task], s.now - RETURN_LEASES * s.settings.lease
+    if any(size <= limit and at > since for limit, at in s.sizes_gone.items()):
+        return
+    if task in g.attempts.outgrown:
+        g.attempts.needs_memory[task] = 0  # the others may try again
+        s.unblocked[g.id] = g
+    else:
+        s.fail(g, Ending.TOO_BIG, task, amount=size)
 
 
 def on_may_start(s: Cluster, w: Worker, g: Graph, report: MayStart) -> None:
@@ -132,6 +195,8 @@ def on_copied(s: Cluster, w: Worker, g: Graph, report: Copied) -> None:
             s.unblocked[g.id] = g
         if leaving[holder[task]]:
             heirs.append(task)
+    if g.copies.awaited:
+        doubling.on_copied(s, g, report.tasks)
     if heirs:  # not at once, since this step may yet bring news of this worker's death
         g.repairs.copied_out += heirs
         s.repairing[g.id] = g
@@ -160,7 +225,7 @@ def on_dropped(s: Cluster, w: Worker, g: Graph, report: Dropped) -> None:
         elif report.passed_on and g.holder[task] == w.id:
             repair.do_without(s, g, task)
         else:
-            if task in g.copies.pinned and not g.is_confirmed_at(task, w.id):
+            if g.wants_backup(task) and not g.is_confirmed_at(task, w.id):
                 g.copies.refusals[task] = g.copies.refusals.get(task, 0) + 1
             remove_copy(s, g, task, w.id)
 
