@@ -6,7 +6,7 @@
 
 **Cause.** Only the workers present at that instant counted, and a task went back to its inputs whatever had happened there.
 
-**Fix.** A task that fits only a worker that has gone waits two leases for another. One that runs out of memory goes next to the largest suitable worker. The large argument is dealt with on the worker, and is listed as `N4-blob`.
+**Fix.** A task that fits only a worker that has gone waits two leases for another. One that runs out of memory goes next to the largest suitable worker. A worker that cannot hold an argument stops the run and reports it as too big, where it used to raise in the task (`N4-blob`, and `test_an_argument_that_cannot_fit_is_not_the_tasks_exception`). An `at_most_once` task has had its grant by then, and still fails.
 
 **Test.** Its scripts are listed under `N4` in `tests/bugs/cases.toml`.
 
