@@ -48,7 +48,6 @@ def test_usage_counts_a_detached_job_that_is_done(rig):
     expect(counted() == 2, "only the job that was not detached is counted")
 
 
-@open_bug("K13: ending a batch fails calls that read nothing of it")
 def test_ending_a_batch_spares_calls_that_do_not_read_it(rig):
     diary = rig.diary
     rig.start(0)
@@ -82,7 +81,7 @@ def test_any_client_is_told_which_future_a_detached_job_lost(rig):
 
 @pytest.mark.parametrize(
     "lease",
-    [AMPLE, pytest.param(4.0, marks=open_bug("K14: a failover loses every graph", varies=True))],
+    [AMPLE, 4.0],
 )
 def test_graphs_survive_a_failover_by_name(rig, lease):
     """A proxy stands for the name. It leads to the new scheduler once that has taken over."""
@@ -124,9 +123,7 @@ def test_a_new_client_is_served_while_checkpoint_storage_hangs(rig):
             expect(False, "a trivial task has waited for 65 s")
 
 
-@pytest.mark.parametrize(
-    "seconds", [230, pytest.param(2300, marks=open_bug("H18: long tasks count as stragglers"))]
-)
+@pytest.mark.parametrize("seconds", [230, 2300])
 def test_a_long_task_that_is_like_its_kind_is_not_restarted(seconds):
     """The core alone, in virtual time. Of 22 equal tasks, four start a minute late."""
     joins = [io.WorkerJoined(control.Peer(n, "", ""), 8, 1 << 32, 0.0) for n in (1, 2, 3)]

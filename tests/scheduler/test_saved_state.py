@@ -7,6 +7,7 @@ import os
 import pickle
 import shutil
 import time
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -18,6 +19,7 @@ from tests.support.dialing import Recorder
 from tests.support.loops import until
 from tests.support.waiting import eventually
 from tidegraph import Client, at_most_once
+from tidegraph.core.worker.state import Slot
 from tidegraph.eventlog import flat_pickle
 from tidegraph.net.auth.clusterfile import ClusterFile, private_folder
 from tidegraph.net.auth.users import add_user, list_users, write_issued
@@ -56,6 +58,17 @@ def test_a_snapshot_reaches_no_attribute_but_an_enums_members(name):
 
     with pytest.raises(pickle.UnpicklingError):
         loaded(pickle.dumps(Forged()) + pickle.dumps([]))
+
+
+@pytest.mark.parametrize("target", [Slot, Counter, Status.ACTIVE, flat_pickle._same])
+def test_a_snapshot_changes_nothing_that_it_did_not_make(target):
+    named, state = (pickle.dumps(x, 2)[2:-1] for x in (target, (None, {"planted": 1})))
+    try:
+        with pytest.raises(pickle.UnpicklingError, match="may not change"):
+            loaded(named + state + pickle.BUILD + pickle.STOP + pickle.dumps([]))
+    finally:
+        if hasattr(target, "planted"):
+            del target.planted
 
 
 @pytest.mark.parametrize("stranger", [os.getcwd, by_name, Path("x")])

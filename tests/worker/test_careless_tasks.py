@@ -71,7 +71,7 @@ def test_a_large_literal_is_held_once_however_many_slots_use_it(tmp_path):
 
 def test_a_literal_that_exceeds_the_memory_limit_is_an_error_of_its_task():
     with LocalCluster(1, memory_limit="200MB") as cluster, Client(cluster) as client:
-        with pytest.raises(TaskError, match="does not fit the worker's memory limit"):
+        with pytest.raises(TaskError, match="does not fit in any worker's memory"):
             call(client, len, np.ones(25_000_001))
         assert call(client, len, np.ones(24_000_000)) == 24_000_000
 

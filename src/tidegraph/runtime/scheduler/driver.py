@@ -126,7 +126,13 @@ class Driver:
         self.relay = Relay(workers, partial(views.is_responsive, self.core), cluster.epoch)
         kept_in = state_folder.path if state_folder else None
         self._shelves = Shelves(
-            self.core, self.origin, self.relay, self.inbox.post, folders, kept_in
+            self.core,
+            self.origin,
+            self.relay,
+            self.inbox.post,
+            folders,
+            config.checkpoint_dir,
+            kept_in,
         )
         self.jobs = Jobs(
             config, self.origin, self.core, self._tell_worker, self.state.is_superseded
@@ -156,6 +162,8 @@ class Driver:
         self._listener: Listener | None = None
         self._sessions = Sessions(cluster.epoch, self.members.begin)
         self._sessions.pacer.behind = self.inbox.is_behind
+        self._sessions.pacer.backlog = self.inbox.backlog
+        self._sessions.pacer.in_turn = self.inbox.post
         self._sessions.witnessed = self._consider_mark
         certificate = cluster.tls.scheduler if cluster.tls else None
         self._multiplexer = Multiplexer(certificate, self._needs_multiplexer)

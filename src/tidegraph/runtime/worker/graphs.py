@@ -18,6 +18,12 @@ Waiter = Callable[[Stored | str], None]
 """Is given a blob, or the reason why it cannot be had."""
 
 
+class TooBig(str):
+    """The one reason that is this worker's, so that another may be able to run the task."""
+
+    size: int
+
+
 class Graph:
     def __init__(self, preamble: Preamble) -> None:
         self.preamble = preamble.data
@@ -83,8 +89,9 @@ class Blobs:
             self._finish(name, f"the scheduler does not have blob {piece.blob} of this graph")
             return
         if piece.size > self._limit:
-            reason = f"an argument of {piece.size:,} bytes does not fit the worker's memory limit"
-            self._finish(name, f"{reason} of {self._limit:,}. Load it in tasks, in chunks")
+            reason = TooBig(f"an argument of {piece.size:,} bytes is over the memory limit")
+            reason.size = piece.size
+            self._finish(name, reason)
             return
         stored, view = pull.room = pull.room or self._allocate(name, piece.size)
         pull.received += len(piece.data)
@@ -108,6 +115,12 @@ class Blobs:
             self._uncache(name)
         if any(name[0] == graph for name in self._oversize):
             self._oversize.clear()
+
+    def shed(self) -> None:
+        """Memory is short, and no task must be stopped for arguments that nobody is using."""
+        self._oversize.clear()
+        self._cached.clear()
+        self._cached_bytes = 0
 
     def tick(self, now: float) -> None:
         if now - self._oversize_used_at > _OVERSIZE_SECONDS:

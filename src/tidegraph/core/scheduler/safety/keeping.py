@@ -20,7 +20,7 @@ from tidegraph.core.scheduler.tuning import (
     PRECIOUS_STRIKES,
 )
 from tidegraph.protocol.jobs import Ending
-from tidegraph.protocol.names import AT_MOST_ONCE, INLINE
+from tidegraph.protocol.names import AT_MOST_ONCE, OUTPUT
 
 
 def is_fragile(g: Graph) -> bool:
@@ -64,13 +64,13 @@ def have_takers(s: Cluster, holders: Ints, sizes: Ints) -> Mask:
 def may_leave(s: Cluster, g: Graph, task: int) -> bool:
     """Whether this value can do without its copies on draining workers.
 
-    A worker may have stopped seconds before it is called silent. So a pinned value, which is meant
-    to survive a death, also waits for a second copy if there is one to be had.
+    A worker may have stopped seconds before it is called silent. So a value that is meant
+    to survive a death also waits for a second copy if there is one to be had.
     """
     first, second = (column[task] for column in g.copies.backups)
     caches = [worker for worker, sure in g.copies.caches.get(task, {}).items() if sure]
     sound = sum([is_sound(s, worker) for worker in (g.holder[task], first, second, *caches)])
-    if sound != 1 or task not in g.copies.pinned or g.shelf.saved:
+    if sound != 1 or not g.wants_backup(task) or g.shelf.saved:
         return sound > 0
     if g.copies.refusals.get(task, 0) >= PATIENT_TICKS:
         return True
@@ -104,6 +104,10 @@ def is_stuck_over_cap(g: Graph) -> bool:
 
 
 def _unfinished_calls(g: Graph) -> list[int]:
+    """One that is being made again has already lost its value, so failing it gives up nothing."""
     calls = g.outputs if g.tally.outputs_left else ()
-    unreported = [task for task in calls if g.flags[task] & INLINE and g.state[task] < DONE]
-    return [task for task in unreported if task not in g.lending.dropped]
+    return [
+        task
+        for task in calls
+        if g.state[task] != DONE and g.flags[task] & OUTPUT and task not in g.lending.dropped
+    ]
