@@ -58,7 +58,7 @@ class ExecutorDied(Record):
 
 
 class Overran(Record):
-    """The run in progress has used up its timeout.
+    """The run in progress has used up its timeout, or wants an argument that cannot fit here.
 
     Only the driver can tell, because time does not count while the executor is starting, is
     waiting for the scheduler, or is frozen with its machine.
@@ -67,6 +67,7 @@ class Overran(Record):
     slot: int
     generation: int
     assignment: int
+    argument: int = 0  # its size
 
 
 class Fetched(Record):
@@ -114,6 +115,12 @@ class SpillDamaged(Record):
     values: list[int]
 
 
+class SpillStalled(Record):
+    """These values are wanted from a disk that has stopped answering. It may yet recover."""
+
+    values: list[int]
+
+
 class MemorySampled(Record):
     """Bytes in use outside the store: by the worker process, and by each slot's executor."""
 
@@ -142,6 +149,7 @@ WorkerStimulus = (
     | Stored
     | Loaded
     | SpillDamaged
+    | SpillStalled
     | MemorySampled
     | DrainRequested
     | Rejoined

@@ -107,6 +107,7 @@ class Dialer(Generic[_M]):
         self._decoder: msgspec.msgpack.Decoder[list[_M]] = msgspec.msgpack.Decoder(list[incoming])
         self._outage_timeout = outage_timeout
         self._newest: tuple[bytes, int] = b"", 0  # our key, and the latest epoch that took it
+        self._found = 0  # the latest epoch for which an attempt was given up
         self._token = secrets.token_bytes(16)
         self._stream = self._new_stream()
         self._link_lost = asyncio.Event()
@@ -209,7 +210,7 @@ class Dialer(Generic[_M]):
                 timeout = min(timeout, max(1.0, self.welcome.lease / 5))
             try:
                 cluster = ClusterFile.read(self._path)
-                async with self._until_moved_from(cluster.address):
+                async with self._until_moved_from(cluster, timeout):
                     await self._attempt(cluster, timeout)
             except OSError as error:
                 if self._link_answers():
@@ -247,23 +248,36 @@ class Dialer(Generic[_M]):
             self._end(f"the scheduler is gone: {error}")
 
     @contextlib.asynccontextmanager
-    async def _until_moved_from(self, address: str) -> AsyncIterator[None]:
+    async def _until_moved_from(self, cluster: ClusterFile, timeout: float) -> AsyncIterator[None]:
         """A frozen scheduler lets an attempt hang, while its successor's lease is running out."""
 
         async def watch(limit: asyncio.Timeout) -> None:
             while self.welcome is not None and self.welcome.state_dir:
                 await asyncio.sleep(self.welcome.lease / _TICKS_PER_LEASE)
                 with contextlib.suppress(OSError):
-                    if ClusterFile.read(self._path).address != address:
+                    if ClusterFile.read(self._path).address != cluster.address:
                         limit.reschedule(self._loop.time())
                         return
 
+        async def look_for_successor(limit: asyncio.Timeout) -> None:
+            """The address may be a name that moves. With a long lease, the next attempt will do."""
+            while (
+                (welcome := self.welcome) and welcome.state_dir and timeout > welcome.lease * 2 / 3
+            ):
+                await asyncio.sleep(welcome.lease / 5)
+                epoch = await _epoch_at(cluster, max(1.0, welcome.lease / 5))
+                if epoch > max(welcome.epoch, self._found):
+                    self._found = epoch  # once, since this attempt may be a slow one to that epoch
+                    limit.reschedule(self._loop.time())
+                    return
+
         async with asyncio.timeout(None) as limit:
-            watching = self._loop.create_task(watch(limit))
+            watchers = [self._loop.create_task(work(limit)) for work in (watch, look_for_successor)]
             try:
                 yield
             finally:
-                watching.cancel()
+                for watcher in watchers:
+                    watcher.cancel()
 
     async def _attempt(self, cluster: ClusterFile, timeout: float) -> None:
         def make_link(identity: handshake.Identity) -> Link:
@@ -388,6 +402,21 @@ class Dialer(Generic[_M]):
         self._progress.set()
         if had_session and not self._closing:
             self._handler.ended(reason)
+
+
+async def _epoch_at(cluster: ClusterFile, timeout: float) -> int:
+    """Of the scheduler that answers at this address just now, or 0."""
+    epoch = 0
+
+    def hang_up(identity: handshake.Identity) -> Link:
+        nonlocal epoch
+        epoch = identity.epoch
+        raise HandshakeError("that is all that was wanted")
+
+    with contextlib.suppress(OSError):
+        ticket = cluster.scheduler_ticket()
+        await dial(cluster.address, ticket, hang_up, timeout=timeout, connect_timeout=timeout)
+    return epoch
 
 
 def worker_dialer(

@@ -101,6 +101,7 @@ class Attempts:
     bounces: dict[tuple[int, int], int] = field(default_factory=dict)  # by task and failed holder
     bounced_at: dict[tuple[int, int], float] = field(default_factory=dict)  # the first of those
     needs_memory: dict[int, int] = field(default_factory=dict)
+    crowded: set[int] = field(default_factory=set)  # their runs are ``SENIOR``
     outgrown: set[int] = field(default_factory=set)  # their need is a guess: they ran out of it
     no_room: dict[int, int] = field(default_factory=dict)  # times that full workers handed it back
     granted: set[int] = field(default_factory=set)
