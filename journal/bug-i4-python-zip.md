@@ -11,3 +11,5 @@
 **Test.** In `tests/cli/test_cli_protected_paths.py`: `test_no_library_can_be_planted_above_python`.
 
 **Cost.** An empty `lib/python3X.zip` folder appears in each writable folder above Python, such as the home folder.
+
+**After testing the fix.** An independent tester found three more ways. The worker now also takes `pyvenv.cfg` and `._pth` beside a link to Python, with links to nothing; takes a name again when somebody tidies it away; and reports a name that it cannot take. The helper that hides new paths starts with a fixed library and no `site`. Shown by `task_still_runs_unconfined_python.py`. A task that is running just as a name is tidied away can still take it.

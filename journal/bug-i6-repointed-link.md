@@ -11,3 +11,5 @@
 **Test.** In `tests/cli/test_cli_protected_paths.py`: `test_a_link_on_the_way_to_a_hidden_path_cannot_be_moved`.
 
 **Cost.** One more mount for each link.
+
+**After testing the fix.** An independent tester made a *missing* protected path, such as `~/.zshrc`, a link to `/`, which uncovered every hidden file. A link that appears where there was nothing is now never followed, by the worker or by an executor, and `status` reports it. So an operator who makes such a link must restart the worker. Shown by `link_to_root_unhides_everything.py`.

@@ -11,3 +11,5 @@
 **Test.** In `tests/client/test_zarr_sources.py`: `test_an_icechunk_commit_has_every_chunk`.
 
 **Cost.** Such data passes through the client, and the job cannot be detached. Aligned writes with `to_icechunk` or `store_dask` are as before.
+
+**After testing the fix.** An independent tester found that it brought a new wrong answer: with two arrays of one session, the client wrote one, and the workers' copies of the session brought its old chunks back. Now, if any target of a graph has changes in its session, the client makes every Icechunk store of that graph. Shown by `icechunk_commit_has_the_old_chunks.py`.

@@ -11,3 +11,5 @@
 **Test.** In `tests/client/test_zarr_sources.py`: `test_an_update_in_place_is_noticed_by_any_address` and `test_an_update_in_place_is_noticed_with_any_getter`.
 
 **Cost.** A few more stores run at most once, so a death fails their graph.
+
+**After testing the fix.** An independent tester got past it with a single chunk, a delayed reader, and an array that is a global of the script. Tasks of every kind are now sampled, whatever their key, and the globals that the user's own functions and classes name are searched. Shown by `update_in_place_is_still_applied_twice.py`. A task that opens the array by its path is still not noticed.

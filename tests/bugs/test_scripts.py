@@ -72,7 +72,7 @@ NEEDS = [
     (
         "root, and a Python of this version that another user can run",
         lambda: not os.geteuid() and is_for_anybody(),
-        ("revoke_as_root_",),
+        ("revoke_as_root_", "task_still_runs_unconfined_"),
     ),
     ("FUSE", lambda: os.access("/dev/fuse", os.R_OK | os.W_OK), ("hung_spill_disk_",)),
     (

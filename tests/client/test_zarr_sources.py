@@ -238,3 +238,12 @@ def test_an_update_in_place_is_noticed_in_a_function_that_has_the_array(tmp_path
         numbers.map_blocks(lambda at, source: source[at], source=array, meta=VALUES[:0]),
     ):
         assert not is_repeatable(loaded, array) and is_repeatable(loaded, other)
+
+
+@pytest.mark.parametrize(("version", "name"), [(2, ".zarray"), (3, "zarr.json")])
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+def test_metadata_may_be_only_consolidated(client, tmp_path, version, name):
+    sparse = xr.Dataset({"v": ("x", [np.nan, np.nan, 1, 2])}).chunk(2)
+    sparse.to_zarr(tmp_path / "a", zarr_format=version)
+    os.unlink(tmp_path / "a" / "v" / name)
+    assert xr.open_zarr(tmp_path / "a", consolidated=True).v.sum() == 3

@@ -205,6 +205,8 @@ def _to_raster(original: Any, array: Any, raster_path: Any, *args: Any, **kwargs
     def beside() -> list[str]:
         return sidecars.of_raster(os.fsdecode(raster_path), options)
 
+    if lazy and file_targets.local_path(raster_path) and sidecars.is_raster(raster_path):
+        skeletons.part_from_links(os.fsdecode(raster_path))  # GDAL removes the name, not the file
     with _protecting(raster_path, lazy=lazy, compute=given["compute"], beside=beside) as place:
         return _call(original, array, place, *args, **kwargs)
 

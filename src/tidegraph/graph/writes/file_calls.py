@@ -22,15 +22,27 @@ def uses_target(name: Name) -> bool:
 
 def select(calls: list[Call]) -> list[Call]:
     """The calls on targets that need one writer."""
-    return [call for call in calls if is_selected(call.name, call.arguments)]
+    selector = Selector(calls)
+    return [call for call in calls if selector.is_selected(call.name, call.arguments)]
 
 
-def is_selected(name: Name, arguments: dict[str, Any]) -> bool:
-    if name == CLOSE:
-        return is_netcdf_store(arguments.get("store"))
-    if not uses_target(name):
-        return False
-    target = arguments.get("out")
-    if name == STORE and zarr_sessions.can_be_merged(arguments):
-        return False
-    return needs_one_writer(target, arguments.get("lock"))
+class Selector:
+    """Judges the calls of one graph. It may be made from all of them, or from those selected."""
+
+    def __init__(self, calls: list[Call]) -> None:
+        outs = (call.arguments.get("out") for call in calls if call.name == STORE)
+        targets = {id(target): target for target in outs}
+        self._may_merge = not any(map(zarr_sessions.has_changes, targets.values()))
+        self._verdicts: dict[tuple[int, bool], tuple[Any, bool]] = {}  # by target and lock
+
+    def is_selected(self, name: Name, arguments: dict[str, Any]) -> bool:
+        if name == CLOSE:
+            return is_netcdf_store(arguments.get("store"))
+        if not uses_target(name):
+            return False
+        if name == STORE and self._may_merge and zarr_sessions.can_be_merged(arguments):
+            return False
+        target, is_locked = arguments.get("out"), bool(arguments.get("lock"))
+        if (key := (id(target), is_locked)) not in self._verdicts:
+            self._verdicts[key] = target, needs_one_writer(target, is_locked)
+        return self._verdicts[key][1]

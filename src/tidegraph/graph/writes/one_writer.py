@@ -37,7 +37,7 @@ from tidegraph.graph.writes import (
     zarr_arrays,
 )
 from tidegraph.graph.writes.client_side import ClientTasks
-from tidegraph.graph.writes.file_calls import CLOSE, PARAMETERS, is_selected, uses_target
+from tidegraph.graph.writes.file_calls import CLOSE, PARAMETERS, Selector, uses_target
 from tidegraph.graph.writes.file_targets import is_in_memory
 from tidegraph.graph.writes.file_writes import FileWrites
 
@@ -75,6 +75,7 @@ class _Planner:
         self._folders: dict[str, str] = {}  # of pieces for the client, by their parent
 
         unfuser = Unfuser(lambda function: uses_target(name_of(function)))
+        selector = Selector(calls)
         closes: list[_Use] = []
         by_target: dict[int, list[_Use]] = defaultdict(list)
         for origin, whole in {call.key: call.task for call in calls}.items():
@@ -82,7 +83,7 @@ class _Planner:
             for task in list(tasks.values()):
                 if isinstance(task, Task) and (name := name_of(task.func)) in PARAMETERS:
                     use = self._read(origin, task, PARAMETERS[name])
-                    if is_selected(name, use.known):
+                    if selector.is_selected(name, use.known):
                         (closes if name == CLOSE else by_target[id(use.known["out"])]).append(use)
         by_path: dict[str | None, list[list[_Use]]] = defaultdict(list)
         for uses in by_target.values():

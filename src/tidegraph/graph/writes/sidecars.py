@@ -18,6 +18,15 @@ _ASKED_FOR: Final = {"tfw": ".tfw", "worldfile": ".wld"}  # GDAL writes these, a
 _WAITING: Final = "beside"  # in a graph's staging folder: the new ones, and a list of the old
 
 
+def is_raster(named: str) -> bool:
+    import rasterio
+
+    with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+        rasterio.open(named).close()
+        return True
+    return False
+
+
 def of_raster(named: str, options: Iterable[str]) -> list[str]:
     """The paths of those that exist, or that writing to the raster may yet create."""
     import rasterio

@@ -90,6 +90,23 @@ def can_swap(path: str) -> bool:
         return file.read(len(_HDF5)) != _HDF5  # HDF5 refuses to write what it is reading
 
 
+def part_from_links(named: str) -> None:
+    """Give a name its own copy of a file, so that writing to it spares the file's other names."""
+    parent, name = os.path.split(named)
+    path = os.path.join(parent := os.path.realpath(parent), name)
+    is_shared = os.path.islink(path) or staging.has_other_names(path)
+    if not (is_shared and os.path.isfile(path) and os.access(parent, os.W_OK | os.X_OK)):
+        return
+    await_writers(os.path.realpath(path))
+    folder = open_folder(staging.folder_beside(path))
+    try:
+        shutil.copyfile(path, copy := staging.temporary(folder))
+        staging.sync(copy)
+        os.replace(copy, path)
+    finally:
+        close_folder(folder)
+
+
 @contextlib.contextmanager
 def draft(named: str, saving: Saving) -> Iterator[str]:
     """A path to write instead. If the block succeeds, it replaces the file, with any sidecars."""

@@ -27,9 +27,8 @@ def arrays_read(scan: Scan, nodes: Indexes) -> list[Any]:
     Other functions that hold an array, or are given one, are discovered from one task of each kind.
     """
     samples = nodes[np.unique(scan.kinds[nodes], return_index=True)[1]]
-    chunks = np.array([n for n in samples.tolist() if type(scan.keys[n]) is tuple], np.int64)
     getters = set(GETTERS)
-    for call in find_calls(scan, chunks, _may_load):
+    for call in find_calls(scan, samples, _may_load):
         if call.name not in getters and arrays_within(*_given(call)):
             getters.add(call.name)
     calls = find_calls(scan, nodes, getters.__contains__)

@@ -37,6 +37,9 @@ class Policy(msgspec.Struct, frozen=True):
     hidden: tuple[str, ...] = ()
     read_only: tuple[str, ...] = ()
     links: tuple[str, ...] = ()  # symbolic links on the way to those, which must stay as they are
+    vacant: tuple[
+        str, ...
+    ] = ()  # those that were missing, so that a task may have put a link there
     lists: tuple[str, ...] = ()  # files that name more files to hide, one a line
     needed: tuple[str, ...] = ()  # folders that tasks must be able to work in
 
@@ -52,7 +55,15 @@ class Policy(msgspec.Struct, frozen=True):
         return [path for file in self.lists for path in _files_named_in(file)]
 
     def to_hide(self) -> list[Path]:
-        return _outermost([*self.hidden, *filter(self.can_protect, self.listed())])
+        hidden = filter(self._leads_safely, self.hidden)
+        return _outermost([*hidden, *filter(self.can_protect, self.listed())])
+
+    def to_freeze(self) -> list[Path]:
+        return _outermost(filter(self._leads_safely, self.read_only))
+
+    def _leads_safely(self, path: str) -> bool:
+        real = os.path.realpath(path)
+        return real == path or (path not in self.vacant and self.can_protect_real(Path(real)))
 
     def can_protect(self, path: str) -> bool:
         """Whether the needed folders would still be of use."""
@@ -73,7 +84,9 @@ def confine(policy: Policy) -> None:
         return
     if len(os.listdir("/proc/self/task")) > 1:
         raise OSError("a process that already has threads cannot be confined")
-    hidden, read_only = policy.to_hide(), _outermost(policy.read_only)
+    hidden, read_only = policy.to_hide(), policy.to_freeze()
+    if Path("/") in hidden + read_only:  # a link was made just now, and this would uncover the rest
+        raise OSError("a protected path leads to /")
     links = list(map(Path, policy.links))
     if policy.mounts:
         mounts.enter(hidden, read_only, links)
@@ -99,7 +112,7 @@ def apart(policy: Policy, work: Callable[[], None]) -> None:
 
     def confined() -> None:
         privileges.drop()
-        landlock.enter(policy.landlock, policy.to_hide(), _outermost(policy.read_only))
+        landlock.enter(policy.landlock, policy.to_hide(), policy.to_freeze())
         work()
         done.set()
 

@@ -5,6 +5,7 @@ whatever folders a chunk needs. So a worker that lacks a mount or a bucket would
 write to its own disk. An array's metadata is always stored, so that tells the two cases apart.
 """
 
+import contextlib
 import os
 import posixpath
 import re
@@ -14,7 +15,7 @@ from tidegraph.graph.recipes.library_hooks import Hooks
 
 _CHUNK: Final = re.compile(r"c|(c[./])?\d+([./]\d+)*")
 _METADATA: Final = ("zarr.json", ".zarray")
-_CONSOLIDATED: Final = ".zmetadata"  # all that some published stores have
+_CONSOLIDATED: Final = (".zmetadata", "zarr.json")  # all that some published stores have
 _SHARED_STORES: Final = frozenset({"LocalStore", "FsspecStore", "ObjectStore"})
 
 
@@ -81,10 +82,20 @@ class AbsentArrays:
             return store, []
         if (root := local_root(store)) is not None:
             is_known = any(os.path.exists(os.path.join(root, key)) for key in keys)
+            is_known = is_known or _is_consolidated_only(root, posixpath.dirname(keys[0]))
         else:
-            keys.append(_CONSOLIDATED)
+            keys += _CONSOLIDATED
             is_known = any((str(store), key) in self._seen for key in keys)
         return store, [] if is_known else keys
+
+
+def _is_consolidated_only(root: str, array: str) -> bool:
+    """Its folder must have some chunks, since a mount that is lacking leaves an empty one."""
+    if not any(os.path.exists(os.path.join(root, name)) for name in _CONSOLIDATED):
+        return False
+    with contextlib.suppress(OSError), os.scandir(os.path.join(root, array)) as entries:
+        return any(entries)
+    return False
 
 
 def _absent(path: Any) -> OSError:

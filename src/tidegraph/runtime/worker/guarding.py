@@ -5,13 +5,14 @@ import contextlib
 import logging
 import os
 import subprocess
+import sys
 from collections.abc import Callable
 from typing import Final
 
 import msgspec
 import psutil
 
-from tidegraph.net.spawn import folder_to_start_in, python_command
+from tidegraph.net.spawn import NOWHERE, python_command
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.confinement import Policy, paths
 
@@ -53,8 +54,13 @@ async def hide_from_running(policy: Policy) -> None:
 
     def run() -> None:
         request = msgspec.msgpack.encode(policy)
-        command, folder = python_command(_PROGRAM), folder_to_start_in()
-        subprocess.run(command, input=request, cwd=folder, timeout=_HIDING_SECONDS)
+        # It is not confined, so it must not go looking for settings where a task could leave some.
+        *_, program = python_command(_PROGRAM)
+        places = [path for path in sys.path if os.path.isabs(path) and policy.can_protect(path)]
+        python = os.path.realpath(getattr(sys, "_base_executable", sys.executable))
+        command = [python, "-S", "-P", "-c", f"import sys; sys.path[:] = {places!r}\n{program}"]
+        env = os.environ | {"PYTHONHOME": f"{sys.base_prefix}:{sys.base_exec_prefix}"}
+        subprocess.run(command, input=request, cwd=NOWHERE, env=env, timeout=_HIDING_SECONDS)
 
     try:
         await DaemonPool(1, "tidegraph-guard").run(run)

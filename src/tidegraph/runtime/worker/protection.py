@@ -20,6 +20,7 @@ from tidegraph.runtime.worker.config import WorkerConfig
 
 # These would start a process for a task, unconfined, because it has the worker's user id.
 _LOGIN_KEYS: Final = "~/.ssh"
+_TMUX: Final = "/tmp/tmux-{user}"
 _LAUNCHERS: Final = (
     "/run/user/{user}",
     "/run/munge",
@@ -27,14 +28,15 @@ _LAUNCHERS: Final = (
     "/run/systemd/private",
     "/run/docker.sock",
     "/run/containerd",
-    "/tmp/tmux-{user}",
+    _TMUX,
 )
 _PYTHONS: Final = ".pyenv"  # which would take a folder named ``lib`` for one more version
 _OWN_PROGRAMS: Final = "~/.local/bin"
 _RUN_AT_LOGIN: Final = (
     *("~/.bashrc", "~/.bash_profile", "~/.bash_login", "~/.profile"),
-    *("~/.zshenv", "~/.zprofile", "~/.zshrc", _OWN_PROGRAMS),
+    *("~/.zshenv", "~/.zprofile", "~/.zshrc"),
 )
+_NOTHING: Final = "/proc/kept-empty-by-tidegraph"  # which nobody can make
 # Root can write here even with no capabilities, and what it writes is run or obeyed.
 _SYSTEM: Final = (
     *("/etc", "/usr", "/boot", "/var/spool", "/run/systemd"),
@@ -48,6 +50,8 @@ class Protection:
     def __init__(self, config: WorkerConfig) -> None:
         self._config = config
         self._places: dict[str, set[str]] = {}  # the real paths that each name has had
+        self._vacant: dict[str, str] = {}  # where a name first led, if there was nothing there
+        self._taken: list[str] = []  # names that are occupied only so that tasks cannot have them
         self._cluster_file = config.cluster_file.resolve()  # before a task can move a link
         self._available = confinement.Policy()
         self._needed = working_folder(), os.path.realpath(tempfile.gettempdir())
@@ -68,15 +72,27 @@ class Protection:
             with contextlib.suppress(OSError):  # only what exists can be hidden
                 folder.mkdir(parents=True, exist_ok=True)
         _make_missing_folders()
+        placeholders = [*_landmarks(), *_python_settings()]
+        self._taken = list(filter(os.path.lexists, placeholders))
         files = [config.cluster_file, self._cluster_file, Path(welcome.cluster_file)]
         secrets = [*files, *map(private_folder, files), config.spill_dir, welcome.state_dir]
         logs = [log_folder, config.log.ship_to, welcome.log_dir, welcome.log_ship_dir]
         launchers = [path.format(user=os.geteuid()) for path in _LAUNCHERS]
+        if os.path.islink(tmux := _TMUX.format(user=os.geteuid())):
+            launchers.remove(tmux)  # which does not follow it, and a task may have made it
         ways_out = [os.path.expanduser(_LOGIN_KEYS), *launchers, *_disks()]
         to_hide = _named([*secrets, *logs, *ways_out, *config.hide])
         to_freeze = _named([*_code(), config.settings_file])
+        self._real([*to_hide, *to_freeze])
+        diverted = {
+            verb: list(filter(self._is_diverted, names))
+            for verb, names in (("reach", to_hide), ("alter", to_freeze))
+        }
+        to_hide = [name for name in to_hide if name not in diverted["reach"]]
+        to_freeze = [name for name in to_freeze if name not in diverted["alter"]]
         lists = sorted(self._real(_named(map(issued_list, files))))
-        policy = replace(self._available, needed=self._needed, lists=tuple(lists))
+        vacant = tuple(sorted(set(self._vacant.values())))
+        policy = replace(self._available, needed=self._needed, lists=tuple(lists), vacant=vacant)
         self._listed = {file: _length(file) for file in lists}
         issued = policy.listed()
         watched = {*to_hide, *to_freeze, *self._real(to_hide), *issued}
@@ -101,6 +117,13 @@ class Protection:
             for verb, names in (("reach", exposed), ("alter", writable))
             if names
         ]
+        gaps += [
+            f"{verb} {', '.join(dict.fromkeys(names))} (a new link, which a task may have made)"
+            for verb, names in diverted.items()
+            if names
+        ]
+        if free := sorted(set(filter(_could_be_made, placeholders))):
+            gaps.append(f"make {', '.join(free)} (after a chmod), which Python would then read")
         if not policy.mounts and (sockets := list(filter(os.path.exists, launchers))):
             gaps.append(f"connect to sockets in {', '.join(sockets)} (no mount namespace)")
         return replace(policy, hidden=hidden, read_only=read_only, links=pinned), self._gaps + gaps
@@ -109,15 +132,26 @@ class Protection:
         """What a name has once led to stays protected, whoever moves a link."""
         real: set[str] = set()
         for name in names:
-            self._places.setdefault(name, set()).add(os.path.realpath(name))
-            real |= self._places[name]
+            now = os.path.realpath(name)
+            if name not in self._places and not os.path.exists(now):
+                self._vacant[name] = now
+            if not self._is_diverted(name):
+                self._places.setdefault(name, set()).add(now)
+            real |= self._places.setdefault(name, set())
         return real
+
+    def _is_diverted(self, name: str) -> bool:
+        """Whether a link has been put where there was nothing. It could lead to what tasks need."""
+        place = self._vacant.get(name)
+        return place is not None and os.path.realpath(name) == os.path.realpath(place) != place
 
     def is_outdated(self) -> bool:
         """Whether a file has been issued since the latest policy, or a path has something new.
 
         A mount lasts only as long as what it is on, and there is none on what is not there.
         """
+        if not all(map(os.path.lexists, self._taken)):
+            return True
         seen = self._seen
         for path, before in seen.items():
             if (now := paths.identity(path)) not in (before, None):
@@ -154,12 +188,35 @@ def _landmarks() -> list[str]:
     Those that tasks could make are taken by read-only folders.
     """
     name = "python{}{}.zip".format(*sys.version_info)
-    frozen = [os.path.realpath(path) for path in (sys.prefix, sys.base_prefix, *_SYSTEM)]
+    frozen = _frozen()
     return [
         str(folder / sys.platlibdir / name)
         for folder in _above_python()
         if _PYTHONS not in folder.parts and not any(map(folder.resolve().is_relative_to, frozen))
     ]
+
+
+def _python_settings() -> list[str]:
+    """Python reads these beside the name that it is started by, which may be a link to it.
+
+    Those that tasks could make are taken by links to nothing, since a folder would count as one.
+    """
+    program = Path(sys.executable)
+    names = [Path(f"{program}._pth"), *(folder / "pyvenv.cfg" for folder in program.parents[:2])]
+    frozen = [*_frozen(), os.path.realpath(os.path.expanduser(_OWN_PROGRAMS))]
+    return [str(n) for n in names if not any(map(n.parent.resolve().is_relative_to, frozen))]
+
+
+def _frozen() -> list[str]:
+    return [os.path.realpath(path) for path in (sys.prefix, sys.base_prefix, *_SYSTEM)]
+
+
+def _could_be_made(path: str) -> bool:
+    """By the owner of a folder that is not writable as it stands."""
+    if os.path.lexists(path):
+        return False
+    folder = next(folder for folder in Path(path).parents if os.path.exists(folder))
+    return folder.stat().st_uid == os.geteuid() and not os.statvfs(folder).f_flag & os.ST_RDONLY
 
 
 def _make_missing_folders() -> None:
@@ -168,15 +225,20 @@ def _make_missing_folders() -> None:
     for path in (*imported_from, *_user_site(), *_landmarks(), _OWN_PROGRAMS, _LOGIN_KEYS):
         with contextlib.suppress(OSError):
             os.makedirs(os.path.expanduser(path), 0o700 if path == _LOGIN_KEYS else 0o755)
+    for path in _python_settings():
+        with contextlib.suppress(OSError):
+            os.symlink(_NOTHING, path)
 
 
 def _code() -> list[str]:
     """What other clients' executors, the worker or the machine itself will run."""
     python = [sys.prefix, sys.base_prefix, *sys.path, str(Path(__file__).parents[2])]
-    python += [sys.executable, *_user_site(), *_landmarks()]
+    python += [sys.executable, *_user_site(), *_landmarks(), *_python_settings()]
     python += [str(folder) for folder in _above_python() if folder.name == _PYTHONS]
     system = _SYSTEM if os.geteuid() == 0 else ()
-    return [*python, *map(os.path.expanduser, _RUN_AT_LOGIN), *system, "/sys/fs/cgroup"]
+    # No shell runs a folder, and a task may have left a link to one for the next worker.
+    login = [path for path in map(os.path.expanduser, _RUN_AT_LOGIN) if not os.path.isdir(path)]
+    return [*python, *login, os.path.expanduser(_OWN_PROGRAMS), *system, "/sys/fs/cgroup"]
 
 
 def _named(names: Iterable[Path | str | None]) -> list[str]:

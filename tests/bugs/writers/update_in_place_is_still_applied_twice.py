@@ -1,0 +1,61 @@
+"""An update in place of a Zarr array is still applied twice after a kill (T9), for three readers.
+
+  (default)  `from_array(z, getitem=...)` in one Dask chunk, which is fused under a key that is no tuple
+  --global   `map_blocks` of a function that names the array as a global of the script or notebook
+  --delayed  `da.from_delayed(dask.delayed(read)(z, ...))`
+
+The control reads it with `from_zarr`. That is noticed, and the graph fails loudly.
+"""
+
+import sys
+
+import dask
+import dask.array as da
+import numpy as np
+import writers_kit as kit
+import zarr
+
+SIZE = 20_000
+Z = None
+
+
+def read_global(at):
+    return Z[at[0] : at[-1] + 1]
+
+
+def read(at, source):
+    return source[at[0] : at[-1] + 1]
+
+
+def check(folder):
+    global Z
+    Z = zarr.create_array(f"{folder}/a.zarr", data=np.full(SIZE, 10), chunks=(10,))
+    numbers, meta = da.arange(SIZE, chunks=SIZE), np.empty(0, int)
+    if kit.CONTROL:
+        x = da.from_zarr(Z, chunks=SIZE)
+    elif "--delayed" in sys.argv:
+        x = da.from_delayed(dask.delayed(read)((0, SIZE - 1), Z), (SIZE,), meta=meta)
+    elif "--global" in sys.argv:
+        x = numbers.map_blocks(read_global, meta=meta)
+    else:
+        x = da.from_array(Z, SIZE, getitem=lambda array, index: array[index])
+    with kit.Cluster(folder, 1) as cluster, cluster.client() as client:
+        job = client.submit(da.store(x + 1, Z, lock=False, compute=False))
+        kit.until(lambda: (Z[:200] != 10).any())
+        cluster.kill(cluster.workers[0])
+        if (Z[:] == 11).all():
+            raise kit.HarnessError("the kill came too late")
+        cluster.add_worker()
+        try:
+            job.result(timeout=50)
+        except TimeoutError:
+            raise
+        except Exception as error:
+            print("the write failed loudly, which is allowed:", str(error)[:150])
+            return None
+        found = dict(zip(*(part.tolist() for part in np.unique(Z[:], return_counts=True))))
+        if set(found) != {11}:
+            return f"the write returned; every value should be 11, and they are {found}"
+
+
+kit.main(check)
