@@ -42,7 +42,7 @@ from tidegraph.runtime.executor.printing import Allowance
 from tidegraph.runtime.worker import descriptors
 from tidegraph.runtime.worker.child import Child
 from tidegraph.runtime.worker.forking import ForkServer
-from tidegraph.runtime.worker.graphs import Blobs
+from tidegraph.runtime.worker.graphs import Blobs, TooBig
 from tidegraph.runtime.worker.handover import Handover
 from tidegraph.runtime.worker.kernels import Kernels
 from tidegraph.runtime.worker.memory import inherited_bytes, private_bytes
@@ -73,6 +73,8 @@ class Holder(Protocol):
     """Whoever has an executor at the moment: a slot, or the pool."""
 
     def batch_ended(self, error: Raised | None) -> None: ...
+
+    def stop_for_argument(self, size: int) -> bool: ...
 
     def executor_gone(self, executor: "Executor", status: int) -> None: ...
 
@@ -203,6 +205,12 @@ class Executor:
             self._pool.printed(Printed(self.graph, -1, "worker", text))
 
     def _give(self, blob: Stored | str) -> None:
+        if (
+            isinstance(blob, TooBig)
+            and not self.child.dying
+            and self.holder.stop_for_argument(blob.size)
+        ):
+            return
         self.awaits_blob = False
         if isinstance(blob, bytearray) and len(blob) >= HUGE:
             blob = "the worker has no descriptor left for an argument of this size"
@@ -364,6 +372,9 @@ class ExecutorPool:
 
     def batch_ended(self, error: Raised | None) -> None:
         """An idle executor has no batch, whatever it says."""
+
+    def stop_for_argument(self, size: int) -> bool:
+        return False
 
     def executor_gone(self, executor: Executor, status: int) -> None:
         if executor in self._idle:

@@ -216,6 +216,14 @@ class Slot:
         if 0 < out.timeouts[index] <= out.age:
             self._post(Overran(self._index, self.generation, out.assignments[index]))
 
+    def stop_for_argument(self, size: int) -> bool:
+        """It is no fault of the task's that this worker is small. False if none is running."""
+        out, index = self._out, self._working.journal.finished()
+        if out is None or not out.reported <= index < out.allowed:
+            return False
+        self._post(Overran(self._index, self.generation, out.assignments[index], size))
+        return True
+
     def _time_silence(self, out: _Out, elapsed: float) -> None:
         """No timeout covers the time between runs, where a task's leavings can hang an executor."""
         executor = self._working

@@ -135,14 +135,14 @@ def _load(path: Path, about: About, last: Mark | None) -> Recovered:
 
 def _load_snapshot(path: Path, number: int) -> Any:
     try:
-        return snapshots.load(files.snapshot_path(path, number))
+        return snapshots.load(files.snapshot_path(path, number), trusted=True)
     except snapshots.Unloadable:
         raise
     except (LogError, FileNotFoundError) as error:
         if not (spare := files.spare_path(path, number)).exists():
             raise LogError(str(error)) from None
         logger.warning("using the spare copy of a snapshot: %s", error)
-        return snapshots.load(spare)
+        return snapshots.load(spare, trusted=True)
 
 
 def _do_without_log(state: Recovered, number: int, last: Mark | None) -> None:
