@@ -11,3 +11,5 @@
 **Test.** Its scripts are listed under `H7` in `tests/bugs/cases.toml`.
 
 **Cost.** Reserved resources idle until enough are free.
+
+**After testing the fix.** An independent tester found that a reservation starved a third user beside a free GPU, for as long as the other GPU's task ran. A user with no slot may now use what is spare while a run from before the reservation is still there (`reservation_starves_a_user_beside_a_free_gpu.py`). Once those have ended, others wait for at most that one task.

@@ -51,7 +51,7 @@ def test_an_answer_that_is_too_large_is_cut_down_or_refused(client, monkeypatch)
     report = client.status()
     job.cancel()
     report.cluster.graphs *= 2000
-    stream, sent = reliable.Stream(), []
+    stream, sent = reliable.Stream(sends_long=False), []
     party = SimpleNamespace(send=lambda answers: (stream.send(answers), sent.extend(answers)))
     monkeypatch.setattr(reliable, "MAX_FRAME", 50_000)
     queries._send(party, Answer(1, report))

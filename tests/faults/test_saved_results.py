@@ -13,13 +13,16 @@ from tidegraph.client.notices import UnsavedResultsWarning
 
 pytestmark = pytest.mark.slow
 
-# None of these could be made again. They are of every size and kind that is kept differently.
-DRAWS = {("draw", i): (os.urandom, size) for i, size in enumerate([10, 5000, 300_000, 3_000_000])}
-DRAWS |= {"once": (at_most_once(os.urandom), 2_000_000), "none": (print, "")}
-DRAWS |= {"read": (os.urandom, 16), "reader": (len, "read")}
+
+def draws():
+    """None could be made again. They have every size and kind that is kept differently."""
+    graph = {("draw", i): (os.urandom, n) for i, n in enumerate([10, 5000, 300_000, 3_000_000])}
+    graph |= {"once": (at_most_once(os.urandom), 2_000_000), "none": (print, "")}
+    return graph | {"read": (os.urandom, 16), "reader": (len, "read")}
 
 
-def finished(rig, graph=DRAWS):
+def finished(rig, graph=None):
+    graph = graph or draws()
     with rig.connect() as submitter:
         job = submitter.submit(graph, list(graph), detach=True)
         return job.id, job.result(PATIENCE)

@@ -2,17 +2,22 @@
 
 Otherwise each GPU that comes free goes to a task that needs only one, and a task that needs two
 never runs. A reservation lasts until its graph is given such a task. The longest waits end first.
+
+While the worker is still busy with a run from before, a user who has no slot may use what is
+spare. That can put the reservation off by the length of one task, and no more.
 """
 
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER, Worker
+from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
 from tidegraph.core.scheduler.policy import suiting
 from tidegraph.core.scheduler.tuning import STARVED_SECONDS
 
 
 def tick(s: Cluster) -> None:
     before, s.pool.reserved = s.pool.reserved, {}
+    blockers, s.pool.blockers = s.pool.blockers, {}
     waiting = []
     for g in s.graphs.values():
         if g.queues.needy and not g.halted:
@@ -33,7 +38,19 @@ def tick(s: Cluster) -> None:
         for w in free:
             if (task := next((x for x in tasks if suiting.could_run(w, g, x)), None)) is not None:
                 s.pool.reserved[w.id] = g.id, g.needs[task]
+                is_new = before.get(w.id, (0, 0))[0] != g.id
+                s.pool.blockers[w.id] = _equipped_runs(s, w) if is_new else blockers[w.id]
                 break
+
+
+def _equipped_runs(s: Cluster, w: Worker) -> set[int]:
+    """The assignments that have some of a worker's resources."""
+    return {
+        g.assignment[task]
+        for g in s.graphs.values()
+        for task in g.queues.equipped.get(w.id, ())
+        if g.holder[task] == w.id and AHEAD <= g.state[task] <= ASSIGNED
+    }
 
 
 def allows(s: Cluster, w: Worker, g: Graph, index: int) -> bool:
@@ -41,6 +58,12 @@ def allows(s: Cluster, w: Worker, g: Graph, index: int) -> bool:
     graph, own = s.pool.reserved.get(w.id, (0, 0))
     holder = s.graphs.get(graph)
     if holder is None or (holder is g and own == index):
+        return True
+    if (
+        g.user is not holder.user
+        and not g.user.runs
+        and s.pool.blockers[w.id] & _equipped_runs(s, w)
+    ):
         return True
     return g.submit.needs[index].keys().isdisjoint(holder.submit.needs[own])
 
