@@ -8,6 +8,7 @@ import pandas as pd
 import pytest
 
 from tests.graph.serial_runner import Run
+from tidegraph.client import kept_marks
 from tidegraph.graph import once
 from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.graph.dask.collections import Arguments
@@ -48,6 +49,9 @@ WAYS = {
     "map_partitions": (lambda: frame().map_partitions(same, meta=TABLE), same),
     "apply": (lambda: frame().apply(same, axis=1, meta=TABLE), same),
     "map": (lambda: frame().n.map(same, meta=("n", int)), same),
+    "by keyword": (lambda: frame().n.map(arg=same, meta=("n", int)), same),
+    "a class": (lambda: frame().n.map(int, meta=("n", int)), same),
+    "reduction": (lambda: frame().n.reduction(sum, meta=int), same),
     "from_map": (lambda: dd.from_map(same, [TABLE, TABLE], meta=TABLE), same),
     "groupby": (lambda: frame().groupby("k").n.transform(same, meta=("n", int)), same),
 }
@@ -62,3 +66,19 @@ def test_the_mark_is_kept(client, way):
     assert len(marked.at_most_once) >= 2
     assert not plain.at_most_once
     assert repr(Run(marked).answer) == repr(Run(plain).answer)
+
+
+@pytest.mark.parametrize("marked", [False, True])
+def test_a_dataframes_function_is_given_its_arguments_as_they_are(client, marked):
+    table, cycle = {1: 10.0}, []
+    cycle.append(cycle)
+
+    def check(part, given, how, other):
+        return part * 0 + (given is table and how is len and other is max)
+
+    with dask.annotate(at_most_once=marked):
+        mapped = frame().k.map(table, meta=("k", float))
+        checked = frame().k.map_partitions(check, table, len, other=max, meta=("k", int))
+    table[2] = 20.0
+    assert dask.compute(mapped.sum(), checked.sum(), scheduler="sync") == (30.0, 2)
+    assert kept_marks._optimizing(same, cycle) is cycle

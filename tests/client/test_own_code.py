@@ -95,6 +95,8 @@ def test_an_imported_module_is_not_swapped_by_a_change_of_folder(read, tmp_path,
     assert read("experiment") == 1
     write(tmp_path / "run1/experiment.py", "X = 3")
     assert read("experiment") == 3
+    importlib.reload(sys.modules["experiment"])
+    assert read("experiment") == 2
 
 
 def test_links_are_shipped_under_their_own_names_with_their_contents(read, tmp_path):
@@ -137,6 +139,32 @@ def test_kept_objects_see_what_their_classes_have_become(client):
     with pytest.warns(IgnoredOptionWarning, match="Station has changed"):
         kept.height().compute()
     space["GAIN"] = 2
+
+
+def test_kept_objects_see_a_constant_that_is_put_back(client):
+    space, kept = notebook(), []
+    for space["GAIN"] in (1, 2):
+        kept.append(dask.delayed(space["Station"])().persist())
+    space["GAIN"] = 1
+    assert [station.height().compute() for station in kept] == [1, 1]
+
+
+def test_a_call_checks_only_the_classes_that_its_inputs_may_hold(client):
+    pickled = []
+
+    class Counted:
+        def __reduce__(self):
+            pickled.append(1)
+            return int, (2,)
+
+    space = notebook()
+    space["GAIN"] = Counted()
+    derived = client.submit(list, client.submit(lambda s: (s,), client.submit(space["Station"])))
+    pickled.clear()
+    assert client.submit(abs, client.scatter(-1)).result() == 1
+    assert not pickled
+    space["GAIN"] = 5
+    assert client.submit(lambda held: held[0].height(), derived).result() == 5
 
 
 def test_collecting_a_job_leaves_the_analysts_class_alone(client):

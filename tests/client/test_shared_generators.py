@@ -28,6 +28,7 @@ def each(function, *arguments):
 
 WAYS = {
     "argument": lambda g: each(draw, g),
+    "delayed": lambda g: each(draw, dask.delayed(g)),
     "closure": lambda g: each(lambda _: g.random()),
     "global": lambda g: each(eval("lambda _: g.random()", {"__name__": "__main__", "g": g})),
     "partial": lambda g: each(functools.partial(draw, generator=g)),
@@ -60,6 +61,26 @@ def test_so_does_a_later_call_of_a_map(client):
         futures[2].result()
 
 
+@kinds
+def test_so_do_the_later_readers_of_a_scattered_one(client, kind):
+    scattered = client.scatter(kind(0))
+    for futures in (
+        client.map(draw, range(3), [scattered] * 3),
+        client.map(draw, range(3), generator=scattered),
+    ):
+        assert futures[0].result() == kind(0).random()
+        with pytest.raises(TaskError, match="give each task a seed"):
+            futures[2].result()
+    assert client.compute(dask.delayed(draw)(0, scattered)) == (kind(0).random(),)
+    with pytest.raises(TaskError, match="give each task a seed"):
+        client.compute(each(draw, scattered))
+
+
+def restarted(_, generator):
+    generator.bit_generator.state = np.random.default_rng(0).bit_generator.state
+    return generator.random(), copy.deepcopy(generator).spawn(1)[0].random()
+
+
 def reseeded(seed, generator):
     generator.seed(seed)
     return generator.random()
@@ -71,6 +92,8 @@ RIGHT = {
     "copied": lambda: each(lambda _, g: copy.deepcopy(g).random(), np.random.RandomState(0)),
     "copied too": lambda: each(lambda _, g: copy.deepcopy(g).random(), random.Random(0)),
     "seeded again": lambda: each(reseeded, np.random.RandomState(1)),
+    "state set": lambda: each(restarted, np.random.default_rng(0)),
+    "delayed, and seeded": lambda: each(reseeded, dask.delayed(random.Random(1))),
     "only held": lambda: each(lambda i, g: isinstance(g, random.Random), random.Random(0)),
     "one of two draws": lambda: dask.delayed(lambda _, settings: settings.g.random())(
         dask.delayed(bool)(settings := types.SimpleNamespace(g=random.Random(0))), settings

@@ -42,6 +42,7 @@ from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.net.stream.dialer import OUTAGE_TIMEOUT
 from tidegraph.protocol.names import LONGEST_TIMEOUT, SMALL_GRAPH
 from tidegraph.protocol.wire import AskProgress, StatusReport
+from tidegraph.values import classes
 from tidegraph.values.computed import AMBIGUOUS, Computed, ComputedList
 
 _DAY: Final = 24 * 3600.0
@@ -377,8 +378,10 @@ class Client:
         options = self._options(retries, timeout, speculate, priority, modules, name, persist=True)
 
         def keep(dsk: Any, keys: Any) -> Any:
-            job = self._start(dsk, keys, options)._lighten()
-            kept_classes.note_kept()
+            sent: set[type] = set()
+            with classes.noting(sent):
+                job = self._start(dsk, keys, options)._lighten()
+            kept_classes.note_kept(sent)
             if job._plan.answer.client_tasks is not None:
                 return job.result()  # values that were made here stay here
             outputs = PersistedOutputs(job)

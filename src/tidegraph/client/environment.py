@@ -36,28 +36,55 @@ def describe(address: str, archive: bytes) -> Environment:
         return Environment(cwd=cwd, modules=digest, settings=captured)
     candidates, order = _search_path(tuple(sys.path), cwd)
     own = tuple(filter(os.path.exists, candidates))  # each time, since a folder may be made later
-    homes = _homes(order, len(sys.modules))
+    homes = _homes(order)
     return Environment(own, cwd, digest, order if own else (), captured, homes=homes)
 
 
-@functools.lru_cache(maxsize=1)
-def _homes(order: tuple[str, ...], _imported: int) -> tuple[tuple[str, str], ...]:
+def _homes(order: tuple[str, ...]) -> tuple[tuple[str, str], ...]:
     """The analyst's modules that an import would now find elsewhere, as after a ``chdir``."""
-    installed, homes = tuple(f"{folder}/" for folder in _installed()), []
-    for name, module in sys.modules.copy().items():
-        spec = vars(module).get("__spec__") if type(module) is ModuleType else None
-        if "." in name or not isinstance(spec, ModuleSpec) or spec.name != name:
-            continue
-        if spec.origin and spec.origin.endswith(".py") and not spec.origin.startswith(installed):
-            found, home = PathFinder.find_spec(name, order), _folder_of(spec)
-            if found is not None and found.origin and _folder_of(found) != home:
-                homes.append((name, home))
+    imported = list(sys.modules)
+    specs = map(_spec_of, _own_modules(len(imported), imported[-1]))
+    # Each time, since a reload may have taken another file.
+    files = ((x.name, x.origin, bool(x.submodule_search_locations)) for x in specs if x)
+    return _strays(order, tuple(files))
+
+
+@functools.lru_cache(maxsize=1)
+def _own_modules(_count: int, _last: str) -> list[str]:
+    installed = tuple(f"{folder}/" for folder in _installed())
+    specs = filter(None, map(_spec_of, list(sys.modules)))
+    return [spec.name for spec in specs if not str(spec.origin).startswith(installed)]
+
+
+def _spec_of(name: str) -> ModuleSpec | None:
+    """Of a top-level module that was imported from its source."""
+    module = sys.modules.get(name)
+    spec = vars(module).get("__spec__") if type(module) is ModuleType else None
+    if "." in name or not isinstance(spec, ModuleSpec) or spec.name != name:
+        return None
+    return spec if spec.origin and spec.origin.endswith(".py") else None
+
+
+@functools.lru_cache(maxsize=1)
+def _strays(
+    order: tuple[str, ...], files: tuple[tuple[str, str | None, bool], ...]
+) -> tuple[tuple[str, str], ...]:
+    homes = []
+    for name, origin, is_package in files:
+        found = PathFinder.find_spec(name, order)
+        home = _folder_of(origin, is_package)
+        if (
+            found
+            and found.origin
+            and _folder_of(found.origin, bool(found.submodule_search_locations)) != home
+        ):
+            homes.append((name, home))
     return tuple(homes)
 
 
-def _folder_of(spec: ModuleSpec) -> str:
-    folder = os.path.dirname(str(spec.origin))
-    return os.path.realpath(os.path.dirname(folder) if spec.submodule_search_locations else folder)
+def _folder_of(origin: str | None, is_package: bool) -> str:
+    folder = os.path.dirname(str(origin))
+    return os.path.realpath(os.path.dirname(folder) if is_package else folder)
 
 
 def _installed() -> list[str]:

@@ -21,24 +21,30 @@ _lock: Final = threading.RLock()
 _digests: Final["weakref.WeakKeyDictionary[type, bytes]"] = weakref.WeakKeyDictionary()
 
 
-def note_kept() -> None:
-    """After submitting whatever may stay on the cluster."""
+Kinds = frozenset["weakref.ref[type]"]
+
+
+def note_kept(sent: set[type]) -> Kinds:
+    """After pickling these for whatever may stay on the cluster."""
     with _lock:
-        while classes.sent:
-            try:
-                kind = classes.sent.pop()
-            except KeyError:  # it has just been collected
-                break
-            if kind not in _digests:
-                _digests[kind] = _digest(_encoded(kind))
+        for kind in sent:
+            if _digests.get(kind) != b"":
+                digest = _digest(_encoded(kind, set()))
+                if _digests.setdefault(kind, digest) != digest:
+                    _digests[kind] = b""
+    return frozenset(map(weakref.ref, sent))
 
 
-def changed() -> tuple[bytes, ...]:
+def changed(among: Kinds | None = None) -> tuple[bytes, ...]:
     found, room = [], _MOST_BYTES
     with _lock:
         for kind, digest in list(_digests.items()):
-            if _digest(encoded := _encoded(kind)) == digest:
+            if among is not None and weakref.ref(kind) not in among:
                 continue
+            named: set[type] = set()
+            if _digest(encoded := _encoded(kind, named)) == digest:
+                continue
+            classes.note_sent(named)
             _digests[kind] = b""  # data may be kept of either version from now on
             if 0 < len(encoded) <= room:
                 found.append(bytes(encoded))
@@ -55,9 +61,10 @@ class _Pickler(ValuePickler):
     redefines_classes = names_sentinels = True
 
 
-def _encoded(kind: Any) -> bytes | Parts:
+def _encoded(kind: Any, named: set[type]) -> bytes | Parts:
     try:
-        return encode(kind, None, _Pickler)
+        with classes.noting(named):
+            return encode(kind, None, _Pickler)
     except Exception:
         return b""
 

@@ -6,6 +6,9 @@ turned into a marked function, which goes wherever its task does.
 
 # mypy: allow-untyped-calls
 
+import inspect
+import operator
+from collections.abc import Mapping
 from typing import Any, Final
 
 from dask._task_spec import Task, convert_legacy_task
@@ -17,17 +20,30 @@ from tidegraph.graph.dask.calls import name_of
 from tidegraph.graph.dask.persisted import CHOSEN_KEYS, FutureKey
 from tidegraph.graph.recipes.frozen import same
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
+from tidegraph.values.codec import ATOMS
 
 
 def keep_marks(wanted: bool) -> None:
     _hooks.activate(wanted)
 
 
-def _with_marks_in_tasks(item: Any) -> Any:
-    if type(item) in (list, tuple):
-        return type(item)(map(_with_marks_in_tasks, item))
-    if type(item) is dict:
-        return {name: _with_marks_in_tasks(part) for name, part in item.items()}
+def _with_marks_in_tasks(item: Any, met: dict[int, Any]) -> Any:
+    """The item itself, unless it has annotated collections. ``met`` has the answers, by id."""
+    if (kind := type(item)) in ATOMS:
+        return item
+    if id(item) not in met:
+        met[id(item)] = item  # for a cycle to end at
+        if kind is list or kind is tuple or kind is dict:
+            parts = list(item.values() if kind is dict else item)
+            new = [_with_marks_in_tasks(part, met) for part in parts]
+            if any(map(operator.is_not, new, parts)):
+                met[id(item)] = kind(zip(item, new, strict=True) if kind is dict else new)
+        else:
+            met[id(item)] = _marked_collection(item)
+    return met[id(item)]
+
+
+def _marked_collection(item: Any) -> Any:
     if not is_dask_collection(item) or type(item).__module__.startswith("dask.dataframe"):
         return item
     graph = item.__dask_graph__()
@@ -54,19 +70,27 @@ def _marked_task(key: Any, task: Any, mark: Any) -> Any:
     return Task(key, mark, task)
 
 
-def _optimizing(original: Any, *arguments: Any, **keywords: Any) -> Any:
-    return original(*_with_marks_in_tasks(arguments), **_with_marks_in_tasks(keywords))
+def _optimizing(original: Any, /, *arguments: Any, **keywords: Any) -> Any:
+    arguments, keywords = _with_marks_in_tasks((arguments, keywords), {})
+    return original(*arguments, **keywords)
 
 
-def _applying(original: Any, *arguments: Any, **keywords: Any) -> Any:
+def _applying(original: Any, /, *arguments: Any, **keywords: Any) -> Any:
     if not get_annotations().get("at_most_once"):
         return _optimizing(original, *arguments, **keywords)
-    named = {name: _marked(item) for name, item in keywords.items()}
-    return _optimizing(original, *map(_marked, arguments), **named)
+    given = list(arguments)
+    for place, name in enumerate(inspect.signature(original).parameters):
+        if name not in _CALLED:  # the rest are the function's own, and must reach it as they are
+            continue
+        if place < len(given):
+            given[place] = _marked(given[place])
+        elif name in keywords:
+            keywords[name] = _marked(keywords[name])
+    return _optimizing(original, *given, **keywords)
 
 
 def _marked(item: Any) -> Any:
-    is_function = callable(item) and not (isinstance(item, type) or is_dask_collection(item))
+    is_function = callable(item) and not (isinstance(item, Mapping) or is_dask_collection(item))
     return once.at_most_once(item) if is_function and not once.is_marked(item) else item
 
 
@@ -77,6 +101,7 @@ def _delayed_leaf(original: Any, leaf: Any, item: Any, key: Any, *rest: Any, **n
     original(leaf, item, key, *rest, **named)
 
 
+_CALLED: Final = ("func", "function", "arg", "chunk", "aggregate", "combine")
 _APPLIERS: Final = (
     *("map_partitions", "map_overlap", "from_map", "FrameBase.reduction"),
     *("DataFrame.apply", "DataFrame.map", "Series.apply", "Series.map", "Index.map"),

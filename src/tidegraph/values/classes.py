@@ -6,17 +6,17 @@ and a result would replace the methods of the analyst's own class with stale cop
 """
 
 import collections
+import contextlib
 import sys
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
 from typing import Any, Final
 
 from cloudpickle import cloudpickle
 
 _defined: Final["weakref.WeakSet[type]"] = weakref.WeakSet()
-sent: Final["weakref.WeakSet[type]"] = weakref.WeakSet()
-"""Those that have been pickled since somebody last emptied this."""
-
+_sent: Final[ContextVar[set[type] | None]] = ContextVar("sent", default=None)
 _namesakes: Final[dict[str, str]] = {}  # by the id that another process gave: a name in the script
 
 
@@ -30,12 +30,27 @@ class Namespace:
         cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID = self._by_id
 
 
+@contextlib.contextmanager
+def noting(sent: set[type]) -> Iterator[None]:
+    """Add to ``sent`` those that this thread pickles meanwhile."""
+    token = _sent.set(sent)
+    try:
+        yield
+    finally:
+        _sent.reset(token)
+
+
+def note_sent(kinds: set[type]) -> None:
+    if (sent := _sent.get()) is not None:
+        sent |= kinds
+
+
 def guard(kind: type, reduced: tuple[Any, ...], *, redefine: bool) -> tuple[Any, ...]:
     """Amend cloudpickle's reduction of a class, so that it leaves an existing one as it is."""
     if len(reduced) < 6:  # not a definition
         return reduced
     _defined.add(kind)
-    sent.add(kind)
+    note_sent({kind})
     make, arguments, state, _, _, set_state = reduced
     state[0].pop("__slotnames__", None)  # a cache, there once an instance has been pickled
     made = cloudpickle._get_or_create_tracker_id(kind), make, arguments

@@ -37,6 +37,7 @@ from tidegraph.graph.dask.persisted import CHOSEN_KEYS, Persisted
 from tidegraph.graph.recipes import frozen
 from tidegraph.graph.recipes.environment import Environment
 from tidegraph.protocol.wire import Printed
+from tidegraph.values import classes
 
 # Graphs with work left cost the scheduler time at every step. So the more of them a client has,
 # the longer it lets calls gather.
@@ -110,7 +111,9 @@ class Dispatcher:
                     yield Key(*self._name(names, index), self, client), row
 
         # Drawing any other rows runs the user's code, which may need the collector.
-        with collector_paused() if isinstance(rows, list) else contextlib.nullcontext():
+        pause = collector_paused() if isinstance(rows, list) else contextlib.nullcontext()
+        sent: set[type] = set()
+        with pause, classes.noting(sent):
             calls = freeze(function, named(), keywords, isinstance(rows, list) and len(rows) == 1)
             unsent = [Unsent(key, call, terms, self._silences) for key, call in calls]
             keys = [item.key for item in unsent]
@@ -119,11 +122,18 @@ class Dispatcher:
             raise ValueError(f"there are {len(names)} keys for {len(drawn)} calls")
         if any(key.owner is not self for item in unsent for key in item.frozen.inputs):
             raise GraphError("a future of another client cannot be an argument: pass its result()")
-        if any(item.frozen.inputs for item in unsent) and (changed := kept_classes.changed()):
+        read: kept_classes.Kinds = frozenset().union(
+            *{key.classes for item in unsent for key in item.frozen.inputs}
+        )
+        with classes.noting(sent):
+            changed = kept_classes.changed(read) if read else ()
+        if changed:
             terms = terms._replace(environment=replace(terms.environment, classes=changed))
             for item in unsent:
                 item.terms = terms
-        kept_classes.note_kept()
+        if held := read | kept_classes.note_kept(sent):
+            for key in keys:
+                key.classes = held
         if once.in_use():
             marked = terms._replace(annotations=annotations | {"at_most_once": True})
             for index in once.find_marked([(function, row, keywords) for row in drawn]):

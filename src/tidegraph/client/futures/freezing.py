@@ -1,5 +1,6 @@
 """Encode a call as it is now, and find the futures anywhere among its arguments."""
 
+import copy
 import functools
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
@@ -43,6 +44,8 @@ def freeze(
             if given.next_call():  # whose function and keywords must be other copies
                 head = b""
             if function is frozen.same and (supplied := _supplied(*row)) is not None:
+                if draws.is_generator(*row):
+                    key.generator = copy.deepcopy(row[0])
                 yield key, Frozen(frozen.SUPPLIED, b"", supplied, ())
                 continue
             if named is None:
@@ -94,7 +97,7 @@ class _Generators:
         return self._calls == 2 and bool(self._firsts)
 
     def is_late(self, generator: Any) -> bool:
-        name = id(generator), draws.state_of(generator)
+        name = id(generator), b"" if type(generator) is Key else draws.state_of(generator)
         return self._firsts.setdefault(name, (self._calls, generator))[0] != self._calls
 
 
@@ -117,7 +120,9 @@ class _Pickler(ValuePickler):
             return draws.reduce_refusing(obj)
         if not isinstance(obj, Future):
             return super().reducer_override(obj)
-        return frozen.input_at, (self._inputs.setdefault(obj.key, len(self._inputs)),)
+        is_late = obj.key.generator is not None and self._given.is_late(obj.key)
+        read = frozen.late_input_at if is_late else frozen.input_at
+        return read, (self._inputs.setdefault(obj.key, len(self._inputs)),)
 
 
 class _DataPickler(_Pickler):

@@ -7,7 +7,7 @@ import queue
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from types import TracebackType
-from typing import TYPE_CHECKING, Any, Final, NoReturn, Protocol, Self
+from typing import TYPE_CHECKING, Any, Final, NoReturn, Protocol, Self, cast
 
 from tidegraph import unsupported
 from tidegraph.client.call_state import Call, Graph, Held, Status
@@ -35,19 +35,27 @@ class Owner(Protocol):
     def await_at_close(self, key: "Key") -> None: ...
 
 
+_NO_CLASSES: frozenset[Any] = frozenset()
+
+
 class Key(FutureKey):
-    __slots__ = ("call", "client", "owner")
+    __slots__ = ("call", "classes", "client", "generator", "owner")
     call: Call
     owner: Owner
     client: Any  # which would close if it were collected
+    classes: frozenset[Any]  # those that its value may have objects of: see ``kept_classes``
+    generator: Any  # a copy of its value, if that is a scattered random generator
 
     def __new__(cls, text: str, call: Call, owner: Owner, client: Any) -> Self:
         self = super().__new__(cls, text)
         self.call, self.owner, self.client = call, owner, client
+        self.classes, self.generator = _NO_CLASSES, None
         return self
 
     def source(self) -> PersistedKey | Encoded | Exception | None:
         outcome = self.call.outcome
+        if self.generator is not None and isinstance(outcome, Held | bytes):
+            return cast("Encoded", self.generator)  # in sight, so that its readers are counted
         if isinstance(outcome, Held):
             return PersistedKey(outcome.graph.graph, outcome.task, outcome)
         if isinstance(outcome, bytes):

@@ -20,6 +20,7 @@ from tidegraph.errors import GraphError
 from tidegraph.graph.dask.blocks import Block, BlockReader
 from tidegraph.graph.dask.key_table import KeyTable, objects
 from tidegraph.graph.edges import Edges, Indexes
+from tidegraph.graph.recipes import draws
 from tidegraph.values.codec import ATOMS, encode
 
 if TYPE_CHECKING:
@@ -344,8 +345,10 @@ class Scan:
         """Every chunk of an opened file reads one small handle. Without it, each is a true root."""
         edges = self.edges
         inlined = np.zeros(len(edges), bool)
-        for node in self.literals.intersection((edges.fan_out() >= _POPULAR).nonzero()[0].tolist()):
-            if _is_small(self.tasks[node]):
+        readers = edges.fan_out()
+        for node in self.literals.intersection((readers > 1).nonzero()[0].tolist()):
+            value = self.tasks[node]  # ``draws`` must see each task that is given a generator
+            if draws.is_generator(value) or (readers[node] >= _POPULAR and _is_small(value)):
                 inlined[node] = True
                 self.inlined[self.keys[node]] = self.tasks[node]
         if not self.inlined:

@@ -81,17 +81,50 @@ class _Plain:
         return self._generator.__reduce__()
 
 
+def refusing(value: Any) -> Any:
+    return _refusing(value) if is_generator(value) else value
+
+
 def _refusing(plain: Any) -> Any:
     kind = _subclass(plain.__class__)
     if isinstance(plain, random.Random):
         made = kind()
         made.setstate(plain.getstate())
     else:
-        made = kind(plain._bit_generator)
-        if hasattr(plain, "get_state"):  # which has a spare normal number too
+        is_new = not hasattr(plain, "get_state")
+        made = kind(_watched(plain._bit_generator) if is_new else plain._bit_generator)
+        if not is_new:  # so it has a spare normal number too
             made.set_state(plain.get_state(legacy=False))
     made._untouched = state_of(made)
     return made
+
+
+def _watched(bits: Any) -> Any:
+    """A ``Generator`` is seeded through these, perhaps to the very state that it has."""
+    if not type(bits).__module__.startswith("numpy."):
+        return bits
+    made = _watching(bits.__class__)(0)
+    made.__setstate__(bits.__getstate__())
+    made.is_seeded = False
+    return made
+
+
+@functools.cache
+def _watching(kind: Any) -> Any:
+    def seed(self: Any, state: Any) -> None:
+        kind.state.__set__(self, state)
+        self.is_seeded = True
+
+    def reduce(self: Any) -> Any:
+        return *kind(0).__reduce__()[:2], self.__getstate__()
+
+    members = {"state": property(kind.state.__get__, seed), "__reduce__": reduce}
+    return type(kind.__name__, (kind,), {**members, "__module__": __name__})
+
+
+def _is_untouched(generator: Any) -> bool:
+    is_seeded = getattr(getattr(generator, "_bit_generator", None), "is_seeded", False)
+    return not is_seeded and generator._untouched == state_of(generator)
 
 
 def state_of(generator: Any) -> bytes:
@@ -104,7 +137,7 @@ def _subclass(kind: Any) -> Any:
     def guarded(name: str, method: Any) -> Any:
         @functools.wraps(method)
         def call(self: Any, *arguments: Any, **keywords: Any) -> Any:
-            if self._untouched and name not in _SEEDS and self._untouched == state_of(self):
+            if self._untouched and name not in _SEEDS and _is_untouched(self):
                 raise RuntimeError(_REFUSAL)
             self._untouched = b""
             return method(self, *arguments, **keywords)

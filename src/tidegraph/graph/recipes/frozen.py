@@ -8,6 +8,7 @@ import marshal
 from contextvars import ContextVar
 from typing import Any, Final
 
+from tidegraph.graph.recipes import draws
 from tidegraph.values import origins
 from tidegraph.values.codec import Verbatim, decode, recode
 
@@ -47,6 +48,13 @@ def run(
 def input_at(index: int) -> Any:
     """What a future among a call's arguments is unpickled as."""
     return _inputs.get()[index]
+
+
+def late_input_at(index: int) -> Any:
+    """Likewise, a random generator that an earlier call was given too."""
+    inputs = _inputs.get()
+    inputs[index] = draws.refusing(inputs[index])
+    return inputs[index]
 
 
 def same(value: Any) -> Any:
