@@ -5,6 +5,7 @@ The standard library's pools take no work once the main thread has ended, though
 
 import concurrent.futures
 import logging
+import os
 import queue
 import threading
 import weakref
@@ -27,8 +28,8 @@ _Work = queue.SimpleQueue[Callable[[], object] | None]
 class Pool:
     """Threads that last as long as this does."""
 
-    def __init__(self, most: int, name: str) -> None:
-        self._most, self._name = most, name
+    def __init__(self, most: int, name: str, delays_exit: bool = False) -> None:
+        self._most, self._name, self._delays_exit = most, name, delays_exit
         self._threads = 0
         self._lock = threading.Lock()
         self._work: _Work = queue.SimpleQueue()
@@ -40,6 +41,8 @@ class Pool:
             if self._threads < self._most:
                 threading.Thread(None, _serve, self._name, (self._work,), daemon=True).start()
                 self._threads += 1
+                if self._delays_exit:  # the newest finalizer runs first, so before the client's
+                    weakref.finalize(self, _catch_up_at_exit, weakref.ref(self), os.getpid())
 
     def put(self, work: Callable[[], object]) -> None:
         self._work.put(work)
@@ -49,6 +52,11 @@ class Pool:
         if self._threads:
             self.put((reached := threading.Event()).set)
             reached.wait()
+
+
+def _catch_up_at_exit(reference: "weakref.ref[Pool]", process: int) -> None:
+    if (pool := reference()) is not None and process == os.getpid():
+        pool.catch_up()
 
 
 def _serve(waiting: _Work) -> None:
@@ -63,7 +71,7 @@ def _serve(waiting: _Work) -> None:
 
 class Chores:
     def __init__(self) -> None:
-        self.callbacks = Pool(1, "tidegraph-callbacks")
+        self.callbacks = Pool(1, "tidegraph-callbacks", delays_exit=True)
         self.of_executors: set[concurrent.futures.Future[Any]] = set()  # unfinished
         self._jobs: dict[Job, object] = {}  # each with whatever keeps its outputs wanted
         self._watcher = Pool(1, "tidegraph-awaited")
