@@ -7,6 +7,7 @@ import types
 
 import dask
 import dask.array as da
+import dask.bag as db
 import numpy as np
 import pytest
 
@@ -26,6 +27,14 @@ def each(function, *arguments):
     return [dask.delayed(function)(i, *arguments) for i in range(3)]
 
 
+class Model:
+    def __init__(self, generator):
+        self.generator, self.spare = generator, random.Random(1)
+
+    def noise(self):
+        return self.generator.random()
+
+
 WAYS = {
     "argument": lambda g: each(draw, g),
     "delayed": lambda g: each(draw, dask.delayed(g)),
@@ -34,6 +43,8 @@ WAYS = {
     "partial": lambda g: each(functools.partial(draw, generator=g)),
     "method": lambda g: [dask.delayed(g.random)() for _ in range(2)],
     "attribute": lambda g: each(lambda _, model: model.g.random(), types.SimpleNamespace(g=g)),
+    "bound methods": lambda g: [dask.delayed(m.noise)() for m in [Model(g)] * 2],
+    "a model with two": lambda g: each(lambda _, m: m.noise(), Model(g)),
     "two functions": lambda g: [dask.delayed(draw)(0, g), dask.delayed(lambda: g.random())()],
     "blocks": lambda g: da.ones(3, chunks=1).map_blocks(lambda x: x * g.random(), dtype=float),
     "many blocks": lambda g: da.ones(1200, chunks=1).map_blocks(draw, generator=g, meta=np.ones(0)),
@@ -107,3 +118,54 @@ RIGHT = {
 def test_code_that_is_right_is_not_refused(name):
     serial = dask.compute(RIGHT[name](), scheduler="sync")
     assert dask.compute(RIGHT[name](), scheduler=get) == serial
+
+
+def pick(i, generators):
+    return generators[i].random()
+
+
+def pick_block(block, generators, block_id=None):
+    return block + pick(block_id[0], generators)
+
+
+def zeros():
+    return da.zeros(3, chunks=1)
+
+
+CHOICES = {
+    "closure": lambda gs: each(lambda i: pick(i, gs)),
+    "argument": lambda gs: each(pick, gs),
+    "dictionary": lambda gs: each(pick, dict(enumerate(gs))),
+    "delayed items": lambda gs: each(pick, list(map(dask.delayed, gs))),
+    "delayed list": lambda gs: each(pick, dask.delayed(gs)),
+    "members": lambda gs: each(lambda i, models: models[i].noise(), list(map(Model, gs))),
+    "blocks": lambda gs: zeros().map_blocks(pick_block, gs, meta=np.ones(0)).sum(),
+    "keyword": lambda gs: zeros().map_blocks(pick_block, generators=gs, meta=np.ones(0)).sum(),
+    "bag": lambda gs: db.from_sequence(range(3), npartitions=3).map(pick, gs),
+    "partitions": lambda gs: db.from_sequence(range(3), npartitions=3).map_partitions(
+        lambda part, gs: [pick(i, gs) for i in part], gs
+    ),
+}
+
+
+@pytest.mark.parametrize("way", CHOICES)
+def test_each_task_may_choose_its_own_from_a_collection(way):
+    serial, ours = (
+        dask.compute(CHOICES[way](np.random.default_rng(0).spawn(3)), scheduler=scheduler)
+        for scheduler in ("sync", get)
+    )
+    assert ours == serial
+
+
+def test_so_may_each_call_of_a_map(client):
+    generators = np.random.default_rng(0).spawn(3)
+    serial = [generator.random() for generator in copy.deepcopy(generators)]
+    scattered = client.scatter(generators)
+    for futures in (
+        client.map(lambda i: pick(i, generators), range(3)),
+        client.map(pick, range(3), generators=generators),
+        client.map(pick, range(3), [generators] * 3),
+        client.map(pick, range(3), generators=scattered),
+    ):
+        assert client.gather(futures) == serial
+    assert client.compute(each(pick, scattered)) == serial

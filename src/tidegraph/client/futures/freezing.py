@@ -38,10 +38,10 @@ def freeze(
     own = functools.cache(lambda: entangled.state_of(function))
     named: entangled.State | None = None
     allowance, is_always_whole = entangled.Allowance(), False
-    given = _Generators()
+    given = _Generators(function, *keywords.values())
     for key, row in rows:
         try:
-            if given.next_call():  # whose function and keywords must be other copies
+            if given.next_call(row):  # whose function and keywords must be other copies
                 head = b""
             if function is frozen.same and (supplied := _supplied(*row)) is not None:
                 if draws.is_generator(*row):
@@ -87,18 +87,26 @@ def _supplied(value: object) -> bytes | None:
 class _Generators:
     """The random generators that the calls of a ``map`` are given, in each state: see ``draws``."""
 
-    def __init__(self) -> None:
+    def __init__(self, *common: Any) -> None:
         self._calls = 0
+        self._common = functools.cache(lambda: draws.to_choose_from(*common))
+        self._row: tuple[Any, ...] = ()
+        self._choices: set[int] | None = None  # of the row
         self._firsts: dict[tuple[int, bytes], tuple[int, object]] = {}
 
-    def next_call(self) -> bool:
+    def next_call(self, row: tuple[Any, ...]) -> bool:
         """Whether it is the second, and the first had some."""
+        self._row, self._choices = row, None
         self._calls += 1
         return self._calls == 2 and bool(self._firsts)
 
     def is_late(self, generator: Any) -> bool:
-        name = id(generator), b"" if type(generator) is Key else draws.state_of(generator)
-        return self._firsts.setdefault(name, (self._calls, generator))[0] != self._calls
+        name = id(generator), draws.state_of(generator)
+        if self._firsts.setdefault(name, (self._calls, generator))[0] == self._calls:
+            return False
+        if self._choices is None:
+            self._choices = draws.to_choose_from(*self._row)
+        return id(generator) not in self._choices and id(generator) not in self._common()
 
 
 def _encode(value: object, inputs: dict[Key, int], given: _Generators) -> bytes:
@@ -120,7 +128,7 @@ class _Pickler(ValuePickler):
             return draws.reduce_refusing(obj)
         if not isinstance(obj, Future):
             return super().reducer_override(obj)
-        is_late = obj.key.generator is not None and self._given.is_late(obj.key)
+        is_late = obj.key.generator is not None and self._given.is_late(obj.key.generator)
         read = frozen.late_input_at if is_late else frozen.input_at
         return read, (self._inputs.setdefault(obj.key, len(self._inputs)),)
 

@@ -44,8 +44,10 @@ class Translator:
 
     def translate(self, node: Any, inlined: Mapping[Hashable, Any]) -> Any:
         scope: dict[Hashable, Any] = {}
-        count = 0
-        for key in reads(node):
+        count, keys = 0, reads(node)
+        if inlined and len(keys) > 1:
+            self._pool.users.offer(inlined[key] for key in keys if key in inlined)
+        for key in keys:
             if inlined and key in inlined:
                 scope[key] = self._literal(inlined[key])
             else:

@@ -4,15 +4,18 @@ The first task to be given a generator gets a copy, like any literal. Later ones
 raises if it is drawn from as it is. So they may still hold it, copy it, or seed it and then draw.
 """
 
+import contextlib
 import functools
 import inspect
 import pickle
 import random
 import types
-from collections.abc import Hashable
+from collections import deque
+from collections.abc import Hashable, Iterable, Sequence
 from typing import Any, Final
 
 from tidegraph.graph.recipes import entangled
+from tidegraph.values.codec import ATOMS
 from tidegraph.values.foreign import reduce_foreign
 
 _KINDS: Final = frozenset(
@@ -22,6 +25,7 @@ _KINDS: Final = frozenset(
         ("numpy.random._generator", "Generator"),
     }
 )
+_FUTURE: Final = "tidegraph.client.futures.future", "Future"
 _LOOKS: Final = ("getstate", "get_state")
 _SEEDS: Final = ("seed", "setstate", "set_state")
 _REFUSAL: Final = (
@@ -48,6 +52,61 @@ def is_meant_for(holder: Any, generator: Any) -> bool:
     )
 
 
+def to_choose_from(*holders: Any) -> set[int]:
+    """The ids of generators that are in a collection of several, such as one for each task."""
+    found: set[int] = set()
+    met: dict[int, tuple[Any, frozenset[int]]] = {}
+
+    def within(item: Any) -> frozenset[int]:
+        if id(item) not in met:
+            met[id(item)] = item, frozenset([id(item)] if is_generator(item) else ())
+            is_collection, parts = _parts(item)
+            each = set(filter(None, map(within, (x for x in parts if type(x) not in ATOMS))))
+            met[id(item)] = item, met[id(item)][1].union(*each)
+            if is_collection and len(each) > 1:
+                found.update(met[id(item)][1])
+        return met[id(item)][1]
+
+    with contextlib.suppress(RecursionError):
+        for holder in holders:
+            within(holder)
+    return found
+
+
+def _parts(item: Any) -> tuple[bool, Iterable[Any]]:
+    """Whether it is a collection, and what it holds. A generator that is missed may be refused."""
+    kind = type(item)
+    if issubclass(kind, dict):
+        return True, dict.values(item)
+    if issubclass(kind, list | tuple | deque):
+        return True, item
+    if (kind.__module__, kind.__name__) == ("numpy", "ndarray"):
+        return True, item.flat if item.dtype.kind == "O" else ()
+    if kind is types.FunctionType:
+        return False, entangled.named_by(item) if entangled.travels_by_value(item) else ()
+    if (kind.__module__, kind.__name__) == _FUTURE:
+        return False, [item.key.generator]
+    if kind is types.MethodType:
+        return False, (item.__self__, item.__func__)
+    if kind is functools.partial:
+        return False, (item.func, *item.args, *item.keywords.values())
+    if issubclass(kind, type | types.ModuleType):
+        return False, ()
+    try:
+        return False, list(object.__getattribute__(item, "__dict__").values())
+    except AttributeError:
+        return False, ()
+
+
+def _code_of(holder: Any) -> Hashable:
+    """What the bound methods, partials or closures that a loop makes have in common."""
+    if type(holder) is functools.partial:
+        return _code_of(holder.func)
+    if type(holder) is types.MethodType:
+        return _code_of(holder.__func__)
+    return holder.__code__ if type(holder) is types.FunctionType else None
+
+
 class Users:
     """Who was first to be given each generator, of all tasks and of those of each kind."""
 
@@ -55,13 +114,33 @@ class Users:
         self.task: Hashable = None  # whose literals are being encoded
         self.kind: Hashable = None
         self._firsts: dict[Hashable, tuple[Hashable, object]] = {}
+        self._choices: dict[int, tuple[set[int], object]] = {}  # by the holder's id
+        self._offered: dict[int, object] = {}  # by id
 
-    def is_late(self, holder: Any, generator: Any) -> bool:
+    def late(self, holder: Any, held: Sequence[Any]) -> list[int]:
+        """The ids of those among its generators that an earlier task was given."""
+        if not held:
+            return []
+        if len(held) > 1:
+            if id(holder) not in self._choices:
+                self._choices[id(holder)] = to_choose_from(holder), holder
+            held = [each for each in held if id(each) not in self._choices[id(holder)][0]]
+        held = [each for each in held if id(each) not in self._offered]
+        return [id(each) for each in held if self._is_late(holder, each)]
+
+    def offer(self, values: Iterable[Any]) -> None:
+        """The literal nodes that one task reads, which Dask may have taken out of a list."""
+        if len(generators := {id(value): value for value in values if is_generator(value)}) > 1:
+            self._offered |= generators
+
+    def _is_late(self, holder: Any, generator: Any) -> bool:
         """A task that only holds one may well not draw, so it is compared with its own kind."""
         name, entry = id(generator), (self.task, generator)
         if is_meant_for(holder, generator) and self._firsts.setdefault(name, entry)[0] != self.task:
             return True
-        return self._firsts.setdefault((name, self.kind), entry)[0] != self.task
+        kinds = self.kind, _code_of(holder) or self.kind
+        firsts = [self._firsts.setdefault((name, kind), entry)[0] for kind in kinds]
+        return any(first != self.task for first in firsts)
 
 
 def is_method(obj: Any) -> bool:

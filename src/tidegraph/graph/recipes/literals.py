@@ -239,8 +239,7 @@ class LiteralPool:
 
     def _refused(self, value: object) -> list[int]:
         """The ids of its generators that an earlier task was given: see ``draws``."""
-        held = self.generators.get(id(value), ())
-        return [id(generator) for generator in held if self.users.is_late(value, generator)]
+        return self.users.late(value, self.generators.get(id(value), ()))
 
     def store(self, data: bytes) -> int:
         """Put some bytes in the pool."""
