@@ -111,16 +111,14 @@ class History:
             needed = task in job.plan.outputs
         return needed and not self.needs_no_holder(task)
 
-    def wanted_once_closed(self, again: bool) -> set[int]:
+    def wanted_once_closed(self, again: bool, known: dict[int, set[int]] | None = None) -> set[int]:
         """What its importers wait for, or with ``again`` all that they could ever come to need."""
-        plan = self.job.plan
-        others = [other for other in self.importers if not other.job.removed]
-        read = [(other, x) for other in others for x in other.job.plan.imports.values()]
-        wanted = {
-            output
-            for other, (source, output) in read
-            if source is plan and (again or other.awaits_import(plan, output))
-        }
+        plan, known = self.job.plan, {} if known is None else known
+        wanted: set[int] = set()
+        for other in self.importers:
+            imports = other.job.plan.imports
+            tasks = imports if again and not other.job.removed else other.awaited_imports(known)
+            wanted.update(imports[task][1] for task in tasks if imports[task][0] is plan)
         for task in reversed(range(len(plan.inputs))):
             if task in wanted and (again or task not in self.fingerprints):
                 wanted.update(plan.inputs[task])
@@ -132,15 +130,18 @@ class History:
         return task not in self.fingerprints if is_output else self.unread[task] > 0
 
     def awaits_import(self, source: Plan, output: int) -> bool:
-        plan = self.job.plan
-        waiting = [
-            task
-            for task, imported in plan.imports.items()
-            if imported == (source, output) and self.has_yet_to_read(task)
-        ]
-        if waiting and self.job.closed:
-            waiting = list(self.wanted_once_closed(again=False).intersection(waiting))
-        return not self.job.removed and bool(waiting)
+        imports = self.job.plan.imports
+        return any(imports[task] == (source, output) for task in self.awaited_imports({}))
+
+    def awaited_imports(self, known: dict[int, set[int]]) -> set[int]:
+        """``known`` has the answers so far, or a chain of closed graphs would take for ever."""
+        if id(self) not in known:
+            tasks = () if self.job.removed else self.job.plan.imports
+            waiting = set(filter(self.has_yet_to_read, tasks))
+            if waiting and self.job.closed:
+                waiting &= self.wanted_once_closed(False, known)
+            known[id(self)] = waiting
+        return known[id(self)]
 
 
 class Witness:
@@ -706,7 +707,7 @@ class Witness:
                 and history.may_lose_values()
             ):
                 self._written_off.add(name)
-            elif history.is_needed(task) and not self.holders(name):
+            elif not self.holders(name) and history.is_needed(task):
                 complaints = max([self.accused[worker] for worker in workers])
                 suspect = name in self._dropped or complaints >= _FEWEST_COMPLAINTS
                 excused = suspect or history.changed or history.job.removed
