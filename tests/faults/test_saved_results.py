@@ -3,6 +3,7 @@
 import os
 import resource
 import warnings
+from pathlib import Path
 
 import pytest
 
@@ -29,7 +30,8 @@ def finished(rig, graph=None):
 
 
 def shelves(rig):
-    return sorted(rig.folder.rglob("results-*"))
+    found = os.walk(rig.folder)  # which passes over folders that go meanwhile
+    return [Path(at, name) for at, _, names in found for name in names if "results-" in name]
 
 
 def collect_and_free(rig, job):

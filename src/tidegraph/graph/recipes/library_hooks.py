@@ -18,19 +18,23 @@ class Hooks:
         """With ``everywhere``, every module is searched for the originals."""
         self._everywhere = everywhere
         self.active = False
-        self._waiting = hooks  # by module, and then by a name such as ``Class.method``
+        self._hooks = hooks  # by module, and then by a name such as ``Class.method``
+        self._wrapped: dict[tuple[str, str], tuple[Any, Any]] = {}  # each one's owner and original
         self._finding: set[str] = set()
 
     def activate(self, wanted: bool) -> None:
+        """It looks every time, since an attempt may have been interrupted, or have come early."""
         self.active = wanted
-        if wanted and self not in sys.meta_path:
-            sys.meta_path.insert(0, self)
-            for name in self._waiting.keys() & sys.modules.keys():
-                self._install(sys.modules[name])
+        if wanted:
+            if self not in sys.meta_path:
+                sys.meta_path.insert(0, self)
+            for name in self._hooks:
+                if (module := sys.modules.get(name)) is not None:
+                    self._install(name, module)
 
     def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
         """The import system's question. The answer is the usual one, with a last step added."""
-        if name not in self._waiting or name in self._finding:
+        if name not in self._hooks or name in self._finding:
             return None
         self._finding.add(name)
         try:
@@ -42,17 +46,21 @@ class Hooks:
 
             def load_and_install(module: ModuleType) -> None:
                 load(module)
-                self._install(module)
+                self._install(name, module)
 
             spec.loader.exec_module = load_and_install  # type: ignore[method-assign]
         return spec
 
-    def _install(self, module: ModuleType) -> None:
-        for name, hook in self._waiting.pop(module.__name__, {}).items():
+    def _install(self, module_name: str, module: ModuleType) -> None:
+        for name, hook in self._hooks[module_name].items():
             holder, _, attribute = name.rpartition(".")
             owner = getattr(module, holder, None) if holder else module
             if (original := getattr(owner, attribute, None)) is None:
                 continue  # another version of the library
+            known_owner, known = self._wrapped.get((module_name, name), (None, None))
+            if known_owner is owner and known is not original:
+                continue
+            self._wrapped[module_name, name] = owner, original
             wrapper = self._wrap(original, hook)
             # Whoever has said ``from library import function`` has the original.
             for place in [owner, *list(sys.modules.values() if self._everywhere else ())]:

@@ -151,12 +151,12 @@ class Shelves:
     async def _write(self, place: str, order: Shelve) -> str:
         self._places.setdefault(order.graph, set()).add(place)
         path = self._path(place, order.graph)
-        own, left, writer = place == _WITH_STATE, sum(memoryview(order.sizes).cast("q")), None
-        begin = partial(Writer, path, self._origin, order.graph, order.assignments, order.sizes)
+        own, left = place == _WITH_STATE, sum(memoryview(order.sizes).cast("q"))
+        writer = Writer(path, self._origin, order.graph, order.assignments, order.sizes)
         self._promised[own] += left
         try:
             await self._on_disk(place, partial(check_room, path.parent, self._promised[own]))
-            writer = await self._on_disk(place, begin)
+            await self._on_disk(place, writer.open)
             async for data in self._pieces(order):
                 await self._on_disk(place, partial(writer.add, data))
                 self._promised[own] -= len(data)
@@ -164,8 +164,8 @@ class Shelves:
             await self._on_disk(place, writer.finish)
         finally:
             self._promised[own] -= left
-            if writer is not None:
-                self._pools[own].run(writer.close)
+            is_removed = order.graph not in self._places
+            self._pools[own].run(partial(_discard, writer, path) if is_removed else writer.close)
         return place
 
     async def _pieces(self, order: Shelve) -> AsyncIterator[bytes]:
@@ -246,6 +246,12 @@ class Shelves:
         if graph in self._places:
             self._readers[graph] = ticket, reader
         return RelayPiece(pull.ticket, *contents)
+
+
+def _discard(writer: Writer, path: Path) -> None:
+    """It may have been finished in another thread just as its graph was removed."""
+    writer.close()
+    _unlink(path)
 
 
 def _unlink(path: Path) -> None:

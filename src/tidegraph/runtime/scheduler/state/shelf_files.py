@@ -48,8 +48,14 @@ class Writer:
         self._blocks = 0
         self._lock = threading.Lock()  # it may be closed while a write that was given up goes on
         self._pending = bytearray()
-        self._file = os.open(self._draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+        self._file, self._is_closed = -1, False
         self._head = _HEAD.pack(len(index), self._seed) + index
+
+    def open(self) -> None:
+        """Apart from making it, so that whoever gives up waiting has something to close."""
+        with self._lock:
+            if not self._is_closed:
+                self._file = os.open(self._draft, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
 
     def add(self, data: bytes) -> None:
         with self._lock:
@@ -66,7 +72,7 @@ class Writer:
 
     def close(self) -> None:
         with self._lock:
-            file, self._file = self._file, -1
+            file, self._file, self._is_closed = self._file, -1, True
             with contextlib.suppress(OSError):
                 os.close(file)
             with contextlib.suppress(OSError):
