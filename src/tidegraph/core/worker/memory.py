@@ -303,6 +303,7 @@ def _police_executors(w: WorkerState) -> None:
 def _make_way(w: WorkerState, senior: Slot, run: Run) -> None:
     if queue := crowding.heavy_queue(w, run):
         w.counters["handed back for want of memory"] += len(queue)
+        senior.given_way = run.name
         hand_back(w, queue)
         _make_room(w)
     if not w.spills and w.memory_in_use() > w.settings.memory_limit:

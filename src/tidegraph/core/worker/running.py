@@ -84,7 +84,7 @@ def on_assign(w: WorkerState, assign: Assign) -> None:
             refused.assignments.append(name)
         elif (size := sum(assign.sizes[start:end])) > limit:
             fail(w, run, Failure.TOO_BIG, size)
-        elif run.gathers:
+        elif run.gathers or (size and _is_giving_way(w)):
             w.deferred[name] = run
         elif w.deferred:
             if size <= TRIVIAL_BYTES and not any(v.name in w.deferred for v in run.inputs):
@@ -129,7 +129,14 @@ def _claim_inputs(
     return True
 
 
+def _is_giving_way(w: WorkerState) -> bool:
+    """What was handed back may come again at once, and there is no more room for it than before."""
+    return any(slot.given_way in slot.batch for slot in w.slots)
+
+
 def _fits(w: WorkerState, run: Run) -> bool:
+    if _is_giving_way(w) and any(value.size and not value.pins for value in run.inputs):
+        return False
     budget = STAGING_SHARE * w.settings.memory_limit
     # With next to nothing staged, any run may go, or a large one would wait for ever.
     if w.pinned <= budget / 8:

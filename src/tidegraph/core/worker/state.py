@@ -214,6 +214,7 @@ class Slot:
         self.dying = False  # killed, and its end not yet reported
         self.killed_at_bytes = 0  # if it was killed for its size
         self.to_blame = 0  # the run that would then not have fitted even alone
+        self.given_way = 0  # the senior run for whose sake the queue was handed back
         self.overran = 0  # the run that it was killed for taking too long over
         self.argument = 0  # or else, the size of the argument that that run wanted
         self.kill_at = NEVER  # when a cancelled run has had long enough to end by itself

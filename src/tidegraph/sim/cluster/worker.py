@@ -205,14 +205,17 @@ class Worker(JudgedWorker):
             self.saved_at = self.timeline.now
 
     def is_saving_memory(self) -> bool:
-        """Whether its oldest waiting run truly has no room beside the inputs of other runs."""
+        """Whether its oldest waiting run truly has no room beside other runs and their inputs."""
         if self.core.held:
             return True
-        if not self.core.deferred or not self.core.pinned:
+        if not self.core.deferred:
             return False
         run = next(iter(self.core.deferred.values()))
         needed = self.core.pinned + sum([value.size for value in run.inputs if not value.pins])
-        return needed > STAGING_SHARE * self.memory_limit
+        running = self.memory_limit // 50 + sum([executor.memory() for executor in self.executors])
+        if needed + running > self.memory_limit:
+            return True
+        return bool(self.core.pinned) and needed > STAGING_SHARE * self.memory_limit
 
     def _kill_executor(self, kill: io.KillExecutor) -> None:
         self.after(self.world.turn(), self._signal, self.executors[kill.slot], kill.generation)
