@@ -3,6 +3,7 @@
 A run that is stopped while others hold memory gets no strike, and comes back *senior*. A senior
 run waits for the heavy runs that were there before it, and for any other senior one. From then on
 it is the others that make way. So it either finishes, or runs out of memory by itself.
+They make way for an ``at_most_once`` run too, since that has no second chance.
 """
 
 from typing import Final
@@ -13,6 +14,8 @@ from tidegraph.protocol.names import AT_MOST_ONCE, SENIOR
 # Shares of the memory limit.
 SLIGHT: Final = 0.05  # what is not worth waiting for, or stopping anything for
 USUAL_OVERHEAD: Final = 0.25  # any more is taken to be the arguments of running tasks
+
+FRESH_BYTES: Final = 16 << 20  # an executor's replacement may take as much
 
 
 def first_run(slot: Slot) -> Run | None:
@@ -33,8 +36,10 @@ def weight(w: WorkerState, slot: Slot) -> float:
 
 
 def heavy_neighbours(w: WorkerState, slot: Slot | None) -> list[Slot]:
-    slight = SLIGHT * w.settings.memory_limit / len(w.slots)
-    return [other for other in w.slots if other is not slot and weight(w, other) > slight]
+    slight = SLIGHT * w.settings.memory_limit
+    busy = slight / len(w.slots)
+    idle = max(busy, min(slight, FRESH_BYTES))
+    return [s for s in w.slots if s is not slot and weight(w, s) > (busy if s.batch else idle)]
 
 
 def heavy_queue(w: WorkerState, run: Run) -> list[Run]:

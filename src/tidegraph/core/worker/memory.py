@@ -31,7 +31,7 @@ from tidegraph.core.worker.state import (
     WorkerState,
 )
 from tidegraph.protocol.control import Dropped, Status, StatusChanged
-from tidegraph.protocol.names import SENIOR, client_of
+from tidegraph.protocol.names import AT_MOST_ONCE, SENIOR, client_of
 from tidegraph.protocol.worker_io import (
     Evict,
     KillExecutor,
@@ -292,7 +292,7 @@ def _police_executors(w: WorkerState) -> None:
     small = (1 - THROTTLED_ABOVE) * w.settings.memory_limit / len(w.slots)
     # Stopping a small executor would not help, and would blame its task for others' data.
     if (run := crowding.first_run(largest)) and largest.memory > small:
-        if run.flags & SENIOR and not crowding.is_hopeless(w, largest):
+        if run.flags & (SENIOR | AT_MOST_ONCE) and not crowding.is_hopeless(w, largest):
             _make_way(w, largest, run)
         else:
             _kill_for_memory(w, largest)

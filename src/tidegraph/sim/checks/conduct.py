@@ -40,7 +40,7 @@ class Conduct:
         self._measured: set[Executor] = set()  # all that have been seen to use memory
         self._sizes: dict[Executor, int] = {}  # as last sampled
         self._crowded: set[Executor] = set()  # stopped when another's memory made the difference
-        self._seniors: set[int] = set()  # runs
+        self._seniors: set[int] = set()  # runs for which others make way
         self._raised: set[int] = set()  # runs
         self._interrupted: dict[int, io.ExecutorDied] = {}  # by run
         self._solitary: set[int] = set()  # runs that need a batch of their own
@@ -63,7 +63,7 @@ class Conduct:
                 self.inputs[name] = list(islice(inputs, order.input_counts[name - order.first]))
                 if flags & (ALONE | AT_MOST_ONCE):
                     self._solitary.add(name)
-                if flags & SENIOR:
+                if flags & (SENIOR | AT_MOST_ONCE):
                     self._seniors.add(name)
                 if flags & SIDE_EFFECTS:
                     self._fragile.add(name)
