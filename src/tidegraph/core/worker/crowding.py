@@ -1,8 +1,9 @@
 """Whose fault it is that memory has run out. A task is blamed only if it would not fit alone.
 
 A run that is stopped while others hold memory gets no strike, and comes back *senior*. A senior
-run waits for the heavy runs that were there before it, and for any other senior one. From then on
-it is the others that make way. So it either finishes, or runs out of memory by itself.
+run waits for the runs that were there before it, and for other senior ones: for as long as they
+hold much, and otherwise only briefly. From then on it is the others that make way. So it either
+finishes, or runs out of memory by itself.
 They make way for an ``at_most_once`` run too, since that has no second chance.
 """
 
@@ -13,8 +14,11 @@ from tidegraph.protocol.names import AT_MOST_ONCE, SENIOR
 
 # Shares of the memory limit.
 SLIGHT: Final = 0.05  # what is not worth waiting for, or stopping anything for
+MUCH: Final = 0.25  # what is worth waiting for, however long that takes
 USUAL_OVERHEAD: Final = 0.25  # any more is taken to be the arguments of running tasks
 
+BRIEF_SECONDS: Final = 10.0
+OVERSHOOT_SECONDS: Final = 1.0
 FRESH_BYTES: Final = 16 << 20  # an executor's replacement may take as much
 
 
@@ -35,7 +39,7 @@ def weight(w: WorkerState, slot: Slot) -> float:
     return slot.memory + sum(inputs.values()) + arguments
 
 
-def heavy_neighbours(w: WorkerState, slot: Slot | None) -> list[Slot]:
+def heavy_neighbours(w: WorkerState, slot: Slot) -> list[Slot]:
     slight = SLIGHT * w.settings.memory_limit
     busy = slight / len(w.slots)
     idle = max(busy, min(slight, FRESH_BYTES))
@@ -65,8 +69,14 @@ def is_to_blame(w: WorkerState, slot: Slot, run: Run) -> bool:
     return is_hopeless(w, slot) or not company
 
 
-def senior_slot(w: WorkerState) -> Slot | None:
-    return next((s for s in w.slots if (run := first_run(s)) and run.flags & SENIOR), None)
+def _is_senior(slot: Slot) -> bool:
+    return any(run.flags & SENIOR for run in slot.batch.values())
+
+
+def may_overshoot(w: WorkerState, slot: Slot) -> bool:
+    """Neighbours are spared for a moment, in which a run that is still growing proves too large."""
+    slot.make_way_at = min(slot.make_way_at, w.now + OVERSHOOT_SECONDS)
+    return w.now < slot.make_way_at and w.memory_in_use() <= (1 + MUCH) * w.settings.memory_limit
 
 
 def junior_to_stop(w: WorkerState, senior: Slot) -> Slot | None:
@@ -76,16 +86,22 @@ def junior_to_stop(w: WorkerState, senior: Slot) -> Slot | None:
         for slot in heavy_neighbours(w, senior)
         if not any(run.flags & AT_MOST_ONCE for run in slot.batch.values())
     ]
-    return max(juniors, key=lambda slot: (not slot.batch, weight(w, slot)), default=None)
+    return max(
+        juniors,
+        key=lambda slot: (not slot.batch, not _is_senior(slot), weight(w, slot)),
+        default=None,
+    )
 
 
 def must_wait(w: WorkerState, run: Run) -> bool:
     """A senior run keeps its place while it is handed back, so that its turn must come."""
     since = run.lane.senior_since.setdefault(run.task, w.now)
-    elders = [slot for slot in heavy_neighbours(w, None) if slot.batch and slot.since <= since]
-    return bool(elders or senior_slot(w))
+    ahead = [s for s in w.slots if s.batch and (s.since <= since or _is_senior(s))]
+    share = sum([weight(w, slot) for slot in ahead]) / w.settings.memory_limit
+    brief = share > SLIGHT or any(map(_is_senior, ahead))
+    return share > MUCH or (brief and w.now < since + BRIEF_SECONDS)
 
 
 def lose_place(run: Run) -> None:
-    """It has been stopped, so whatever runs now is ahead of it."""
+    """It has been stopped in a crowd, so whatever runs now is ahead of it."""
     run.lane.senior_since.pop(run.task, None)

@@ -142,7 +142,7 @@ class WorkerCore(WorkerState):
         deadlines = [self.exit_at, self.spill_retry_at, self.throttled_since + memory.PAUSE_AFTER]
         deadlines += (self.starved_at, self.report_by)
         for slot in self.slots:
-            deadlines += (slot.kill_at, slot.inspect_at)
+            deadlines += (slot.kill_at, slot.inspect_at, slot.make_way_at)
         for link in self.backlogged.values():
             deadlines.append(link.retry_at)
         return min([time for time in deadlines if time > self.now], default=NEVER)

@@ -305,8 +305,11 @@ def _make_way(w: WorkerState, senior: Slot, run: Run) -> None:
         w.counters["handed back for want of memory"] += len(queue)
         hand_back(w, queue)
         _make_room(w)
-    if not w.spills and w.memory_in_use() > w.settings.memory_limit:
-        _kill_for_memory(w, crowding.junior_to_stop(w, senior) or senior)
+    if w.spills or w.memory_in_use() <= w.settings.memory_limit:
+        return
+    junior = crowding.junior_to_stop(w, senior)
+    if not (junior and junior.batch and crowding.may_overshoot(w, senior)):
+        _kill_for_memory(w, junior or senior)
 
 
 def _kill_for_memory(w: WorkerState, slot: Slot) -> None:

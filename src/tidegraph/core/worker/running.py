@@ -266,6 +266,7 @@ def _add_readers(
 def _execute(w: WorkerState, slot: Slot, batch: dict[int, Run]) -> None:
     assert slot.free and w.now < w.lease_until
     slot.batch, slot.since = batch, w.now
+    slot.make_way_at = NEVER
     runs = batch.values()
     lane = next(iter(runs)).lane
     for run in runs:
@@ -449,7 +450,8 @@ def on_executor_died(w: WorkerState, death: ExecutorDied) -> None:
     elif slot.killed_at_bytes:
         # One that had not started may have been judged by what the last batch left behind.
         sure = slot.to_blame == suspect and (death.culprit or culprit.flags & SOLITARY)
-        crowding.lose_place(culprit)
+        if not sure:
+            crowding.lose_place(culprit)
         fail(w, culprit, Failure.OUT_OF_MEMORY if sure else Failure.CROWDED, slot.killed_at_bytes)
     elif slot.overran == culprit.name and slot.argument:
         fail(w, culprit, Failure.TOO_BIG, slot.argument)

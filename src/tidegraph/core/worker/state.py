@@ -213,6 +213,7 @@ class Slot:
         self.memory = 0
         self.dying = False  # killed, and its end not yet reported
         self.killed_at_bytes = 0  # if it was killed for its size
+        self.make_way_at = NEVER  # until when its run may keep the worker over its limit
         self.to_blame = 0  # the run that would then not have fitted even alone
         self.overran = 0  # the run that it was killed for taking too long over
         self.argument = 0  # or else, the size of the argument that that run wanted
