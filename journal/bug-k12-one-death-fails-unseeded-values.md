@@ -13,3 +13,5 @@ We considered copying only what may differ. But a task can draw from the clock, 
 **Test.** `test_a_random_value_that_nobody_has_read_survives_one_death`, in `tests/bugs/test_admitted_losses.py`.
 
 **Cost.** Persisted data takes twice the memory or spill space, and crosses the network once more before `persist` returns. Each link in a chain of large futures waits for a copy. Losing both workers at once still fails such a value.
+
+**After testing the fix.** An independent tester found that copies which a full worker gave up were never made again, so one death much later lost the data. They are now made again once the cluster has clearly more room (`second_copies_never_come_back.py`). H27 and N30 are costs of these copies.

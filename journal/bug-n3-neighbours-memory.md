@@ -15,3 +15,5 @@ Pausing the whole worker for such a task was rejected, since other users would h
 **Test.** `scenarios/crowded_run_waits_its_turn.txt`, `scenarios/juniors_make_way.txt`, `scenarios/crowd_makes_way_for_at_most_once.txt` and `tests/bugs/isolation/neighbours_input_fails_small_task.py`. The simulator now objects to a strike for a run that would have fitted without a large neighbour.
 
 **Cost.** A task that is truly too large may run once more before it fails, and a neighbour may be restarted for it. It does wait for neighbours that hold much, however long they take. The worker may be a quarter over its limit for that second. Values that cannot be spilled because the disk is full still count against whichever task is running. The protocol has a new kind of failure and a new flag.
+
+**Found by the simulator, after the fix.** Runs that were handed back for a senior one came again at once, and were loaded and handed back in a tight loop (seed 1012). While that run lasts, they now wait without loading anything.

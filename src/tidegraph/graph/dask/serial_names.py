@@ -10,7 +10,6 @@ from collections.abc import Callable
 from typing import Any
 
 from dask._task_spec import Task
-from dask.dataframe.dask_expr.io.io import FromGraph
 from dask.tokenize import normalize_token
 
 from tidegraph.graph.dask.persisted import Persisted
@@ -40,6 +39,8 @@ def as_named_serially(expression: Any, get_of: Callable[[Any], Callable[..., Any
 
     ``get_of`` gives the scheduler that can read the handles of an owner.
     """
+    from dask.dataframe.dask_expr.io.io import FromGraph  # which needs pandas
+
     for source in list(expression.find_operations(FromGraph)):
         layer = source.operand("layer")
         handles = list(layer.values())

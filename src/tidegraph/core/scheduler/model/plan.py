@@ -128,6 +128,7 @@ class Pool:
     lent: dict[int, tuple[User, float]] = field(default_factory=dict)  # for whom, and until when
     reserved: dict[int, tuple[int, int]] = field(default_factory=dict)  # for a graph's need
     blockers: dict[int, set[int]] = field(default_factory=dict)  # runs older than each of those
+    overload: int | None = None  # bytes beyond half of all memory, when second copies were given up
     rings: dict[Environment, list[int]] = field(default_factory=dict)  # a worker for each slot
     members: list[Worker] = field(default_factory=list)  # those that accept work, in that order
     equipped: list[Worker] = field(default_factory=list)  # those of them that have resources

@@ -122,6 +122,20 @@ def _make_room(s: Cluster, full: list[int]) -> bool:
     return _spare_workers(s, s.graphs.values()) or any(freed)
 
 
+def _restore_copies(s: Cluster, is_full: bool) -> None:
+    """Once the cluster, with those copies, would hold clearly less than when it was full."""
+    load = sum([w.memory + w.spilled - w.memory_limit // 2 for w in s.workers.values()])
+    if is_full:
+        s.pool.overload = max(s.pool.overload or 0, load)
+        return
+    doubled = [g for g in s.graphs.values() if g.copies.doubled and g.running and not g.failure]
+    lacking = sum([g.size[task] for g in doubled for task in g.copies.refusals])
+    if not lacking or load + lacking <= (s.pool.overload or 0) // 2:
+        s.pool.overload = None
+        for g in doubled:
+            commands.copy_again(g)
+
+
 def _end_those_with_only_full_workers(s: Cluster, held: Counter[User], judging: bool) -> None:
     """Others are active, but are of another environment, or could not run its next task."""
     full = [w for w in s.workers.values() if w.status == Status.FULL]
@@ -149,6 +163,8 @@ def _relieve_full_cluster(s: Cluster, held: Counter[User]) -> None:
     lately = s.now - 2 * s.tick_seconds
     full = [w.id for w in s.workers.values() if w.status == Status.FULL or w.full_at > lately]
     made_room = bool(full) and _make_room(s, full)
+    if full or s.pool.overload is not None:
+        _restore_copies(s, bool(full))
     _end_those_with_only_full_workers(s, held, Status.ACTIVE in statuses and not made_room)
     if made_room or Status.FULL not in statuses or Status.ACTIVE in statuses:
         s.pool.full_ticks = 0

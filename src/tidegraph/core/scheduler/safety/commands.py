@@ -20,7 +20,7 @@ from tidegraph.core.scheduler.safety import (
     storage,
 )
 from tidegraph.core.scheduler.safety.copies import pin, unpin
-from tidegraph.core.scheduler.safety.doubling import lacking_copies, make_room
+from tidegraph.core.scheduler.safety.doubling import copy_again, lacking_copies, make_room
 from tidegraph.core.scheduler.safety.keeping import (
     end_for_room,
     is_confirmed,
@@ -42,6 +42,7 @@ from tidegraph.protocol.names import NO_WORKER, SIDE_EFFECTS
 
 __all__ = [
     "assign",
+    "copy_again",
     "delete_packs",
     "end_for_room",
     "free_workers",

@@ -81,8 +81,13 @@ def lacking_copies(g: Graph) -> Ints:
     return lacking
 
 
+def copy_again(g: Graph) -> None:
+    """There is room now for the copies that were refused or given up."""
+    g.copies.refusals, g.copies.short = {}, True
+
+
 def make_room(s: Cluster, g: Graph, full: list[int]) -> bool:
-    """Take second copies off these workers for good, where the first is sound. False if none."""
+    """Take second copies off these workers, where the first is sound. False if none."""
     outputs, found = view(g.outputs), False
     for column in g.copies.backups:
         for task in outputs[np.isin(view(column).take(outputs), full)].tolist():
