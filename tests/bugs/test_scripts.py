@@ -59,7 +59,13 @@ NEEDS = [
     (
         "a mount namespace",
         lambda: may_unshare("--mount"),
-        ("full_disk_", "full_spill_disk_", "hung_spill_disk_", "restart_on_full_spool_"),
+        (
+            "full_disk_",
+            "full_spill_disk_",
+            "hung_spill_disk_",
+            "restart_on_full_spool_",
+            "second_copies_",
+        ),
     ),
     (
         "a network namespace",
