@@ -15,3 +15,5 @@ We did not let workers keep values across a lost lease. That would save these re
 **Cost.** Each detached result crosses the scheduler once, and takes its size on disk. The protocol and the state's format change. A cluster with neither folder still has only two copies, and says so at `submit`.
 
 **What an independent tester found in the fix.** Many jobs being saved at once flooded a slow worker's link, so each holder now has one piece in flight. Collecting a hundred at once was taken for a bad disk, which J23's limit mends. And a checkpoint folder that was moved stranded its jobs, so a shelf is now looked for in the new one too. Each has a script in `tests/bugs/operating/`.
+
+**Found in CI, after the fix.** A job that was cancelled just as its results were being saved could leave their file behind. The writer now exists before its file does, and what it finished too late is removed.

@@ -1,0 +1,16 @@
+# What the fixes of the `bug-` files cost in time
+
+`python -m benchmarks.parts.safety_costs` ran on an idle machine of 32 cores, with eight workers, three times on each
+commit in turn. The figures are the median and range, in milliseconds.
+
+| | Before (b0425c1) | After (119225d) | Why |
+|---|---|---|---|
+| One task | 8.3 (7.4 to 9.7) | 7.3 (6.4 to 8.9) | The extra round trip does not show on loopback |
+| One call | 6.3 (6.0 to 6.4) | 5.8 (5.1 to 7.0) | Likewise |
+| Persist 800 MB, and sum it | 306 (269 to 346) | 346 (337 to 382) | A second copy, which also doubles the memory |
+| A detached job of 80 MB | 67 (64 to 75) | 339 (319 to 386) | Its results go through the scheduler to disk |
+| Zarr, 200 chunks of 4 MB | 690 (667 to 911) | 835 (826 to 951) | Each file is synced |
+| Zarr, 4,000 chunks of 8 kB | 3,709 (3,518 to 3,880) | 5,598 (5,458 to 5,934) | Likewise |
+
+Only the fourth and the last are clearly outside the earlier range. Over a real network, copies and round trips will cost more.
+The published benchmarks are from before these fixes.

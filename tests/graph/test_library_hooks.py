@@ -1,0 +1,33 @@
+"""A hook that is silently missing turns off what protects files, so each activation looks again."""
+
+import sys
+import types
+
+import pytest
+
+from tidegraph.graph.recipes.library_hooks import Hooks
+
+
+@pytest.fixture
+def hooked(monkeypatch):
+    monkeypatch.setattr(sys, "meta_path", list(sys.meta_path))
+    monkeypatch.setitem(sys.modules, "a_library", library := types.ModuleType("a_library"))
+    return library, Hooks({"a_library": {"one": lambda original: original() + 1}})
+
+
+def test_a_library_that_was_half_imported_is_hooked_later_and_only_once(hooked):
+    library, hooks = hooked
+    hooks.activate(True)
+    library.one = lambda: 1
+    for _ in range(2):
+        hooks.activate(True)
+        assert library.one() == 2
+
+
+def test_a_function_that_was_put_back_is_hooked_again(hooked):
+    library, hooks = hooked
+    library.one = original = lambda: 1
+    hooks.activate(True)
+    library.one = original
+    hooks.activate(True)
+    assert library.one() == 2
