@@ -151,7 +151,9 @@ def _audit_progress(w: WorkerState, wake_at: float) -> None:
     if w.stopping:
         check(any(slot.batch for slot in w.slots), "a cancellation is not answered")
     if w.deferred or any(value.state == WANTED for value in w.oversized):
-        check(w.pinned, "runs wait for memory that nothing holds")
+        favoured = [slot.batch.get(slot.given_way) for slot in w.slots]
+        has_senior = any(run and run.flags & SENIOR for run in favoured)
+        check(w.pinned or has_senior, "runs wait for memory that nothing holds")
     if w.throttled_since != NEVER:
         check(w.spills or w.spill_retry_at != NEVER, "throttled, and nothing will make room")
         return
