@@ -84,7 +84,7 @@ def on_assign(w: WorkerState, assign: Assign) -> None:
             refused.assignments.append(name)
         elif (size := sum(assign.sizes[start:end])) > limit:
             fail(w, run, Failure.TOO_BIG, size)
-        elif run.gathers or (size and _is_giving_way(w)):
+        elif run.gathers or (size and _given_way(w) and not _fits(w, run)):
             w.deferred[name] = run
         elif w.deferred:
             if size <= TRIVIAL_BYTES and not any(v.name in w.deferred for v in run.inputs):
@@ -129,14 +129,17 @@ def _claim_inputs(
     return True
 
 
-def _is_giving_way(w: WorkerState) -> bool:
+def _given_way(w: WorkerState) -> list[Slot]:
     """What was handed back may come again at once, and there is no more room for it than before."""
-    return any(slot.given_way in slot.batch for slot in w.slots)
+    return [slot for slot in w.slots if slot.given_way in slot.batch]
 
 
 def _fits(w: WorkerState, run: Run) -> bool:
-    if _is_giving_way(w) and any(value.size and not value.pins for value in run.inputs):
-        return False
+    if favoured := _given_way(w):
+        wanted = sum([value.size for value in run.inputs if not value.pins])
+        taken = w.overhead + w.pinned + sum([slot.memory for slot in favoured])
+        if wanted and taken + wanted > w.settings.memory_limit:
+            return False
     budget = STAGING_SHARE * w.settings.memory_limit
     # With next to nothing staged, any run may go, or a large one would wait for ever.
     if w.pinned <= budget / 8:

@@ -133,6 +133,7 @@ class Pool:
     members: list[Worker] = field(default_factory=list)  # those that accept work, in that order
     equipped: list[Worker] = field(default_factory=list)  # those of them that have resources
     positions: dict[int, int] = field(default_factory=dict)  # of each in that list
+    sorted_at: float = 0.0  # when the idle ones were put in order of their last refusal
     roster: int = -1  # ``Cluster.roster`` when these were made
     window_micros: int = 0
     runs_per_slot: int = 0

@@ -77,7 +77,8 @@ def dispatch(s: Cluster) -> None:
     if not s.runnable:
         s.touched.clear()
         return
-    if s.now == s.returned_at:
+    if pool.sorted_at <= s.returned_at:  # what was handed back may have become ready only now
+        pool.sorted_at = s.now
         pool.idle = dict(sorted(pool.idle.items(), key=lambda item: item[1].returned_at))
     _serve_in_turn(s, pool.idle, sharing=True)
     if pool.held_back:

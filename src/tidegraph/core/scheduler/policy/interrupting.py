@@ -11,8 +11,8 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
-from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE
-from tidegraph.core.scheduler.policy import newcomers, resources, stretches, suiting
+from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, READY, ROOT
+from tidegraph.core.scheduler.policy import limits, newcomers, resources, stretches, suiting
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import (
     BALANCE_SECONDS,
@@ -118,6 +118,8 @@ def _free_slots(s: Cluster, waiting: list[Graph], slots: Counter[User], runs: li
             for worker in needy.user.runs:
                 commands.retract(s, s.workers[worker], whole=True)
             continue
+        if _is_held_by_limit(s, needy):
+            continue
         over = {x for x in slots if slots[x] > max(1.0, s.slots * x.weight / weights)}
         useful = (run for run in runs if run[1].user in over and _would_help(s, needy, run))
         victim = next(useful, None)
@@ -128,6 +130,15 @@ def _free_slots(s: Cluster, waiting: list[Graph], slots: Counter[User], runs: li
             victim = next((run for run in spare if _would_help(s, needy, run)), None)
         if victim is not None:
             _take(s, needy.user, slots, victim)
+
+
+def _is_held_by_limit(s: Cluster, g: Graph) -> bool:
+    """Whether it waits behind a task that may not have a slot, so that freeing one is no use."""
+    if not g.any_flags & SIDE_EFFECTS or limits.unstoppable_allowed(s, g.user) > 0:
+        return False
+    state = view(g.state)
+    ready = ((state == READY) | (state == ROOT)).nonzero()[0][: s.settings.slice_size]
+    return any(limits.is_unstoppable(g, task) for task in ready.tolist())
 
 
 def _take(s: Cluster, user: User, slots: Counter[User], victim: _Run) -> None:

@@ -74,6 +74,8 @@ def may_leave(s: Cluster, g: Graph, task: int) -> bool:
         return sound > 0
     if g.copies.refusals.get(task, 0) >= PATIENT_TICKS:
         return True
+    if not s.responsive[g.holder[task]]:  # a second copy can come only from the sound one
+        return True
     coming = is_sound(s, -first) or is_sound(s, -second)
     takers = (w.id for w in s.accepting.values() if g.size[task] <= w.memory_limit)
     possible = not (first and second) and any(not g.is_at(task, x) for x in takers)

@@ -153,12 +153,10 @@ def _send_to_the_largest(s: Cluster, w: Worker, g: Graph, task: int) -> None:
 def on_too_big(s: Cluster, g: Graph, task: int) -> None:
     """No worker that is here has the memory that this task is waiting for."""
     size, since = g.attempts.needs_memory[task], s.now - RETURN_LEASES * s.settings.lease
-    if any(size <= limit and at > since for limit, at in s.sizes_gone.items()):
-        return
     if task in g.attempts.outgrown:
         g.attempts.needs_memory[task] = 0  # the others may try again
         s.unblocked[g.id] = g
-    else:
+    elif not any(size <= limit and at > since for limit, at in s.sizes_gone.items()):
         s.fail(g, Ending.TOO_BIG, task, amount=size)
 
 
