@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 
+import dask
 import dask.dataframe as dd
 import numpy as np
 import pandas as pd
@@ -13,6 +14,7 @@ from tests.bugs.marks import expect, open_bug
 from tests.rewrites.comparing import exchanging
 
 LAYOUT = open_bug("V4: a persisted frame's name depends on how it lies in memory")
+KEYED = open_bug("V4: serially, dask.persist names a frame after keys that are not fused")
 
 
 def frame(*columns, **given):
@@ -30,7 +32,13 @@ def frame(*columns, **given):
         pytest.param(lambda: frame("t").shuffle("k").persist(), id="shuffled"),
         pytest.param(lambda: frame("t", "u").shuffle("k").persist(), id="block", marks=LAYOUT),
         pytest.param(lambda: frame("t", name="oslo").persist(), id="text", marks=LAYOUT),
-        pytest.param(lambda: (frame("t").persist() + 1).persist(), id="twice", marks=LAYOUT),
+        pytest.param(lambda: (frame("t").persist() + 1).persist(), id="twice"),
+        pytest.param(lambda: ((frame("t").persist() + 1).persist() * 2 - 1).persist(), id="thrice"),
+        pytest.param(
+            lambda: (k := frame("t").persist())[k.k > 9].assign(u=1.0).persist(), id="fused"
+        ),
+        pytest.param(lambda: frame("t").persist().persist(), id="again"),
+        pytest.param(lambda: dask.persist(frame("t") * 2 + 1)[0], id="keys", marks=KEYED),
     ],
 )
 def test_set_index_chooses_the_serial_divisions(client, build):

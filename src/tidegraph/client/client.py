@@ -389,7 +389,7 @@ class Client:
                 job.wait()
             return outputs.handles()
 
-        persisted = _collections_in(arguments, optimize_graph).persist(keep)
+        persisted = _collections_in(arguments, optimize_graph).persist(keep, wait)
         return persisted[0] if len(arguments) == 1 else persisted
 
     def job(self, job_id: str | int) -> Job:

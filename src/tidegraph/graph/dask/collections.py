@@ -15,6 +15,8 @@ from dask._expr import Expr, FinalizeCompute
 from dask.core import flatten
 from dask.delayed import Delayed
 
+from tidegraph.graph.dask.releases import installed_is_known
+
 _unpack_as_found: Final[Callable[..., Any]] = dask.base.unpack_collections
 
 
@@ -51,13 +53,18 @@ class Arguments:
         expression = FinalizeCompute(expression).optimize()  # type: ignore[no-untyped-call]
         return expression, list(flatten(expression.__dask_keys__()))  # type: ignore[no-untyped-call]
 
-    def persist(self, keep: Callable[..., Any]) -> tuple[Any, ...]:
+    def persist(self, keep: Callable[..., Any], waits: bool = False) -> tuple[Any, ...]:
         """Rebuild the arguments on the handles that ``keep(graph, keys)`` returns."""
         # Optimising a dataframe can change its partitions, which its rebuilder must know.
         collections = [c.optimize() if _is_expression(c) else c for c in self._collections]
         persisted = dask.base.persist(  # type: ignore[no-untyped-call]
             *collections, traverse=False, optimize_graph=self._optimize, scheduler=keep
         )
+        for given, kept in zip(collections, persisted, strict=True):
+            if waits and _is_frame(given) and installed_is_known():
+                from tidegraph.graph.dask.serial_names import note_serial_keys
+
+                note_serial_keys(given, kept, lambda owner: owner.job._client.get)
         return self.restore(persisted)
 
     def restore(self, results: Sequence[Any]) -> tuple[Any, ...]:
@@ -73,6 +80,10 @@ def _is_expression(collection: Any) -> bool:
     return not isinstance(collection, Delayed) and isinstance(
         getattr(collection, "expr", None), Expr
     )
+
+
+def _is_frame(collection: Any) -> bool:
+    return _is_expression(collection) and "dask.dataframe" in type(collection.expr).__module__
 
 
 def _optimizer(collection: Any) -> object:

@@ -6,14 +6,19 @@ its partitions' contents, and here after their handles. So the contents are dige
 
 # mypy: allow-untyped-calls
 
+import weakref
 from collections.abc import Callable
-from typing import Any
+from typing import Any, Final
 
 from dask._task_spec import Task
 from dask.dataframe.dask_expr.io.io import FromGraph
 from dask.tokenize import normalize_token
 
+from tidegraph.errors import ClusterError, TaskError
 from tidegraph.graph.dask.persisted import Persisted
+
+_serial_keys: Final["weakref.WeakKeyDictionary[Any, dict[Any, Any]]"] = weakref.WeakKeyDictionary()
+"""By the owner of a frame's handles: what each of its keys would be serially."""
 
 
 class _Digested(Persisted):
@@ -47,10 +52,33 @@ def as_named_serially(expression: Any, get_of: Callable[[Any], Callable[..., Any
             keys = [("tokenize", place) for place in range(len(handles))]
             graph = {k: Task(k, digest_of, handle) for k, handle in zip(keys, handles, strict=True)}
             digests = get_of(handles[0].key.owner)(graph, keys)
-            named = dict(zip(layer, map(_Digested, handles, digests), strict=True))
-            twin = source.substitute_parameters({"layer": named})
+            serial = _serial_keys.get(handles[0].key.owner, {})
+            names = [serial.get(key, key) for key in layer]
+            named = dict(zip(names, map(_Digested, handles, digests), strict=True))
+            outputs = [serial.get(key, key) for key in source.operand("keys")]
+            twin = source.substitute_parameters({"layer": named, "keys": outputs})
             expression = expression.substitute(source, twin)
     return expression
+
+
+def note_serial_keys(given: Any, persisted: Any, get_of: Callable[[Any], Any]) -> None:
+    """A frame's keys are part of its name, and are named after any persisted frame that it read.
+
+    That one is digested now, since it may be gone by the time that divisions are chosen.
+    """
+    if not isinstance(source := persisted.expr, FromGraph):
+        return
+    handles = list(source.operand("layer").values())
+    if not handles or any(type(handle) is not Persisted for handle in handles):
+        return
+    try:
+        twin = as_named_serially(given.expr, get_of)
+    except (ClusterError, TaskError):  # the new frame may need nothing of what cannot be read
+        return
+    if twin is not given.expr:
+        keys, serial = source.operand("keys"), twin.optimize().__dask_keys__()
+        if len(keys) == len(serial):
+            _serial_keys.setdefault(handles[0].key.owner, {}).update(zip(keys, serial, strict=True))
 
 
 def digest_of(partition: Any) -> str:
