@@ -84,7 +84,7 @@ def on_assign(w: WorkerState, assign: Assign) -> None:
             refused.assignments.append(name)
         elif (size := sum(assign.sizes[start:end])) > limit:
             fail(w, run, Failure.TOO_BIG, size)
-        elif run.gathers:
+        elif run.gathers or (size and _is_giving_way(w)):
             w.deferred[name] = run
         elif w.deferred:
             if size <= TRIVIAL_BYTES and not any(v.name in w.deferred for v in run.inputs):
@@ -129,7 +129,14 @@ def _claim_inputs(
     return True
 
 
+def _is_giving_way(w: WorkerState) -> bool:
+    """What was handed back may come again at once, and there is no more room for it than before."""
+    return any(slot.given_way in slot.batch for slot in w.slots)
+
+
 def _fits(w: WorkerState, run: Run) -> bool:
+    if _is_giving_way(w) and any(value.size and not value.pins for value in run.inputs):
+        return False
     budget = STAGING_SHARE * w.settings.memory_limit
     # With next to nothing staged, any run may go, or a large one would wait for ever.
     if w.pinned <= budget / 8:
@@ -266,6 +273,7 @@ def _add_readers(
 def _execute(w: WorkerState, slot: Slot, batch: dict[int, Run]) -> None:
     assert slot.free and w.now < w.lease_until
     slot.batch, slot.since = batch, w.now
+    slot.make_way_at = NEVER
     runs = batch.values()
     lane = next(iter(runs)).lane
     for run in runs:
@@ -449,7 +457,8 @@ def on_executor_died(w: WorkerState, death: ExecutorDied) -> None:
     elif slot.killed_at_bytes:
         # One that had not started may have been judged by what the last batch left behind.
         sure = slot.to_blame == suspect and (death.culprit or culprit.flags & SOLITARY)
-        crowding.lose_place(culprit)
+        if not sure:
+            crowding.lose_place(culprit)
         fail(w, culprit, Failure.OUT_OF_MEMORY if sure else Failure.CROWDED, slot.killed_at_bytes)
     elif slot.overran == culprit.name and slot.argument:
         fail(w, culprit, Failure.TOO_BIG, slot.argument)
