@@ -67,6 +67,8 @@ def note_serial_keys(given: Any, persisted: Any, get_of: Callable[[Any], Any]) -
 
     That one is digested now, since it may be gone by the time that divisions are chosen.
     """
+    from dask.dataframe.dask_expr.io.io import FromGraph
+
     if not isinstance(source := persisted.expr, FromGraph):
         return
     handles = list(source.operand("layer").values())
