@@ -135,10 +135,8 @@ def _is_giving_way(w: WorkerState) -> bool:
 
 
 def _fits(w: WorkerState, run: Run) -> bool:
-    if _is_giving_way(w) and (more := sum([x.size for x in run.inputs if not x.pins])):
-        unspillable = w.memory_in_use() - w.stored + w.pinned
-        if unspillable + more > w.settings.memory_limit:
-            return False
+    if _is_giving_way(w) and any(value.size and not value.pins for value in run.inputs):
+        return False
     budget = STAGING_SHARE * w.settings.memory_limit
     # With next to nothing staged, any run may go, or a large one would wait for ever.
     if w.pinned <= budget / 8:

@@ -20,7 +20,7 @@ from tidegraph.core.worker.state import (
     Value,
     WorkerState,
 )
-from tidegraph.protocol.names import AT_MOST_ONCE, SENIOR
+from tidegraph.protocol.names import SENIOR
 from tidegraph.sim.model.nodes import WorkerNode
 from tidegraph.sim.model.timeline import NEVER, Violation, check
 
@@ -151,9 +151,9 @@ def _audit_progress(w: WorkerState, wake_at: float) -> None:
     if w.stopping:
         check(any(slot.batch for slot in w.slots), "a cancellation is not answered")
     if w.deferred or any(value.state == WANTED for value in w.oversized):
-        ahead = [slot.batch[slot.given_way] for slot in w.slots if slot.given_way in slot.batch]
-        senior = any(run.flags & (SENIOR | AT_MOST_ONCE) for run in ahead)
-        check(w.pinned or senior, "runs wait for memory that nothing holds")
+        favoured = [slot.batch.get(slot.given_way) for slot in w.slots]
+        has_senior = any(run and run.flags & SENIOR for run in favoured)
+        check(w.pinned or has_senior, "runs wait for memory that nothing holds")
     if w.throttled_since != NEVER:
         check(w.spills or w.spill_retry_at != NEVER, "throttled, and nothing will make room")
         return
