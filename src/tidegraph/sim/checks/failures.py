@@ -57,6 +57,8 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
             graphs = [h for h in witness.histories.values() if not h.job.removed or _kept(job, h)]
             held = witness.bytes_of([h for h in graphs if witness.user(h) == user], living=False)
             return 0 < world.conditions.memory_cap < held and not history.announced
+        case Ending.NOT_REPEATABLE if history.crowded[task]:
+            return task in job.granted
         case Ending.NOT_REPEATABLE:
             only_restarts = not world.lossy and losses == scheduler.lost_suffixes
             return task in job.granted and lossy and (_may_differ(plan, task) or not only_restarts)
