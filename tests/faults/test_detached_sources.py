@@ -12,7 +12,7 @@ from dask.delayed import Delayed
 from tests.faults.rig import AMPLE, PATIENCE
 from tests.support.tasks import tree_sum
 from tests.support.waiting import eventually
-from tidegraph import ClusterError
+from tidegraph import ClusterError, GraphLost
 
 pytestmark = pytest.mark.slow
 
@@ -71,8 +71,9 @@ def test_a_job_that_loses_a_source_before_it_is_confirmed_fails_without_running(
             assert not wait([submitted], timeout=2).done  # time enough to run, or be confirmed
         finally:
             owner.close()
-        with pytest.raises(ClusterError):
-            submitted.result(PATIENCE).result(PATIENCE)
+        job = submitted.result(PATIENCE)
+        with pytest.raises(GraphLost, match="the persisted data is gone"):
+            job.result(PATIENCE)
     assert not diary.runs("reader")
     first.cancel()
     with contextlib.suppress(ClusterError):

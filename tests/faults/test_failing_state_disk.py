@@ -72,6 +72,8 @@ def test_every_living_graph_is_saved_again_once_the_disk_works(rig, diary, filed
         rig.client.submit({"x": (abs, -1)}, "x", detach=True)
     assert stands_still(rig)
     diary.open("end now")
+    time.sleep(1)  # so that it ends while the disk fails
+    assert not ending.done()
     mend_disk(rig)
     assert ending.result(PATIENCE) == 7
 
@@ -220,18 +222,22 @@ def test_jobs_confirmed_between_spells_of_a_full_disk_all_survive(small_disk, tm
     if small_disk is None:
         return
     confirmed, refused, enough = {}, [], threading.Event()
+    edges = []  # one for each spell's beginning, and one for when it has been mended
 
     def submit_steadily(client, name: str) -> None:
         for count in itertools.count():
             label, data = f"{name}/{count}", os.urandom(5000 if count % 10 else 400_000)
             once = at_most_once(rig.diary.note)
             graph = {"blend": (blend, label, 32, data), (name, count): (once, "blend")}
+            before = len(edges)
             try:
                 job = client.submit(graph, (name, count), detach=True)
                 confirmed[job.id] = blend(label, 32, data)
             except ClusterError as error:
-                assert "cannot be kept" in str(error) or isinstance(error, SchedulerUnavailable)
-                refused.append(label)
+                in_spell = before % 2 or len(edges) != before
+                held_up = in_spell and isinstance(error, SchedulerUnavailable)
+                assert "cannot be kept" in str(error) or held_up
+                refused.append((name, count))
             if enough.wait(0.05):
                 return
 
@@ -245,9 +251,11 @@ def test_jobs_confirmed_between_spells_of_a_full_disk_all_survive(small_disk, tm
         try:
             for _ in range(3):
                 await_more(confirmed, 20)
+                edges.append("full")
                 with filled(small_disk):
                     await_more(refused, 5)
                 eventually(lambda: not rig.client.status().driver.state_error)
+                edges.append("mended")
                 rig.restart()
         finally:
             enough.set()
@@ -255,6 +263,7 @@ def test_jobs_confirmed_between_spells_of_a_full_disk_all_survive(small_disk, tm
             submitter.result(PATIENCE)
         assert {job: collect(rig, job) for job in confirmed} == confirmed
         assert not rig.diary.repeats()
+        assert not any(map(rig.diary.runs, refused))
 
 
 @pytest.mark.parametrize("then", ["killed", "given room"])

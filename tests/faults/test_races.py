@@ -91,6 +91,7 @@ def test_outputs_that_are_lost_before_they_are_fetched_are_recomputed(rig, diary
     for victim in victims:
         os.kill(victim.pid, fault)
         time.sleep(0.2)  # time enough to remake its outputs, which nobody has asked for yet
+    assert len(diary.runs()) == 6
     job = rig.client.job(submitted.id)
     assert job.result(PATIENCE) == expected
     assert len(diary.runs()) == 12

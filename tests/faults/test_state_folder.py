@@ -133,7 +133,8 @@ def test_a_state_that_cannot_be_trusted_fails_its_graphs(rig, state, tmp_path, h
     if harm == "no log":
         newest(state, "log").unlink()
     elif harm in ("snapshot", "log"):
-        for path in (newest(state, harm), *state.glob("epoch-*/spare-*")):
+        spares = state.glob("epoch-*/spare-*") if harm == "snapshot" else ()
+        for path in (newest(state, harm), *spares):
             with path.open("r+b") as file:
                 file.seek(100)
                 file.write(b"rot")

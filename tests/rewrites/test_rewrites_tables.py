@@ -203,6 +203,7 @@ def test_a_merge_keeps_its_name_and_sends_no_more_than_its_two_shuffles(inputs):
         merged = frame.merge(frame + 1, on="k")
         assert merged.optimize(fuse=False)._name == name
         assert 0 < sent(merged) <= sent(frame.shuffle("k")) + sent((frame + 1).shuffle("k"))
+        assert sent(merged) < 1.01 * {5: 40e6, 33: 52e6}[inputs]
 
 
 @pytest.mark.parametrize(("before", "after"), [(200, 100), (100, 200)])

@@ -41,6 +41,9 @@ class Conduct:
         self._sizes: dict[Executor, int] = {}  # as last sampled
         self._crowded: set[Executor] = set()  # stopped when another's memory made the difference
         self._seniors: set[int] = set()  # runs for which others make way
+        self._made_way: set[Executor] = set()  # stopped while one of those ran beside it
+        self._once: set[int] = set()  # runs that cannot be repeated
+        self._executed: set[int] = set()  # runs
         self._raised: set[int] = set()  # runs
         self._interrupted: dict[int, io.ExecutorDied] = {}  # by run
         self._solitary: set[int] = set()  # runs that need a batch of their own
@@ -69,6 +72,7 @@ class Conduct:
                     self._fragile.add(name)
                 if flags & AT_MOST_ONCE:
                     self._ungranted.add(name)
+                    self._once.add(name)
         elif type(order) is control.Ping:
             self._lease = max(self._lease, order.heard + self._worker.lease)
         elif type(order) is control.PeersSilent:
@@ -104,15 +108,17 @@ class Conduct:
             sampled = dict(zip(enumerate(event.generations), event.executors, strict=True))
             self._measured.update(executor for executor, size in sampled.items() if size)
             self._sizes.update(sampled)
-        elif type(event) is io.Executed and event.raised:
-            self._raised.add(event.raised)
+        elif type(event) is io.Executed:
+            self._executed.update([*event.assignments, event.raised])
+            if event.raised:
+                self._raised.add(event.raised)
         elif type(event) is io.Overran:
             self._overran.add(event.assignment)
         elif type(event) is io.ExecutorDied:
             self._swollen.discard(event.slot)
             self._interrupted[event.culprit] = event
             if not event.culprit and (event.slot, event.generation) in self._stopped:
-                self._interrupted.update(dict.fromkeys(self._batches.get(event.slot, ()), event))
+                self._interrupted.update(dict.fromkeys(self._unfinished(event.slot)[:1], event))
         elif type(event) is io.DrainRequested:
             self._note_drain(event.grace)
 
@@ -148,6 +154,8 @@ class Conduct:
             self._stopped.add(executor := (instruction.slot, instruction.generation))
             if self._is_crowded(executor):
                 self._crowded.add(executor)
+            if self._may_make_way(instruction.slot):
+                self._made_way.add(executor)
         elif type(instruction) is io.Exit:
             ledger = self._worker.ledger
             holding = ledger.runs or self._promised & ledger.values.keys()
@@ -164,6 +172,14 @@ class Conduct:
         elif type(instruction) is io.Evict:
             spoilt = self._damaged.intersection(instruction.values)
             check(not spoilt, "evicted, though its file is known to be damaged:", spoilt)
+
+    def _unfinished(self, slot: int) -> list[int]:
+        return [name for name in self._batches.get(slot, ()) if name not in self._executed]
+
+    def _may_make_way(self, slot: int) -> bool:
+        beside = [x for other in self._batches if other != slot for x in self._unfinished(other)]
+        favoured = self._seniors.intersection(beside) - self._interrupted.keys()
+        return bool(favoured) and self._once.isdisjoint(self._unfinished(slot))
 
     def _is_crowded(self, executor: Executor) -> bool:
         """Whether it would fit alone, inputs and all, and another executor is large."""
@@ -249,8 +265,9 @@ class Conduct:
         if report.failure == control.Failure.TIMED_OUT:
             return run in self._overran
         if report.failure == control.Failure.CROWDED:
-            return executor in self._measured or bool(self._seniors)
+            return executor in self._measured or executor in self._made_way
         guilty = executor in self._measured and executor not in self._crowded
+        guilty &= bool(death.culprit) or run in self._solitary
         return report.failure == control.Failure.OUT_OF_MEMORY and guilty
 
     def end_step(self) -> None:
@@ -261,7 +278,7 @@ class Conduct:
             batch = self._batches.get(slot, ())
             wanted = all(name in runs for name in batch) and self._overran.isdisjoint(batch)
             wanted &= self._preempted.isdisjoint(batch) or not self._fragile.isdisjoint(batch)
-            wanted &= all(self._seniors.isdisjoint(other) for other in self._batches.values())
+            wanted &= not self._may_make_way(slot)
             check(not wanted or slot in self._swollen, "an executor is killed for nothing:", slot)
         if self._confirming:
             self._promised.update(

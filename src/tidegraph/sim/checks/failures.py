@@ -93,9 +93,9 @@ def _suits_only_full_workers(scheduler: JudgedScheduler, history: History) -> bo
     workers = [w for w in workers if witness.statuses.get(w.id) != Status.DRAINING]
     for size in {_input_bytes(plan, task) for task in range(len(plan.inputs))}:
         able = [w.id for w in workers if size <= w.memory_limit]
-        times = [witness.times_full[worker] for worker in able]
+        times = [history.times_full[worker] for worker in able]
         full = all(witness.statuses.get(worker) == Status.FULL for worker in able)
-        if able and (full or (all(times) and sum(witness.times_full.values()) >= _TIMES_FULL)):
+        if able and (full or (all(times) and sum(history.times_full.values()) >= _TIMES_FULL)):
             return True
     return False
 

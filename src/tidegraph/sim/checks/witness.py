@@ -47,6 +47,7 @@ class History:
     def __init__(self, job: Job) -> None:
         plan = job.plan
         self.job = job
+        self.times_full: Counter[int] = Counter()  # by worker, since this graph came
         self.assignments: dict[int, list[int]] = {}  # of each task, oldest first
         self.fingerprints: dict[int, int] = {}  # of the tasks that have ever finished
         self.unread = Counter(x for inputs in plan.inputs for x in inputs)  # by readers yet to end
@@ -152,7 +153,6 @@ class Witness:
         self._refusals: Counter[int] = Counter()  # copies of each value that never arrived
         self.accused: Counter[int] = Counter()  # reports that each holder was unreachable
         self.unlinked: set[int] = set()
-        self.times_full: Counter[int] = Counter()
         self.statuses: dict[int, control.Status] = {}
         self.leases: dict[int, float] = {}  # the end of the latest, by the worker's own clock
         self.heard: dict[int, float] = {}  # each worker's clock, when it was last heard from
@@ -239,7 +239,9 @@ class Witness:
             self.respites[user] += capped or self.bytes_of(own, living=True) <= cap
 
     def note_status(self, worker: int, status: control.Status) -> None:
-        self.times_full[worker] += status == control.Status.FULL
+        if status == control.Status.FULL:
+            for history in self.histories.values():
+                history.times_full[worker] += 1
         if self.statuses.get(worker) != control.Status.DRAINING:
             self.statuses[worker] = status
 
@@ -404,9 +406,12 @@ class Witness:
                 return  # they are strays
             if self._is_suspect(worker) and all(map(self._may_speculate, order.assignments)):
                 self._judge_supersession(worker, order)
-            elif not self.histories[order.graph].job.closed:
-                changed = self.histories[order.graph].changed
-                check(changed, "a rollback, but nothing changed:", order)
+            else:
+                history = self.histories[order.graph]
+                unwanted = history.job.closed and history.wanted_once_closed(
+                    again=False
+                ).isdisjoint(self.runs[name][1] for name in known)
+                check(history.changed or unwanted, "a rollback, but nothing changed:", order)
                 self._tickets.update(dict.fromkeys(order.assignments, order.ticket))
         elif type(order) is control.PeersSilent:
             # This step's ping to each may be yet to come.

@@ -236,7 +236,7 @@ def _may_hold_roots(world: World, g: Graph) -> bool:
 
 
 def _runnable(world: World, g: Graph, plan: Plan) -> list[int]:
-    if not g.running or g.tentative:
+    if not g.running or world.scheduler.jobs[g.id].tentative:
         return []
     roots_held = _may_hold_roots(world, g)
 

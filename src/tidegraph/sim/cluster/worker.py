@@ -19,7 +19,7 @@ from tidegraph.sim.model.executor import Executor
 from tidegraph.sim.model.network import Network
 from tidegraph.sim.model.nodes import Hangup, Machine, SchedulerNode, Uploaded, WorkerNode
 from tidegraph.sim.model.plans import Datum
-from tidegraph.sim.model.timeline import check
+from tidegraph.sim.model.timeline import NEVER, check
 
 _SAMPLE_SECONDS: Final = 0.2
 
@@ -206,14 +206,16 @@ class Worker(JudgedWorker):
 
     def is_saving_memory(self) -> bool:
         """Whether its oldest waiting run truly has no room beside other runs and their inputs."""
-        if self.core.held:
-            return True
+        busy = sum([executor.memory() for executor in self.executors if executor.batch])
+        for run in self.core.held.values():
+            since = run.lane.senior_since.get(run.task, -NEVER)
+            if self.core.now < since + 10 or busy + self.core.pinned > self.memory_limit / 4:
+                return True
         if not self.core.deferred:
             return False
         run = next(iter(self.core.deferred.values()))
         needed = self.core.pinned + sum([value.size for value in run.inputs if not value.pins])
-        running = self.memory_limit // 50 + sum([executor.memory() for executor in self.executors])
-        if needed + running > self.memory_limit:
+        if needed + busy + self.memory_limit // 50 > self.memory_limit:
             return True
         return bool(self.core.pinned) and needed > STAGING_SHARE * self.memory_limit
 
