@@ -21,7 +21,7 @@ from tests.faults.rig import AMPLE, BRIEF, NO_SPARES, NO_STATE, PATIENCE
 from tests.faults.test_two_writers import SIZE, filled, frame, slowly
 from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
-from tidegraph import Client, GraphError, LocalCluster, TaskError
+from tidegraph import Client, GraphError, GraphLost, LocalCluster, TaskError
 
 APPEND = {"append": True, "ignore_divisions": True}
 SCRIPT = """
@@ -242,6 +242,43 @@ def test_a_paused_client_keeps_nobody_waiting(rig, out, kind):
             first.kill()
     read = pd.read_csv(out / "0.csv") if kind == "csv" else xr.load_dataset(out / "a.nc")
     assert set(read.n.to_numpy().tolist()) == {2}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_lazy", [True, False])
+def test_a_call_that_was_paused_while_another_wrote_its_target_raises(rig, out, is_lazy):
+    path, gate, started = out / "a.zarr", rig.folder / "gate", rig.folder / "started"
+    wait = waits_for(gate, started)
+
+    def write(value):
+        values = da.full(4, value, chunks=2) if is_lazy else np.full(4, value)
+        xr.Dataset({"n": ("t", values)}, {"t": np.full(4, value)}).to_zarr(path, mode="w")
+
+    def paused(_):
+        from xarray.backends.common import ArrayWriter
+
+        sync = ArrayWriter.sync
+        ArrayWriter.sync = lambda *args, **named: (wait(), sync(*args, **named))[1]
+        with pytest.raises(GraphLost, match="lost its turn"):
+            write(1)
+
+    rig.start(1, BRIEF)
+    first = elsewhere(rig, paused)
+    eventually(started.exists, PATIENCE)
+    first.freeze()
+    write(2)
+    gate.touch()
+    first.thaw()
+    assert first.process.wait(PATIENCE) == 0
+    assert xr.open_zarr(path, chunks=None).n.values.tolist() == [2] * 4
+
+
+@pytest.mark.slow
+def test_saving_many_files_takes_no_turn_for_each(rig, out):
+    rig.start(1, AMPLE)
+    sets = [xr.Dataset({"n": ("t", da.full(2, n))}) for n in range(8)]
+    xr.save_mfdataset(sets, [out / f"{n}.nc" for n in range(8)])
+    assert turns_asked(rig.client) == 2  # the call's and its graph's
 
 
 @pytest.mark.slow

@@ -53,13 +53,15 @@ def _protecting(
     compute: bool,
     mode: str = "w",
     beside: Callable[[], list[str]] = list,
+    is_held: bool = False,
 ) -> Iterator[Any]:
-    """Gives what to save to, instead of ``named``."""
+    """Gives what to save to, instead of ``named``. ``is_held`` if the caller has a turn at it."""
     path = None if _protected.get() else file_targets.local_path(named)
     if path is None:
         yield named
         return
-    with holding([path] * lazy, [path], for_graph=lazy and compute):
+    wanted = [] if is_held else [path]
+    with holding(wanted * lazy, wanted, for_graph=lazy and compute):
         skeletons.await_writers(path)
         if not lazy:
             yield named
@@ -180,7 +182,9 @@ def _save_mfdataset(original: Any, *args: Any, **kwargs: Any) -> Any:
         stack.enter_context(holding(local, for_graph=compute))  # at once, or two might deadlock
         for path, named in paths:
             if path not in places:
-                protection = _protecting(named, lazy=True, compute=compute, mode=given["mode"])
+                protection = _protecting(
+                    named, lazy=True, compute=compute, mode=given["mode"], is_held=True
+                )
                 places[path] = stack.enter_context(protection)
         given["paths"] = [places[path] for path, _ in paths]
         writes = _call(original, *bound.args, **bound.kwargs)

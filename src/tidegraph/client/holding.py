@@ -8,9 +8,9 @@ from typing import Any
 import dask.config
 
 from tidegraph.client import current
-from tidegraph.client.connection import Connection
+from tidegraph.client.connection import Connection, Patience
 from tidegraph.client.turns import SessionTurns
-from tidegraph.errors import ClusterError
+from tidegraph.errors import ClusterError, SchedulerUnavailable
 from tidegraph.graph.recipes import listings
 from tidegraph.graph.writes import addresses
 from tidegraph.graph.writes.claims import Claims
@@ -47,6 +47,11 @@ def holding(
             listings.forget()
         with claims.enclosing():
             yield
+        if not (for_graph and is_default):  # or else it was checked when the graph had its turn
+            if isinstance(claims.scheduler, SessionTurns):
+                claims.scheduler.patience = Patience()
+            with contextlib.suppress(SchedulerUnavailable):
+                claims.require_held()
 
 
 def _client() -> tuple[Any, bool]:

@@ -23,6 +23,7 @@ class SessionTurns:
         self._connection = connection
         self.session = connection.session(Patience())
         self.lease = self.session.lease
+        self.patience: Patience | None = None  # for ``is_held``
         self._asked: set[str] = set()
 
     def take(self, name: str, targets: Targets, unfenced: bool, within: list[str]) -> str:
@@ -33,7 +34,7 @@ class SessionTurns:
         return view.cluster if view.is_held else self._ask(AskTurn, *request, True).cluster
 
     def is_held(self, name: str) -> bool:
-        return self._ask(AskTurnHeld, name).is_held
+        return self._ask(AskTurnHeld, name, patience=self.patience).is_held
 
     def end(self, name: str) -> None:
         def tell(session: Session) -> None:

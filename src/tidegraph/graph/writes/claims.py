@@ -20,11 +20,13 @@ from collections.abc import Iterator
 from contextvars import ContextVar
 from typing import Final, Protocol
 
+from tidegraph.errors import GraphLost
 from tidegraph.graph.recipes.fencing import Fences
 from tidegraph.graph.writes import addresses, cleanup, rivals, skeletons, staging
 from tidegraph.protocol.targets import Box, Targets
 
 _STOPPING_SECONDS: Final = 1.0  # for a worker that has heard of a graph's end to kill its runs
+_LOST: Final = "this call lost its turn to write to another writer: check its target"
 
 _held: Final[set["Claims"]] = set()
 _released: Final = threading.Condition()
@@ -120,6 +122,15 @@ class Claims:
         self._outlast_rivals(rivals.Owner(cluster, time.time()), is_held, within)
         with _released:
             _held.add(self)
+            outer = [x for x in _held if x.name in within]
+        for claims in outer:  # what was done or seen under those may since have been undone
+            claims.require_held()
+
+    def require_held(self) -> None:
+        """Raise if another writer may have had a turn since, as when this process was paused."""
+        is_held = self.scheduler is None or self.scheduler.is_held(self.name)
+        if not (is_held and all(map(os.path.exists, self.fences))):
+            raise GraphLost(_LOST)
 
     @contextlib.contextmanager
     def enclosing(self) -> Iterator[None]:
