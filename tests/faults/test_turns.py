@@ -22,6 +22,8 @@ from tests.faults.test_two_writers import SIZE, filled, frame, slowly
 from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
 from tidegraph import Client, GraphError, GraphLost, LocalCluster, TaskError
+from tidegraph.graph.writes import rivals
+from tidegraph.graph.writes.claims import Claims
 
 APPEND = {"append": True, "ignore_divisions": True}
 SCRIPT = """
@@ -273,6 +275,32 @@ def test_a_call_that_was_paused_while_another_wrote_its_target_raises(rig, out, 
     assert xr.open_zarr(path, chunks=None).n.values.tolist() == [2] * 4
 
 
+def test_a_call_is_not_kept_waiting_by_one_who_waits_for_it(out):
+    call, graph, rival = Claims(), Claims(), Claims()
+    for claims in call, graph, rival:
+        claims.add(str(out), "a")
+    call.take(None)
+    older = rivals.Owner("another cluster", 1.0)
+
+    def nested():
+        with call.enclosing():
+            graph.take(None)
+
+    with ThreadPoolExecutor() as threads:
+        try:
+            waiting = threads.submit(rival._outlast_rivals, older, bool, [])
+            eventually(lambda: rivals.claim_in(rival.fences[0]), PATIENCE)
+            threads.submit(nested).result(PATIENCE)
+            assert not waiting.done()
+        finally:
+            for claims in graph, call:
+                claims.release()
+                claims.let_go()
+            waiting.result(PATIENCE)
+            rival.release()
+            rival.let_go()
+
+
 @pytest.mark.slow
 def test_saving_many_files_takes_no_turn_for_each(rig, out):
     rig.start(1, AMPLE)
@@ -357,6 +385,18 @@ READERS = {
     "parquet": (
         lambda to, value: frame(value, slowly).to_parquet(to, compute=False),
         lambda to: dd.read_parquet(to).n.sum(),
+    ),
+    "one partition": (
+        lambda to, value: (
+            frame(value, slowly).assign(p=1).to_parquet(to, partition_on=["p"], compute=False)
+        ),
+        lambda to: dd.read_parquet(to / "p=1").n.sum(),
+    ),
+    "one partition, by a function": (
+        lambda to, value: (
+            frame(value, slowly).assign(p=1).to_parquet(to, partition_on=["p"], compute=False)
+        ),
+        lambda to: dask.delayed(pd.read_parquet)(to / "p=1").n.sum(),
     ),
     "xarray": (
         lambda to, value: xr.Dataset({"n": ("t", filled(value, slowly))}).to_zarr(

@@ -279,7 +279,8 @@ def _to_npy_stack(original: Any, dirname: Any, *args: Any, **kwargs: Any) -> Any
 
 def _reading(original: Any, *args: Any, **kwargs: Any) -> Any:
     """It lists its files, or looks inside them, before there is a graph."""
-    reads.await_writers_of(args[:1] or list(kwargs.values()))
+    own = None if isinstance(own := kwargs.get("filesystem"), str) else own
+    reads.await_writers_of(args[:1] or list(kwargs.values()), own)
     return original(*args, **kwargs)
 
 
@@ -348,6 +349,8 @@ _hooks: Final = Hooks(
         "xarray.backends.api": {
             "delayed_close_after_writes": _delayed_close,
             "open_dataset": _open_dataset,
+            "open_datatree": _open_dataset,
+            "open_groups": _open_dataset,
             "open_mfdataset": _reading,
         },
         "dask.dataframe": {
@@ -365,6 +368,8 @@ _hooks: Final = Hooks(
             "from_npy_stack": _reading,
         },
         "rioxarray.raster_array": {"RasterArray.to_raster": _to_raster},
+        "rioxarray._io": {"open_rasterio": _reading},
+        "iris.loading": {"_generate_cubes": _reading},
         "icechunk.dask": {"store_dask": _store_dask},
         "iris.io": {"find_saver": _iris_find_saver},
         "iris.fileformats.netcdf.saver": {"save": _iris_netcdf_save},

@@ -102,6 +102,14 @@ class Claims:
     def addresses(self) -> set[str]:
         return {*self._boxes, *self._trees}
 
+    def covers(self, address: str) -> bool:
+        """Whether it is in or below a claimed tree."""
+        return any(f"{address}/".startswith(f"{tree}/") for tree in self._trees)
+
+    @property
+    def tree_names(self) -> set[str]:
+        return set(map(os.path.basename, self._trees))
+
     def for_executors(self) -> Fences:
         by_folder = dict(zip(self._wanted, self.fences, strict=True))
         kinds = self.has_zarr, self.has_unfenced, self.has_unknown
@@ -115,14 +123,14 @@ class Claims:
             _released.wait_for(
                 lambda: not any(x.name not in within and self._meets(x) for x in _held)
             )
+            outer = [x for x in _held if x.name in within]
         self.scheduler, cluster = scheduler, ""
         if scheduler is not None:
             cluster = scheduler.take(self.name, targets, self.has_unfenced, within)
         is_held = scheduler.is_held if scheduler else lambda _: False
-        self._outlast_rivals(rivals.Owner(cluster, time.time()), is_held, within)
+        self._outlast_rivals(rivals.Owner(cluster, time.time()), is_held, outer)
         with _released:
             _held.add(self)
-            outer = [x for x in _held if x.name in within]
         for claims in outer:  # what was done or seen under those may since have been undone
             claims.require_held()
 
@@ -188,7 +196,7 @@ class Claims:
         self._lock.close()
 
     def _outlast_rivals(
-        self, owner: rivals.Owner, is_held: rivals.IsHeld, within: list[str]
+        self, owner: rivals.Owner, is_held: rivals.IsHeld, outer: list["Claims"]
     ) -> None:
         """Of two that see each other, the younger withdraws, and the older waits where it is."""
         wanted = dict(self._wanted)
@@ -201,13 +209,14 @@ class Claims:
         while True:
             for folder, boxes in wanted.items():
                 self._declare(folder, boxes, owner)
-            found = rivals.find(watched, {self.name, *within})
-            older = [fence for fence in found if watch.must_yield(fence, self.name)]
-            if not older:
-                break
-            self._withdraw()
-            watch.outlast(older)
-        watch.outlast(found)
+            found = rivals.find(watched, {x.name for x in (self, *outer)})
+            for claims in outer if found else ():  # the rival may be waiting for one of those
+                claims._lock.insist()
+            if older := [fence for fence in found if watch.must_yield(fence, self.name)]:
+                self._withdraw()
+                watch.outlast(older)
+            elif watch.outlast(found, self.name):
+                return
 
     def _declare(self, folder: str, boxes: dict[str, Box], owner: rivals.Owner) -> None:
         fence = os.path.join(folder, self.name)

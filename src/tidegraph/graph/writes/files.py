@@ -159,6 +159,8 @@ def _resolved(write: _Write) -> _Write:
 
 
 def _claim(write: _Write, duties: FileWrites) -> None:
+    if write.is_scattered:
+        duties.claims.add_tree(addresses.of(write.call.function.path, write.file_system))
     if write.file_system is None:
         duties.claims.add(*os.path.split(write.path))
     else:

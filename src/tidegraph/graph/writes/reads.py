@@ -18,15 +18,14 @@ _PATTERN: Final = re.compile(r"[*?\[]")
 _LONGEST_PATH: Final = 4096
 
 
-def await_writers_of(places: Iterable[Any]) -> None:
+def await_writers_of(places: Iterable[Any], file_system: Any = None) -> None:
     """Each is a path, a URL or a pattern, or a list of them. Anything else is passed over."""
     if earlier := claims.under_way():
         flat = [x for own in places for x in (own if isinstance(own, list | tuple) else [own])]
         texts = [os.fsdecode(x) for x in flat if isinstance(x, str | os.PathLike) and x]
-        folders = tuple(f"{_address(text)}/" for text in texts)
-        claims.await_end(
-            [x for x in earlier if any(f"{own}/".startswith(folders) for own in x.addresses)]
-        )
+        folders = tuple(f"{_address(text, file_system)}/" for text in texts)
+        below = [x for x in earlier if any(f"{own}/".startswith(folders) for own in x.addresses)]
+        claims.await_end(below + [x for x in earlier if any(map(x.covers, folders))])
 
 
 def await_earlier_writers(graph: Any, own: FileWrites | None, opaque: tuple[type, ...]) -> None:
@@ -35,24 +34,28 @@ def await_earlier_writers(graph: Any, own: FileWrites | None, opaque: tuple[type
         return
     written = {x: _with_folders(x.addresses) for x in earlier}
     endings = {posixpath.basename(name) for names in written.values() for name in names}
+    trees = {name for x in earlier for name in x.tree_names}
     read = set()
     for item in held_by([graph], opaque):
         if isinstance(item, str) or (isinstance(item, os.PathLike) and (item := str(item))):
-            if len(item) < _LONGEST_PATH and "\0" not in item and _may_name(item, endings):
+            if len(item) < _LONGEST_PATH and "\0" not in item and _may_name(item, endings, trees):
                 read.add(_address(item))
         elif zarr_identity.is_zarr(item):
             read.add(addresses.of(zarr_identity.local_folder(item) or zarr_identity.address(item)))
     read -= _with_folders(own.claims.addresses) if own else set()
-    claims.await_end([x for x, names in written.items() if not read.isdisjoint(names)])
+    claims.await_end([x for x in earlier if read & written[x] or any(map(x.covers, read))])
 
 
-def _may_name(text: str, endings: set[str]) -> bool:
+def _may_name(text: str, endings: set[str], trees: set[str]) -> bool:
     """A quick test, which spares most text a look at the disk."""
-    return _before_pattern(text).rstrip("/").rpartition("/")[2] in endings
+    parts = _before_pattern(text).rstrip("/").split("/")
+    return parts[-1] in endings or not trees.isdisjoint(parts)
 
 
-def _address(text: str) -> str:
-    return text if text.startswith("sql:/") else addresses.of(_before_pattern(text) or ".")
+def _address(text: str, file_system: Any = None) -> str:
+    if text.startswith("sql:/"):
+        return text
+    return addresses.of(_before_pattern(text) or ".", file_system)
 
 
 def _before_pattern(text: str) -> str:

@@ -60,6 +60,13 @@ class Lock:
             fcntl.flock(descriptor, fcntl.LOCK_EX)
         return None
 
+    def insist(self) -> None:
+        """Pass for the oldest, so that whoever waits for these fences withdraws meanwhile."""
+        for descriptor in self._descriptors.values():
+            text = os.pread(descriptor, os.fstat(descriptor).st_size, 0)
+            oldest = Owner(*json.loads(text))._replace(since=0.0)
+            os.pwrite(descriptor, json.dumps(oldest).encode().ljust(len(text)), 0)
+
     def close(self) -> None:
         self._closed.set()
         _locks.discard(self)
@@ -86,13 +93,17 @@ class Watch:
         theirs, ours = (other.since, os.path.basename(fence)), (self._owner.since, own_name)
         return theirs < ours and self._is_live(fence)
 
-    def outlast(self, fences: list[str]) -> None:
+    def outlast(self, fences: list[str], own_name: str | None = None) -> bool:
+        """Given the name of fences that are in place, give up if those must be withdrawn."""
         for fence in fences:
             while self._is_live(fence):
+                if own_name and any(self.must_yield(other, own_name) for other in fences):
+                    return False
                 time.sleep(_POLL_SECONDS)
             # One that has gone may be made again, by an owner who only withdrew.
             if os.path.exists(os.path.join(fence, CLAIM)) and not self._is_live(fence):
                 _revoke(fence)
+        return True
 
     def _is_live(self, fence: str) -> bool:
         if not os.path.exists(fence):
