@@ -11,3 +11,13 @@
 **Test.** In `tests/faults/test_lasting_writes.py`: `test_an_interrupt_while_the_helper_ends_spoils_no_later_write`.
 
 **Cost.** None.
+
+## An interrupt left a claim held
+
+An independent tester then found that Ctrl-C, as a saver let go of [its turn](turns.md), made every later write of that target hang.
+
+**Cause.** The rest of letting go was skipped.
+
+**Fix.** Each step can be repeated, and an interrupted attempt is made again. An interrupt just as a `with` block is entered or left, or between sending a graph and starting its job's thread, is not covered.
+
+**Test.** `test_an_interrupt_while_a_call_lets_go_keeps_no_later_write_waiting` in `tests/faults/test_turns.py`, and `tests/bugs/writers/interrupt_leaves_a_claim_held.py`.

@@ -22,8 +22,9 @@ from tests.faults.test_two_writers import SIZE, filled, frame, slowly
 from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
 from tidegraph import Client, GraphError, GraphLost, LocalCluster, TaskError
+from tidegraph.client.holding import holding
 from tidegraph.graph.writes import rivals
-from tidegraph.graph.writes.claims import Claims
+from tidegraph.graph.writes.claims import Claims, _held
 
 APPEND = {"append": True, "ignore_divisions": True}
 SCRIPT = """
@@ -299,6 +300,18 @@ def test_a_call_is_not_kept_waiting_by_one_who_waits_for_it(out):
             waiting.result(PATIENCE)
             rival.release()
             rival.let_go()
+
+
+@pytest.mark.parametrize("step", ["release", "_leave_turn", "_unlock"])
+def test_an_interrupt_while_a_call_lets_go_keeps_no_later_write_waiting(out, monkeypatch, step):
+    def interrupted(*_):
+        monkeypatch.undo()
+        raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt), holding([str(out / "a")]):
+        monkeypatch.setattr(Claims, step, interrupted)
+    assert not any(str(out / "a") in claims.addresses for claims in _held)
+    assert not os.listdir(out)
 
 
 @pytest.mark.slow

@@ -32,9 +32,7 @@ def holding(
     if not claims:
         yield
         return
-    with contextlib.ExitStack() as stack:
-        stack.callback(claims.let_go)
-        stack.callback(claims.release)
+    try:
         client, is_default = _client()
         try:
             claims.take(client and SessionTurns(client._connection))
@@ -52,6 +50,12 @@ def holding(
                 claims.scheduler.patience = Patience()
             with contextlib.suppress(SchedulerUnavailable):
                 claims.require_held()
+    finally:
+        try:
+            claims.close()
+        except KeyboardInterrupt:
+            claims.close()
+            raise
 
 
 def _client() -> tuple[Any, bool]:

@@ -41,8 +41,8 @@ class SessionTurns:
             session.send(EndTurn(session.expect(lambda _: None), name))
 
         if name in self._asked:
-            self._asked.remove(name)
             self._connection.post(tell, self.session)
+            self._asked.discard(name)  # last, so that an interrupted call can be made again
 
     async def _keep(self, name: str) -> None:
         """Show that this process is not paused."""

@@ -29,7 +29,8 @@ _STOPPING_SECONDS: Final = 1.0  # for a worker that has heard of a graph's end t
 _LOST: Final = "this call lost its turn to write to another writer: check its target"
 
 _held: Final[set["Claims"]] = set()
-_released: Final = threading.Condition()
+_guard: Final = threading.RLock()  # taken itself: Ctrl-C can part a condition from its ``with``
+_released: Final = threading.Condition(_guard)
 _enclosing: Final = ContextVar[tuple[str, ...]]("enclosing", default=())
 
 
@@ -119,7 +120,7 @@ class Claims:
         """Wait for this graph's turn. With no scheduler, only other clusters' ways are used."""
         within = list(_enclosing.get())
         self.targets = targets = addresses.as_targets(self._boxes, self._trees)
-        with _released:  # which may be on other clusters
+        with _guard:  # which may be on other clusters
             _released.wait_for(
                 lambda: not any(x.name not in within and self._meets(x) for x in _held)
             )
@@ -129,7 +130,7 @@ class Claims:
             cluster = scheduler.take(self.name, targets, self.has_unfenced, within)
         is_held = scheduler.is_held if scheduler else lambda _: False
         self._outlast_rivals(rivals.Owner(cluster, time.time()), is_held, outer)
-        with _released:
+        with _guard:
             _held.add(self)
         for claims in outer:  # what was done or seen under those may since have been undone
             claims.require_held()
@@ -167,10 +168,24 @@ class Claims:
 
     def let_go(self) -> None:
         """Any fences that have not been released stay, for a detached graph."""
+        try:
+            self._let_go()
+        except BaseException:  # after Ctrl-C, later writes must not wait for ever
+            self._let_go()
+            raise
+
+    def close(self) -> None:
+        """Release and let go, for claims under which no graph was sent."""
+        try:
+            self.release()
+        finally:
+            self.let_go()
+
+    def _let_go(self) -> None:
         self._leave_turn()
         if self._lingering is None:
             self._unlock()
-        with _released:
+        with _guard:
             _released.notify_all()
 
     def _meets(self, other: "Claims") -> bool:
@@ -184,7 +199,7 @@ class Claims:
 
     def _unlock(self) -> None:
         self._withdraw(only_unfenced=True)
-        with _released:
+        with _guard:
             _held.discard(self)
             _released.notify_all()
 
@@ -229,13 +244,13 @@ class Claims:
 
 def under_way() -> list[Claims]:
     """Those of this process's graphs that have been sent, and have not ended."""
-    with _released:
+    with _guard:
         sent = [x for x in _held if x.is_sent and x._lingering is None]
     return [x for x in sent if x.name not in _enclosing.get()]
 
 
 def await_end(claims: list[Claims]) -> None:
-    with _released:
+    with _guard:
         _released.wait_for(lambda: set(under_way()).isdisjoint(claims))
 
 
