@@ -41,7 +41,7 @@ class Lock:
 
     def __init__(self) -> None:
         self._descriptors: dict[str, int] = {}  # by path
-        self._closed = threading.Event()
+        self._closed = threading.Lock()  # once released. Ctrl-C can leave an event's own lock held
 
     def put_in(self, fence: str, owner: Owner) -> None:
         path = os.path.join(fence, _LOCK)
@@ -49,7 +49,8 @@ class Lock:
             with contextlib.suppress(OSError):
                 return os.link(other, path)
         if not self._descriptors:
-            self._closed = threading.Event()
+            self._closed = threading.Lock()
+            self._closed.acquire()
             _locks.add(self)
             name, closed = "tidegraph-fences", self._closed
             threading.Thread(target=self._touch, args=(closed,), name=name, daemon=True).start()
@@ -68,13 +69,14 @@ class Lock:
             os.pwrite(descriptor, json.dumps(oldest).encode().ljust(len(text)), 0)
 
     def close(self) -> None:
-        self._closed.set()
+        with contextlib.suppress(RuntimeError):
+            self._closed.release()
         _locks.discard(self)
         while self._descriptors:
             os.close(self._descriptors.popitem()[1])
 
-    def _touch(self, closed: threading.Event) -> None:
-        while not closed.wait(_TOUCH_SECONDS):
+    def _touch(self, closed: "threading.Lock") -> None:
+        while not closed.acquire(timeout=_TOUCH_SECONDS):
             for path in list(self._descriptors):
                 with contextlib.suppress(OSError):
                     os.utime(path)
@@ -169,7 +171,6 @@ def _revoke(fence: str) -> None:
 def _disown() -> None:
     """A forked process must not keep its parent's locks."""
     for lock in list(_locks):
-        lock._closed = threading.Event()
         lock.close()
 
 
