@@ -20,4 +20,4 @@ An independent tester then found that Ctrl-C, as a saver let go of [its turn](tu
 
 **Fix.** Each step can be repeated, and an interrupted attempt is made again. An interrupt just as a `with` block is entered or left, or between sending a graph and starting its job's thread, is not covered.
 
-**Test.** `test_an_interrupt_while_a_call_lets_go_keeps_no_later_write_waiting` in `tests/faults/test_turns.py`. The tester's script sends thousands of real interrupts, and is not kept: they also leave Python's own import lock held, in Dask's code.
+**Test.** `test_an_interrupt_while_a_call_lets_go_keeps_no_later_write_waiting` in `tests/faults/test_turns.py`. The tester's script sends thousands of real interrupts, and is not kept: they also leave locks held in Python's imports and in Zarr.
