@@ -31,7 +31,7 @@ from tidegraph.core.worker.state import (
     WorkerState,
 )
 from tidegraph.protocol.control import Dropped, Status, StatusChanged
-from tidegraph.protocol.names import SENIOR, client_of
+from tidegraph.protocol.names import AT_MOST_ONCE, SENIOR, client_of
 from tidegraph.protocol.worker_io import (
     Evict,
     KillExecutor,
@@ -292,7 +292,7 @@ def _police_executors(w: WorkerState) -> None:
     small = (1 - THROTTLED_ABOVE) * w.settings.memory_limit / len(w.slots)
     # Stopping a small executor would not help, and would blame its task for others' data.
     if (run := crowding.first_run(largest)) and largest.memory > small:
-        if run.flags & SENIOR and not crowding.is_hopeless(w, largest):
+        if run.flags & (SENIOR | AT_MOST_ONCE) and not crowding.is_hopeless(w, largest):
             _make_way(w, largest, run)
         else:
             _kill_for_memory(w, largest)
@@ -303,10 +303,14 @@ def _police_executors(w: WorkerState) -> None:
 def _make_way(w: WorkerState, senior: Slot, run: Run) -> None:
     if queue := crowding.heavy_queue(w, run):
         w.counters["handed back for want of memory"] += len(queue)
+        senior.given_way = run.name
         hand_back(w, queue)
         _make_room(w)
-    if not w.spills and w.memory_in_use() > w.settings.memory_limit:
-        _kill_for_memory(w, crowding.junior_to_stop(w, senior) or senior)
+    if w.spills or w.memory_in_use() <= w.settings.memory_limit:
+        return
+    junior = crowding.junior_to_stop(w, senior)
+    if not (junior and junior.batch and crowding.may_overshoot(w, senior)):
+        _kill_for_memory(w, junior or senior)
 
 
 def _kill_for_memory(w: WorkerState, slot: Slot) -> None:
