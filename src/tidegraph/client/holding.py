@@ -8,9 +8,9 @@ from typing import Any
 import dask.config
 
 from tidegraph.client import current
-from tidegraph.client.connection import Connection
+from tidegraph.client.connection import Connection, Patience
 from tidegraph.client.turns import SessionTurns
-from tidegraph.errors import ClusterError
+from tidegraph.errors import ClusterError, SchedulerUnavailable
 from tidegraph.graph.recipes import listings
 from tidegraph.graph.writes import addresses
 from tidegraph.graph.writes.claims import Claims
@@ -32,9 +32,7 @@ def holding(
     if not claims:
         yield
         return
-    with contextlib.ExitStack() as stack:
-        stack.callback(claims.let_go)
-        stack.callback(claims.release)
+    try:
         client, is_default = _client()
         try:
             claims.take(client and SessionTurns(client._connection))
@@ -47,6 +45,17 @@ def holding(
             listings.forget()
         with claims.enclosing():
             yield
+        if not (for_graph and is_default):  # or else it was checked when the graph had its turn
+            if isinstance(claims.scheduler, SessionTurns):
+                claims.scheduler.patience = Patience()
+            with contextlib.suppress(SchedulerUnavailable):
+                claims.require_held()
+    finally:
+        try:
+            claims.close()
+        except KeyboardInterrupt:
+            claims.close()
+            raise
 
 
 def _client() -> tuple[Any, bool]:

@@ -20,14 +20,17 @@ from collections.abc import Iterator
 from contextvars import ContextVar
 from typing import Final, Protocol
 
+from tidegraph.errors import GraphLost
 from tidegraph.graph.recipes.fencing import Fences
 from tidegraph.graph.writes import addresses, cleanup, rivals, skeletons, staging
 from tidegraph.protocol.targets import Box, Targets
 
 _STOPPING_SECONDS: Final = 1.0  # for a worker that has heard of a graph's end to kill its runs
+_LOST: Final = "this call lost its turn to write to another writer: check its target"
 
 _held: Final[set["Claims"]] = set()
-_released: Final = threading.Condition()
+_guard: Final = threading.RLock()  # taken itself: Ctrl-C can part a condition from its ``with``
+_released: Final = threading.Condition(_guard)
 _enclosing: Final = ContextVar[tuple[str, ...]]("enclosing", default=())
 
 
@@ -100,6 +103,14 @@ class Claims:
     def addresses(self) -> set[str]:
         return {*self._boxes, *self._trees}
 
+    def covers(self, address: str) -> bool:
+        """Whether it is in or below a claimed tree."""
+        return any(f"{address}/".startswith(f"{tree}/") for tree in self._trees)
+
+    @property
+    def tree_names(self) -> set[str]:
+        return set(map(os.path.basename, self._trees))
+
     def for_executors(self) -> Fences:
         by_folder = dict(zip(self._wanted, self.fences, strict=True))
         kinds = self.has_zarr, self.has_unfenced, self.has_unknown
@@ -109,17 +120,26 @@ class Claims:
         """Wait for this graph's turn. With no scheduler, only other clusters' ways are used."""
         within = list(_enclosing.get())
         self.targets = targets = addresses.as_targets(self._boxes, self._trees)
-        with _released:  # which may be on other clusters
+        with _guard:  # which may be on other clusters
             _released.wait_for(
                 lambda: not any(x.name not in within and self._meets(x) for x in _held)
             )
+            outer = [x for x in _held if x.name in within]
         self.scheduler, cluster = scheduler, ""
         if scheduler is not None:
             cluster = scheduler.take(self.name, targets, self.has_unfenced, within)
         is_held = scheduler.is_held if scheduler else lambda _: False
-        self._outlast_rivals(rivals.Owner(cluster, time.time()), is_held, within)
-        with _released:
+        self._outlast_rivals(rivals.Owner(cluster, time.time()), is_held, outer)
+        with _guard:
             _held.add(self)
+        for claims in outer:  # what was done or seen under those may since have been undone
+            claims.require_held()
+
+    def require_held(self) -> None:
+        """Raise if another writer may have had a turn since, as when this process was paused."""
+        is_held = self.scheduler is None or self.scheduler.is_held(self.name)
+        if not (is_held and all(map(os.path.exists, self.fences))):
+            raise GraphLost(_LOST)
 
     @contextlib.contextmanager
     def enclosing(self) -> Iterator[None]:
@@ -148,10 +168,24 @@ class Claims:
 
     def let_go(self) -> None:
         """Any fences that have not been released stay, for a detached graph."""
+        try:
+            self._let_go()
+        except BaseException:  # after Ctrl-C, later writes must not wait for ever
+            self._let_go()
+            raise
+
+    def close(self) -> None:
+        """Release and let go, for claims under which no graph was sent."""
+        try:
+            self.release()
+        finally:
+            self.let_go()
+
+    def _let_go(self) -> None:
         self._leave_turn()
         if self._lingering is None:
             self._unlock()
-        with _released:
+        with _guard:
             _released.notify_all()
 
     def _meets(self, other: "Claims") -> bool:
@@ -165,7 +199,7 @@ class Claims:
 
     def _unlock(self) -> None:
         self._withdraw(only_unfenced=True)
-        with _released:
+        with _guard:
             _held.discard(self)
             _released.notify_all()
 
@@ -177,7 +211,7 @@ class Claims:
         self._lock.close()
 
     def _outlast_rivals(
-        self, owner: rivals.Owner, is_held: rivals.IsHeld, within: list[str]
+        self, owner: rivals.Owner, is_held: rivals.IsHeld, outer: list["Claims"]
     ) -> None:
         """Of two that see each other, the younger withdraws, and the older waits where it is."""
         wanted = dict(self._wanted)
@@ -190,13 +224,14 @@ class Claims:
         while True:
             for folder, boxes in wanted.items():
                 self._declare(folder, boxes, owner)
-            found = rivals.find(watched, {self.name, *within})
-            older = [fence for fence in found if watch.must_yield(fence, self.name)]
-            if not older:
-                break
-            self._withdraw()
-            watch.outlast(older)
-        watch.outlast(found)
+            found = rivals.find(watched, {x.name for x in (self, *outer)})
+            for claims in outer if found else ():  # the rival may be waiting for one of those
+                claims._lock.insist()
+            if older := [fence for fence in found if watch.must_yield(fence, self.name)]:
+                self._withdraw()
+                watch.outlast(older)
+            elif watch.outlast(found, self.name):
+                return
 
     def _declare(self, folder: str, boxes: dict[str, Box], owner: rivals.Owner) -> None:
         fence = os.path.join(folder, self.name)
@@ -209,13 +244,13 @@ class Claims:
 
 def under_way() -> list[Claims]:
     """Those of this process's graphs that have been sent, and have not ended."""
-    with _released:
+    with _guard:
         sent = [x for x in _held if x.is_sent and x._lingering is None]
     return [x for x in sent if x.name not in _enclosing.get()]
 
 
 def await_end(claims: list[Claims]) -> None:
-    with _released:
+    with _guard:
         _released.wait_for(lambda: set(under_way()).isdisjoint(claims))
 
 

@@ -41,7 +41,7 @@ class Lock:
 
     def __init__(self) -> None:
         self._descriptors: dict[str, int] = {}  # by path
-        self._closed = threading.Event()
+        self._closed = threading.Lock()  # once released. Ctrl-C can leave an event's own lock held
 
     def put_in(self, fence: str, owner: Owner) -> None:
         path = os.path.join(fence, _LOCK)
@@ -49,7 +49,8 @@ class Lock:
             with contextlib.suppress(OSError):
                 return os.link(other, path)
         if not self._descriptors:
-            self._closed = threading.Event()
+            self._closed = threading.Lock()
+            self._closed.acquire()
             _locks.add(self)
             name, closed = "tidegraph-fences", self._closed
             threading.Thread(target=self._touch, args=(closed,), name=name, daemon=True).start()
@@ -60,14 +61,22 @@ class Lock:
             fcntl.flock(descriptor, fcntl.LOCK_EX)
         return None
 
+    def insist(self) -> None:
+        """Pass for the oldest, so that whoever waits for these fences withdraws meanwhile."""
+        for descriptor in self._descriptors.values():
+            text = os.pread(descriptor, os.fstat(descriptor).st_size, 0)
+            oldest = Owner(*json.loads(text))._replace(since=0.0)
+            os.pwrite(descriptor, json.dumps(oldest).encode().ljust(len(text)), 0)
+
     def close(self) -> None:
-        self._closed.set()
+        with contextlib.suppress(RuntimeError):
+            self._closed.release()
         _locks.discard(self)
         while self._descriptors:
             os.close(self._descriptors.popitem()[1])
 
-    def _touch(self, closed: threading.Event) -> None:
-        while not closed.wait(_TOUCH_SECONDS):
+    def _touch(self, closed: "threading.Lock") -> None:
+        while not closed.acquire(timeout=_TOUCH_SECONDS):
             for path in list(self._descriptors):
                 with contextlib.suppress(OSError):
                     os.utime(path)
@@ -86,13 +95,17 @@ class Watch:
         theirs, ours = (other.since, os.path.basename(fence)), (self._owner.since, own_name)
         return theirs < ours and self._is_live(fence)
 
-    def outlast(self, fences: list[str]) -> None:
+    def outlast(self, fences: list[str], own_name: str | None = None) -> bool:
+        """Given the name of fences that are in place, give up if those must be withdrawn."""
         for fence in fences:
             while self._is_live(fence):
+                if own_name and any(self.must_yield(other, own_name) for other in fences):
+                    return False
                 time.sleep(_POLL_SECONDS)
             # One that has gone may be made again, by an owner who only withdrew.
             if os.path.exists(os.path.join(fence, CLAIM)) and not self._is_live(fence):
                 _revoke(fence)
+        return True
 
     def _is_live(self, fence: str) -> bool:
         if not os.path.exists(fence):
@@ -158,7 +171,6 @@ def _revoke(fence: str) -> None:
 def _disown() -> None:
     """A forked process must not keep its parent's locks."""
     for lock in list(_locks):
-        lock._closed = threading.Event()
         lock.close()
 
 
