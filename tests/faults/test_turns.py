@@ -21,7 +21,10 @@ from tests.faults.rig import AMPLE, BRIEF, NO_SPARES, NO_STATE, PATIENCE
 from tests.faults.test_two_writers import SIZE, filled, frame, slowly
 from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
-from tidegraph import Client, GraphError, LocalCluster, TaskError
+from tidegraph import Client, GraphError, GraphLost, LocalCluster, TaskError
+from tidegraph.client.holding import holding
+from tidegraph.graph.writes import rivals
+from tidegraph.graph.writes.claims import Claims, _held
 
 APPEND = {"append": True, "ignore_divisions": True}
 SCRIPT = """
@@ -245,6 +248,81 @@ def test_a_paused_client_keeps_nobody_waiting(rig, out, kind):
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("is_lazy", [True, False])
+def test_a_call_that_was_paused_while_another_wrote_its_target_raises(rig, out, is_lazy):
+    path, gate, started = out / "a.zarr", rig.folder / "gate", rig.folder / "started"
+    wait = waits_for(gate, started)
+
+    def write(value):
+        values = da.full(4, value, chunks=2) if is_lazy else np.full(4, value)
+        xr.Dataset({"n": ("t", values)}, {"t": np.full(4, value)}).to_zarr(path, mode="w")
+
+    def paused(_):
+        from xarray.backends.common import ArrayWriter
+
+        sync = ArrayWriter.sync
+        ArrayWriter.sync = lambda *args, **named: (wait(), sync(*args, **named))[1]
+        with pytest.raises(GraphLost, match="lost its turn"):
+            write(1)
+
+    rig.start(1, BRIEF)
+    first = elsewhere(rig, paused)
+    eventually(started.exists, PATIENCE)
+    first.freeze()
+    write(2)
+    gate.touch()
+    first.thaw()
+    assert first.process.wait(PATIENCE) == 0
+    assert xr.open_zarr(path, chunks=None).n.values.tolist() == [2] * 4
+
+
+def test_a_call_is_not_kept_waiting_by_one_who_waits_for_it(out):
+    call, graph, rival = Claims(), Claims(), Claims()
+    for claims in call, graph, rival:
+        claims.add(str(out), "a")
+    call.take(None)
+    older = rivals.Owner("another cluster", 1.0)
+
+    def nested():
+        with call.enclosing():
+            graph.take(None)
+
+    with ThreadPoolExecutor() as threads:
+        try:
+            waiting = threads.submit(rival._outlast_rivals, older, bool, [])
+            eventually(lambda: rivals.claim_in(rival.fences[0]), PATIENCE)
+            threads.submit(nested).result(PATIENCE)
+            assert not waiting.done()
+        finally:
+            for claims in graph, call:
+                claims.release()
+                claims.let_go()
+            waiting.result(PATIENCE)
+            rival.release()
+            rival.let_go()
+
+
+@pytest.mark.parametrize("step", ["release", "_leave_turn", "_unlock"])
+def test_an_interrupt_while_a_call_lets_go_keeps_no_later_write_waiting(out, monkeypatch, step):
+    def interrupted(*_):
+        monkeypatch.undo()
+        raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt), holding([str(out / "a")]):
+        monkeypatch.setattr(Claims, step, interrupted)
+    assert not any(str(out / "a") in claims.addresses for claims in _held)
+    assert not os.listdir(out)
+
+
+@pytest.mark.slow
+def test_saving_many_files_takes_no_turn_for_each(rig, out):
+    rig.start(1, AMPLE)
+    sets = [xr.Dataset({"n": ("t", da.full(2, n))}) for n in range(8)]
+    xr.save_mfdataset(sets, [out / f"{n}.nc" for n in range(8)])
+    assert turns_asked(rig.client) == 2  # the call's and its graph's
+
+
+@pytest.mark.slow
 def test_those_who_wait_are_served_in_order(rig, out):
     rig.start(1, AMPLE)
     path, gate = out / "a.csv", out / "gate"
@@ -320,6 +398,18 @@ READERS = {
     "parquet": (
         lambda to, value: frame(value, slowly).to_parquet(to, compute=False),
         lambda to: dd.read_parquet(to).n.sum(),
+    ),
+    "one partition": (
+        lambda to, value: (
+            frame(value, slowly).assign(p=1).to_parquet(to, partition_on=["p"], compute=False)
+        ),
+        lambda to: dd.read_parquet(to / "p=1").n.sum(),
+    ),
+    "one partition, by a function": (
+        lambda to, value: (
+            frame(value, slowly).assign(p=1).to_parquet(to, partition_on=["p"], compute=False)
+        ),
+        lambda to: dask.delayed(pd.read_parquet)(to / "p=1").n.sum(),
     ),
     "xarray": (
         lambda to, value: xr.Dataset({"n": ("t", filled(value, slowly))}).to_zarr(

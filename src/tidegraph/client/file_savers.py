@@ -53,13 +53,15 @@ def _protecting(
     compute: bool,
     mode: str = "w",
     beside: Callable[[], list[str]] = list,
+    is_held: bool = False,
 ) -> Iterator[Any]:
-    """Gives what to save to, instead of ``named``."""
+    """Gives what to save to, instead of ``named``. ``is_held`` if the caller has a turn at it."""
     path = None if _protected.get() else file_targets.local_path(named)
     if path is None:
         yield named
         return
-    with holding([path] * lazy, [path], for_graph=lazy and compute):
+    wanted = [] if is_held else [path]
+    with holding(wanted * lazy, wanted, for_graph=lazy and compute):
         skeletons.await_writers(path)
         if not lazy:
             yield named
@@ -180,7 +182,9 @@ def _save_mfdataset(original: Any, *args: Any, **kwargs: Any) -> Any:
         stack.enter_context(holding(local, for_graph=compute))  # at once, or two might deadlock
         for path, named in paths:
             if path not in places:
-                protection = _protecting(named, lazy=True, compute=compute, mode=given["mode"])
+                protection = _protecting(
+                    named, lazy=True, compute=compute, mode=given["mode"], is_held=True
+                )
                 places[path] = stack.enter_context(protection)
         given["paths"] = [places[path] for path, _ in paths]
         writes = _call(original, *bound.args, **bound.kwargs)
@@ -275,7 +279,8 @@ def _to_npy_stack(original: Any, dirname: Any, *args: Any, **kwargs: Any) -> Any
 
 def _reading(original: Any, *args: Any, **kwargs: Any) -> Any:
     """It lists its files, or looks inside them, before there is a graph."""
-    reads.await_writers_of(args[:1] or list(kwargs.values()))
+    own = None if isinstance(own := kwargs.get("filesystem"), str) else own
+    reads.await_writers_of(args[:1] or list(kwargs.values()), own)
     return original(*args, **kwargs)
 
 
@@ -344,6 +349,8 @@ _hooks: Final = Hooks(
         "xarray.backends.api": {
             "delayed_close_after_writes": _delayed_close,
             "open_dataset": _open_dataset,
+            "open_datatree": _open_dataset,
+            "open_groups": _open_dataset,
             "open_mfdataset": _reading,
         },
         "dask.dataframe": {
@@ -361,6 +368,8 @@ _hooks: Final = Hooks(
             "from_npy_stack": _reading,
         },
         "rioxarray.raster_array": {"RasterArray.to_raster": _to_raster},
+        "rioxarray._io": {"open_rasterio": _reading},
+        "iris.loading": {"_generate_cubes": _reading},
         "icechunk.dask": {"store_dask": _store_dask},
         "iris.io": {"find_saver": _iris_find_saver},
         "iris.fileformats.netcdf.saver": {"save": _iris_netcdf_save},

@@ -23,6 +23,7 @@ class SessionTurns:
         self._connection = connection
         self.session = connection.session(Patience())
         self.lease = self.session.lease
+        self.patience: Patience | None = None  # for ``is_held``
         self._asked: set[str] = set()
 
     def take(self, name: str, targets: Targets, unfenced: bool, within: list[str]) -> str:
@@ -33,15 +34,15 @@ class SessionTurns:
         return view.cluster if view.is_held else self._ask(AskTurn, *request, True).cluster
 
     def is_held(self, name: str) -> bool:
-        return self._ask(AskTurnHeld, name).is_held
+        return self._ask(AskTurnHeld, name, patience=self.patience).is_held
 
     def end(self, name: str) -> None:
         def tell(session: Session) -> None:
             session.send(EndTurn(session.expect(lambda _: None), name))
 
         if name in self._asked:
-            self._asked.remove(name)
             self._connection.post(tell, self.session)
+            self._asked.discard(name)  # last, so that an interrupted call can be made again
 
     async def _keep(self, name: str) -> None:
         """Show that this process is not paused."""
