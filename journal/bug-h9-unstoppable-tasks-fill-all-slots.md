@@ -11,3 +11,5 @@
 **Test.** Its scripts are listed under `H9` in `tests/bugs/cases.toml`.
 
 **Cost.** On a small cluster, a user's first write may wait for one of another's long writes to end.
+
+**Found by the simulator, after the fix.** A run was preempted at every tick for a user whose next task could not have the slot (seed -603). Nothing is preempted for such a graph now. See H26 too.

@@ -11,3 +11,5 @@
 **Test.** Its scripts are listed under `N4` in `tests/bugs/cases.toml`.
 
 **Cost.** A task that is too big for every worker left fails up to 30 s later.
+
+**Found by the simulator, after the fix.** A task that had outgrown a small worker waited for a large one that had gone, beside idle workers. It now tries those at once.

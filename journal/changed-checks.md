@@ -878,3 +878,62 @@ With nothing planted, the file's 180 tests pass, as do 1,500 repeats of `test_fa
 
 **Ten tries.** The witness counts only a `Dropped` for a copy that was ordered, and neither confirmed nor released. A copy that is lost after it arrived excuses nothing, and the ten is the witness's own constant.
 It counts by value and the core by task, so after a recomputation the witness is the stricter: the core would not try ten more times, and the simulator would say so.
+
+## The checks that changed with issues 29 to 33
+
+Judged by an independent reviewer, who wrote none of the changes: every line of the tests, scenarios, chaos and simulator that was modified or removed from b0425c1 to 4353837.
+Files that are new since b0425c1 were not reviewed, and the mutants were not run. Verdicts are by reading, unless a run is mentioned.
+
+**Looser than the change needed.** These are as they stood at 4353837. Each has since been tightened as the last column says, except for two parts: finished tasks still count towards `NO_SPACE`, and there is no duty for `awaited` yet. The reviewer has not seen the tightening, nor that the worker's audit lets runs wait for an `at_most_once` run as for a senior one, nor that such a run's graph may fail when it is crowded out.
+
+| Check | What it now lets through | To be as strict again |
+|---|---|---|
+| Simulator: "an executor is killed for nothing" | Any kill, if any slot's latest batch had a senior or `at_most_once` run. That run may be long over, or be the one that is killed | Count only such runs in *other* slots that are still in the ledger, and never excuse killing an `at_most_once` run |
+| Simulator: `CROWDED` | It needs no measured memory once the worker has ever been given a senior or `at_most_once` run | Note at the kill whether one was running in another slot, and require that |
+| Simulator: a stopped executor with no culprit | Any run of its batch may be blamed | Only the first, and for `OUT_OF_MEMORY` only if it is solitary, as in the core |
+| Simulator: `Cancel` for a closed graph | It may stop what an importer awaits. Its ticket is not noted, so "is not known to have stopped" cannot fire | Always note the ticket. Unless a value changed, no cancelled task may be in `wanted_once_closed(again=False)` |
+| Simulator: `NO_SPACE` when only full workers suit | Finished tasks count, and so does any worker's being full at any time. Early spells excuse every later graph | Only tasks that are still to be made or remade, and only spells since the graph was submitted |
+| Simulator: `is_saving_memory` | Every idle slot, for as long as the core says that it holds a senior run. The memory of idle executors counts too | Excuse a held run for 10 s, or while busy executors and their inputs truly take over a quarter of the limit. Count only busy executors |
+| Simulator: awaited imports and tentative graphs | The core's own flags excuse an idle slot, and only the final deadline bounds them | Use the simulator's `job.tentative`. Add a duty: `awaited` must change within a lease |
+| `test_outputs_that_are_lost_before_they_are_fetched_are_recomputed` | Outputs that are remade before anyone asks. With both holders stopped, that also makes 12 runs | Require 6 runs before the job is attached. That passed, in both forms |
+| `test_jobs_confirmed_between_spells_of_a_full_disk_all_survive` | `SchedulerUnavailable` at any time, even on a sound disk or at a restart | Allow it only for a call that overlaps a spell or its mending, and require that no refused job ran |
+| `test_every_living_graph_is_saved_again_once_the_disk_works` | The disk is mended as soon as the gate opens, so the job need not end while it fails | Wait a second between the two, and require that the job is not yet reported done |
+| A job that loses a source before it is confirmed | Any `ClusterError`, from either call | Pin what a run showed: `submit` returns, and `result` raises `GraphLost`, "the persisted data is gone" |
+| `test_a_state_that_cannot_be_trusted_fails_its_graphs[log]` | The spare snapshot is damaged too, so a damaged log is no longer tried alone | Damage the spare only with the snapshot. That passed |
+| The bytes of a merge | V4 had to cost the bound of 32 MB. But the new one is relative to the shuffles, so both can grow without limit | Also require under 1.01 times 40 MB at 5 partitions, and 52 MB at 33. Measured: 40,000,900 and 51,808,164 bytes |
+
+**Following a behaviour that was asked for.**
+
+| Check | Why |
+|---|---|
+| Simulator: a user over the cap, and the three tests of that check | Confirmed data is not ended for a cap (J4). To end it is now a violation |
+| Simulator: releasing a value that is on disk, and reading it from there | Done means on disk |
+| Simulator: what a closed graph needs, and its `at_most_once` tasks that never ran | Cancelled means that it starts nothing more. To start more is now a violation |
+| Simulator: a drain waits for a second copy; its scenario's transcript | K12. The scenario's steps are the same |
+| Simulator: a parked task may await a copy | K12 |
+| Simulator: workers too small for a copy | N18 |
+| Simulator: tries start afresh after a success | N14 |
+| Simulator: the cap on side effects counts all users | H9. It matches the documented rule |
+| Worker's audit: held runs, and runs that wait for a running senior one | N3. Only a senior run may be held, and only while a slot is busy |
+| `test_a_file_that_changes_once_its_reader_is_done_does_not_change_the_answer` | Only with no state can a detached result still be lost. The assertions are the same |
+| `test_a_grant_that_could_not_be_written_is_not_given_again` | It required the loss of a confirmed job (K1). The detached case has a new test |
+| A damaged snapshot, in the tests and in chaos | There is a spare (K3), so both are damaged |
+| A skeleton from before the client | The rename was the bug (T21). Old data is now checked too |
+| `compute` of a list, in three tests | K7 |
+| The message for a literal that is too large | N4. It is still a `TaskError` |
+
+**As strict, or stricter.**
+
+| Check | Why |
+|---|---|
+| Simulator: failures of announced or saved jobs, `SOURCE_LOST`, and blame for memory | Fewer are justified |
+| Simulator: announcements, hand-overs, flags, write-offs and tentative graphs | New conditions |
+| Simulator: workloads and faults | Shelves and tentative graphs are added with no new random draw |
+| Maps that read each other | The form with no copies must still lose a value |
+| The fuzzer | Templates and a path are added, so a seed gives other programs, as issue 31 asked. `np.ma.masked` is compared by identity |
+| Mutants | Each plants the same bug in the new code |
+| Dask's suites leave out `network` tests | Of those in the suites, one was always skipped, and the other was skipped until `s3fs` was installed |
+| `make test-slow` and CI | It leaves out only the new `tests/bugs`, which CI runs as a stage of its own |
+| Chaos: frozen workers are killed in a thread | No check or limit changed |
+| Seeded cluster | Every module's `random` is seeded, and the dialer's as before |
+| Stand-ins, signatures, imports and a renamed key | No assertion changed |

@@ -74,3 +74,17 @@ def test_a_random_value_that_nobody_has_read_survives_one_death(rig, kept):
         value.result(PATIENCE) if kept == "future" else value.compute()
     except TaskError as error:
         expect(False, str(error))
+
+
+@open_bug("K6: a future's call does not wait for an earlier write")
+def test_a_call_reads_what_an_earlier_graph_writes(rig):
+    rig.start(2)
+    array = zarr.create_array(rig.folder / "out", shape=1, dtype=int)
+    ones = da.from_delayed(dask.delayed(rig.diary.wait)("write", np.ones(1, int)), (1,), int)
+    writing = rig.client.submit(da.store(ones, array, lock=False, compute=False))
+    reading = rig.client.submit(lambda path: zarr.open_array(path)[0], str(rig.folder / "out"))
+    with contextlib.suppress(TimeoutError):
+        reading.result(10)
+    rig.diary.open("write")
+    writing.result(PATIENCE)
+    expect(reading.result(PATIENCE) == 1, "it read the old value")

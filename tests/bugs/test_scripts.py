@@ -65,6 +65,7 @@ NEEDS = [
             "hung_spill_disk_",
             "restart_on_full_spool_",
             "second_copies_",
+            "hung_home_",
         ),
     ),
     (
@@ -85,7 +86,7 @@ NEEDS = [
         lambda: not os.geteuid() and may_unshare("--mount"),
         ("one_upload_",),
     ),
-    ("FUSE", lambda: os.access("/dev/fuse", os.R_OK | os.W_OK), ("hung_spill_disk_",)),
+    ("FUSE", lambda: os.access("/dev/fuse", os.R_OK | os.W_OK), ("hung_spill_disk_", "hung_home_")),
     (
         "a C compiler",
         lambda: succeeds("cc", "--version"),

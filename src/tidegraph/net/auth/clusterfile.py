@@ -4,9 +4,11 @@ import contextlib
 import errno
 import os
 import tempfile
+import threading
+import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Self
+from typing import Final, Self
 
 import msgspec
 
@@ -15,6 +17,8 @@ from tidegraph.net.auth.handshake import Door, Identity, Ticket
 from tidegraph.net.auth.tls import Certificate, dialing_context, listening_context
 from tidegraph.net.failures import ClusterFileError
 from tidegraph.net.sockets import split_address
+
+_REDIRECT_SECONDS: Final = 3.0
 
 
 class Certificates(msgspec.Struct, frozen=True):
@@ -64,21 +68,35 @@ class ClusterFile(msgspec.Struct, frozen=True):
 
     def redirect_issued(self, cluster_file: Path, old_address: str) -> list[str]:
         """Bring the issued files up to date, however many moves they missed. Gives what failed."""
-        failures = []
-        listing = issued_list(cluster_file)
-        for path in set(listing.read_bytes().splitlines() if listing.exists() else ()):
-            if not os.path.exists(path):
-                continue
+        failures: list[str] = []
+
+        def redirect(path: str) -> None:
+            if not os.path.isfile(path):
+                return
             try:
-                issued = self.read(os.fsdecode(path))
+                issued = self.read(path)
                 current = self.issue(issued.credential.principal)
                 if issued.address not in (issued.home, old_address):  # it leads through a proxy
                     current = msgspec.structs.replace(current, address=issued.address)
                 if issued.credential == current.credential and issued != current:
-                    current._overwrite(os.fsdecode(path))
+                    current._overwrite(path)
             except OSError as error:
                 failures.append(str(error))
-        return failures
+
+        listing = issued_list(cluster_file)
+        lines = set(listing.read_bytes().splitlines() if listing.exists() else ())
+        # Each has a thread, since one analyst's folder may hang, and the others must not wait.
+        threads = {
+            path: threading.Thread(target=redirect, args=[path], daemon=True)
+            for path in map(os.fsdecode, lines)
+        }
+        for thread in threads.values():
+            thread.start()
+        deadline = time.monotonic() + _REDIRECT_SECONDS
+        for thread in threads.values():
+            thread.join(max(0, deadline - time.monotonic()))
+        late = [f"{path} does not answer" for path, thread in threads.items() if thread.is_alive()]
+        return failures + late
 
     def issue(self, principal: Principal) -> "ClusterFile":
         """The file for a worker or an analyst, with no more secrets than that role needs."""

@@ -139,7 +139,7 @@ class _Worker:
         if self._policy.mounts and self._roster - self._analysts:
             self._guard(guarding.sweep(lambda: self.holdings.pids() if self.holdings else []))
         self._roster = self._analysts
-        if self._protection.is_outdated():
+        if self._protection.is_known_outdated():
             self._protect_again()
         for server, principal in list(self._servers.items()):
             if not self._is_welcome(principal):
@@ -277,7 +277,10 @@ class _Worker:
             return
         self._complaint, gaps = "", self._gaps
         try:
-            if _paths_in(welcome) != _paths_in(self._welcome) or self._protection.is_outdated():
+            if (
+                _paths_in(welcome) != _paths_in(self._welcome)
+                or self._protection.is_known_outdated()
+            ):
                 policy, gaps = self._protection.policy(welcome, self._log_folder)
                 self.holdings.replace_executors(policy)
                 self._adopt(policy, welcome)

@@ -5,6 +5,7 @@ import os
 import site
 import sys
 import tempfile
+import threading
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Final
@@ -36,6 +37,7 @@ _RUN_AT_LOGIN: Final = (
     *("~/.bashrc", "~/.bash_profile", "~/.bash_login", "~/.profile"),
     *("~/.zshenv", "~/.zprofile", "~/.zshrc"),
 )
+_LOOK_SECONDS: Final = 0.5
 _NOTHING: Final = "/proc/kept-empty-by-tidegraph"  # which nobody can make
 # Root can write here even with no capabilities, and what it writes is run or obeyed.
 _SYSTEM: Final = (
@@ -52,6 +54,7 @@ class Protection:
         self._places: dict[str, set[str]] = {}  # the real paths that each name has had
         self._vacant: dict[str, str] = {}  # where a name first led, if there was nothing there
         self._taken: list[str] = []  # names that are occupied only so that tasks cannot have them
+        self._looking: threading.Thread | None = None
         self._cluster_file = config.cluster_file.resolve()  # before a task can move a link
         self._available = confinement.Policy()
         self._needed = working_folder(), os.path.realpath(tempfile.gettempdir())
@@ -150,14 +153,29 @@ class Protection:
 
         A mount lasts only as long as what it is on, and there is none on what is not there.
         """
-        if not all(map(os.path.lexists, self._taken)):
-            return True
-        seen = self._seen
+        seen, changed = self._seen, not all(map(os.path.lexists, self._taken))
+        # Every path is tried, so that a true answer means that a new policy will not hang on one.
         for path, before in seen.items():
-            if (now := paths.identity(path)) not in (before, None):
-                return True
-            seen[path] = now
-        return any(_length(file) != length for file, length in self._listed.items())
+            if (now := paths.identity(path)) in (before, None):
+                seen[path] = now
+            else:
+                changed = True
+        if any(_length(file) != length for file, length in self._listed.items()):
+            confinement.Policy(lists=tuple(self._listed)).listed()
+            return True
+        return changed
+
+    def is_known_outdated(self) -> bool:
+        """For the event loop, which must keep the lease even if an analyst's home folder hangs."""
+        if self._looking is not None and self._looking.is_alive():
+            return False
+        answer: list[bool] = []
+        self._looking = threading.Thread(target=lambda: answer.append(self.is_outdated()))
+        self._looking.daemon = True
+        with contextlib.suppress(RuntimeError):  # there is no thread to be had just now
+            self._looking.start()
+            self._looking.join(_LOOK_SECONDS)
+        return any(answer)
 
 
 def _length(file: str) -> int:
