@@ -13,4 +13,5 @@ commit in turn. The figures are the median and range, in milliseconds.
 | Zarr, 4,000 chunks of 8 kB | 3,709 (3,518 to 3,880) | 5,598 (5,458 to 5,934) | Likewise |
 
 Only the fourth and the last are clearly outside the earlier range. Over a real network, copies and round trips will cost more.
+A small calm night (`real-night --users 24 --scale 0.25 --keep-state`, with six of the workloads) took 7.6 s (7.2 to 8.1) before, and 8.4 s (7.7 to 9.4) at a676818.
 The published benchmarks are from before these fixes.

@@ -65,6 +65,8 @@ NEEDS = [
             "hung_spill_disk_",
             "restart_on_full_spool_",
             "second_copies_",
+            "short_spill_",
+            "ended_graphs_",
             "hung_home_",
         ),
     ),
@@ -86,7 +88,11 @@ NEEDS = [
         lambda: not os.geteuid() and may_unshare("--mount"),
         ("one_upload_",),
     ),
-    ("FUSE", lambda: os.access("/dev/fuse", os.R_OK | os.W_OK), ("hung_spill_disk_", "hung_home_")),
+    (
+        "FUSE",
+        lambda: os.access("/dev/fuse", os.R_OK | os.W_OK),
+        ("hung_spill_disk_", "hung_home_", "short_spill_"),
+    ),
     (
         "a C compiler",
         lambda: succeeds("cc", "--version"),
