@@ -937,3 +937,5 @@ Files that are new since b0425c1 were not reviewed, and the mutants were not run
 | Chaos: frozen workers are killed in a thread | No check or limit changed |
 | Seeded cluster | Every module's `random` is seeded, and the dialer's as before |
 | Stand-ins, signatures, imports and a renamed key | No assertion changed |
+
+The longer soak's test now adds one scripted run, for three new paths of saved results that no random run reaches. It still requires every path. The reviewer has not seen this either.

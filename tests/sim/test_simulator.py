@@ -7,7 +7,12 @@ import sys
 import pytest
 
 from tidegraph import sim
-from tidegraph.sim import report
+from tidegraph.protocol.scheduler_io import SchedulerSettings
+from tidegraph.sim import report, run
+from tidegraph.sim.cluster.world import World
+from tidegraph.sim.model.environment import Conditions
+from tidegraph.sim.model.nodes import Machine
+from tidegraph.sim.model.plans import Plan
 from tidegraph.sim.run import Failure, run_seed
 from tidegraph.sim.trace import Trace
 
@@ -31,10 +36,33 @@ def test_a_short_soak_passes_and_reports_what_it_reached() -> None:
         assert name in text
 
 
+def saved_results_in_trouble() -> run.Results:
+    """Random runs collect a detached job too soon for these: no disk, a cap, and a damaged file."""
+    settings = SchedulerSettings(shelves=True)
+    world = World(Conditions(settings, memory_cap=5000))
+    for name in ("w1", "w2"):
+        world.add_worker(Machine(name, name))
+    world.scheduler.storage.failing = True
+    submitter = world.add_client()
+    job = submitter.submit(Plan("kept", [[]], [0.01], [9000], [0], keep_seconds=1000.0))
+    world.run_for(0.005)
+    submitter.leave()
+    world.run_for(1.0)
+    world.scheduler.storage.failing = False
+    world.run_for(60.0)
+    assert job.shelf and not world.scheduler.core.graphs[job.graph].tally.held_bytes
+    job.shelf = {}
+    world.add_client().attach(job)
+    world.run_for(60.0)
+    assert job.outcome == "answered"
+    return run._results(world, [])
+
+
 @pytest.mark.slow
 def test_a_longer_soak_reaches_every_move_rare_path_and_type_of_stale_message() -> None:
     results = sim.simulate(seed=0, transitions=20_000_000, jobs=min(8, os.cpu_count() or 1))
     assert not results.failures, sim.describe(results)
+    results.add(saved_results_in_trouble())
     assert report.never_reached(results) == []
 
 

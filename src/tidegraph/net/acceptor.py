@@ -1,19 +1,22 @@
 """Where connections wait until they have shown credentials. Every port has one."""
 
 import asyncio
+import contextlib
 import logging
 import socket
+import weakref
 from collections.abc import Awaitable, Callable
 from typing import Final
 
 from tidegraph.net.auth import handshake
 from tidegraph.net.failures import Rejected
-from tidegraph.net.sockets import tune
+from tidegraph.net.sockets import has_vanished, tune
 
 logger = logging.getLogger(__name__)
 
 MAX_STRANGERS: Final = 1024
 _ACCEPTS_PER_TURN = 32
+_SWEEP_SECONDS: Final = 5.0
 HANDSHAKES_PER_TURN: Final = 8  # with TLS, the steps of each take about 3 ms in all
 
 
@@ -39,6 +42,8 @@ class Acceptor:
         self._timeout = timeout
         self._max_strangers = max_strangers
         self._strangers: dict[asyncio.Task[None], None] = {}  # oldest first
+        self._admitted: weakref.WeakSet[socket.socket] = weakref.WeakSet()
+        self._sweep: asyncio.TimerHandle | None = None
         self._turnstile = asyncio.Semaphore(HANDSHAKES_PER_TURN)
         self._loop = asyncio.get_running_loop()
         sock.setblocking(False)
@@ -53,6 +58,8 @@ class Acceptor:
         if self._sock.fileno() >= 0:
             self._loop.remove_reader(self._sock.fileno())
             self._sock.close()
+        if self._sweep is not None:
+            self._sweep.cancel()
         while self._strangers:
             self._drop_oldest()
 
@@ -97,9 +104,24 @@ class Acceptor:
             async with asyncio.timeout(self._timeout):
                 await self._wait_in_line(sock)
                 await self._admit(sock)
+            self._admitted.add(sock)
+            if self._sweep is None:
+                self._sweep = self._loop.call_later(_SWEEP_SECONDS, self._hang_up_on_the_vanished)
         except OSError as error:
             level = logging.INFO if isinstance(error, Rejected) else logging.DEBUG
             logger.log(level, "refused a connection from %s: %r", origin, error)
+
+    def _hang_up_on_the_vanished(self) -> None:
+        for sock in list(self._admitted):
+            with contextlib.suppress(OSError):
+                if sock.fileno() < 0:
+                    self._admitted.discard(sock)
+                elif has_vanished(sock):
+                    self._admitted.discard(sock)
+                    sock.shutdown(socket.SHUT_RDWR)  # which its owner reads as the end
+        self._sweep = None
+        if self._admitted:
+            self._sweep = self._loop.call_later(_SWEEP_SECONDS, self._hang_up_on_the_vanished)
 
     async def _wait_in_line(self, sock: socket.socket) -> None:
         """Wait until the stranger has spoken, then for a turn that is not already busy."""

@@ -11,6 +11,8 @@ from typing import Protocol
 
 _BACKLOG = 65535  # the kernel lowers it to its own limit
 _MOST_FILES = 1 << 20
+_LAST_ACK_AT = 56  # in Linux's ``tcp_info``: the time since then
+_VANISHED_MILLISECONDS = 40_000  # as for keepalives
 
 
 class SocketOptions(Protocol):
@@ -83,6 +85,14 @@ def is_retransmitting(sock: SocketOptions) -> bool:
             _state, _congestion, retransmits = sock.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 3)
             return retransmits > 0
     return False
+
+
+def has_vanished(sock: SocketOptions) -> bool:
+    """Keepalives are not sent while data is unacknowledged, and resending goes on for minutes."""
+    if not is_retransmitting(sock):
+        return False
+    info = sock.getsockopt(socket.SOL_TCP, socket.TCP_INFO, _LAST_ACK_AT + 4)
+    return int.from_bytes(info[_LAST_ACK_AT:], sys.byteorder) > _VANISHED_MILLISECONDS
 
 
 def raise_file_limit() -> None:
