@@ -4,10 +4,12 @@
 
 **How it showed.** A task ran `true` and went on. A later SIGTERM to the whole job made it run again, or fail if it was `at_most_once`, though it finished within the grace.
 
-**Cause.** The fix of N15 knows that a run had a subprocess, but not when that ended.
+**Cause.** The fix of N15 knew that a run had a subprocess, but not when that began or ended.
 
-**Fix.** Open. Undoing N15 would be worse, since that returned half a subprocess's output as the answer. The fix left to try is to note when each child is reaped.
+**Fix.** The worker watches its executors from outside (`runtime/worker/subprocesses.py`). If one had no subprocess from 0.25 s before the notice until 0.25 s after, and no task has left an orphan, the worker says so in its journal, and the run counts. Without that word the run is spoilt, as before.
 
-**Test.** `tests/bugs/operating/notice_fails_a_task_whose_subprocess_had_ended.py`, expected to fail.
+The executor cannot note the times itself. Python runs a handler only when C code returns, and a handler for SIGCHLD would interrupt tasks' system calls.
 
-**Cost.** None that we know of.
+**Test.** `tests/worker/test_subprocesses.py` and `tests/bugs/operating/notice_fails_a_task_whose_subprocess_had_ended.py`.
+
+**Cost.** The worker reads one more file for each slot, five times a second, and lists the machine's processes after a subprocess has ended, for at most 5% of its time. A subprocess that ended within about half a second of the notice still spoils its run, and so does one that is alive but idle. A script that signals its own process group, as `trap 'kill 0' EXIT` does, still makes its task raise.

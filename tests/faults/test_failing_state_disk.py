@@ -296,3 +296,33 @@ def test_data_that_the_disk_has_no_room_for_stops_nothing_and_is_saved_later(
             rig.diary.open("open")
             assert list(large.result(PATIENCE)) == [0, 50 << 20]
         assert collect(rig, job.id) == 1
+
+
+def test_ended_graphs_make_room_for_a_detached_job(small_disk, tmp_path):
+    if small_disk is None:
+        return
+    with Rig(tmp_path) as rig:
+        rig.start(1, AMPLE, f"--state-dir={small_disk / 'state'}")
+        for _ in range(4):
+            graph = {"x": (len, os.urandom(50 << 20))}
+            assert rig.client.get(graph, "x") == 50 << 20
+            assert collect(rig, rig.client.submit(graph, "x", detach=True).id) == 50 << 20
+        job = rig.client.submit(
+            graph | {"wait": (rig.diary.wait, "open", "x")}, "wait", detach=True
+        )
+        rig.restart()
+        rig.diary.open("open")
+        assert job.result(PATIENCE) == 50 << 20
+
+
+def test_a_small_detached_job_fits_on_a_large_disk_that_is_nearly_full(small_disk, tmp_path):
+    if small_disk is None:
+        return
+    subprocess.run(["mount", "-o", "remount,size=1000M", small_disk], check=True)
+    with (small_disk / "filler").open("wb") as filler:
+        os.posix_fallocate(filler.fileno(), 0, 910 << 20)
+    with Rig(tmp_path) as rig:
+        rig.start(1, AMPLE, f"--state-dir={small_disk / 'state'}")
+        job = rig.client.submit({"x": (bytes, 100_000)}, "x", detach=True)
+        assert collect(rig, job.id) == bytes(100_000)
+        assert "only on workers" not in rig.messages()

@@ -60,11 +60,12 @@ async def test_nothing_is_lost_if_the_disk_comes_back(tmp_path, disk):
         assert holder.news
         assert all(news == SpillStalled([1]) for news in holder.news)
         store.spill(5, [3])
-        assert holder.news[-1] == Spilled(5, False)
+        await disk.hang_for(store, 2)
+        assert all(news == SpillStalled([1]) for news in holder.news)
         disk.answering.set()
         assert [bytes(data) for _, data in await reading] == [b"\1" * 1000]
         await disk.hang_for(store, 1)
-        await holder.spill([3])
+        await until(lambda: Spilled(5, True) in holder.news)
 
 
 @on_loop
@@ -82,7 +83,10 @@ async def test_a_disk_that_hangs_for_three_leases_has_lost_its_values(tmp_path, 
     with Holder(tmp_path) as holder:
         store = await spilled(holder)
         store.load(7, [1])
-        await disk.hang_for(store, 50)
+        await disk.hang_for(store, 15)
+        store.spill(5, [3])
+        await disk.hang_for(store, 35)
+        assert Spilled(5, False) in holder.news
         assert Loaded(7, [1]) in holder.news
         assert [size for size, _ in await store.read([2], 0)] == [MISSING]
         assert holder.news[-1] == SpillDamaged([2])
@@ -94,5 +98,7 @@ async def test_a_write_that_hangs_counts_as_failed(tmp_path, disk, monkeypatch):
     with Holder(tmp_path) as holder:
         put(holder.store, 1, bytes(1000))
         holder.store.spill(5, [1])
-        await disk.hang_for(holder.store, 35)
+        await disk.hang_for(holder.store, 40)
+        assert not holder.news
+        await disk.hang_for(holder.store, 10)
         assert holder.news == [Spilled(5, False)]

@@ -46,6 +46,7 @@ from tidegraph.runtime.worker.graphs import Blobs, TooBig
 from tidegraph.runtime.worker.handover import Handover
 from tidegraph.runtime.worker.kernels import Kernels
 from tidegraph.runtime.worker.memory import inherited_bytes, private_bytes
+from tidegraph.runtime.worker.subprocesses import Census, Subprocesses
 from tidegraph.values.segments import HUGE, Segment, SegmentPool, Stored
 
 NO_CLIENT: Final = -1
@@ -92,6 +93,7 @@ class Executor:
         self.ready = False  # it has started, so its end is not the machine's fault
         self.used = False  # a batch has ended
         self.awaits_blob = False
+        self.subprocesses = Subprocesses()
         self._answered = 0  # how much it must have read before it can ask again
         self._prints = Allowance(*_PRINTS)
         self.handover = Handover(pool.segments)
@@ -255,6 +257,7 @@ class ExecutorPool:
         self._living: set[Executor] = set()
         self._idle: list[Executor] = []  # in the order in which they were put back
         self._emptied = asyncio.Event()
+        self._census = Census(lambda: [self.server.pid, *self.pids()])
 
     def take(self, client: int, holder: Holder) -> Executor:
         """An executor that has served this client or nobody. Raises ``OSError`` if none starts."""
@@ -321,7 +324,16 @@ class ExecutorPool:
     def resting(self) -> bool:
         return all(executor.resting for executor in self._idle)
 
+    def notice(self) -> None:
+        """The worker has had a signal, and so may all of its processes."""
+        for executor in self._living:
+            executor.journal.notice[0] = executor.subprocesses.notice(clock())
+
     def tick(self, now: float) -> None:
+        for e in self._living:
+            if e.child.pid and e.holder is not self:
+                e.subprocesses.watch(e.child.pid, now, self._census)
+                e.journal.notice[0] = e.subprocesses.judge(e.child.pid, now, self._census)
         if "numbagg" in self.server.libraries:
             self.kernels.compile_ahead()
         for executor in self._idle:

@@ -112,6 +112,10 @@ class ForkServer:
         self._deaths = 0
         self._process, self._socket = _start_server()
 
+    @property
+    def pid(self) -> int:
+        return self._process.pid
+
     def fork(self, start: Start, descriptors: Descriptors) -> None:
         """The executor sends its pid over its socket, which is just closed if the fork fails."""
         try:

@@ -186,6 +186,12 @@ class Incarnation:
             self._executors.start = Start(self.epoch, policy)
         self._executors.retire_all()
 
+    def notice(self, grace: float) -> None:
+        """SIGTERM has come."""
+        self.draining = True
+        self._executors.notice()
+        self.post(io.DrainRequested(grace))
+
     def pids(self) -> list[int]:
         return self._executors.pids()
 

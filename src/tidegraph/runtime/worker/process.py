@@ -29,7 +29,6 @@ from tidegraph.net.sockets import (
 from tidegraph.net.stream.dialer import worker_dialer
 from tidegraph.net.transfer.server import TransferServer
 from tidegraph.protocol.wire import Roster, SchedulerToWorker, Unconfined, Welcome, WorkerHello
-from tidegraph.protocol.worker_io import DrainRequested
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.journal import clock
 from tidegraph.runtime.worker import descriptors, guarding
@@ -186,8 +185,7 @@ class _Worker:
         if self.holdings is None:
             self._stop()
         else:
-            self.holdings.draining = True
-            self.holdings.post(DrainRequested(float(self._config.drain_grace)))
+            self.holdings.notice(float(self._config.drain_grace))
 
     def _drained(self) -> None:
         self._stop(GAVE_UP if self.holdings is not None and self.holdings.gave_up else 0)

@@ -3,9 +3,9 @@
 The core says what to keep where. Whatever might block happens in threads, and comes back to the
 event loop as a stimulus.
 
-While the disk hangs nothing more is spilled, and the core is told which values are being waited
-for. The scheduler has those made again that can be, and the wait for them ends as they are deleted.
-If it goes on hanging, even the others count as lost.
+While the disk hangs spills wait, and the core is told which values are being waited for. The
+scheduler has those made again that can be, and the wait for them ends as they are deleted.
+If it goes on hanging, even the others count as lost, and only then do spills fail.
 """
 
 import asyncio
@@ -37,7 +37,6 @@ logger = logging.getLogger(__name__)
 _NOTHING: Final = memoryview(b"")
 _MOST_IDLE_BYTES: Final = 1 << 30
 _READ_PATIENCE: Final = 10.0
-_WRITE_PATIENCE: Final = 30.0  # the kernel holds a writer up while it flushes
 _HOPELESS_LEASES: Final = 3  # a worker that stood still would have lost everything after one
 _USUAL_LEASE: Final = 15.0
 _REMINDER_SECONDS: Final = 1.0
@@ -80,7 +79,8 @@ class Store:
         client_of: Callable[[int], int],
         lease: float = _USUAL_LEASE,
     ) -> None:
-        self._hopeless_after = _HOPELESS_LEASES * max(lease, _USUAL_LEASE) - _READ_PATIENCE
+        patience = _HOPELESS_LEASES * max(lease, _USUAL_LEASE)
+        self._hopeless_after = patience - _READ_PATIENCE
         self.memory: dict[int, Stored] = {}
         self._most_idle = min(memory_limit // 8, _MOST_IDLE_BYTES)
         self.pool = SegmentPool(epoch, self._most_idle, descriptor_budget(), _close_soon, client_of)
@@ -91,8 +91,9 @@ class Store:
         self._heap_peak, self._heap_slack = 0, min(memory_limit // 50, 64 << 20)
         self._post = post
         self._files = SpillWriter(spill_dir, _close_soon)
-        self._writer = Threads[dict[int, Place]](1, "tidegraph-spill", _WRITE_PATIENCE)
+        self._writer = Threads[dict[int, Place]](1, "tidegraph-spill", patience)
         self._readers = Threads[set[int]](2, "tidegraph-load", _READ_PATIENCE)
+        self._put_off: dict[int, list[int]] = {}  # spills that wait for the disk to answer a read
         self._ticked_at = self._reminded_at = self._stalled_for = 0.0
         self._closed = False
         self._spill_failing = False
@@ -128,9 +129,15 @@ class Store:
         self._writer.tick(elapsed)
         if self._writer.stalled:
             self._writer.cancel()
-        if not self._readers.stalled:
+        if self._readers.stalled:
+            self._bear_stall(now, elapsed)
+        else:
             self._stalled_for = 0.0
-            return
+        waiting, self._put_off = self._put_off, {}
+        for spill, values in waiting.items():
+            self.spill(spill, [value for value in values if value in self.memory])
+
+    def _bear_stall(self, now: float, elapsed: float) -> None:
         if not self._stalled_for:
             logger.warning("The spill disk has stopped answering")
         self._stalled_for += min(elapsed, _REMINDER_SECONDS)
@@ -214,8 +221,10 @@ class Store:
 
             return self._files.write(new, is_held)
 
-        if self._readers.stalled or self._writer.stalled:
+        if self._stalled_for > self._hopeless_after or self._writer.stalled:
             self._post(Spilled(spill, False))
+        elif self._readers.stalled:  # a failure would say that the worker is full
+            self._put_off[spill] = values
         else:
             self._writer.start(values, write).add_done_callback(written)
 

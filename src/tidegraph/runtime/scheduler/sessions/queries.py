@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from functools import partial
 
 from tidegraph.core.scheduler import views
 from tidegraph.net.auth.credentials import Role
@@ -33,6 +34,7 @@ from tidegraph.runtime.scheduler.storage.graphs import GraphData
 _QUERY_COST = 100
 _STATUS_COST = 1000
 _MOST_ERRANDS = 16  # slow questions that one client may have outstanding
+_SNAPSHOTS = 3  # one may be under way, the next frees room, and the last takes a job in
 
 
 class _Refused(Exception):
@@ -57,6 +59,7 @@ class _Reply:
 
     def __init__(self, context: Context, client: Party, query: Query) -> None:
         self.sent = False
+        self._snapshots = 0
         self._context, self._client, self._query = context, client, query
         self._call_off: Callable[[], None] = lambda: None
         if isinstance(query, AskStatus) or self._new_job():
@@ -69,6 +72,14 @@ class _Reply:
             return None
         data = self._context.graphs.get(query.graph)
         return data if data is not None and data.unconfirmed else None
+
+    def awaits_room(self) -> bool:
+        """Whether a new job that did not fit gets another chance. Ended graphs may have had it."""
+        job = None if self.sent else self._new_job()
+        self._snapshots += 1
+        return bool(
+            job and self._snapshots <= _SNAPSHOTS and self._context.state.lacks_room(job.id)
+        )
 
     def _out_of_turn(self) -> None:
         status = isinstance(self._query, AskStatus)
@@ -122,6 +133,10 @@ def _answer(context: Context, client: Party, query: Query, reply: _Reply) -> Non
             client.send([Answer(query.request, error="too many questions at once")])
         else:
             client.start(_answer_slowly(context, client, query))
+        return
+    if reply.awaits_room():
+        again = partial(_answer, context, client, query, reply)
+        context.state.after_snapshot(lambda: context.inbox.post(again, _QUERY_COST))
         return
     try:
         answer = Answer(query.request, _look_up(context, client, query))

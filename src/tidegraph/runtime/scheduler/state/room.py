@@ -8,15 +8,18 @@ would fail it, and no detached job may rest on it. A later snapshot takes it in,
 import contextlib
 import math
 import os
+from collections import Counter
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Final
 
-from tidegraph.core.scheduler import SchedulerCore
+from tidegraph.core.scheduler import SchedulerCore, views
 from tidegraph.runtime.scheduler.state.files import user_data_path
 from tidegraph.runtime.scheduler.state.ledger import GraphEntry
 
 _RESERVE: Final = 256 << 20  # for steps, or a tenth of a smaller disk
+_LEAST_RESERVE: Final = 32 << 20  # small graphs may have the rest of it
+_SMALL_BYTES: Final = 1 << 20
 _LOOK_BYTES: Final = 1 << 20
 
 
@@ -26,7 +29,9 @@ class Room:
         self._core = core
         self._spare = 0.0  # at the last look
         self._since = 0  # bytes logged after that
-        self._unfiled = 0  # bytes logged since the last snapshot, which the next may write again
+        self._margin = 0  # what small graphs may use besides
+        self._unfiled = Counter[int]()  # by graph, logged bytes that a snapshot may write again
+        self._all_unfiled = 0
 
     def look(self) -> float:
         """How much may be used. A disk that will not say is left to fail by itself."""
@@ -35,23 +40,32 @@ class Room:
             if (disk := os.statvfs(self._state)).f_blocks:
                 reserve = min(_RESERVE, disk.f_blocks * disk.f_frsize // 10)
                 self._spare = disk.f_bavail * disk.f_frsize - reserve - self._core.footprint
+                self._margin = max(reserve - _LEAST_RESERVE, 0)
         return self._spare
 
-    def fits(self, size: int) -> bool:
-        """Whether this much can be logged now, and filed later."""
-        if self._since + size > _LOOK_BYTES or not self._has(size):
+    def fits(self, size: int, total: int) -> bool:
+        """Whether this much of a graph's ``total`` can be logged now, and filed later."""
+        if self._since + size > _LOOK_BYTES or not self._has(size, total):
             self.look()
-        return self._has(size)
+        if not self._has(size, total):
+            for graph in [n for n in self._unfiled if views.owner(self._core, n) is None]:
+                self._all_unfiled -= self._unfiled.pop(graph)
+        return self._has(size, total)
 
-    def logged(self, size: int) -> None:
+    def logged(self, graph: int, size: int) -> None:
         self._since += size
-        self._unfiled += size
+        self._unfiled[graph] += size
+        self._all_unfiled += size
 
     def filed(self) -> None:
-        self._unfiled = 0
+        self._unfiled.clear()
+        self._all_unfiled = 0
 
-    def _has(self, size: int) -> bool:
-        return self._since + self._unfiled + 2 * size <= self._spare
+    def _has(self, size: int, total: int) -> bool:
+        return self._since + self._all_unfiled + 2 * size <= self._spare + self._margin_for(total)
+
+    def _margin_for(self, total: int) -> int:
+        return self._margin if total <= _SMALL_BYTES else 0
 
     def too_large(
         self, sizes: Mapping[int, int], entries: Mapping[int, GraphEntry], vital: set[int]
@@ -62,7 +76,7 @@ class Room:
         needs = {n: max(size - self._on_disk(entries[n]), 0) for n, size in sizes.items()}
         left_out = set()
         for graph in sorted(needs, key=lambda n: (n not in vital, not entries[n].whole, needs[n])):
-            if graph in vital or needs[graph] <= left:
+            if graph in vital or needs[graph] <= left + self._margin_for(sizes[graph]):
                 left -= needs[graph]
             else:
                 left_out.add(graph)

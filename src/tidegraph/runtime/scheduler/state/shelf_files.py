@@ -27,6 +27,8 @@ _SUM: Final = struct.Struct("<Q")
 _BLOCK: Final = 256 << 10
 _SYNC_BYTES: Final = 32 << 20  # so that no one sync is long, or holds up the state's
 _SPARE_BYTES: Final = 1 << 30  # left free for the state, or a quarter of a smaller disk
+_SMALL_BYTES: Final = 1 << 20
+_LEAST_SPARE_BYTES: Final = 64 << 20  # which is all that small results leave
 
 
 class Damaged(OSError):
@@ -91,7 +93,8 @@ class Writer:
 
 def check_room(folder: Path, size: int) -> None:
     disk = os.statvfs(folder)
-    spare = min(_SPARE_BYTES, disk.f_blocks * disk.f_frsize // 4)
+    wanted = _SPARE_BYTES if size > _SMALL_BYTES else _LEAST_SPARE_BYTES
+    spare = min(wanted, disk.f_blocks * disk.f_frsize // 4)
     if disk.f_blocks and disk.f_bavail * disk.f_frsize < size + spare:
         raise OSError(errno.ENOSPC, f"no room for {size:,} bytes, with {spare:,} to spare")
 

@@ -89,6 +89,14 @@ class NoState:
         """Why this job would not survive a restart, if it would not."""
         return ""
 
+    def lacks_room(self, graph: int) -> bool:
+        """Whether that is because some of its data is unsaved."""
+        return False
+
+    def after_snapshot(self, action: Action) -> None:
+        """Take one, which frees the room of graphs that have ended, and then do this."""
+        action()
+
     def shortage(self) -> str:
         return ""
 
@@ -245,9 +253,11 @@ class StateWriter(NoState):
                 if graph.id in self._unlogged:
                     continue
                 part = frames.encode(files.USER_DATA, note.graph, _encode(note))
+                data = self._graphs.get(graph.id)
+                fits = self._room.fits(len(part), data.size if data else 0)
                 # A job whose client is still sending it has not been confirmed.
-                if self._room.fits(len(part)) or (type(note) is Uploaded and graph.id in vital()):
-                    self._room.logged(len(part))
+                if fits or (type(note) is Uploaded and graph.id in vital()):
+                    self._room.logged(graph.id, len(part))
                     parts.append(part)
                 else:
                     self._leave_unsaved(graph)
@@ -271,6 +281,15 @@ class StateWriter(NoState):
         if graph in self._core.graphs and any(entry and not entry.whole for entry in entries):
             return self.lapse or f"there is no room for its data in {self._folder.root}"
         return self.lapse
+
+    def lacks_room(self, graph: int) -> bool:
+        return not self.lapse and bool(self.obstacle(graph))
+
+    def after_snapshot(self, action: Action) -> None:
+        if self._snapshot is None and not self._closed:
+            self._snapshot = self._loop.create_task(self._save())
+        if self._snapshot is not None:
+            self._snapshot.add_done_callback(lambda _: action())
 
     def shortage(self) -> str:
         if count := sum(graph in self._core.graphs for graph in self._unlogged):
@@ -417,7 +436,7 @@ class StateWriter(NoState):
             self._snapshot = self._loop.create_task(self._save())
 
     async def take_snapshot(self) -> None:
-        if self._snapshot is not None:
+        while self._snapshot is not None and not self._snapshot.done():
             await asyncio.wait([self._snapshot])
         self._snapshot = self._loop.create_task(self._save())
         await asyncio.wait([self._snapshot])
@@ -460,7 +479,9 @@ class StateWriter(NoState):
             if data is None or data.broken:
                 graph.whole = False
             elif n in left_out and filed < graph.messages:
-                self._leave_unsaved(graph)
+                if graph.whole:
+                    self._leave_unsaved(graph)
+                self._unlogged.add(n)
             elif filed < graph.messages:  # the spools may have more, which is still in the inbox
                 unfiled[files.user_data_path(state, n, number)] = data.added(filed, graph.messages)
                 spools.update(spool.file for spool in data.spools)
