@@ -137,32 +137,40 @@ def test_more_data_than_memory(run):
     assert max(figures(report)["memory"]["spilled"]) > 100e6
 
 
-def test_inputs_that_are_slow_to_arrive(run, tmp_path):
+def test_inputs_that_are_slow_to_arrive(tmp_path):
     """The holder is frozen for a while, just as its value is wanted."""
     made, wanted = Gate(tmp_path), tmp_path / "holder"
 
     def make(size):
+        made.executor()  # so the other is running, on the other worker
         wanted.write_text(str(os.getppid()))
         return bytes(size)
 
     def make_later(size):
-        eventually(wanted.exists)
         made()
         return bytes(size)
 
+    def is_waiting():
+        return figures(job.report(tmp_path / "report.html"))["operations"]["join"]["waited"]
+
     graph = {"small": (make, 1_000_000), "large": (make_later, 9_000_000)}
     graph["join"] = (nap, 0, "small", "large")
-    with LocalCluster(2, share_memory=False) as cluster, Client(cluster) as client:
+    with LocalCluster(2, share_memory=False, lease=60) as cluster, Client(cluster) as client:
+        began = time.monotonic()
         job = client.submit(graph, "join", speculate=False)
         eventually(lambda: job.progress().done)
+        starting = time.monotonic() - began
         os.kill(holder := int(wanted.read_text()), signal.SIGSTOP)
-        made.open()
-        time.sleep(2)
-        os.kill(holder, signal.SIGCONT)
+        try:
+            made.open()
+            eventually(is_waiting)
+            time.sleep(max(2, 2 * starting))  # or starting executors would be the greater cause
+        finally:
+            os.kill(holder, signal.SIGCONT)
         job.wait()
         report = job.report(tmp_path / "report.html")
     join = figures(report)["operations"]["join"]
-    assert join["waited"] > 1 and 1e6 <= join["moved"] < 1.1e6
+    assert join["waited"] > max(1, starting) and 1e6 <= join["moved"] < 1.1e6
     assert "by transfer" in report.verdict and "mostly for 'join'" in report.verdict
 
 

@@ -1,0 +1,11 @@
+# Tests that assumed a quick machine
+
+**Found by:** CI, and then the developers, who ran the tests with several processes to a core.
+
+## Inputs that are slow to arrive
+
+**How it showed.** `test_inputs_that_are_slow_to_arrive` froze a value's holder for 2 s, and required that its reader had waited over 1 s. Once it had waited 0.8 s.
+
+**Cause.** The test's. Its 2 s began when it opened a gate, but the reader's other input had yet to reach that gate: its executor was still importing modules. Under load that took 0.8 to 1.4 s, the report was right about the rest, and the test failed 6 runs of 6.
+
+**Fix.** The 2 s begin when the report shows the reader waiting. If starting took over 1 s, the freeze and the wait that is required grow with it.
