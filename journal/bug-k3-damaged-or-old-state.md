@@ -1,24 +1,23 @@
-# K3: a damaged, old or emptied state loses its confirmed jobs (partly open)
+# K3: a damaged, old or emptied state loses its confirmed jobs (open without a mirror)
 
 **Found by:** The documents admitted it.
 
 **How it showed.** Three bad bytes in the snapshot, a missing log, an emptied folder and a restored copy each lost a confirmed job. With the cluster file restored too, see [J20](bug-j20-late-witness.md).
 
-**Cause.** The state has one home. Workers hold values but no graphs, so there is nothing to catch up from.
+**Cause.** The state had one home. Workers hold values but no graphs, so there was nothing to catch up from.
 
-**Fix.** Partly. Each snapshot has a spare copy, if there is room. A log that is missing or unreadable is done without, if the last mark shows that the snapshot has every step that was synced, as after a clean stop. A restore no longer costs the jobs confirmed since, or reuses their ids.
+**Fix.** Each snapshot has a spare copy, if there is room. A log that is missing or unreadable is done without, if the last mark shows that the snapshot has every step that was synced. A restore no longer costs the jobs confirmed since, or reuses their ids.
 
-What was weighed for the rest, and why it was not built:
+With `--state-mirror`, each step, snapshot and saved result also goes to a second folder before it counts as durable (`state/mirror.py`). So does the mark, which exposes a state that was put back with its cluster file. A state that is empty, damaged or old is replaced by the mirror's copy, if that passes the same checks. Single damaged files are mended from it too. A successor renames the mirror's folder before reading it, and a predecessor looks for that after each sync.
+
+**Still open.** A scheduler that is given no second place has nothing to catch up from, and no fix is possible once its only copy has gone. The mirror is not on by default, since no other storage is known to be there: a folder beside the state shares its disk and its backups, and checkpoint storage may hang, which must not stop the scheduler. These were weighed too:
 
 | Option | Why not |
 |---|---|
 | Keep the previous snapshot and its logs | It does what the spare does, but keeps ended graphs' data, and an upgrade cannot replay them |
 | Resume an old copy, or a log up to its damage | It may lack a grant, and would give out fencing tokens again. That trades a loud loss for a silent wrong answer |
 | Refuse to start | It brings nothing back, and a fresh start with the reason is what is promised. The files are kept in `set-aside/` |
-| Write every step to a second folder | This would work, and is **the fix that is left to try**. It needs a setting for other storage, a second sync for each step, and fencing in two places |
 
-So an emptied or restored folder, a damaged log of a running scheduler and a lost `about.json` still lose the jobs, loudly. A state that is put back with its cluster file may repeat an `at_most_once` task or a fencing token, until a witness dials.
+**Test.** `tests/faults/test_state_mirror.py` and `test_a_stopped_state_outlasts_damage_to_its_snapshot_or_log`. What remains is `test_a_confirmed_job_outlasts_its_state_folder`, which has no mirror and is expected to fail.
 
-**Test.** `test_a_stopped_state_outlasts_damage_to_its_snapshot_or_log`. What remains is `test_a_confirmed_job_outlasts_its_state_folder`, which is expected to fail.
-
-**Cost.** Each snapshot is written twice, in the background, and takes twice the room.
+**Cost.** Each snapshot is written twice, in the background. A mirror adds a sync to each step that is waited for, doubles the room, and makes a start copy the snapshot. One that hangs stops the scheduler, as the state's own disk does. While one is failing, jobs are confirmed with one copy, and `status` says so.

@@ -184,7 +184,7 @@ def test_a_stopped_state_outlasts_damage_to_its_snapshot_or_log(tmp_path, kind, 
     saved.assert_resumes()
 
 
-@open_bug("K3: the state has one home, and nothing catches up")
+@open_bug("K3: without a mirror, there is nothing to catch up from")
 @pytest.mark.parametrize("harm", ["emptied", "put back"])
 def test_a_confirmed_job_outlasts_its_state_folder(tmp_path, harm):
     saved = Saved(tmp_path, 1000)

@@ -103,6 +103,11 @@ _scheduler = settings(
         help="Where to keep it.  [default: state, in the private folder beside the cluster file]",
     ),
     setting(
+        "--state-mirror",
+        type=FOLDER,
+        help="For a second copy on other storage, from which a lost or old state catches up.",
+    ),
+    setting(
         "--direct-connections",
         type=click.IntRange(0),
         default=64,
@@ -244,6 +249,7 @@ def _scheduler_config(options: dict[str, Any]) -> "SchedulerConfig":
         spool_memory=options["spool_memory"],
         checkpoint_dir=options["checkpoint_dir"],
         state_dir=state_dir if options["state"] else None,
+        state_mirror=options["state_mirror"] if options["state"] else None,
         standby=options.get("standby", False),
         direct_connections=options["direct_connections"],
     )

@@ -72,6 +72,7 @@ class Welcome(Record):
     origin: int = 0
     state_dir: str = ""  # if there is one, the session may outlive this scheduler
     heard: int = 0  # for a client whose session has done so: as in ``Synced``
+    state_mirror: str = ""
 
 
 class Synced(Record):

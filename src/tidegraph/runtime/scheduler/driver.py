@@ -57,6 +57,7 @@ from tidegraph.runtime.scheduler.stalls import StallMeter
 from tidegraph.runtime.scheduler.state import stakes
 from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder
 from tidegraph.runtime.scheduler.state.ledger import Note
+from tidegraph.runtime.scheduler.state.mirror import NoMirror
 from tidegraph.runtime.scheduler.state.recovery import Recovered, keeping_it_on_error
 from tidegraph.runtime.scheduler.state.writer import NoState, StateWriter
 from tidegraph.runtime.scheduler.storage.disk import Disk
@@ -83,7 +84,9 @@ class Driver:
         folders: Folders | None = None,
         state_folder: StateFolder | None = None,
         recovered: Recovered | None = None,
+        mirror: NoMirror | None = None,
     ) -> None:
+        self._mirror = mirror = mirror or NoMirror()
         self._loop = asyncio.get_running_loop()
         self.disk = Disk(config.spool_dir, config.spool_memory)
         self.config = config
@@ -109,6 +112,7 @@ class Driver:
         if state_folder is not None:
             self.state = StateWriter(
                 state_folder,
+                mirror,
                 config.cluster_file,
                 cluster,
                 self.core,
@@ -133,6 +137,7 @@ class Driver:
             folders,
             config.checkpoint_dir,
             kept_in,
+            mirror,
         )
         self.jobs = Jobs(
             config, self.origin, self.core, self._tell_worker, self.state.is_superseded
@@ -333,7 +338,7 @@ class Driver:
     def _state_error(self) -> str:
         if (state := self.state).stands_still():
             return f"{state.lapse}; all work waits for that, so that no detached job is lost"
-        return state.lapse or state.problem or state.shortage()
+        return state.lapse or state.problem or state.shortage() or self._mirror.problem
 
     def _tell_worker(self, worker: int, message: Record) -> None:
         if (session := self.members.workers.get(worker)) is not None:

@@ -43,6 +43,7 @@ from tidegraph.runtime.scheduler.state.files import About
 from tidegraph.runtime.scheduler.state.folder import Forestalled, StateError, StateFolder
 from tidegraph.runtime.scheduler.state.ledger import Ledger
 from tidegraph.runtime.scheduler.state.marks import Marks
+from tidegraph.runtime.scheduler.state.mirror import Mirror, NoMirror, last_claim
 from tidegraph.runtime.scheduler.state.recovery import Recovered
 
 logger = logging.getLogger(__name__)
@@ -64,10 +65,13 @@ async def scheduler(
         previous, state_folder = await _take_over(config, stack)
         sock = stack.enter_context(_listen(config, previous))
         claimed = state_folder.latest() if state_folder else None
-        cluster = _next_cluster(config, previous, sock, claimed[0] if claimed else 0)
-        claimed_at, recovered = time.monotonic(), None
+        last = max(claimed[0] if claimed else 0, last_claim(config.state_mirror, previous))
+        cluster = _next_cluster(config, previous, sock, last)
+        claimed_at, recovered, mirror = time.monotonic(), None, NoMirror()
         if state_folder is not None:
-            recovered = _recover(config.cluster_file, state_folder, previous, cluster)
+            if config.state_mirror is not None:
+                mirror = Mirror(config.state_mirror, cluster)
+            recovered = _recover(config.cluster_file, state_folder, mirror, previous, cluster)
             lease = recovered.core.settings.lease if recovered else config.settings.lease
             if lease != config.settings.lease:
                 logger.warning("the lease stays at %g s, since workers still count on it", lease)
@@ -82,7 +86,7 @@ async def scheduler(
             stack.push_async_callback(folders.close, lambda: _is_last(config, cluster))
             config = _with_settings(config, storage=True)
         config = _with_settings(config, shelves=bool(folders or state_folder))
-        driver = Driver(config, cluster, sock, folders, state_folder, recovered)
+        driver = Driver(config, cluster, sock, folders, state_folder, recovered, mirror)
         driver.checkpoint_error = problem
         stack.push_async_callback(asyncio.sleep, _FAREWELL_SECONDS)
         stack.callback(driver.close)
@@ -103,6 +107,7 @@ async def scheduler(
             yield driver
         except Outdated as error:
             assert state_folder is not None
+            mirror.disown()
             recovery.give_up(state_folder, str(error))
             raise
         await driver.hand_over()
@@ -129,14 +134,20 @@ async def _take_over(
 
 
 def _recover(
-    cluster_file: Path, folder: StateFolder, previous: ClusterFile | None, cluster: ClusterFile
+    cluster_file: Path,
+    folder: StateFolder,
+    mirror: NoMirror,
+    previous: ClusterFile | None,
+    cluster: ClusterFile,
 ) -> Recovered | None:
-    began, marks = time.monotonic(), Marks(cluster_file, cluster)
+    began, marks = time.monotonic(), Marks(cluster_file, cluster, mirror.mark_file)
     last_epoch = marks.sign(previous.epoch, 0) if previous else None
     with recovery.keeping_it_on_error(folder.root):
         try:
             about = About.of(cluster)
-            state = recovery.claim_and_recover(folder, cluster.epoch, about, marks, last_epoch)
+            state = recovery.claim_and_recover(
+                folder, cluster.epoch, about, marks, last_epoch, mirror
+            )
         except FileNotFoundError:
             folder.check()  # most likely, another standby has taken the state meanwhile
             raise
@@ -239,7 +250,7 @@ def _listen(config: SchedulerConfig, previous: ClusterFile | None) -> socket.soc
 
 
 def _next_cluster(
-    config: SchedulerConfig, previous: ClusterFile | None, sock: socket.socket, last_claim: int
+    config: SchedulerConfig, previous: ClusterFile | None, sock: socket.socket, last: int
 ) -> ClusterFile:
     bound, port = sock.getsockname()[:2]
     asked, _ = split_address(config.listen)
@@ -255,6 +266,6 @@ def _next_cluster(
         previous.credential if previous else Credential.generate(),
         tls,
         # The files guard against a clock that was set back, and the clock against lost files.
-        max(previous.epoch + 1 if previous else 1, last_claim + 1, int(time.time())),
+        max(previous.epoch + 1 if previous else 1, last + 1, int(time.time())),
         join_address(host, port),
     )

@@ -329,7 +329,13 @@ class _Worker:
 
 def _paths_in(welcome: Welcome) -> tuple[str, ...]:
     logs = welcome.log_dir, welcome.log_ship_dir
-    return welcome.cluster_file, welcome.state_dir, welcome.checkpoint_dir, *logs
+    return (
+        welcome.cluster_file,
+        welcome.state_dir,
+        welcome.state_mirror,
+        welcome.checkpoint_dir,
+        *logs,
+    )
 
 
 def _route_to(address: str) -> str:

@@ -185,8 +185,20 @@ class Members:
         epoch, preloaded = self._context.cluster.epoch, self._context.preloaded
         state = str(self._config.state_dir.absolute()) if self._config.state_dir else ""
         logs, origin = self._config.log_dir, self._context.origin
+        mirror = str(self._config.state_mirror.absolute()) if self._config.state_mirror else ""
         return Welcome(
-            epoch, number, lease, logs, user, *private, packs, preloaded, origin, state, heard
+            epoch,
+            number,
+            lease,
+            logs,
+            user,
+            *private,
+            packs,
+            preloaded,
+            origin,
+            state,
+            heard,
+            mirror,
         )
 
     def _reread_users(self, restored: bool = False) -> None:

@@ -22,6 +22,7 @@ from tidegraph.protocol.wire import RelayPiece, RelayPull, RelayRefused
 from tidegraph.runtime.checkpoints.folders import Folders
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.scheduler.sessions.relay import Relay
+from tidegraph.runtime.scheduler.state.mirror import NoMirror
 from tidegraph.runtime.scheduler.state.shelf_files import Damaged, Reader, Writer, check_room
 
 logger = logging.getLogger(__name__)
@@ -54,13 +55,14 @@ class Shelves:
         folders: Folders | None,
         storage: Path | None,
         state: Path | None,
+        mirror: NoMirror,
     ) -> None:
         """``storage`` is the checkpoint folder that was asked for, even if that failed."""
         self._storage = storage
         self._turns: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)  # by holder
         self._promised: Counter[bool] = Counter()  # bytes of shelves that are being written
         self._core, self._origin, self._relay, self._post = core, origin, relay, post
-        self._folders, self._state = folders, state
+        self._folders, self._state, self._mirror = folders, state, mirror
         # Storage that hangs must not take the threads that the state's disk needs.
         self._pools = {own: DaemonPool(_THREADS, "tidegraph-shelves") for own in (False, True)}
         self._places = {g.id: {g.shelf.place} for g in core.graphs.values() if g.shelf.place}
@@ -87,7 +89,10 @@ class Shelves:
         if (task := self._saving.pop(graph, None)) is not None:
             task.cancel()
         for place in self._places.pop(graph, ()):
-            self._pools[place == _WITH_STATE].run(partial(_unlink, self._path(place, graph)))
+            path = self._path(place, graph)
+            self._pools[place == _WITH_STATE].run(partial(_unlink, path))
+            if place == _WITH_STATE:
+                self._pools[True].run(partial(self._mirror.remove, path.name))
 
     def _path(self, place: str, graph: int) -> Path:
         folder = self._state if place == _WITH_STATE else Path(place)
@@ -162,6 +167,8 @@ class Shelves:
                 self._promised[own] -= len(data)
                 left -= len(data)
             await self._on_disk(place, writer.finish)
+            if own:
+                await self._on_disk(place, partial(self._mirror.keep, path))
         finally:
             self._promised[own] -= left
             is_removed = order.graph not in self._places
@@ -235,8 +242,16 @@ class Shelves:
             own = self._open(place, graph)
             return own, own.piece(pull.assignments, pull.offset)
 
+        def read_or_mend() -> tuple[Reader, tuple[list[int], bytes]]:
+            try:
+                return read()
+            except Damaged:
+                if place != _WITH_STATE or not self._mirror.bring_back(self._path(place, graph)):
+                    raise
+            return read()
+
         try:
-            reader, contents = await self._on_disk(place, read)
+            reader, contents = await self._on_disk(place, read_or_mend)
         except OSError as error:
             job = format_job_id(self._origin, graph)
             logger.error("cannot read the saved results of job %s: %s", job, error)

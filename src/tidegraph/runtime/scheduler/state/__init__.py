@@ -3,5 +3,5 @@
 The state is a snapshot of the core and a log of the steps since. The ``ledger`` goes with the core,
 and has what only the driver knows. ``writer`` keeps all that up to date and ``recovery`` reads it
 back, in the formats of ``files``. ``folder`` decides which scheduler may do either, and ``marks``
-tell a current folder from an old copy.
+tell a current folder from an old copy. A ``mirror`` is a second copy, to catch up from.
 """

@@ -48,8 +48,7 @@ class Forestalled(Superseded):
 class StateFolder:
     def __init__(self, root: Path) -> None:
         make_folders(root, 0o700)
-        if root.stat().st_uid not in (0, os.getuid()):
-            raise StateError(f"{root} belongs to another user, who could change the state")
+        require_own(root)
         self.root = root.absolute()
         self.path = self.root  # of the state, once it has been claimed
         self.awake_until = math.inf  # after which the pulse stops, since the scheduler has hung
@@ -154,6 +153,11 @@ class StateFolder:
                     overwrite(self.path / _PULSE, f"{self.path.name} {count:20}\n".encode())
             if self._closed.wait(PULSE_SECONDS):
                 return
+
+
+def require_own(folder: Path) -> None:
+    if folder.stat().st_uid not in (0, os.getuid()):
+        raise StateError(f"{folder} belongs to another user, who could change the state")
 
 
 def overwrite(path: Path, data: bytes) -> None:

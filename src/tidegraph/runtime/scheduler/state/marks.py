@@ -2,8 +2,8 @@
 
 An old copy looks just like one whose last steps went with the power, but it may lack steps that
 could not be undone. So each time that such a step is durable, a *mark* is left outside the folder:
-beside the cluster file, and with the workers and clients that hear of the step. They show it to the
-next scheduler. Marks are signed, or any analyst could have the state thrown away.
+beside the cluster file, in any mirror, and with the workers and clients that hear of the step, who
+show it to the next scheduler. Marks are signed, or any analyst could have the state thrown away.
 """
 
 import contextlib
@@ -21,7 +21,10 @@ _FILE_BYTES = 128
 
 
 class Marks:
-    def __init__(self, cluster_file: Path, cluster: ClusterFile) -> None:
+    def __init__(
+        self, cluster_file: Path, cluster: ClusterFile, mirrored: Path | None = None
+    ) -> None:
+        self._mirrored = mirrored
         self._file = private_folder(cluster_file) / "mark"
         self._key = cluster.credential.key
 
@@ -40,11 +43,19 @@ class Marks:
 
     def leave(self, mark: Mark) -> None:
         """It need not be synced: a mark that is lost or torn is only less evidence."""
-        with contextlib.suppress(OSError):
-            overwrite(self._file, msgspec.json.encode(mark).ljust(_FILE_BYTES))
+        for file in filter(None, (self._file, self._mirrored)):
+            with contextlib.suppress(OSError):
+                overwrite(file, msgspec.json.encode(mark).ljust(_FILE_BYTES))
 
     def last_left(self) -> Mark | None:
-        try:
-            return msgspec.json.decode(self._file.read_bytes(), type=Mark)
-        except (FileNotFoundError, msgspec.DecodeError):
-            return None
+        marks = [_read(self._file)]
+        with contextlib.suppress(OSError):  # a mirror that fails stops nothing
+            marks.append(_read(self._mirrored) if self._mirrored else None)
+        return max(filter(None, marks), key=lambda mark: (mark.epoch, mark.steps), default=None)
+
+
+def _read(file: Path) -> Mark | None:
+    try:
+        return msgspec.json.decode(file.read_bytes(), type=Mark)
+    except (FileNotFoundError, msgspec.DecodeError):
+        return None

@@ -24,6 +24,7 @@ from tidegraph.runtime.scheduler.state.files import About, LogFile
 from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder, sync_path
 from tidegraph.runtime.scheduler.state.ledger import Entry, Ledger
 from tidegraph.runtime.scheduler.state.marks import Marks
+from tidegraph.runtime.scheduler.state.mirror import NoMirror, restore
 from tidegraph.runtime.scheduler.storage.graphs import UserData
 
 logger = logging.getLogger(__name__)
@@ -75,27 +76,68 @@ def keeping_it_on_error(root: Path) -> Iterator[None]:
 
 
 def claim_and_recover(
-    folder: StateFolder, epoch: int, ours: About, marks: Marks, evidence: Mark | None
+    folder: StateFolder,
+    epoch: int,
+    ours: About,
+    marks: Marks,
+    evidence: Mark | None,
+    mirror: NoMirror | None = None,
 ) -> Recovered | None:
     """Gives nothing if the state is to begin afresh. Raises ``StateError`` if it is unreadable."""
     if latest := folder.latest():
         files.read_about(latest[1], ours)  # so that a refusal changes nothing
     folder.claim(epoch)
-    if (about := files.read_about(folder.path, ours)) is None:
+    (mirror := mirror or NoMirror()).claim()
+    state, fault = _load_if_current(folder.path, ours, marks, evidence)
+    if state is None:
+        folder.check()
+        state = _catch_up(folder, fault, mirror.earlier(), ours, marks, evidence)
+    if state is not None:
+        mirror.mend(state.path, state.ledger)
+    return state
+
+
+def _catch_up(
+    folder: StateFolder,
+    fault: str,
+    copy: Path | None,
+    ours: About,
+    marks: Marks,
+    evidence: Mark | None,
+) -> Recovered | None:
+    state, why_not = _load_if_current(copy, ours, marks, evidence) if copy else (None, "")
+    if why_not:
+        logger.error("cannot use the state's mirror in %s: %s", copy, why_not)
+    if not fault:
         for leftover in folder.path.iterdir():
             leftover.unlink()
-        return None
+    elif state is None:
+        give_up(folder, fault)
+    else:
+        folder.set_aside()
+    if state is not None:
+        why = fault or "it is empty"
+        logger.warning("the state in %s catches up from its mirror, since %s", folder.root, why)
+        restore(state.path, folder.path)
+        state.path = folder.path
+    return state
+
+
+def _load_if_current(
+    path: Path, ours: About, marks: Marks, evidence: Mark | None
+) -> tuple[Recovered | None, str]:
+    """Or else what is wrong with it, which is nothing if there is no state."""
+    if (about := files.read_about(path, ours)) is None:
+        return None, ""
     try:
         if about.cluster != ours.cluster:
             raise LogError("it belongs to another cluster file")
-        state = _load(folder.path, about, marks.last_left())
+        state = _load(path, about, marks.last_left())
         if any(marks.outdates(mark, state.ledger) for mark in (evidence, marks.last_left())):
             raise LogError("it is an old copy, or has lost steps that were synced")
     except LogError as error:
-        folder.check()
-        give_up(folder, str(error))
-        return None
-    return state
+        return None, str(error)
+    return state, ""
 
 
 def give_up(folder: StateFolder, why: str) -> None:

@@ -36,6 +36,7 @@ from tidegraph.runtime.scheduler.state.files import LogFile
 from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder, Superseded, sync_path
 from tidegraph.runtime.scheduler.state.ledger import Entry, GraphEntry, Ledger, Note, Unsaved
 from tidegraph.runtime.scheduler.state.marks import Marks
+from tidegraph.runtime.scheduler.state.mirror import NoMirror
 from tidegraph.runtime.scheduler.state.recovery import Recovered
 from tidegraph.runtime.scheduler.state.room import Room
 from tidegraph.runtime.scheduler.storage.graphs import Graphs
@@ -131,6 +132,7 @@ class StateWriter(NoState):
     def __init__(
         self,
         folder: StateFolder,
+        mirror: NoMirror,
         cluster_file: Path,
         cluster: ClusterFile,
         core: SchedulerCore,
@@ -141,6 +143,7 @@ class StateWriter(NoState):
     ) -> None:
         self.ledger = recovered.ledger if recovered else Ledger(cluster.epoch)
         self._folder = folder
+        self._mirror = mirror
         self._cluster_file = cluster_file
         self._cluster = cluster
         self._epoch = cluster.epoch
@@ -148,7 +151,7 @@ class StateWriter(NoState):
         self._graphs = graphs
         self._wake = wake
         self._fail = fail
-        self._marks = Marks(cluster_file, cluster)
+        self._marks = Marks(cluster_file, cluster, mirror.mark_file)
         self._loop = asyncio.get_running_loop()
         self._disk = DaemonPool(1, "state-sync")  # one thread, which keeps the order
         self._slow = DaemonPool(1, "state-snapshot")  # work that must not hold up the syncs
@@ -186,6 +189,7 @@ class StateWriter(NoState):
     async def begin(self) -> None:
         """A resumed state needs no snapshot before work goes on, and gets one at the first tick."""
         if self._resumable:
+            await self._disk.run(partial(self._mirror.adopt, self._folder.path))
             self._next_log()
         else:
             await self.take_snapshot()
@@ -195,6 +199,7 @@ class StateWriter(NoState):
         if self._snapshot is not None:
             self._snapshot.cancel()
         self._close_log()
+        self._disk.run(self._mirror.close)
 
     # Steps.
 
@@ -301,6 +306,7 @@ class StateWriter(NoState):
             return
         self._logs[-1].length += len(data)
         self._unsynced_bytes += len(data)
+        self._mirror.log(data)
         try:
             while (size := os.write(self._file, data)) < len(data):
                 data = data[size:]
@@ -349,6 +355,7 @@ class StateWriter(NoState):
                 self._disown()
             if file is not None:
                 os.fdatasync(file)
+                self._mirror.sync()
             self._check()
             # A mark of steps that may not be there would condemn the state.
             if mark is not None and mark != self.mark and (disowning or self._spoilt is not logs):
@@ -431,6 +438,7 @@ class StateWriter(NoState):
             or self._logs[-1].length > max(_LOG_BYTES, self._core.footprint)
             or self._logs[-1].length > max(self._room.look(), _LEAST_LOG_BYTES)
             or (self.shortage() and now > self._snapshot_at + _SHORTAGE_SECONDS)
+            or (self._mirror.problem and now > self._snapshot_at + _SHORTAGE_SECONDS)
             or (self._replay_seconds and now > self._snapshot_at + _SNAPSHOT_SECONDS)
         ):
             self._snapshot = self._loop.create_task(self._save())
@@ -491,6 +499,7 @@ class StateWriter(NoState):
         ledger = _encode(msgspec.structs.replace(self.ledger, graphs=graphs))
         draft = state / "snapshot.draft"
         draft.unlink(missing_ok=True)  # a predecessor's child may still be writing to it
+        needed = [files.user_data_path(state, n, k) for n, g in graphs.items() for k in g.filed]
         chore = partial(files.file_user_data, unfiled)
         child = snapshots.start((self._core, ledger), draft, chore, spools)
 
@@ -502,6 +511,7 @@ class StateWriter(NoState):
                 for path in (draft, *unfiled):
                     path.unlink(missing_ok=True)
                 raise
+            self._mirror.prepare(draft, needed, unfiled)
 
         def publish() -> None:
             sync_path(state)
@@ -509,6 +519,7 @@ class StateWriter(NoState):
             if not (state / files.ABOUT).exists():
                 write_private(state / files.ABOUT, files.About.of(self._cluster), make_folder=False)
             sync_path(state)
+            self._mirror.publish(number)
 
         await self._slow.run(finish)
         if self._file is None:
@@ -526,6 +537,7 @@ class StateWriter(NoState):
             entry = self.ledger.graphs[graph.id]
             entry.filed, entry.whole = graph.filed, graph.whole and graph.id not in self._unlogged
         await self._slow.run(lambda: files.remove_unneeded(state, number, graphs))
+        await self._slow.run(lambda: self._mirror.tidy(graphs, lambda n: n in self.ledger.graphs))
         await self._slow.run(lambda: files.make_spare(state, number))
 
     def _next_log(self) -> None:
@@ -543,6 +555,7 @@ class StateWriter(NoState):
         self._close_log()
         self._file, self._number = file, self._number + 1
         self._logs.append(LogFile(self._number))
+        self._mirror.begin_log(self._number)
         self._write(frames.encode(files.HEADER, 0, _encode(header)))
         if self._file is not None:
             self._on_disk(lambda: os.fdatasync(file))
@@ -570,6 +583,7 @@ class StateWriter(NoState):
 
     def _disown(self) -> None:
         self._folder.check()
+        self._mirror.disown()
         try:
             with contextlib.suppress(FileNotFoundError):
                 (self._folder.path / files.ABOUT).unlink()

@@ -1,0 +1,359 @@
+"""A second copy of the state, on other storage, from which a lost or old one catches up.
+
+::
+
+    mark                      as in ``marks``
+    epoch-<epoch>/            the state's files, as that epoch's scheduler has them
+    epoch-<epoch>-<claimer>/  the same, once a successor has taken it
+
+Each step is synced here too before anything that waited for it happens. Each scheduler fills a
+folder of its own, and removes its predecessor's only when that one is whole.
+
+A mirror that fails stops nothing. If it misses a step it loses its ``about.json``, so that it
+cannot pass for current, and the next snapshot that reaches it makes it whole again.
+"""
+
+import contextlib
+import logging
+import os
+import re
+import secrets
+import shutil
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from pathlib import Path
+from typing import Final
+
+from tidegraph.eventlog import frames
+from tidegraph.net.auth.clusterfile import ClusterFile, make_folders, write_private
+from tidegraph.runtime.scheduler.state import files
+from tidegraph.runtime.scheduler.state.folder import Superseded, require_own, sync_path
+from tidegraph.runtime.scheduler.state.ledger import GraphEntry, Ledger
+
+logger = logging.getLogger(__name__)
+
+_FOLDER: Final = re.compile(r"epoch-(\d+)(?:-(\d+))?")
+_RESULTS: Final = re.compile(r"results-(\d+)")
+_BULKY: Final = re.compile(r"results-\d+|user-data-\d+-\d+")  # and never changed in place
+_CORE: Final = re.compile(r"(log|snapshot|spare)-\d+")
+_DRAFT: Final = "snapshot.draft"
+
+
+class NoMirror:
+    """Only ``log`` and ``begin_log`` are for the event loop. The rest wait for the disk."""
+
+    problem = ""
+    mark_file: Path | None = None
+
+    def claim(self) -> None:
+        """From now on no predecessor changes what ``earlier`` gives."""
+
+    def earlier(self) -> Path | None:
+        """The last whole copy. Raises ``OSError`` if there is no telling."""
+        return None
+
+    def mend(self, state: Path, ledger: Ledger) -> None:
+        """Replace what is damaged of the graphs' data, in a state that is otherwise sound."""
+
+    def adopt(self, state: Path) -> None:
+        """Begin with a copy of a state that has been resumed."""
+
+    def begin_log(self, number: int) -> None:
+        pass
+
+    def log(self, data: bytes) -> None:
+        pass
+
+    def sync(self) -> None:
+        """Raises ``Superseded`` if a successor may not have seen these steps."""
+
+    def prepare(self, draft: Path, needed: Iterable[Path], new: Iterable[Path]) -> None:
+        """Copy a snapshot, and what it needs. The ``new`` files may have old ones' names."""
+
+    def publish(self, number: int) -> None:
+        pass
+
+    def tidy(self, graphs: Mapping[int, GraphEntry], is_living: Callable[[int], bool]) -> None:
+        pass
+
+    def keep(self, file: Path) -> None:
+        pass
+
+    def bring_back(self, file: Path) -> bool:
+        return False
+
+    def remove(self, name: str) -> None:
+        pass
+
+    def disown(self) -> None:
+        pass
+
+    def close(self) -> None:
+        pass
+
+
+class Mirror(NoMirror):
+    def __init__(self, root: Path, cluster: ClusterFile) -> None:
+        self._about, self._epoch = files.About.of(cluster), cluster.epoch
+        self._root = _part_of(root, cluster)
+        self._path = self._root / f"epoch-{cluster.epoch}"
+        self.mark_file = self._root / "mark"
+        self._current: Path | None = None  # a predecessor's copy of the very state that goes on
+        self._pending: deque[int | bytes] = deque()  # a number begins a log
+        self._file: int | None = None  # of the latest log, unless some of it is missing
+        self._number = 0
+        self._has: set[str] = set()
+        self._failures = 0
+        self._prepared: int | None = None  # how many there had been, as a whole draft was begun
+        self._published = 0
+
+    @contextlib.contextmanager
+    def _trying(self, vital: bool = False) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            self._failures += 1
+            if not self.problem:
+                logger.error("cannot keep the state's mirror in %s: %s", self._root.parent, error)
+            self.problem = f"cannot keep its mirror in {self._root.parent}: {error}"
+            if vital:
+                self.close()
+                self.disown()
+
+    def _make_folder(self) -> None:
+        if not self._path.is_dir():
+            self._has.clear()
+            for folder in (self._root.parent, self._root):
+                make_folders(folder, 0o700)
+                require_own(folder)
+            make_folders(self._path, 0o700)
+
+    def _ours_and_older(self) -> list[tuple[int, Path]]:
+        found = _folders(self._root)
+        return [(writer, path) for writer, claimer, path in found if claimer <= self._epoch]
+
+    # At the start.
+
+    def claim(self) -> None:
+        with self._trying():
+            self._make_folder()
+            for writer, path in self._ours_and_older():
+                if path != self._path:
+                    path.rename(self._root / f"epoch-{writer}-{self._epoch}")
+
+    def earlier(self) -> Path | None:
+        for _, path in reversed(self._ours_and_older()):
+            if files.ABOUT in os.listdir(path):
+                require_own(self._root)
+                return path
+        return None
+
+    def mend(self, state: Path, ledger: Ledger) -> None:
+        with self._trying():
+            earlier = self.earlier()
+            if earlier is None or (max(ledger.steps), earlier) not in self._ours_and_older():
+                return
+            self._current = earlier
+            for graph in ledger.graphs.values():
+                for number, count in graph.filed.items():
+                    own, other = (
+                        files.user_data_path(x, graph.id, number) for x in (state, earlier)
+                    )
+                    if not _is_intact(own, count) and _is_intact(other, count):
+                        logger.warning("taking %s from the state's mirror", own.name)
+                        copy_file(other, own)
+
+    def adopt(self, state: Path) -> None:
+        with self._trying(vital=True):
+            self._make_folder()
+            for name in os.listdir(self._current) if self._current else ():
+                if self._current and _BULKY.fullmatch(name):
+                    with contextlib.suppress(OSError):  # then it is copied below
+                        os.link(self._current / name, self._path / name)
+                        self._has.add(name)
+            for name in set(os.listdir(state)) - self._has:
+                if _CORE.fullmatch(name) or _BULKY.fullmatch(name):
+                    self._copy(state / name)
+            self._declare_whole()
+            self._remove_older()
+
+    # Steps.
+
+    def begin_log(self, number: int) -> None:
+        self._pending.append(number)
+
+    def log(self, data: bytes) -> None:
+        self._pending.append(data)
+
+    def sync(self) -> None:
+        for _ in range(count := len(self._pending)):
+            item = self._pending.popleft()
+            with self._trying(vital=True):
+                if isinstance(item, int):
+                    self._open_log(item)
+                elif self._file is not None:
+                    data = memoryview(item)
+                    while data:
+                        data = data[os.write(self._file, data) :]
+        if count and self._file is not None:
+            with self._trying(vital=True):
+                os.fdatasync(self._file)
+                files.log_path(self._path, self._number).stat()  # or the folder has been emptied
+        claims = [0]
+        with contextlib.suppress(OSError):
+            claims += [claimer for _, claimer, _ in _folders(self._root)]
+        if max(claims) > self._epoch:
+            raise Superseded(f"the scheduler of epoch {max(claims)} has taken over")
+
+    def _open_log(self, number: int) -> None:
+        if self._file is not None:
+            os.fdatasync(self._file)
+        self.close()
+        self._make_folder()
+        self._file, self._number = frames.create(files.log_path(self._path, number)), number
+        sync_path(self._path)
+
+    def close(self) -> None:
+        file, self._file = self._file, None
+        if file is not None:
+            with contextlib.suppress(OSError):
+                os.close(file)
+
+    def disown(self) -> None:
+        with contextlib.suppress(OSError):
+            for _, path in self._ours_and_older():
+                (path / files.ABOUT).unlink(missing_ok=True)
+                sync_path(path)
+
+    # Snapshots.
+
+    def prepare(self, draft: Path, needed: Iterable[Path], new: Iterable[Path]) -> None:
+        self._prepared, failures = None, self._failures
+        with self._trying():
+            for file in new:
+                self._forget(file.name)
+            self._make_folder()
+            self._has.intersection_update(os.listdir(self._path))
+            results = [file for file in draft.parent.iterdir() if _RESULTS.fullmatch(file.name)]
+            for file in (*needed, *results):
+                if file.name not in self._has:
+                    self._copy(file)
+            copy_file(draft, self._path / _DRAFT)
+            self._prepared = failures
+
+    def publish(self, number: int) -> None:
+        self._published = 0
+        self.sync()
+        if self._prepared is None or self._file is None or self._number != number:
+            return
+        with self._trying():
+            sync_path(self._path)
+            (self._path / _DRAFT).rename(files.snapshot_path(self._path, number))
+            self._declare_whole()
+            self._published = number
+            if self.problem and self._prepared == self._failures:
+                logger.info("keeping the state's mirror in %s again", self._root.parent)
+                self.problem = ""
+
+    def tidy(self, graphs: Mapping[int, GraphEntry], is_living: Callable[[int], bool]) -> None:
+        with contextlib.suppress(OSError):
+            if self._published:
+                files.remove_unneeded(self._path, self._published, graphs)
+                self._remove_older()
+            elif not (self._path / files.ABOUT).exists():  # it may be these that fill the disk
+                files.remove_unneeded(self._path, self._number, graphs)
+                self._remove_older()
+            for name in filter(None, map(_RESULTS.fullmatch, os.listdir(self._path))):
+                if not is_living(int(name[1])):
+                    self._forget(name[0])
+
+    def _declare_whole(self) -> None:
+        sync_path(self._path)
+        if not (self._path / files.ABOUT).exists():
+            write_private(self._path / files.ABOUT, self._about, make_folder=False)
+
+    def _remove_older(self) -> None:
+        for _, path in self._ours_and_older():
+            if path != self._path:
+                shutil.rmtree(path, ignore_errors=True)
+
+    # Single files.
+
+    def keep(self, file: Path) -> None:
+        with self._trying():
+            self._forget(file.name)
+            self._copy(file)
+            sync_path(self._path)
+
+    def bring_back(self, file: Path) -> bool:
+        try:
+            copy_file(self._path / file.name, file)
+        except FileNotFoundError:
+            return False
+        logger.warning("took %s from the state's mirror", file.name)
+        return True
+
+    def remove(self, name: str) -> None:
+        with contextlib.suppress(OSError):
+            self._forget(name)
+
+    def _forget(self, name: str) -> None:
+        self._has.discard(name)
+        (self._path / name).unlink(missing_ok=True)
+
+    def _copy(self, file: Path) -> None:
+        try:
+            copy_file(file, self._path / file.name)
+        except FileNotFoundError:
+            if file.exists():  # or else its graph has just ended
+                raise
+        else:
+            self._has.add(file.name)
+
+
+def last_claim(root: Path | None, cluster: ClusterFile | None) -> int:
+    with contextlib.suppress(OSError):
+        if root and cluster:
+            return max([claimer for _, claimer, _ in _folders(_part_of(root, cluster))], default=0)
+    return 0
+
+
+def restore(copy: Path, state: Path) -> None:
+    """Into an empty folder, which is no state until all is there."""
+    for name in os.listdir(copy):
+        if _CORE.fullmatch(name) or _BULKY.fullmatch(name):
+            copy_file(copy / name, state / name)
+    sync_path(state)
+    copy_file(copy / files.ABOUT, state / files.ABOUT)
+    sync_path(state)
+
+
+def copy_file(source: Path, target: Path) -> None:
+    draft = target.with_name(f"{target.name}.{secrets.token_hex(4)}.part")
+    try:
+        shutil.copy(source, draft)
+        sync_path(draft)
+        draft.rename(target)
+    finally:
+        draft.unlink(missing_ok=True)
+
+
+def _part_of(root: Path, cluster: ClusterFile) -> Path:
+    """Clusters may share a folder."""
+    return root.absolute() / f"state-{files.About.of(cluster).cluster}"
+
+
+def _folders(root: Path) -> list[tuple[int, int, Path]]:
+    """Each with the epochs that wrote it and that last claimed it, the oldest first."""
+    try:
+        names = filter(None, map(_FOLDER.fullmatch, os.listdir(root)))
+    except FileNotFoundError:
+        return []
+    return sorted((int(name[1]), int(name[2] or name[1]), root / name[0]) for name in names)
+
+
+def _is_intact(file: Path, count: int) -> bool:
+    try:
+        return sum(1 for _ in frames.FrameReader(file)) == count
+    except (frames.LogError, FileNotFoundError):
+        return False

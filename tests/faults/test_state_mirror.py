@@ -1,0 +1,146 @@
+"""A state that is lost, damaged or old catches up from its mirror."""
+
+import os
+import shutil
+import signal
+
+import pytest
+
+from tests.faults.rig import AMPLE, PATIENCE
+from tests.faults.tasks import blend
+from tests.faults.test_failing_state_disk import collect
+from tests.support.waiting import eventually
+from tidegraph import ClusterError, at_most_once
+
+pytestmark = pytest.mark.slow
+
+PRIVATE = "cluster.json.private"
+
+
+def start(rig, workers=1):
+    rig.start(workers, AMPLE, f"--state-mirror={rig.folder / 'mirror'}")
+
+
+def stop_cleanly(rig):
+    os.kill(rig.scheduler.pid, signal.SIGTERM)
+    rig.scheduler.process.wait(PATIENCE)
+
+
+def rot(rig, pattern):
+    found = list(rig.folder.glob(f"{PRIVATE}/state/epoch-*/{pattern}"))
+    assert found
+    for path in found:
+        with path.open("r+b") as file:
+            file.seek(path.stat().st_size // 2)
+            file.write(b"rotten")
+
+
+def empty(rig):
+    shutil.rmtree(rig.folder / PRIVATE / "state")
+
+
+def put_back(rig):
+    empty(rig)
+    shutil.copytree(rig.folder / "backup" / PRIVATE / "state", rig.folder / PRIVATE / "state")
+
+
+def put_back_with_cluster_file(rig):
+    shutil.rmtree(rig.folder / PRIVATE)
+    shutil.copytree(rig.folder / "backup", rig.folder, dirs_exist_ok=True)
+
+
+HARMS = {
+    "emptied": empty,
+    "put back": put_back,
+    "put back with its cluster file": put_back_with_cluster_file,
+    "log": lambda rig: rot(rig, "log-*"),
+    "about": lambda rig: next(rig.folder.glob(f"{PRIVATE}/state/*/about.json")).unlink(),
+    "data and results": lambda rig: (rot(rig, "user-data-*"), rot(rig, "results-*")),
+}
+
+
+@pytest.mark.parametrize("harm", HARMS)
+def test_confirmed_jobs_outlast_the_state_and_every_worker(rig, diary, harm):
+    def gated():
+        data = os.urandom(500_000)
+        graph = {"end": (blend, "label", 32, data, "wait"), "wait": (diary.wait, "open", b"")}
+        return rig.client.submit(graph, "end", detach=True).id, blend("label", 32, data)
+
+    start(rig, 0)
+    drawn = rig.client.submit({"drawn": (at_most_once(diary.draw), 300_000)}, "drawn", detach=True)
+    stop_cleanly(rig)
+    shutil.copytree(rig.folder / PRIVATE, rig.folder / "backup" / PRIVATE)
+    shutil.copy(rig.cluster_file, rig.folder / "backup")
+    rig.start_scheduler()
+    rig.client = rig.connect()
+    worker = rig.add_worker()
+    expected = dict([(drawn.id, drawn.result(PATIENCE)), gated()])
+    stop_cleanly(rig)  # which files that data
+    rig.start_scheduler()
+    rig.client.close()
+    rig.client = rig.connect()
+    expected.update([gated()])
+    rig.client.close()
+    worker.kill()
+    rig.scheduler.kill()
+
+    HARMS[harm](rig)
+    rig.start_scheduler()
+    rig.client = rig.connect()
+    rig.add_worker()
+    diary.open("open")
+    assert {job: collect(rig, job) for job in expected} == expected
+    assert len(diary.runs("drawn")) == 1
+    assert not rig.client.status().driver.state_error
+    assert len(list(rig.folder.glob("mirror/*/epoch-*"))) == 1
+
+
+def test_a_mirror_that_fails_stops_nothing_and_is_made_whole_again(rig):
+    start(rig)
+    early = rig.client.submit({"x": (bytes, 300_000)}, "x", detach=True)
+    early.result(PATIENCE)
+    (rig.folder / "mirror").rename(rig.folder / "lost")
+    late = rig.client.submit({"x": (abs, -2)}, "x", detach=True)
+    assert late.result(PATIENCE) == 2
+    eventually(lambda: "cannot keep the state's mirror" in rig.messages())
+    eventually(lambda: not rig.client.status().driver.state_error, 2 * PATIENCE)
+    rig.workers[0].kill()
+    rig.scheduler.kill()
+    empty(rig)
+    rig.start_scheduler()
+    rig.client = rig.connect()
+    assert [collect(rig, job.id) for job in (early, late)] == [bytes(300_000), 2]
+
+
+def test_an_old_mirror_does_not_pass_for_current(rig, diary):
+    start(rig, 0)
+    job = rig.client.submit({"drawn": (at_most_once(diary.draw),)}, "drawn", detach=True)
+    stop_cleanly(rig)
+    shutil.copytree(rig.folder / "mirror", rig.folder / "old")
+    rig.start_scheduler()
+    rig.client = rig.connect()
+    worker = rig.add_worker()
+    job.result(PATIENCE)
+    worker.kill()
+    rig.scheduler.kill()
+    empty(rig)
+    shutil.rmtree(rig.folder / "mirror")
+    (rig.folder / "old").rename(rig.folder / "mirror")
+    rig.start_scheduler()
+    with pytest.raises(ClusterError):
+        rig.connect().job(job.id).result(PATIENCE)
+    assert "cannot use the state's mirror" in rig.messages()
+
+
+def test_a_standby_with_a_state_folder_of_its_own_takes_over_through_the_mirror(rig, diary):
+    start(rig)
+    job = rig.client.submit({"x": (at_most_once(diary.wait), "open", 7)}, "x", detach=True)
+    rig.started("x")
+    (frozen := rig.scheduler).freeze()
+    rig.start_scheduler("--standby", f"--state-dir={rig.folder / 'other'}")
+    frozen.thaw()
+    assert frozen.process.wait(PATIENCE)
+    diary.open("open")
+    assert job.result(PATIENCE) == 7
+    job.cancel()
+    assert len(diary.runs("x")) == 1
