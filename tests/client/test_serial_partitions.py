@@ -1,8 +1,11 @@
 """Rows go to the partitions that a serial run would give them."""
 
+import gc
 import os
 import subprocess
 import sys
+import time
+import weakref
 
 import dask
 import dask.dataframe as dd
@@ -12,15 +15,27 @@ import pytest
 
 from tests.bugs.marks import expect, open_bug
 from tests.rewrites.comparing import exchanging
+from tests.support.waiting import eventually
 
-LAYOUT = open_bug("V4: a persisted frame's name depends on how it lies in memory")
-KEYED = open_bug("V4: serially, dask.persist names a frame after keys that are not fused")
+SLICED = open_bug("V4: a persisted frame's name depends on text that no worker has")
 
 
 def frame(*columns, **given):
     random = np.random.default_rng(len(columns))
     floats = {name: random.random(4000) for name in columns}
     return dd.from_pandas(pd.DataFrame({"k": random.permutation(4000), **floats, **given}), 4)
+
+
+def merged(**given):
+    return frame("t", **given).merge(frame("u", "v"), on="k")
+
+
+def texts():
+    return frame("t", name="oslo")
+
+
+def own(partition):
+    return partition
 
 
 @pytest.mark.parametrize(
@@ -30,15 +45,24 @@ def frame(*columns, **given):
         pytest.param(lambda: frame("t", "u").persist(), id="persisted"),
         pytest.param(lambda: (kept := frame("t").persist())[kept.k > 9], id="filtered"),
         pytest.param(lambda: frame("t").shuffle("k").persist(), id="shuffled"),
-        pytest.param(lambda: frame("t", "u").shuffle("k").persist(), id="block", marks=LAYOUT),
-        pytest.param(lambda: frame("t", name="oslo").persist(), id="text", marks=LAYOUT),
+        pytest.param(lambda: frame("t", "u").shuffle("k").persist(), id="block"),
+        pytest.param(lambda: frame("t", name="oslo").persist(), id="text"),
         pytest.param(lambda: (frame("t").persist() + 1).persist(), id="twice"),
         pytest.param(lambda: ((frame("t").persist() + 1).persist() * 2 - 1).persist(), id="thrice"),
         pytest.param(
             lambda: (k := frame("t").persist())[k.k > 9].assign(u=1.0).persist(), id="fused"
         ),
         pytest.param(lambda: frame("t").persist().persist(), id="again"),
-        pytest.param(lambda: dask.persist(frame("t") * 2 + 1)[0], id="keys", marks=KEYED),
+        pytest.param(lambda: dask.persist(frame("t") * 2 + 1)[0], id="keys"),
+        pytest.param(lambda: dask.persist((f := frame("t", "u")) + 1, f.u)[0], id="together"),
+        pytest.param(lambda: dask.persist(frame("t").persist() + 1)[0], id="keys twice"),
+        pytest.param(lambda: merged().persist(), id="merged and persisted"),
+        pytest.param(lambda: frame("t", "u").set_index("k").persist(), id="indexed"),
+        pytest.param(lambda: merged(name="oslo").persist(), id="merged text"),
+        pytest.param(lambda: (texts().persist().assign(u=1.0)).persist(), id="text twice"),
+        pytest.param(lambda: frame("t").persist().partitions[1:].persist(), id="a part"),
+        pytest.param(lambda: merged().map_partitions(pd.DataFrame.abs).persist(), id="mapped"),
+        pytest.param(lambda: texts().map_partitions(own).persist(), id="own", marks=SLICED),
     ],
 )
 def test_set_index_chooses_the_serial_divisions(client, build):
@@ -46,6 +70,35 @@ def test_set_index_chooses_the_serial_divisions(client, build):
         serial = build().set_index("t").divisions
     sys.modules["dask.dataframe.dask_expr._shuffle"].divisions_lru.clear()
     expect(build().set_index("t").divisions == serial, "they differ")
+
+
+def test_so_it_does_after_persists_that_did_not_wait(client):
+    with exchanging(False):
+        serial = dask.persist(dask.persist(frame("t", "w"))[0] * 3)[0].set_index("t").divisions
+    sys.modules["dask.dataframe.dask_expr._shuffle"].divisions_lru.clear()
+    ours = client.persist(client.persist(frame("t", "w"), wait=False) * 3, wait=False)
+    assert ours.set_index("t").divisions == serial
+
+
+def test_persisting_a_part_does_not_wait_for_the_rest(client, tmp_path):
+    def part(index):
+        while index and not (tmp_path / "open").exists():
+            time.sleep(0.01)
+        return pd.DataFrame({"a": range(10)})
+
+    whole = client.persist(dd.from_map(part, range(2), meta=part(0)), wait=False)
+    try:
+        assert (whole.partitions[0] + 1).persist().a.sum().compute() == 55
+    finally:
+        (tmp_path / "open").touch()
+
+
+def test_a_loop_of_persisted_frames_frees_the_earlier_ones(client):
+    holds, kept = [], frame("t").persist()
+    for _ in range(4):
+        holds.append(weakref.ref(next(iter(kept.expr.operand("layer").values())).key.owner._hold))
+        kept = (kept + 1).persist()
+    eventually(lambda: gc.collect() >= 0 and not any(hold() for hold in holds))
 
 
 KEYS = """

@@ -178,6 +178,12 @@ class Client:
         options = self._options(retries, timeout, speculate, priority, modules, name)
         return self._start(dsk, keys, options).result()
 
+    def _get_unnoticed(self, dsk: Any, keys: Any) -> Any:
+        """For a graph that the user did not ask for, and is not waiting for."""
+        options = self._options(None, None, None, 0, (), None, is_asked_for=False)
+        (job := self._start(dsk, keys, options))._done.wait()
+        return job.result()
+
     def compute(
         self,
         *arguments: Any,
@@ -389,7 +395,7 @@ class Client:
                 job.wait()
             return outputs.handles()
 
-        persisted = _collections_in(arguments, optimize_graph).persist(keep, wait)
+        persisted = _collections_in(arguments, optimize_graph).persist(keep)
         return persisted[0] if len(arguments) == 1 else persisted
 
     def job(self, job_id: str | int) -> Job:

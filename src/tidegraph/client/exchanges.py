@@ -16,6 +16,7 @@ from typing import Any, Final
 import dask.config
 
 from tidegraph.graph.dask.releases import installed_is_known
+from tidegraph.graph.dask.shuffles import wants_dasks_own
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
 
 _may_exchange: Final = ContextVar("may_exchange", default=False)
@@ -111,7 +112,7 @@ def _lower_shuffle(original: Any, shuffle: Any) -> Any:
 
 
 def _shuffle_layer(original: Any, shuffle: Any) -> Any:
-    if not installed_is_known():
+    if wants_dasks_own.get() or not installed_is_known():
         return original(shuffle)
     from tidegraph.graph.rewrites.shuffle import can_exchange, shuffle_layer
 
@@ -122,7 +123,7 @@ def _calculate_divisions(original: Any, frame: Any, column: Any, *others: Any, *
     if installed_is_known():
         from tidegraph.graph.dask.serial_names import as_named_serially
 
-        column = as_named_serially(column, lambda owner: owner.job._client.get)
+        column = as_named_serially(column)
     return original(frame, column, *others, **named)
 
 

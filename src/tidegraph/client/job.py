@@ -1,6 +1,7 @@
 """A handle on a submitted graph."""
 
 import contextlib
+import copy
 import os
 import threading
 import time
@@ -58,6 +59,8 @@ class Submitter(Protocol):
     progress: bool | None
 
     def get(self, dsk: Any, keys: Any) -> Any: ...
+
+    def _get_unnoticed(self, dsk: Any, keys: Any) -> Any: ...
 
 
 class Job:
@@ -300,6 +303,10 @@ class Job:
         return blobs.decode_names(names)[task % blobs.NAMES_PER_BLOCK]
 
 
+class _Hold:
+    pass
+
+
 class PersistedOutputs:
     """Keeps a persisted graph's outputs. Every handle on one of them refers to this.
 
@@ -308,8 +315,9 @@ class PersistedOutputs:
 
     def __init__(self, job: Job) -> None:
         self.job = job
+        self._hold = _Hold()
         # At exit the client closes, which frees everything at once.
-        weakref.finalize(self, job._connection.post, job._remote.retire).atexit = False
+        weakref.finalize(self._hold, job._connection.post, job._remote.retire).atexit = False
         weakref.finalize(job, job._connection.post, job._remote.cancel).atexit = False
 
     @property
@@ -320,6 +328,14 @@ class PersistedOutputs:
         """What stands for the outputs in later graphs, shaped like the keys that were asked for."""
         graph, plan = self.job._remote.graph, self.job._plan
         return plan.answer.assemble([Persisted(graph, task, self) for task in plan.outputs])
+
+    def twin(self) -> Self:
+        """Keeps the outputs too, but lets it be seen when this one is dropped."""
+        return copy.copy(self)
+
+    def get(self, dsk: Any, keys: Any, aloud: bool) -> Any:
+        client = self.job._client
+        return client.get(dsk, keys) if aloud else client._get_unnoticed(dsk, keys)
 
     def fetch(self, handle: Persisted) -> Any:
         return self.job._client.get({"fetch": handle}, "fetch")

@@ -47,6 +47,7 @@ class Options:
     separate: bool = False  # a batch of futures' calls
     keep_seconds: float = 0.0  # set if it is detached
     name: str = ""
+    is_asked_for: bool = True
     began: float = field(default_factory=time.monotonic, compare=False)  # before compiling
 
 
@@ -102,7 +103,9 @@ def launch(
                 persisted=options.persist,
                 detached=bool(options.keep_seconds),
             )
-            connection.last_job, rest = remote.id, parcels(remote.graph)
+            rest = parcels(remote.graph)
+            if options.is_asked_for:
+                connection.last_job = remote.id
             # A graph of one chunk needs no more pickling, and usually fits in the first frame.
             whole = first.tasks == compiled.tasks and not any(map(remote.upload.add, rest))
             submit = compiled.submit(

@@ -11,6 +11,7 @@ from functools import partial
 from typing import Any, Final
 
 import dask.base
+from dask._collections import new_collection
 from dask._expr import Expr, FinalizeCompute
 from dask.core import flatten
 from dask.delayed import Delayed
@@ -53,19 +54,31 @@ class Arguments:
         expression = FinalizeCompute(expression).optimize()  # type: ignore[no-untyped-call]
         return expression, list(flatten(expression.__dask_keys__()))  # type: ignore[no-untyped-call]
 
-    def persist(self, keep: Callable[..., Any], waits: bool = False) -> tuple[Any, ...]:
+    def persist(self, keep: Callable[..., Any]) -> tuple[Any, ...]:
         """Rebuild the arguments on the handles that ``keep(graph, keys)`` returns."""
         # Optimising a dataframe can change its partitions, which its rebuilder must know.
-        collections = [c.optimize() if _is_expression(c) else c for c in self._collections]
+        collections, frames = list(self._collections), self._frames_optimized()
+        for place, collection in enumerate(collections):
+            if place in frames:
+                collections[place] = new_collection(frames[place].fuse())  # type: ignore[no-untyped-call]
+            elif _is_expression(collection):
+                collections[place] = collection.optimize()
         persisted = dask.base.persist(  # type: ignore[no-untyped-call]
             *collections, traverse=False, optimize_graph=self._optimize, scheduler=keep
         )
-        for given, kept in zip(collections, persisted, strict=True):
-            if waits and _is_frame(given) and installed_is_known():
-                from tidegraph.graph.dask.serial_names import note_serial_keys
+        for place, optimized in frames.items():
+            from tidegraph.graph.dask.serial_names import note_persisted  # which needs pandas
 
-                note_serial_keys(given, kept, lambda owner: owner.job._client.get)
+            note_persisted(self._collections[place].expr, optimized, persisted[place].expr)
         return self.restore(persisted)
+
+    def _frames_optimized(self) -> dict[int, Any]:
+        """Their expressions by place, as ``dask.persist`` would have them: together, not fused."""
+        frames = {place: c for place, c in enumerate(self._collections) if _is_frame(c)}
+        if not (frames and installed_is_known()):
+            return {}
+        together = dask.base.collections_to_expr(list(frames.values()), self._optimize)
+        return dict(zip(frames, together.optimize().operands, strict=True))
 
     def restore(self, results: Sequence[Any]) -> tuple[Any, ...]:
         """The arguments, with each collection replaced by its result."""

@@ -1,23 +1,33 @@
 """Give a persisted dataframe the name that it would have serially, while divisions are chosen.
 
 Dask seeds its sample of a column with the column's name. Serially, a persisted frame is named after
-its partitions' contents, and here after their handles. So the contents are digested where they are.
+its keys and its partitions' contents, and here after their handles. So the contents are digested
+where they are, once. A frame's keys are named after any persisted frame that it read, which is
+therefore digested before it is freed.
 """
 
 # mypy: allow-untyped-calls
 
+import contextlib
+import functools
+import queue
+import threading
+import uuid
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, Final
 
 from dask._task_spec import Task
+from dask.dataframe.dask_expr.io.io import FromGraph
 from dask.tokenize import normalize_token
+from dask.utils import key_split
 
-from tidegraph.errors import ClusterError, TaskError
+from tidegraph.errors import ClusterError, SchedulerUnavailable, TaskError
+from tidegraph.graph.dask import replays
 from tidegraph.graph.dask.persisted import Persisted
 
-_serial_keys: Final["weakref.WeakKeyDictionary[Any, dict[Any, Any]]"] = weakref.WeakKeyDictionary()
-"""By the owner of a frame's handles: what each of its keys would be serially."""
+_frames: Final["weakref.WeakKeyDictionary[Any, dict[str, _Frame]]"] = weakref.WeakKeyDictionary()
+"""By the owner of their handles, and then by name."""
 
 
 class _Digested(Persisted):
@@ -25,8 +35,8 @@ class _Digested(Persisted):
 
     __slots__ = ("_digest",)
 
-    def __init__(self, handle: Persisted, digest: str) -> None:
-        self.key, self._digest = handle.key, digest
+    def __init__(self, key: Any, digest: str) -> None:
+        self.key, self._digest = key, digest
 
     def __dask_tokenize__(self) -> Any:
         return _Text(self._digest)
@@ -39,49 +49,145 @@ class _Text(str):
         return str.__str__(self)
 
 
-def as_named_serially(expression: Any, get_of: Callable[[Any], Callable[..., Any]]) -> Any:
-    """Keep it briefly: Dask would take it for any other expression of that name.
+class _Frame:
+    """What the serial name of a persisted frame is made of. It may outlive the frame."""
 
-    ``get_of`` gives the scheduler that can read the handles of an owner.
-    """
-    from dask.dataframe.dask_expr.io.io import FromGraph  # which needs pandas
+    def __init__(self, source: Any) -> None:
+        self.keys, self.prefix = list(source.operand("keys")), source.operand("name_prefix")
+        self.replay: Any = None  # see ``replays``
+        self.heirs = weakref.WeakSet[_Frame]()  # whose keys wait for this one's name
+        self.origin: tuple[Any, list[_Frame]] | None = None  # what its own keys wait for
+        # The frame without its data, and the data without keeping the frame.
+        blank = {"layer": dict.fromkeys(self.keys), "name_prefix": uuid.uuid4().hex}
+        self.stand_in = source.substitute_parameters(blank)
+        owner = (handles := _handles(source))[0].key.owner.twin()
+        self._handles: list[Any] = [Persisted(x.key.graph, x.key.task, owner) for x in handles]
+        self._digests: list[str] = []
+        self._lock = threading.Lock()
 
-    for source in list(expression.find_operations(FromGraph)):
-        layer = source.operand("layer")
-        handles = list(layer.values())
-        if handles and all(type(handle) is Persisted for handle in handles):
-            keys = [("tokenize", place) for place in range(len(handles))]
-            graph = {k: Task(k, digest_of, handle) for k, handle in zip(keys, handles, strict=True)}
-            digests = get_of(handles[0].key.owner)(graph, keys)
-            serial = _serial_keys.get(handles[0].key.owner, {})
-            names = [serial.get(key, key) for key in layer]
-            named = dict(zip(names, map(_Digested, handles, digests), strict=True))
-            outputs = [serial.get(key, key) for key in source.operand("keys")]
-            twin = source.substitute_parameters({"layer": named, "keys": outputs})
-            expression = expression.substitute(source, twin)
+    def named_serially(self, handles: list[Persisted] | None = None) -> Any:
+        """Without ``handles`` it cannot be computed. It must have been resolved."""
+        keys = [handle.key for handle in handles] if handles else [None] * len(self.keys)
+        layer = dict(zip(self.keys, map(_Digested, keys, self._digests), strict=True))
+        changes = {"layer": layer, "keys": self.keys, "name_prefix": self.prefix}
+        twin = self.stand_in.substitute_parameters(changes)
+        found = twin.operand("layer")  # Dask gives any expression of that name that is alive
+        if handles and all(type(value) is _Digested for value in found.values()):
+            found.update(layer)
+        return twin
+
+    def resolve(self, aloud: bool) -> None:
+        """Learn its keys and its digests, and first those of the frames behind it."""
+        pending = [self]
+        while pending:
+            origin = (frame := pending[-1]).origin
+            if behind := [x for x in (origin[1] if origin else ()) if x.origin]:
+                pending += behind
+                continue
+            if origin:
+                with _unless_gone():  # the frame may need nothing of what cannot be read
+                    frame._name_after(*origin, aloud)
+                frame.origin = None
+            pending.pop()
+        if aloud:
+            self._digest(aloud)
+
+    def _name_after(self, expression: Any, sources: list["_Frame"], aloud: bool) -> None:
+        for source in sources:
+            source._digest(aloud)
+            expression = expression.substitute(source.stand_in, source.named_serially())
+        self.keys = expression.__dask_keys__()
+
+    def _digest(self, aloud: bool) -> None:
+        with self._lock:
+            if not self._digests and self.replay is not None:
+                self._digests = replays.run(self.replay, digest_of)
+            if not self._digests:
+                keys = [("tokenize", place) for place in range(len(self._handles))]
+                graph = {k: Task(k, digest_of, h) for k, h in zip(keys, self._handles, strict=True)}
+                self._digests = list(self._handles[0].key.owner.get(graph, keys, aloud))
+            self._handles = []
+
+
+@contextlib.contextmanager
+def _unless_gone() -> Iterator[None]:
+    try:
+        yield
+    except SchedulerUnavailable:
+        raise
+    except (ClusterError, TaskError):
+        pass
+
+
+def _handles(source: Any) -> list[Any]:
+    """Of each partition, if it is a persisted frame."""
+    layer, keys = source.operand("layer"), source.operand("keys")
+    if len(layer) != len(keys) or any(type(layer.get(key)) is not Persisted for key in keys):
+        return []
+    return [layer[key] for key in keys]
+
+
+def _persisted_in(expression: Any) -> list[tuple[Any, _Frame]]:
+    found = []
+    for source in expression.find_operations(FromGraph):
+        if handles := _handles(source):
+            known = _frames.setdefault(handles[0].key.owner, {})
+            if source._name not in known:
+                known[source._name] = frame = _Frame(source)
+                weakref.finalize(handles[0].key.owner, _dropped, frame.heirs).atexit = False
+            found.append((source, known[source._name]))
+    return found
+
+
+def as_named_serially(expression: Any) -> Any:
+    """Keep it briefly: Dask would take it for any other expression of that name."""
+    for source, frame in _persisted_in(expression):
+        frame.resolve(aloud=True)
+        expression = expression.substitute(source, frame.named_serially(_handles(source)))
     return expression
 
 
-def note_serial_keys(given: Any, persisted: Any, get_of: Callable[[Any], Any]) -> None:
-    """A frame's keys are part of its name, and are named after any persisted frame that it read.
+def note_persisted(given: Any, optimized: Any, persisted: Any) -> None:
+    """``optimized`` is what Dask would have made of ``given``. All three are expressions."""
+    if not isinstance(persisted, FromGraph) or optimized.npartitions != persisted.npartitions:
+        return
+    for _, frame in _persisted_in(persisted):
+        frame.keys, frame.prefix = optimized.__dask_keys__(), key_split(given._name)
+        sources = _persisted_in(optimized)
+        frame.replay = replays.of(optimized, [(source, x.replay) for source, x in sources])
+        if not sources:
+            return
+        for source, other in sources:
+            optimized = optimized.substitute(source, other.stand_in)
+            other.heirs.add(frame)
+        frame.origin = optimized, [other for _, other in sources]
+        later = _in_background()
+        if sum(map(replays.is_leaf, replays.steps_of(optimized))) > len(sources):
+            later(weakref.WeakSet([frame]))  # or it would keep its other inputs from being freed
 
-    That one is digested now, since it may be gone by the time that divisions are chosen.
-    """
-    from dask.dataframe.dask_expr.io.io import FromGraph
 
-    if not isinstance(source := persisted.expr, FromGraph):
-        return
-    handles = list(source.operand("layer").values())
-    if not handles or any(type(handle) is not Persisted for handle in handles):
-        return
-    try:
-        twin = as_named_serially(given.expr, get_of)
-    except (ClusterError, TaskError):  # the new frame may need nothing of what cannot be read
-        return
-    if twin is not given.expr:
-        keys, serial = source.operand("keys"), twin.optimize().__dask_keys__()
-        if len(keys) == len(serial):
-            _serial_keys.setdefault(handles[0].key.owner, {}).update(zip(keys, serial, strict=True))
+def _dropped(heirs: "weakref.WeakSet[_Frame]") -> None:
+    """The collector may call this in any thread, and while that holds any lock."""
+    if heirs:
+        _in_background()(heirs)
+
+
+@functools.cache
+def _in_background() -> Callable[["weakref.WeakSet[_Frame]"], None]:
+    asked = queue.SimpleQueue[weakref.WeakSet[_Frame]]()
+
+    def serve() -> None:
+        while True:  # each by itself, since one may wait for a partition that is still being made
+            threading.Thread(target=_resolve, args=[asked.get()], daemon=True).start()
+
+    threading.Thread(target=serve, name="tidegraph-names", daemon=True).start()
+    return asked.put
+
+
+def _resolve(frames: "weakref.WeakSet[_Frame]") -> None:
+    with contextlib.suppress(Exception):  # it is tried again if divisions are chosen
+        for frame in list(frames):
+            frame.resolve(aloud=False)
 
 
 def digest_of(partition: Any) -> str:

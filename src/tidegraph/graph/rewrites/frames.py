@@ -2,8 +2,8 @@
 
 A piece begins with four numbers: its rows, its depth (see ``_depths``), its frame's layout, and the
 length of its schema, which comes next. The schema is left out if it is the one that the collection
-promised. Then come the sections of the index and of each column (see ``columns``). A frame that has
-no such form is pickled instead.
+promised. Then come the block that each column is in, and the sections of the index and of each
+column (see ``columns``). A frame that has no such form is pickled instead.
 """
 
 # mypy: allow-untyped-calls
@@ -29,7 +29,6 @@ TARGETS: Final = "_partitions"  # the column in which Dask has put each row's ou
 _HEADER: Final = 16
 _PICKLED: Final = -1  # in place of a schema's length
 _BY_COLUMNS, _BY_ROWS, _ONE_ROW = range(3)  # layouts
-_MANY_COLUMNS: Final = 50  # pandas warns about a frame with twice as many separate arrays
 
 
 @dataclass(frozen=True, eq=False)
@@ -131,7 +130,9 @@ def _sections(
     counts = sizes[parts]
     if counts.sum() < len(order):
         order = order[np.isin(np.arange(len(sizes)), parts).repeat(sizes)]
-    found, constant = [], _constant(frame, plan.digit is None)
+    blocks = frame._mgr.blknos.astype(np.min_scalar_type(frame.shape[1]))
+    found = [(buffers.as_bytes(np.tile(blocks, len(parts))), np.full(len(parts), blocks.nbytes))]
+    constant = _constant(frame, plan.digit is None)
     for place, column in enumerate(sent, -plan.keeps_index):
         if place == constant:
             found += columns.constant_sections(parts.astype(column.dtype))
@@ -262,6 +263,8 @@ def _assemble(schema: Any, data: Bytes, starts: Offsets, ends: Offsets, counts: 
         return buffers.concatenate_ranges(data, starts - sizes, sizes)
 
     labels, described, dtypes, constant = schema
+    number = np.min_scalar_type(len(dtypes))
+    blocks = read(np.full(len(counts), number.itemsize * len(dtypes))).view(number)
     if described is None:
         index = pd.RangeIndex(counts.sum())
     else:
@@ -274,11 +277,34 @@ def _assemble(schema: Any, data: Bytes, starts: Offsets, ends: Offsets, counts: 
         for place, dtype in enumerate(dtypes)
     }
     buffers.require_fit((starts == ends).all())
-    frame = pd.DataFrame(arrays, index, copy=len(arrays) > _MANY_COLUMNS)
+    frame = _in_blocks(pd.DataFrame(arrays, index, copy=False), blocks.reshape(len(counts), -1))
     if type(labels) is tuple:
         labels = pd.Index(labels[0], labels[1], name=labels[2], tupleize_cols=False)
     frame.columns = labels
     return frame
+
+
+def _in_blocks(frame: Any, numbers: Any) -> Any:
+    """With the blocks that pandas would make of pieces with these, on which its token depends.
+
+    One piece keeps its own. Of several, only neighbouring columns stay together.
+    """
+    if len(numbers) == 1:
+        groups = [np.flatnonzero(numbers[0] == number) for number in np.unique(numbers[0])]
+    else:
+        edges = np.flatnonzero((numbers[:, 1:] != numbers[:, :-1]).any(0)) + 1
+        groups = np.split(np.arange(numbers.shape[1]), edges)
+    singles = {int(block.mgr_locs.as_array[0]): block for block in frame._mgr.blocks}
+    blocks = []
+    for places in groups:
+        members = [singles[place] for place in places.tolist()]
+        block, parts = members[0], [member.values for member in members]
+        if len(members) > 1:
+            join = getattr(block.values, "_concat_same_type", np.concatenate)
+            block = block.make_block(join(parts), type(block.mgr_locs)(places))
+        blocks.append(block)
+    manager = type(frame._mgr)(tuple(blocks), frame._mgr.axes, verify_integrity=False)
+    return frame._constructor_from_mgr(manager, manager.axes)
 
 
 def _numbering(groups: Offsets, counts: Offsets) -> Any:
