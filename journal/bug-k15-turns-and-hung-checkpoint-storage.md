@@ -8,10 +8,15 @@ That large graphs on a crowded cluster took up to 133 s is from [runs of the cha
 
 **Cause.** A confined executor hides the checkpoints' folder before it runs anything, and waits for the storage to do so. A wait for a turn has no bound.
 
-**Fix.** Not yet fixed. Three ways round the hung storage were weighed, and none was built:
+**Fix.** Partly. Before each executor is forked, a helper hides the folder in a mount namespace, which the fork server keeps (`runtime/confinement/shelter.py`). While helpers get no answer within 2 s, executors start from the last such namespace, and never touch the storage. Libraries are not preloaded meanwhile, and tasks do not see what has been mounted privately since.
+
+**Still open.** A worker that joins while the storage hangs has no such namespace, and nor has one with only Landlock. A folder cannot be hidden without being looked up, so the choices are all bad:
 
 - Starting the executor without hiding the folder would show its tasks everyone's checkpoints once the storage answers.
 - Hiding the storage's whole mount point needs no answer from it. But a task that reads its own data there would then find none, which turns a wait into an error or a wrong answer.
-- Mounting once, in a namespace that each executor copies, would be sound. It means splitting `runtime/confinement/mounts.py` in two stages, and does not help where there is only Landlock. That is the one to try.
 
-**Test.** In `tests/bugs/test_admitted_waits.py`, expected to fail: `test_a_new_client_is_served_while_checkpoint_storage_hangs`. It needs root and FUSE.
+So they wait. Restarting the scheduler with another `--checkpoint-dir`, or none, frees new workers. The wait for a turn is not fixed either.
+
+**Test.** In `tests/bugs/test_admitted_waits.py`: `test_a_new_client_is_served_while_checkpoint_storage_hangs`, and `test_a_worker_may_join_while_checkpoint_storage_hangs`, which is expected to fail. They need root and FUSE.
+
+**Cost.** With `--checkpoint-dir`, each executor's start takes one more fork and mount namespace.

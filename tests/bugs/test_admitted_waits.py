@@ -1,5 +1,6 @@
 """Needless waits, needless failures and wrong reports that the documents admit."""
 
+import contextlib
 import json
 import os
 import subprocess
@@ -7,6 +8,7 @@ import sys
 import time
 
 import dask
+import psutil
 import pytest
 
 from tests.bugs.marks import expect, open_bug
@@ -101,26 +103,74 @@ def test_graphs_survive_a_failover_by_name(rig, lease):
         expect(False, repr(error))
 
 
-@open_bug("K15: hung checkpoint storage stops new executors")
-def test_a_new_client_is_served_while_checkpoint_storage_hangs(rig):
+@contextlib.contextmanager
+def hung(worker, store):
     """The storage is a FUSE mount that nobody serves, in the worker's own namespace."""
-    skip_unless_confinable()
-    if os.geteuid() or not os.path.exists("/dev/fuse") or os.system("unshare --mount true"):
-        pytest.skip("needs root, FUSE and a mount namespace")
-    (store := rig.folder / "store").mkdir()
-    rig.start(0, AMPLE, f"--checkpoint-dir={store}")
-    worker = rig.add_worker(within=["unshare", "--mount"])
-    assert rig.client.get({"x": (abs, -1)}, "x") == 1
     with open("/dev/fuse", "r+b", buffering=0) as device:
         options = f"fd={device.fileno()},rootmode=40000,user_id=0,group_id=0,allow_other"
         mount = ["mount", "-i", "-t", "fuse", "-o", options, "hung", store]
         within = ["nsenter", f"--target={worker.pid}", "--mount"]
         subprocess.run([*within, *mount], pass_fds=[device.fileno()], check=True)
+        yield
+
+
+@pytest.fixture
+def store(rig):
+    skip_unless_confinable()
+    if os.geteuid() or not os.path.exists("/dev/fuse") or os.system("unshare --mount true"):
+        pytest.skip("needs root, FUSE and a mount namespace")
+    (store := rig.folder / "store").mkdir()
+    return store
+
+
+def test_a_new_client_is_served_while_checkpoint_storage_hangs(rig, store):
+    def reach():
+        links = [os.path.realpath(f"/proc/self/fd/{n}") for n in os.listdir("/proc/self/fd")]
+        return os.path.exists(secret) or os.path.isfile(file) or "/" in links
+
+    rig.start(0, AMPLE, f"--checkpoint-dir={store}")
+    file = rig.cluster_file
+    (secret := next(store.iterdir()) / "secret").touch()
+    worker = rig.add_worker(within=["unshare", "--mount"])
+    assert not rig.client.get({"x": (reach,)}, "x")
+    with hung(worker, store):
+        for _ in range(3):  # one may be given an executor that was started beforehand
+            assert not rig.connect().submit({"x": (reach,)}, "x").result(65)
+
+
+@contextlib.contextmanager
+def join_while_it_hangs(rig, store, *options):
+    def is_apart():
+        return os.readlink(f"/proc/{worker.pid}/ns/mnt") != os.readlink("/proc/self/ns/mnt")
+
+    rig.start(1, AMPLE, f"--checkpoint-dir={store}")
+    job = rig.client.submit({"x": (bytes, 100_000)}, "x", detach=True)
+    job.result(PATIENCE)
+    rig.workers[0].kill()
+    rig.restart(*options)
+    rig.scheduler.freeze()
+    worker = rig.launch_worker(within=["unshare", "--mount", "--propagation=private"])
+    eventually(lambda: is_apart() and "tidegraph" in psutil.Process(worker.pid).cmdline()[:3])
+    with hung(worker, store):
+        rig.scheduler.thaw()
         try:
-            for _ in range(3):  # one may be given an executor that was started beforehand
-                assert rig.connect().submit({"x": (abs, -1)}, "x").result(65) == 1
+            yield rig.connect().submit({"x": (abs, -1)}, "x")
+        finally:
+            job.cancel()
+
+
+def test_storage_that_is_no_longer_used_holds_up_no_worker(rig, store):
+    with join_while_it_hangs(rig, store, f"--checkpoint-dir={rig.folder / 'other'}") as job:
+        assert job.result(PATIENCE) == 1
+
+
+@open_bug("K15: a worker that joins while checkpoint storage hangs runs nothing")
+def test_a_worker_may_join_while_checkpoint_storage_hangs(rig, store):
+    with join_while_it_hangs(rig, store) as job:
+        try:
+            assert job.result(30) == 1
         except TimeoutError:
-            expect(False, "a trivial task has waited for 65 s")
+            expect(False, "a trivial task has waited for 30 s")
 
 
 @pytest.mark.parametrize("seconds", [230, 2300])

@@ -86,7 +86,7 @@ NEEDS = [
     (
         "root and a mount namespace",
         lambda: not os.geteuid() and may_unshare("--mount"),
-        ("one_upload_",),
+        ("one_upload_", "storage_mounted_", "small_results_fill_", "spool_on_the_"),
     ),
     (
         "FUSE",

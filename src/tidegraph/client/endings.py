@@ -57,7 +57,9 @@ def explain(
             limits = "the workers' memory and spill disks, or the scheduler's memory budget"
             return ClusterError(f"there is no room for the {size} of job {job} in {limits}")
         case Ending.NO_SPACE:
-            return ClusterError(f"the scheduler could not write job {job} to its spool disk")
+            return ClusterError(
+                f"the scheduler could not write job {job} to its spool disk or its state"
+            )
         case Ending.OVER_CAP:
             return ClusterError(f"job {job} was ended: its user may hold no more than {size}")
         case Ending.WRONG_PYTHON:

@@ -73,6 +73,8 @@ class Welcome(Record):
     state_dir: str = ""  # if there is one, the session may outlive this scheduler
     heard: int = 0  # for a client whose session has done so: as in ``Synced``
     state_mirror: str = ""
+    storage_setting: str = ""  # the ``checkpoint_dir`` that was asked for, even if it failed
+    former_storage: list[str] = []  # others, which have detached jobs' results
 
 
 class Synced(Record):

@@ -6,6 +6,7 @@ late, or was frozen in the middle of a write, fails and leaves nothing behind.
 
 import asyncio
 import contextlib
+import hashlib
 import logging
 import os
 import re
@@ -25,6 +26,12 @@ _CLOSE_SECONDS: Final = 5.0
 _RETRY_SECONDS: Final = 2.0
 _REMOVED: Final = ".removed"
 _GRAPH_FOLDER: Final = re.compile(r"(\d+)-(\d+)")
+
+
+def root_of(storage: Path, key: bytes) -> Path:
+    """Clusters may share storage. Each has its own part, whose name lasts across restarts."""
+    name = hashlib.blake2b(key, digest_size=8, person=b"checkpoints").hexdigest()
+    return storage.absolute() / f"tidegraph-{name}"
 
 
 async def make_root(root: Path, in_use: Collection[Path] = ()) -> Path:

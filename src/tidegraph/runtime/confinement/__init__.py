@@ -42,6 +42,8 @@ class Policy(msgspec.Struct, frozen=True):
     ] = ()  # those that were missing, so that a task may have put a link there
     lists: tuple[str, ...] = ()  # files that name more files to hide, one a line
     needed: tuple[str, ...] = ()  # folders that tasks must be able to work in
+    storage: str = ""  # the hidden folder of checkpoints, which may hang: see ``shelter``
+    former_storage: tuple[str, ...] = ()  # others that have been, and may hold some still
 
     @property
     def protects_paths(self) -> bool:

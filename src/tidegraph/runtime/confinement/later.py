@@ -13,15 +13,22 @@ from typing import Final
 
 import msgspec
 import psutil
+from msgspec.structs import replace
 
 from tidegraph.runtime.confinement import Policy, mounts
-from tidegraph.runtime.confinement.kernel import call
 
 _MAY_MOUNT: Final = 1 << 21  # CAP_SYS_ADMIN
 
 
 def main() -> None:
     policy = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=Policy)
+    slow = list(filter(None, (policy.storage, *policy.former_storage)))
+    _hide_from_all(replace(policy, hidden=tuple(set(policy.hidden) - set(slow))))
+    for folder in slow:  # last, since storage may hang
+        _hide_from_all(replace(policy, hidden=(folder,), lists=()))
+
+
+def _hide_from_all(policy: Policy) -> None:
     found = {}
     for path in policy.to_hide():
         with contextlib.suppress(OSError):
@@ -40,20 +47,14 @@ def _hide_from(pid: int, found: dict[Path, os.stat_result]) -> None:
     if not _is_confined(process):  # if it is about to be, it will look for itself
         return
     try:
-        users, space, root = (
-            os.open(name, os.O_RDONLY, dir_fd=process) for name in ("ns/user", "ns/mnt", "root")
-        )
+        users, space, root = (os.open(name, os.O_RDONLY, dir_fd=process) for name in mounts.PARTS)
     except PermissionError:  # it has made itself undumpable, so it cannot be left to run
         signal.pidfd_send_signal(process, signal.SIGKILL)
         return
     # One that has its namespace and can still mount has not yet parted that from the machine's.
-    if _is_ours(space, "mnt") or not _is_confined(process):
+    if mounts.is_ours(space, "mnt") or not _is_confined(process):
         return
-    if not _is_ours(users, "user"):
-        call("setns", users, 0)
-    call("setns", space, 0)
-    os.fchdir(root)
-    os.chroot(".")
+    mounts.join(users, space, root)
     for path, status in found.items():
         with contextlib.suppress(OSError):
             if os.path.samestat(path.stat(), status):
@@ -64,7 +65,3 @@ def _is_confined(process: int) -> bool:
     with open(os.open("status", os.O_RDONLY, dir_fd=process), errors="replace") as file:
         status = {name: rest.strip() for name, _, rest in (line.partition(":") for line in file)}
     return status["NoNewPrivs"] == "1" and not int(status["CapPrm"], 16) & _MAY_MOUNT
-
-
-def _is_ours(namespace: int, kind: str) -> bool:
-    return os.path.samestat(os.fstat(namespace), os.stat(f"/proc/self/ns/{kind}"))

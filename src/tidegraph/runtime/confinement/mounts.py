@@ -18,6 +18,9 @@ _CLONE, _FROM_DESCRIPTOR = 1, 4  # flags of the first two
 _AT_CWD, _AT_RECURSIVE = -100, 0x8000
 _STAGE: Final = b"/proc"  # any folder would do that holds nothing to be protected
 
+PARTS: Final = "ns/user", "ns/mnt", "root"
+"""What ``join`` needs of a process, in ``/proc``."""
+
 
 def enter(covered: list[Path], frozen: list[Path], links: list[Path]) -> None:
     """Hide the first, and make the second read-only. No path may be below another in its list.
@@ -49,6 +52,19 @@ def enter(covered: list[Path], frozen: list[Path], links: list[Path]) -> None:
             _cover_folder(folder)
     os.chroot(".")  # after which the kernel also refuses us any new user namespace
     os.chdir(start)
+
+
+def join(users: int, space: int, root: int) -> None:
+    """Take another process's view of the files."""
+    if not is_ours(users, "user"):
+        call("setns", users, 0)
+    call("setns", space, 0)
+    os.fchdir(root)
+    os.chroot(".")
+
+
+def is_ours(namespace: int, kind: str) -> bool:
+    return os.path.samestat(os.fstat(namespace), os.stat(f"/proc/self/ns/{kind}"))
 
 
 def cover(path: Path) -> None:

@@ -16,6 +16,7 @@ from typing import Final, NoReturn
 import msgspec
 
 from tidegraph.runtime import confinement
+from tidegraph.runtime.confinement.shelter import Shelter
 from tidegraph.runtime.executor import libraries
 from tidegraph.runtime.executor import main as executor
 from tidegraph.runtime.executor.messages import Descriptors, Start
@@ -47,6 +48,7 @@ def serve(requests: socket.socket) -> NoReturn:
     executor.outlive_workers_signals()
     loaded: frozenset[str] = frozenset()
     preload(loaded)
+    shelter = Shelter()
     while True:
         request, fds, _, _ = socket.recv_fds(
             requests, _MOST_REQUEST_BYTES, len(Descriptors._fields)
@@ -54,7 +56,8 @@ def serve(requests: socket.socket) -> NoReturn:
         if not request:
             os._exit(0)
         start, wanted = msgspec.msgpack.decode(request, type=tuple[Start, frozenset[str]])
-        if wanted != loaded:
+        start = msgspec.structs.replace(start, policy=shelter.prepare(start.policy))
+        if wanted != loaded and not shelter.is_hung:
             preload(loaded := wanted, start.policy)
         # Forking twice makes the executor an orphan, which the worker then adopts as its child.
         if not os.fork():
@@ -65,7 +68,7 @@ def serve(requests: socket.socket) -> NoReturn:
                 if not os.fork():
                     while os.getppid() == intermediate:  # a task's parent is always the worker
                         time.sleep(0.0001)
-                    executor.run(start, Descriptors(*fds))
+                    executor.run(start, Descriptors(*fds), shelter)
             finally:
                 os._exit(0)
         for fd in fds:

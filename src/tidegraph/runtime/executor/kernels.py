@@ -29,6 +29,7 @@ import msgspec
 from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.runtime.confinement import NOWHERE, Policy, confine
 
+_CONFINE_SECONDS: Final = 20
 _SET_PARENT_DEATH_SIGNAL: Final = 1
 _LONGEST_WAIT: Final = 20.0  # for another worker's compiler, which may be frozen
 _COMPILING: Final = ("NumbaBase.gufunc", "groupndreduce.gufunc", "ndreduce.gufunc")
@@ -65,7 +66,9 @@ def main() -> None:
     policy, description = msgspec.msgpack.decode(request, type=tuple[Policy, bytes])
     if policy != Policy():
         os.chdir(NOWHERE)  # numba takes settings from its working folder, where tasks can write
+    signal.alarm(_CONFINE_SECONDS)  # or hung checkpoint storage would hold up whoever asked
     confine(policy)
+    signal.alarm(0)
     if not folder:
         sys.stdout.buffer.write(_compile(description))
     elif description == AHEAD:

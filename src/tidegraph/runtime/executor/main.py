@@ -13,6 +13,7 @@ from typing import Final, NoReturn
 from tidegraph.graph import once
 from tidegraph.net.spawn import NOWHERE
 from tidegraph.runtime.confinement import confine
+from tidegraph.runtime.confinement.shelter import Shelter
 from tidegraph.runtime.executor import current, kernels, libraries
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.journal import Journal
@@ -33,9 +34,10 @@ def outlive_workers_signals() -> None:
     signal.pthread_sigmask(signal.SIG_SETMASK, ())
 
 
-def run(start: Start, descriptors: Descriptors) -> NoReturn:
+def run(start: Start, descriptors: Descriptors, shelter: Shelter) -> NoReturn:
     try:
         _set_apart(descriptors)
+        shelter.enter()
         _enter_folder(start.folder)
         # Here it has one thread, only its own descriptors, and nothing of any client's.
         confine(start.policy)

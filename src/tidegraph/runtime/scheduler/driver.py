@@ -59,6 +59,7 @@ from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder
 from tidegraph.runtime.scheduler.state.ledger import Note
 from tidegraph.runtime.scheduler.state.mirror import NoMirror
 from tidegraph.runtime.scheduler.state.recovery import Recovered, keeping_it_on_error
+from tidegraph.runtime.scheduler.state.room import kept_free
 from tidegraph.runtime.scheduler.state.writer import NoState, StateWriter
 from tidegraph.runtime.scheduler.storage.disk import Disk
 from tidegraph.runtime.scheduler.storage.graphs import Graphs
@@ -89,6 +90,8 @@ class Driver:
         self._mirror = mirror = mirror or NoMirror()
         self._loop = asyncio.get_running_loop()
         self.disk = Disk(config.spool_dir, config.spool_memory)
+        if state_folder is not None:
+            self.disk.leaves = partial(kept_free, state_folder.root, self.weigh)
         self.config = config
         self.cluster = cluster
         self.origin = recovered.ledger.origin if recovered else cluster.epoch
@@ -132,6 +135,7 @@ class Driver:
         self._shelves = Shelves(
             self.core,
             self.origin,
+            cluster.credential.key,
             self.relay,
             self.inbox.post,
             folders,

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import hashlib
 import logging
 import os
 import signal
@@ -34,10 +33,11 @@ from tidegraph.net.sockets import (
     raise_file_limit,
     split_address,
 )
-from tidegraph.runtime.checkpoints.folders import Folders, make_root
+from tidegraph.runtime.checkpoints.folders import Folders, make_root, root_of
 from tidegraph.runtime.scheduler import heap, standby
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.driver import Driver, Outdated, Service
+from tidegraph.runtime.scheduler.sessions.shelves import storage_in_use
 from tidegraph.runtime.scheduler.state import recovery
 from tidegraph.runtime.scheduler.state.files import About
 from tidegraph.runtime.scheduler.state.folder import Forestalled, StateError, StateFolder
@@ -193,12 +193,9 @@ async def _checkpoint_folders(
 ) -> Folders | None:
     if config.checkpoint_dir is None:
         return None
-    # Clusters may share the folder. Each has its own part, whose name lasts across restarts.
-    name = hashlib.blake2b(cluster.credential.key, digest_size=8, person=b"checkpoints").hexdigest()
-    wanted = config.checkpoint_dir / f"tidegraph-{name}"
+    wanted = root_of(config.checkpoint_dir, cluster.credential.key)
     # If it were made anew where storage is not mounted, the results in it would pass for deleted.
-    places = [Path(g.shelf.place) for g in recovered.core.graphs.values()] if recovered else []
-    root = await make_root(wanted, in_use={place.parent for place in places})
+    root = await make_root(wanted, in_use=storage_in_use(recovered.core) if recovered else ())
     ledger = recovered.ledger if recovered else Ledger(cluster.epoch)
     return Folders(root, ledger.origin, config.settings.checkpoint_seconds / 2, ledger.graphs)
 

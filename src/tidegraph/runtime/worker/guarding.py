@@ -6,6 +6,7 @@ import logging
 import os
 import subprocess
 import sys
+import time
 from collections.abc import Callable
 from typing import Final
 
@@ -15,6 +16,7 @@ import psutil
 from tidegraph.net.spawn import NOWHERE, python_command
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.confinement import Policy, paths
+from tidegraph.runtime.confinement.shelter import FORMER_SECONDS
 
 logger = logging.getLogger(__name__)
 
@@ -35,18 +37,19 @@ async def watch(has_changed: Callable[[], bool], changed: Callable[[], None]) ->
 
 
 class Folder:
-    """Tells when a folder has been made again."""
+    """Tells when a folder has been made again, or executors may have started without hiding it."""
 
-    def __init__(self) -> None:
-        self.path = ""
-        self._seen: dict[str, paths.Identity] = {}
+    def __init__(self, path: str) -> None:
+        self.is_former = False
+        self._path = path
+        self._seen: list[paths.Identity] = []
 
     def is_new(self) -> bool:
-        if not (path := self.path):
-            return False
-        now = paths.identity(path)
-        before, self._seen = self._seen.get(path, now), {path: now}
-        return now not in (before, None)
+        began = time.monotonic()
+        now = paths.identity(self._path)
+        was_silent = self.is_former and time.monotonic() > began + FORMER_SECONDS / 2
+        before, self._seen = self._seen or [now], [now]
+        return now is not None and (was_silent or [now] != before)
 
 
 async def hide_from_running(policy: Policy) -> None:

@@ -52,6 +52,10 @@ _FORESIGHT_SECONDS: Final = 0.25
 _CHECKS_PER_TURN: Final = 4096
 
 
+def _storage_in(welcome: wire.Welcome) -> set[str]:
+    return {welcome.checkpoint_dir, welcome.storage_setting, *welcome.former_storage} - {""}
+
+
 class Incarnation:
     """``finished`` is called when the core exits, and ``broke`` if it or this driver raises."""
 
@@ -136,6 +140,7 @@ class Incarnation:
         self._fetches: dict[int, asyncio.Future[dict[int, Stored]]] = {}
         self._errands: set[asyncio.Task[None]] = set()  # answers to the relay, and writes of packs
         root = Path(welcome.checkpoint_dir)
+        self._storage = _storage_in(welcome)  # and whatever is named later, which stays hidden
         self._packs = PackTransfers(root, self.epoch, store.pool, welcome.lease, ticket.key)
 
         self._sample: io.MemorySampled | None = None
@@ -168,11 +173,12 @@ class Incarnation:
 
     def rejoin(self, welcome: wire.Welcome) -> None:
         """Carry on with a restarted scheduler, over a new stream."""
-        root = Path(welcome.checkpoint_dir)
-        if welcome.checkpoint_dir and root != self._packs.root:
-            for slot in self._slots:  # its task can see that folder, and could forge a pack there
+        is_new = self._storage.isdisjoint([welcome.storage_setting, welcome.checkpoint_dir])
+        if welcome.checkpoint_dir and is_new:
+            for slot in self._slots:  # its task can see that folder, and may be holding it open
                 slot.kill(slot.generation)
-        self._packs.root = root
+        self._storage |= _storage_in(welcome)
+        self._packs.root = Path(welcome.checkpoint_dir)
         self._held, self._counters = [], {}
         self._preloaded = frozenset()
         for _, upload in self._uploads:

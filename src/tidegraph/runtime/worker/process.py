@@ -68,7 +68,7 @@ class _Worker:
         self._config = config
         self._protection = Protection(config)
         self._policy = Policy()
-        self._packs = guarding.Folder()
+        self._storage: dict[str, guarding.Folder] = {}
         self._guards: set[asyncio.Task[None]] = set()
         self._roster: set[str] = set()  # the latest, from any incarnation
         self._gaps: list[str] = []
@@ -96,7 +96,6 @@ class _Worker:
         self._dialer = worker_dialer(self._config.cluster_file, self)
         if self._config.confine:
             self._guard(guarding.watch(self._protection.is_outdated, self._protect_again))
-            self._guard(guarding.watch(self._packs.is_new, self._protect_again))
         status = await self._status
         self._dialer.retire()  # or it could join as new while its executors are ending
         self._end_incarnation()
@@ -157,15 +156,19 @@ class _Worker:
         except Exception as error:
             self._broke(error)
             return
-        self._adopt(policy, self._welcome)
+        self._adopt(policy)
         if gaps != self._gaps:
             self._report_gaps(gaps)
 
-    def _adopt(self, policy: Policy, welcome: Welcome) -> None:
+    def _adopt(self, policy: Policy) -> None:
         if self._policy.mounts:  # so there may be processes that have an older one
             self._guard(guarding.hide_from_running(policy))
         self._policy = policy
-        self._packs.path = welcome.checkpoint_dir if policy.protects_paths else ""
+        for path in filter(None, (policy.storage, *policy.former_storage)):
+            if path not in self._storage:
+                self._storage[path] = guarding.Folder(path)
+                self._guard(guarding.watch(self._storage[path].is_new, self._protect_again))
+            self._storage[path].is_former = path != policy.storage
 
     def _serve(self, principal: Principal) -> TransferServer:
         server = TransferServer(self, principal.id if principal.role is Role.ANALYST else "")
@@ -263,7 +266,7 @@ class _Worker:
         self.holdings, self._has_joined = holdings, True
         logger.info("Joined as worker %d, at %s", welcome.id, self._address)
         self._welcome, self._log_folder = welcome, log.folder
-        self._adopt(policy, welcome)
+        self._adopt(policy)
         self._report_gaps(gaps)
 
     def rejoined(self, welcome: Welcome) -> None:
@@ -281,7 +284,7 @@ class _Worker:
             ):
                 policy, gaps = self._protection.policy(welcome, self._log_folder)
                 self.holdings.replace_executors(policy)
-                self._adopt(policy, welcome)
+                self._adopt(policy)
             self.holdings.rejoin(welcome)
         except Exception as error:
             self._broke(error)
@@ -329,13 +332,8 @@ class _Worker:
 
 def _paths_in(welcome: Welcome) -> tuple[str, ...]:
     logs = welcome.log_dir, welcome.log_ship_dir
-    return (
-        welcome.cluster_file,
-        welcome.state_dir,
-        welcome.state_mirror,
-        welcome.checkpoint_dir,
-        *logs,
-    )
+    storage = welcome.checkpoint_dir, welcome.storage_setting, *welcome.former_storage
+    return welcome.cluster_file, welcome.state_dir, welcome.state_mirror, *logs, *storage
 
 
 def _route_to(address: str) -> str:

@@ -54,6 +54,7 @@ class Protection:
         self._places: dict[str, set[str]] = {}  # the real paths that each name has had
         self._vacant: dict[str, str] = {}  # where a name first led, if there was nothing there
         self._taken: list[str] = []  # names that are occupied only so that tasks cannot have them
+        self._storage: set[str] = set()  # every folder of checkpoints that there has been
         self._looking: threading.Thread | None = None
         self._cluster_file = config.cluster_file.resolve()  # before a task can move a link
         self._available = confinement.Policy()
@@ -104,11 +105,16 @@ class Protection:
 
         hidden, exposed = _divide(policy, self._real(to_hide))
         exposed += _divide(policy, issued)[1]  # each executor reads the lists for itself
-        if packs := welcome.checkpoint_dir:  # which may hang, so it is not looked at here
-            if policy.can_protect_real(Path(packs)):
-                hidden += (packs,)
-            else:
-                exposed.append(packs)
+        packs = welcome.checkpoint_dir
+        self._storage.update(
+            filter(None, [packs or welcome.storage_setting, *welcome.former_storage])
+        )
+        # These may hang, so they are not looked at here.
+        storage = {path for path in self._storage if policy.can_protect_real(Path(path))}
+        hidden += tuple(sorted(storage))
+        exposed += sorted(self._storage - storage)
+        former = tuple(sorted(storage - {packs}))
+        policy = replace(policy, storage=packs if packs in storage else "", former_storage=former)
         read_only, writable = _divide(policy, self._real(to_freeze))
         links = sorted(set().union(*map(paths.links_in, [*to_hide, *to_freeze])))
         pinned = tuple(

@@ -17,6 +17,7 @@ from tidegraph.net.stream.sessions import Sessions
 from tidegraph.protocol.control import Peer
 from tidegraph.protocol.scheduler_io import CancelRequested, ClientJoined, UserChanged, WorkerJoined
 from tidegraph.protocol.wire import ClientHello, Roster, Welcome, WorkerHello, WorkerVersions
+from tidegraph.runtime.checkpoints.folders import root_of
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.sessions.clients import ClientSession
 from tidegraph.runtime.scheduler.sessions.context import Context
@@ -186,20 +187,11 @@ class Members:
         state = str(self._config.state_dir.absolute()) if self._config.state_dir else ""
         logs, origin = self._config.log_dir, self._context.origin
         mirror = str(self._config.state_mirror.absolute()) if self._config.state_mirror else ""
-        return Welcome(
-            epoch,
-            number,
-            lease,
-            logs,
-            user,
-            *private,
-            packs,
-            preloaded,
-            origin,
-            state,
-            heard,
-            mirror,
-        )
+        storage, key = self._config.checkpoint_dir, self._context.cluster.credential.key
+        setting = str(root_of(storage, key)) if storage else ""
+        former = sorted(set(map(str, self._context.shelves.inherited)) - {packs})
+        first = epoch, number, lease, logs, user, *private, packs, preloaded
+        return Welcome(*first, origin, state, heard, mirror, setting, former)
 
     def _reread_users(self, restored: bool = False) -> None:
         cluster_file = self._config.cluster_file

@@ -21,6 +21,7 @@ from tidegraph.protocol.scheduler_io import ShelfDamaged, Shelve, Shelved
 from tidegraph.protocol.wire import RelayPiece, RelayPull, RelayRefused
 from tidegraph.runtime.checkpoints.folders import Folders
 from tidegraph.runtime.checkpoints.threads import DaemonPool
+from tidegraph.runtime.confinement.paths import identity
 from tidegraph.runtime.scheduler.sessions.relay import Relay
 from tidegraph.runtime.scheduler.state.mirror import NoMirror
 from tidegraph.runtime.scheduler.state.shelf_files import Damaged, Reader, Writer, check_room
@@ -45,11 +46,29 @@ class _Withheld(Exception):
     """Its workers do not hand a value over."""
 
 
+def storage_in_use(core: SchedulerCore) -> set[Path]:
+    places = {g.shelf.place for g in core.graphs.values()} - {"", _WITH_STATE}
+    return {_folder_of(place).parent for place in places}
+
+
+def _folder_of(place: str) -> Path:
+    return Path(place.rpartition("#")[0])
+
+
+def _place_of(folder: Path) -> str:
+    """It says which root this is, since a bare mount point can have another of the same name."""
+    if (root := identity(str(folder.parent))) is None:
+        raise OSError(f"{folder.parent} is not there")
+    _, number, birth = root  # the device's number may change with each mount
+    return f"{folder}#{number}-{birth.hex()}"
+
+
 class Shelves:
     def __init__(
         self,
         core: SchedulerCore,
         origin: int,
+        key: bytes,
         relay: Relay,
         post: Callable[[Shelved | ShelfDamaged], None],
         folders: Folders | None,
@@ -58,7 +77,8 @@ class Shelves:
         mirror: NoMirror,
     ) -> None:
         """``storage`` is the checkpoint folder that was asked for, even if that failed."""
-        self._storage = storage
+        self.inherited = storage_in_use(core)
+        self._storage, self._key = storage, key
         self._turns: defaultdict[int, asyncio.Lock] = defaultdict(asyncio.Lock)  # by holder
         self._promised: Counter[bool] = Counter()  # bytes of shelves that are being written
         self._core, self._origin, self._relay, self._post = core, origin, relay, post
@@ -95,7 +115,7 @@ class Shelves:
                 self._pools[True].run(partial(self._mirror.remove, path.name))
 
     def _path(self, place: str, graph: int) -> Path:
-        folder = self._state if place == _WITH_STATE else Path(place)
+        folder = self._state if place == _WITH_STATE else _folder_of(place)
         assert folder is not None
         return folder / f"results-{graph}"
 
@@ -151,13 +171,14 @@ class Shelves:
     async def _save_to_storage(self, order: Shelve) -> str:
         assert self._folders is not None
         folder = await self._in_time(self._folders.make_now(order.graph))
-        return await self._write(str(folder), order)
+        place = await self._in_time(self._pools[False].run(partial(_place_of, folder)))
+        return await self._write(place, order)
 
     async def _write(self, place: str, order: Shelve) -> str:
         self._places.setdefault(order.graph, set()).add(place)
         path = self._path(place, order.graph)
         own, left = place == _WITH_STATE, sum(memoryview(order.sizes).cast("q"))
-        writer = Writer(path, self._origin, order.graph, order.assignments, order.sizes)
+        writer = Writer(path, self._key, self._origin, order.graph, order.assignments, order.sizes)
         self._promised[own] += left
         try:
             await self._on_disk(place, partial(check_room, path.parent, self._promised[own]))
@@ -220,11 +241,11 @@ class Shelves:
             paths.append(self._storage.resolve().joinpath(*path.parts[-3:]))
         for candidate in paths:
             with contextlib.suppress(FileNotFoundError):
-                return Reader(candidate, self._origin, graph)
+                return Reader(candidate, self._key, self._origin, graph)
         if place == _WITH_STATE:
             path.parent.stat()  # a successor may have renamed it
-        elif paths[1:] == [path]:
-            path.parent.parent.stat()  # if that has gone too, the storage may only be unmounted
+        elif _place_of(path.parent) != place:
+            raise OSError(f"{path.parent.parent} is not the folder that it was. Is it mounted?")
         raise Damaged(f"{path} is missing")
 
     async def read(self, pull: RelayPull) -> RelayPiece | RelayRefused:

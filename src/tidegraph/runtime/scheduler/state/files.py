@@ -33,7 +33,7 @@ from tidegraph.runtime.scheduler.state.folder import StateError, sync_path
 from tidegraph.runtime.scheduler.state.ledger import GraphEntry, Ledger
 from tidegraph.version import VERSION
 
-STATE_VERSION: Final = 1
+STATE_VERSION: Final = 2
 """Raise it when anything that is saved changes its meaning. New and renamed fields are noticed."""
 
 ABOUT: Final = "about.json"

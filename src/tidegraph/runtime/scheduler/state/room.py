@@ -3,13 +3,15 @@
 A snapshot needs room before it frees any, so a state that filled its own disk could never be saved
 again. A graph whose data does not fit is therefore left *unsaved*: it runs as usual, but a restart
 would fail it, and no detached job may rest on it. A later snapshot takes it in, if there is room.
+
+A confirmed job cannot be left unsaved. It fails if its results outgrow the disk before it is done.
 """
 
 import contextlib
 import math
 import os
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Final
 
@@ -23,12 +25,25 @@ _SMALL_BYTES: Final = 1 << 20
 _LOOK_BYTES: Final = 1 << 20
 
 
+def kept_free(state: Path, footprint: Callable[[], int], file: int) -> int:
+    """What a spool must leave of its file's disk. Only a step can free a spool."""
+    with contextlib.suppress(OSError):
+        if os.fstat(file).st_dev == state.stat().st_dev and (disk := os.fstatvfs(file)).f_blocks:
+            return _reserve(disk) + footprint()
+    return 0
+
+
+def _reserve(disk: os.statvfs_result) -> int:
+    return min(_RESERVE, disk.f_blocks * disk.f_frsize // 10)
+
+
 class Room:
     def __init__(self, state: Path, core: SchedulerCore) -> None:
         self._state = state
         self._core = core
         self._spare = 0.0  # at the last look
         self._since = 0  # bytes logged after that
+        self._reserve = _RESERVE
         self._margin = 0  # what small graphs may use besides
         self._unfiled = Counter[int]()  # by graph, logged bytes that a snapshot may write again
         self._all_unfiled = 0
@@ -38,7 +53,7 @@ class Room:
         self._spare, self._since = math.inf, 0
         with contextlib.suppress(OSError):
             if (disk := os.statvfs(self._state)).f_blocks:
-                reserve = min(_RESERVE, disk.f_blocks * disk.f_frsize // 10)
+                self._reserve = reserve = _reserve(disk)
                 self._spare = disk.f_bavail * disk.f_frsize - reserve - self._core.footprint
                 self._margin = max(reserve - _LEAST_RESERVE, 0)
         return self._spare
@@ -51,6 +66,15 @@ class Room:
             for graph in [n for n in self._unfiled if views.owner(self._core, n) is None]:
                 self._all_unfiled -= self._unfiled.pop(graph)
         return self._has(size, total)
+
+    def is_tight(self) -> bool:
+        """Whether a snapshot had better file what has been logged, while there is room to."""
+        return self._all_unfiled > max(self._spare / 2, _LOOK_BYTES)
+
+    def is_overrun_by(self, size: int, results: int, all_results: Callable[[], int]) -> bool:
+        """Whether a confirmed job's results are what fills the disk, so that no waiting helps."""
+        is_large = results > _SMALL_BYTES
+        return is_large and not self.fits(size, 0) and all_results() > self._reserve // 2
 
     def logged(self, graph: int, size: int) -> None:
         self._since += size

@@ -3,10 +3,12 @@
 An index of the values' assignments and sizes comes first. The values follow end to end, cut into
 blocks that each begin with a checksum, so that any part can be checked as it is read. The checksums
 depend on the index and on each block's place. So another job's file, or another order, fails them.
+They need the scheduler's key, since a client unpickles these values, and storage is shared.
 """
 
 import contextlib
 import errno
+import hmac
 import itertools
 import os
 import secrets
@@ -17,13 +19,12 @@ from pathlib import Path
 from typing import Final
 
 import msgspec
-from xxhash import xxh3_64_intdigest
 
 from tidegraph.protocol.wire import MISSING, PIECE_BYTES
 from tidegraph.runtime.scheduler.state.folder import sync_path
 
-_HEAD: Final = struct.Struct("<QQ")  # the index's length and checksum
-_SUM: Final = struct.Struct("<Q")
+_HEAD: Final = struct.Struct("<Q32s")  # the index's length and checksum
+_SUM: Final = struct.Struct("<32s")
 _BLOCK: Final = 256 << 10
 _SYNC_BYTES: Final = 32 << 20  # so that no one sync is long, or holds up the state's
 _SPARE_BYTES: Final = 1 << 30  # left free for the state, or a quarter of a smaller disk
@@ -43,15 +44,17 @@ class _Index(msgspec.Struct, array_like=True):
 
 
 class Writer:
-    def __init__(self, path: Path, origin: int, graph: int, names: bytes, sizes: bytes) -> None:
+    def __init__(
+        self, path: Path, key: bytes, origin: int, graph: int, names: bytes, sizes: bytes
+    ) -> None:
         index = msgspec.msgpack.encode(_Index(origin, graph, names, sizes))
         self._path, self._draft = path, path.with_name(f"{path.name}.{secrets.token_hex(4)}.part")
-        self._seed = xxh3_64_intdigest(index)
+        check, self._seed = _sign(key, index)
         self._blocks = 0
         self._lock = threading.Lock()  # it may be closed while a write that was given up goes on
         self._pending = bytearray()
         self._file, self._is_closed = -1, False
-        self._head = _HEAD.pack(len(index), self._seed) + index
+        self._head = _HEAD.pack(len(index), check) + index
 
     def open(self) -> None:
         """Apart from making it, so that whoever gives up waiting has something to close."""
@@ -99,18 +102,25 @@ def check_room(folder: Path, size: int) -> None:
         raise OSError(errno.ENOSPC, f"no room for {size:,} bytes, with {spare:,} to spare")
 
 
-def _checksum(block: bytes | bytearray, seed: int, number: int) -> bytes:
-    return _SUM.pack(xxh3_64_intdigest(block, seed ^ number))
+def _checksum(block: bytes | bytearray, seed: bytes, number: int) -> bytes:
+    return hmac.digest(seed + b"%d" % number, block, "sha256")
+
+
+def _sign(key: bytes, index: bytes) -> tuple[bytes, bytes]:
+    """The index's checksum, and the secret behind its blocks'."""
+    seed = hmac.digest(hmac.digest(key, b"shelves", "sha256"), index, "sha256")
+    return _checksum(b"", seed, -1), seed
 
 
 class Reader:
     """It keeps the index, but no descriptor."""
 
-    def __init__(self, path: Path, origin: int, graph: int) -> None:
+    def __init__(self, path: Path, key: bytes, origin: int, graph: int) -> None:
         self._path = path
-        length, self._seed = _HEAD.unpack(self._read(0, _HEAD.size))
+        length, check = _HEAD.unpack(self._read(0, _HEAD.size))
         encoded = self._read(_HEAD.size, length)
-        if xxh3_64_intdigest(encoded) != self._seed:
+        expected, self._seed = _sign(key, encoded)
+        if check != expected:
             raise Damaged(f"the index of {path} is damaged")
         index = msgspec.msgpack.decode(encoded, type=_Index)
         if (index.origin, index.graph) != (origin, graph):

@@ -21,6 +21,11 @@ def has_unrepeatable_work(core: SchedulerCore) -> bool:
     return any(g.any_flags & AT_MOST_ONCE and g.tally.outputs_left for g in core.graphs.values())
 
 
+def may_fail_for_room(core: SchedulerCore, graph: int) -> bool:
+    g = core.graphs.get(graph)
+    return g is not None and not (g.reported or g.submit.separate) and is_unfinished(core, graph)
+
+
 def is_unfinished(core: SchedulerCore, graph: int) -> bool:
     g = core.graphs.get(graph)
     return g is not None and (not g.running or bool(g.tally.outputs_left))

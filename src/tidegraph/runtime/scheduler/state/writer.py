@@ -242,6 +242,8 @@ class StateWriter(NoState):
         if notes or self._notices:
             data = b"".join([*self._take_notes(notes), data])
         self._write(data)
+        if notes and self._room.is_tight():
+            self._loop.call_soon(self.tick)
         self._unsynced_from = min(self._unsynced_from, self._step_began)
         if self._timer is None and not self._syncing:
             self._timer = self._loop.call_later(_SYNC_SECONDS, self._sync)
@@ -261,7 +263,8 @@ class StateWriter(NoState):
                 data = self._graphs.get(graph.id)
                 fits = self._room.fits(len(part), data.size if data else 0)
                 # A job whose client is still sending it has not been confirmed.
-                if fits or (type(note) is Uploaded and graph.id in vital()):
+                is_vital = not fits and type(note) is Uploaded and graph.id in vital()
+                if fits or (is_vital and self._may_go_on(graph.id, len(part), vital())):
                     self._room.logged(graph.id, len(part))
                     parts.append(part)
                 else:
@@ -270,6 +273,19 @@ class StateWriter(NoState):
             parts.append(frames.encode(files.ENTRIES, 0, _encode(self._notices)))
             self._notices = []
         return parts
+
+    def _may_go_on(self, graph: int, size: int, vital: set[int]) -> bool:
+        """Otherwise it is failed. If this step had finished it, that would be too late."""
+
+        def results(number: int) -> int:
+            return data.uploads.spool.size if (data := self._graphs.get(number)) else 0
+
+        overrun = self._room.is_overrun_by(size, results(graph), lambda: sum(map(results, vital)))
+        if not (overrun and stakes.may_fail_for_room(self._core, graph)):
+            return True
+        why = f"there is no room for its results in {self._folder.root}"
+        self._graphs.spool_failed(graph, OSError(why))
+        return False
 
     def _vital(self) -> set[int]:
         return stakes.with_sources(self._core, stakes.confirmed_jobs(self._core, self._graphs))
@@ -437,6 +453,7 @@ class StateWriter(NoState):
             or self._replay_seconds > _REPLAY_SECONDS
             or self._logs[-1].length > max(_LOG_BYTES, self._core.footprint)
             or self._logs[-1].length > max(self._room.look(), _LEAST_LOG_BYTES)
+            or self._room.is_tight()
             or (self.shortage() and now > self._snapshot_at + _SHORTAGE_SECONDS)
             or (self._mirror.problem and now > self._snapshot_at + _SHORTAGE_SECONDS)
             or (self._replay_seconds and now > self._snapshot_at + _SNAPSHOT_SECONDS)
@@ -486,6 +503,7 @@ class StateWriter(NoState):
             data, filed = self._graphs.get(n), sum(graph.filed.values())
             if data is None or data.broken:
                 graph.whole = False
+                graphs[n] = msgspec.structs.replace(graph, filed={})  # which are of no more use
             elif n in left_out and filed < graph.messages:
                 if graph.whole:
                     self._leave_unsaved(graph)

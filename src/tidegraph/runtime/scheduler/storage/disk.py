@@ -12,6 +12,7 @@ Each file costs a descriptor, so past a share of those, new spools put their blo
 
 import asyncio
 import contextlib
+import errno
 import functools
 import logging
 import operator
@@ -61,6 +62,7 @@ class Disk:
             folder.mkdir(parents=True, exist_ok=True)
         self.backlog = 0
         self.failure: OSError | None = None  # of the latest spool that failed
+        self.leaves: Callable[[int], int] = lambda _: 0  # bytes free, on the disk of this file
         self._folder = folder
         self._most_stranded = most_stranded
         self._refused: weakref.WeakSet[Spool] = weakref.WeakSet()
@@ -157,7 +159,10 @@ class Disk:
                 # Freeing a large file's pages is slow too.
                 weakref.finalize(owner, self._jobs.put, functools.partial(os.close, owner.file))
             spool.file, spool.no_wait = owner.file, owner.no_wait
+            kept_free = self.leaves(spool.file)
             for block in blocks:
+                if kept_free and _free_bytes(spool.file) < len(block) + kept_free:
+                    raise OSError(errno.ENOSPC, "No space left, beside what the state needs")
                 view, done = memoryview(block), 0
                 ((offset, _),) = spool.locate(position, position + len(view))
                 while done < len(view):
@@ -295,6 +300,11 @@ class Spool:
                 raise _cut_short(flags)
             rest = rest[size:]
         return bytes(data)
+
+
+def _free_bytes(file: int) -> int:
+    disk = os.fstatvfs(file)
+    return disk.f_bavail * disk.f_frsize
 
 
 def _vacate(common: _Common, places: list[tuple[int, int, int]]) -> None:

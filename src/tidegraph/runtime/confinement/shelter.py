@@ -1,0 +1,117 @@
+"""Start confined executors while checkpoint storage hangs.
+
+To hide a folder one must look it up, which waits for its storage. So before each fork a helper
+tries that first, and leaves a mount namespace in which the folder is hidden. While helpers get no
+answer, executors start from the last such namespace, and never touch the storage.
+
+Storage that the scheduler no longer writes to is not waited for at all. If it does not answer it
+is left out, and the worker hides it once it does.
+"""
+
+import os
+import select
+import signal
+import socket
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Final
+
+from msgspec.structs import replace
+
+from tidegraph.runtime.confinement import Policy, mounts
+from tidegraph.runtime.confinement.kernel import call
+
+FORMER_SECONDS: Final = 5.0
+
+_ACTIVE_SECONDS: Final = 2.0
+_SET_PARENT_DEATH_SIGNAL: Final = 1
+
+
+class Shelter:
+    """For a process with one thread, which need not wait for its children."""
+
+    def __init__(self) -> None:
+        self.is_hung = False
+        self._kept: tuple[str, list[int]] = "", []  # a folder, and a namespace that hides it
+        self._waiting: dict[str, socket.socket] = {}  # by folder, for a helper's answer
+
+    def prepare(self, policy: Policy) -> Policy:
+        """Gives what is left to apply, after ``enter``."""
+        silent = {
+            folder
+            for folder in policy.former_storage
+            if self._ask(folder, _look, FORMER_SECONDS) is None
+        }
+        self.is_hung = False
+        if policy.mounts and (folder := policy.storage):
+            if (namespace := self._ask(folder, _hide, _ACTIVE_SECONDS)) is not None:
+                _close(self._kept[1])
+                self._kept = folder, namespace
+            elif self._kept[0] == folder and self._kept[1]:
+                self.is_hung = True
+                silent.add(folder)
+        return replace(policy, hidden=tuple(path for path in policy.hidden if path not in silent))
+
+    def enter(self) -> None:
+        """In a new executor, which must keep none of these descriptors."""
+        if self.is_hung:
+            mounts.join(*self._kept[1])
+        _close(self._kept[1])
+        for answer in self._waiting.values():
+            answer.close()
+
+    def _ask(
+        self, folder: str, work: Callable[[str], list[int]], seconds: float
+    ) -> list[int] | None:
+        """``None`` if the storage does not answer. No helper is sent after one that hangs."""
+        if (late := self._waiting.get(folder)) is not None:
+            if (stale := _receive(late, 0)) is None:
+                return None
+            _close(stale)
+        self._waiting[folder] = _start(partial(work, folder))
+        if (answer := _receive(self._waiting[folder], seconds)) is not None:
+            del self._waiting[folder]
+        return answer
+
+
+def _look(folder: str) -> list[int]:
+    os.path.exists(os.path.realpath(folder))
+    return []
+
+
+def _hide(folder: str) -> list[int]:
+    os.chdir("/")
+    mounts.enter(Policy(hidden=(folder,)).to_hide(), [], [])
+    return [os.open(Path("/proc/self", name), os.O_RDONLY) for name in mounts.PARTS]
+
+
+def _start(work: Callable[[], list[int]]) -> socket.socket:
+    ours, theirs = socket.socketpair()
+    if not os.fork():
+        try:
+            call("prctl", _SET_PARENT_DEATH_SIGNAL, signal.SIGKILL)
+            os.closerange(0, theirs.fileno())  # it may never end
+            os.closerange(theirs.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
+            socket.send_fds(theirs, [b"!"], work())
+        finally:
+            os._exit(0)
+    theirs.close()
+    return ours
+
+
+def _receive(answer: socket.socket, seconds: float) -> list[int] | None:
+    """Closes the socket, unless it gives ``None``. A helper that fails sends no descriptors."""
+    (waiting := select.poll()).register(answer, select.POLLIN)
+    if not waiting.poll(1000 * seconds):
+        return None
+    with answer:
+        descriptors = socket.recv_fds(answer, 1, len(mounts.PARTS))[1]
+    for descriptor in descriptors:
+        os.set_inheritable(descriptor, False)
+    return descriptors
+
+
+def _close(descriptors: list[int]) -> None:
+    while descriptors:
+        os.close(descriptors.pop())
