@@ -9,3 +9,11 @@
 **Cause.** The test's. Its 2 s began when it opened a gate, but the reader's other input had yet to reach that gate: its executor was still importing modules. Under load that took 0.8 to 1.4 s, the report was right about the rest, and the test failed 6 runs of 6.
 
 **Fix.** The 2 s begin when the report shows the reader waiting. If starting took over 1 s, the freeze and the wait that is required grow with it.
+
+## Timeouts
+
+**How it showed.** With a third of a core, `test_an_endless_task_is_killed_and_named` and `test_a_timeout_uses_a_retry` both failed.
+
+**Cause.** The tests'. A timeout counts a task's imports, as documented, and the module of their tasks imported the whole client for one annotation. So they timed out before their first line.
+
+**Fix.** That module no longer imports the client. The tests are unchanged.

@@ -884,7 +884,7 @@ It counts by value and the core by task, so after a recomputation the witness is
 Judged by an independent reviewer, who wrote none of the changes: every line of the tests, scenarios, chaos and simulator that was modified or removed from b0425c1 to 4353837.
 Files that are new since b0425c1 were not reviewed, and the mutants were not run. Verdicts are by reading, unless a run is mentioned.
 
-**Looser than the change needed.** These are as they stood at 4353837. Each has since been tightened as the last column says, except for two parts: finished tasks still count towards `NO_SPACE`, and there is no duty for `awaited` yet. The reviewer has not seen the tightening, nor that the worker's audit lets runs wait for an `at_most_once` run as for a senior one, nor that such a run's graph may fail when it is crowded out.
+**Looser than the change needed.** These are as they stood at 4353837. They were then tightened, which [was reviewed too](#the-tightening-and-what-came-after).
 
 | Check | What it now lets through | To be as strict again |
 |---|---|---|
@@ -938,4 +938,18 @@ Files that are new since b0425c1 were not reviewed, and the mutants were not run
 | Seeded cluster | Every module's `random` is seeded, and the dialer's as before |
 | Stand-ins, signatures, imports and a renamed key | No assertion changed |
 
-The longer soak's test now adds one scripted run, for three new paths of saved results that no random run reaches. It still requires every path. The reviewer has not seen this either.
+## The tightening, and what came after
+
+Judged by an independent reviewer, who wrote none of it: every check that was modified from 4353837 to 133b7ef. Verdicts are by reading.
+
+| Check | Verdict |
+|---|---|
+| Simulator: "an executor is killed for nothing", `CROWDED`, a stopped executor with no culprit, `Cancel` for a closed graph, `is_saving_memory`, tentative graphs | Tightened as was asked |
+| Worker's audit: runs may wait for an `at_most_once` run as for a senior one | Right. It has no second chance, and the excuse lasts only while it is in its slot's batch |
+| Simulator: a graph may fail when its `at_most_once` run is crowded out | Inherent among such runs, but **too wide**: it also excused one whose neighbours could have made way. It should require another such run beside it at the kill |
+| Simulator: `NO_SPACE` | Spells now count only since the graph came. **Finished tasks still count**, and should not while nothing has been lost |
+| Simulator: awaited second copies | **Only the final deadline bounds them.** The audit should require that a wait ends within a lease of its last copy |
+| The longer soak, with one scripted run added | Needed for three paths, but **too wide; narrowed**. That run stood in for seven other paths too. Now random runs must reach all but the three, and the scripted run must reach those |
+| Lost outputs, a lost source, a damaged log, the bytes of a merge, a job that ends while the disk fails | Tightened as was asked |
+| Jobs confirmed between spells of a full disk | Tightened as was asked |
+| `set_index` on a frame that was persisted twice | Stricter: it is no longer expected to fail |

@@ -36,6 +36,13 @@ def test_a_short_soak_passes_and_reports_what_it_reached() -> None:
         assert name in text
 
 
+ONLY_SCRIPTED = [
+    "scheduler: results that could not be saved",
+    "scheduler: saved results taken off workers",
+    "scheduler: saved results damaged",
+]
+
+
 def saved_results_in_trouble() -> run.Results:
     """Random runs collect a detached job too soon for these: no disk, a cap, and a damaged file."""
     settings = SchedulerSettings(shelves=True)
@@ -62,8 +69,12 @@ def saved_results_in_trouble() -> run.Results:
 def test_a_longer_soak_reaches_every_move_rare_path_and_type_of_stale_message() -> None:
     results = sim.simulate(seed=0, transitions=20_000_000, jobs=min(8, os.cpu_count() or 1))
     assert not results.failures, sim.describe(results)
-    results.add(saved_results_in_trouble())
-    assert report.never_reached(results) == []
+    assert set(report.never_reached(results)) <= set(ONLY_SCRIPTED)
+
+
+def test_a_scripted_run_reaches_what_no_random_run_does() -> None:
+    paths = saved_results_in_trouble().paths
+    assert all(paths[path] for path in ONLY_SCRIPTED)
 
 
 def test_a_seed_tells_the_same_story_under_any_hash_seed() -> None:

@@ -2,11 +2,12 @@
 
 import time
 from collections.abc import Callable
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import psutil
 
-from tidegraph import Client
+if TYPE_CHECKING:  # tasks import this module, and a timeout counts their imports
+    from tidegraph import Client
 
 
 def eventually(condition: Callable[[], Any], seconds: float = 60) -> Any:
@@ -24,6 +25,6 @@ def is_running(pid: int) -> bool:
         return False
 
 
-def holds_nothing(client: Client) -> bool:
+def holds_nothing(client: "Client") -> bool:
     cluster = client.status().cluster
     return not (cluster.graphs or cluster.dormant_graphs)
