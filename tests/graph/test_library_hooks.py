@@ -1,5 +1,6 @@
 """A hook that is silently missing turns off what protects files, so each activation looks again."""
 
+import importlib.util
 import sys
 import types
 
@@ -31,3 +32,17 @@ def test_a_function_that_was_put_back_is_hooked_again(hooked):
     library.one = original
     hooks.activate(True)
     assert library.one() == 2
+
+
+def test_a_lazy_module_is_not_loaded_by_the_search(hooked, monkeypatch, tmp_path):
+    (path := tmp_path / "optional.py").write_text("raise ImportError('no driver')")
+    spec = importlib.util.spec_from_file_location("optional", path)
+    spec.loader = importlib.util.LazyLoader(spec.loader)
+    monkeypatch.setitem(sys.modules, "optional", lazy := importlib.util.module_from_spec(spec))
+    spec.loader.exec_module(lazy)
+    monkeypatch.setitem(sys.modules, "blocked", None)
+    monkeypatch.setitem(sys.modules, "importer", importer := types.ModuleType("importer"))
+    library, hooks = hooked
+    library.one = importer.one = lambda: 1
+    hooks.activate(True)
+    assert library.one() == importer.one() == 2

@@ -11,6 +11,16 @@ from typing import Any
 Hook = Callable[..., Any]  # given the original function, and then its arguments
 
 
+def _namespace(place: object) -> Any:
+    """Without running its code: asking a lazy module for anything imports it, which may raise."""
+    if issubclass(type(place), type):
+        return vars(place)
+    try:
+        return object.__getattribute__(place, "__dict__")
+    except AttributeError:
+        return {}
+
+
 class Hooks:
     """Once installed they stay, since callers keep references. They act only while ``active``."""
 
@@ -64,7 +74,7 @@ class Hooks:
             wrapper = self._wrap(original, hook)
             # Whoever has said ``from library import function`` has the original.
             for place in [owner, *list(sys.modules.values() if self._everywhere else ())]:
-                if getattr(place, "__dict__", {}).get(attribute) is original:
+                if _namespace(place).get(attribute) is original:
                     setattr(place, attribute, wrapper)
 
     def _wrap(self, original: Any, hook: Hook) -> Any:
