@@ -12,3 +12,5 @@
 **Fix.** The headline is now the table's figure, and says which runs it can be compared with. The three sentences lead to their exceptions, none of which is new. The steps for systemd name the setting. The help of `replay` now agrees with `docs/security.md`, which [needed a fix](bug-i-lead-snapshot-changes-classes.md) to be true.
 
 **Test.** `test_the_headline_is_in_its_table`, in `tests/docs/test_results.py`. The rest was checked by reading, and the steps for systemd have not been run.
+
+**A second reading** checked every link, flag, path, metric and name of a test in the README and `docs/` against the code. `UnsavedResultsWarning` could not be imported as the other warnings can. Four tests were said to be in the wrong folder, a silence was 3 s on one page and 4 s on another, and a hung spill disk's 45 s depend on the lease. The pages on deploying promised an upgrade under running graphs that this release refuses, and the site's first page did not lead to the known issues. All are mended.

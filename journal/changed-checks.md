@@ -946,9 +946,9 @@ Judged by an independent reviewer, who wrote none of it: every check that was mo
 |---|---|
 | Simulator: "an executor is killed for nothing", `CROWDED`, a stopped executor with no culprit, `Cancel` for a closed graph, `is_saving_memory`, tentative graphs | Tightened as was asked |
 | Worker's audit: runs may wait for an `at_most_once` run as for a senior one | Right. It has no second chance, and the excuse lasts only while it is in its slot's batch |
-| Simulator: a graph may fail when its `at_most_once` run is crowded out | Inherent among such runs, but **too wide**: it also excused one whose neighbours could have made way. It should require another such run beside it at the kill |
-| Simulator: `NO_SPACE` | Spells now count only since the graph came. **Finished tasks still count**, and should not while nothing has been lost |
-| Simulator: awaited second copies | **Only the final deadline bounds them.** The audit should require that a wait ends within a lease of its last copy |
+| Simulator: a graph may fail when its `at_most_once` run is crowded out | Inherent among such runs, but **too wide; narrowed**. It also excused one whose neighbours could have made way, and now requires another such run beside it at the kill |
+| Simulator: `NO_SPACE` | Spells now count only since the graph came. Finished tasks still counted; **narrowed**, so that they do only after a loss or a change |
+| Simulator: awaited second copies | Only the final deadline bounded them; **tightened**. The audit now requires that a wait ends within a lease of its last copy |
 | The longer soak, with one scripted run added | Needed for three paths, but **too wide; narrowed**. That run stood in for seven other paths too. Now random runs must reach all but the three, and the scripted run must reach those |
 | Lost outputs, a lost source, a damaged log, the bytes of a merge, a job that ends while the disk fails | Tightened as was asked |
 | Jobs confirmed between spells of a full disk | Tightened as was asked |

@@ -32,6 +32,7 @@ if TYPE_CHECKING:
     from tidegraph.client.notices import (
         IgnoredOptionWarning,
         UnmetResourcesWarning,
+        UnsavedResultsWarning,
         VersionMismatchWarning,
     )
     from tidegraph.client.progress import Progress
@@ -66,6 +67,7 @@ __all__ = [
     "TaskError",
     "TidegraphError",
     "UnmetResourcesWarning",
+    "UnsavedResultsWarning",
     "VersionMismatchWarning",
     "__version__",
     "as_completed",
@@ -87,6 +89,7 @@ _HOMES = {
     "LocalCluster": "client.local",
     "Progress": "client.progress",
     "UnmetResourcesWarning": "client.notices",
+    "UnsavedResultsWarning": "client.notices",
     "VersionMismatchWarning": "client.notices",
     "at_most_once": "graph.once",
     "current_task": "runtime.executor.current",
