@@ -63,6 +63,10 @@ def explain(
         case Ending.WRONG_PYTHON:
             theirs = f"Python {str(failed.amount)[:1]}.{str(failed.amount)[1:]}"
             return PythonMismatch(f"job {job} needs {PYTHON}, and the workers run {theirs}")
+        case Ending.SPLIT_RESOURCES:
+            reason = "needs resources that only workers with other libraries have"
+            advice = "give those workers the same libraries, or submit the steps separately"
+            return TaskError(key, f"{reason} than those for the rest of its graph; {advice}")
         case Ending.CANCELLED:
             return JobCancelled(f"job {job} was cancelled from elsewhere")
         case Ending.SOURCE_LOST:

@@ -96,6 +96,8 @@ class Assign(Record):
     parts: list[int] = []
     large: list[int] = []  # merges that have proved too big to be fetched with their neighbours
     needy: bool = False  # some of the graph's tasks need resources
+    user: str = ""  # whose graph it is
+    slots: int = 0  # that this user's runs may fill here from now on; 0 for all
 
 
 class Replicate(Record):

@@ -146,6 +146,7 @@ class Ending(enum.IntEnum):
     WRONG_PYTHON = 12  # no worker has the client's; ``amount`` is one that a worker has, as 311
     OVER_CAP = 13  # its user holds more memory than is allowed, which is ``amount`` bytes
     TOO_WIDE = 14  # ``task`` has ``amount`` inputs, which is more than ``MOST_INPUTS``
+    SPLIT_RESOURCES = 15  # only workers with other libraries have what ``task`` needs
 
 
 class GraphFailed(Record):

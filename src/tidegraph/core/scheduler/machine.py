@@ -20,6 +20,7 @@ from tidegraph.core.scheduler.safety import (
     doubling,
     finishing,
     gate,
+    imports,
     lifecycle,
     membership,
     orders,
@@ -190,6 +191,8 @@ class SchedulerCore(Cluster):
                 repair.look_again_at_lingering(self, g)
                 if g.copies.awaited and g.failure is None and not self.returning:
                     doubling.tick(self, g)
+                if g.lending.holding and not self.returning:
+                    imports.tick(self, g)
         if self.tick_at == NEVER and (self.workers or self.detached or self.graphs):
             self.tick_at = self.now + self.tick_seconds
         if self.gone:

@@ -64,7 +64,11 @@ BATCH_RUNS: Final = 256
 def on_assign(w: WorkerState, assign: Assign) -> None:
     w.last_assignment = assign.first + len(assign.tasks) - 1
     lane = w.lane(assign.graph)
-    lane.needy = assign.needy
+    lane.needy, lane.user = assign.needy, assign.user
+    if assign.slots:
+        w.allotted[assign.user] = assign.slots
+    elif w.allotted:
+        w.allotted.pop(assign.user, None)
     lane.bulky = lane.bulky or INNER in assign.flags
     refused = Returned(assign.graph, [], [])
     limit = w.settings.memory_limit
@@ -199,10 +203,11 @@ def start_runs(w: WorkerState) -> None:
     waiting: dict[int, Lane] = {}
     while free and w.turns:
         lane = w.turns.pop(next(iter(w.turns)))
-        if lane.needy and _resources_are_being_freed(w):
+        usable = min(len(free), _slots_left(w, lane.user)) if w.allotted else len(free)
+        if usable <= 0 or (lane.needy and _resources_are_being_freed(w)):
             waiting[lane.graph] = lane
             continue
-        batch = _take_batch(w, lane, len(free))
+        batch = _take_batch(w, lane, usable)
         if lane.ready:
             w.turns[lane.graph] = lane
         if not batch:
@@ -220,7 +225,15 @@ def start_runs(w: WorkerState) -> None:
             w.reports.append(MayStart(lane.graph, [first.task], [first.name]))
         else:
             _execute(w, slot, batch)
-    w.turns.update(waiting)
+    if waiting:
+        w.turns = waiting | w.turns
+
+
+def _slots_left(w: WorkerState, user: str) -> int:
+    """Of those that the user's cap allows them here."""
+    runs = [slot.reserved or crowding.first_run(slot) for slot in w.slots]
+    taken = sum([run is not None and run.lane.user == user for run in runs])
+    return w.allotted.get(user, len(w.slots)) - taken
 
 
 def _resources_are_being_freed(w: WorkerState) -> bool:
@@ -424,7 +437,8 @@ def on_overran(w: WorkerState, overran: Overran) -> None:
 def on_preempt(w: WorkerState, preempt: Preempt) -> None:
     for slot in w.slots:
         # The executor may have gone on to a later run, which must not be a write.
-        harmless = not any(run.flags & SIDE_EFFECTS for run in slot.batch.values())
+        later = islice(slot.batch.values(), 1, None)
+        harmless = not any(run.flags & SIDE_EFFECTS for run in later)
         if harmless and preempt.assignment == next(iter(slot.batch), 0):
             w.counters["runs preempted"] += 1
             memory.kill(w, slot)

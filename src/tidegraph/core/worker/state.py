@@ -194,6 +194,7 @@ class Lane:
         self.owned: dict[int, Value] = {}
         self.batch_limit = 16
         self.hold = 0.0  # for how long its results may go unreported
+        self.user = ""
         self.needy = False  # some of its tasks need resources
         self.timed = False  # some run has had a timeout
         self.directories: dict[int, Directory] = {}  # by assignment
@@ -274,6 +275,7 @@ class WorkerState:
         self.lanes: dict[int, Lane] = {}
         self.turns: dict[int, Lane] = {}  # lanes that may have a ready run, next turn first
         self.slots = [Slot(index) for index in range(settings.slots)]
+        self.allotted: dict[str, int] = {}  # by user, as in ``Assign``
         self.report_by = NEVER  # when the reports that are being held back must go
         self.low_water = 0  # they go once no more runs than this are left
         self.stopping: list[tuple[int, int]] = []  # (graph, ticket) of unanswered cancellations

@@ -84,7 +84,7 @@ def _audit_users(s: Cluster) -> None:
         for g in s.graphs.values():
             if g.user is user:
                 runs += {worker: load.runs for worker, load in g.loads.items()}
-        slots = sum([min(count, s.workers[worker].slots) for worker, count in runs.items()])
+        slots = sum([min(n, user.allotted.get(x, s.workers[x].slots)) for x, n in runs.items()])
         check((user.runs, user.slots) == (runs, slots), "the runs of a user:", user, runs)
 
 
@@ -94,6 +94,7 @@ def _audit_graph(s: Cluster, g: Graph, runs: Holdings, values: Holdings) -> None
     reviews = set(repairs.reviews)
     kept = Counter(task for cut in g.cuts.held if cut.kept for task in cut.tasks)
     kept.update(g.queues.retained.keys())
+    kept.update(g.cuts.storing)
     needed = [kept[task] for task in range(len(state))]
     check(needed == list(g.copies.kept), "the cuts that keep each value are miscounted")
     outputs = [task for task in g.outputs if g.flags[task] & OUTPUT]
@@ -169,7 +170,7 @@ def _audit_graph(s: Cluster, g: Graph, runs: Holdings, values: Holdings) -> None
 
 
 def _audit_claims(g: Graph) -> None:
-    """A retired graph keeps just the outputs that its importers' unfinished tasks read."""
+    """A retired graph keeps just what its importers' unfinished tasks read, or may again."""
     lending = g.lending
     ties = [importer.lending for importer in lending.importers.values()]
     claimed = [tie.imports[task] for tie in ties for task in tie.claiming]
@@ -182,9 +183,16 @@ def _audit_claims(g: Graph) -> None:
     for task in lending.claiming:
         wanted = g.needed[task] if task in lending.links else g.state[task] < DONE
         check(wanted, "an import is claimed, but nothing reads it:", task)
+    held = [tie.imports[task] for tie in ties for task in tie.holding]
+    holds = Counter([output for source, output in held if source is g])
+    check(holds == Counter(lending.holds), "holds on outputs:", lending.holds, holds)
     for task in g.outputs if lending.retired and lending.importers else lending.unwanted:
         kept = g.flags[task] & OUTPUT and g.state[task] == DONE
-        check(claims[task] or not kept, "a retired graph keeps an unclaimed output:", task)
+        check(
+            claims[task] or holds[task] or not kept,
+            "a retired graph keeps an unclaimed output:",
+            task,
+        )
 
 
 def _audit_parked(s: Cluster, g: Graph, task: int) -> None:

@@ -1,5 +1,7 @@
 """Everything that must be true of a worker's core between steps, and of its store."""
 
+from collections import Counter
+
 from tidegraph.core.worker.holdings import SPILLABLE_BYTES
 from tidegraph.core.worker.state import (
     ASKING,
@@ -160,6 +162,10 @@ def _audit_progress(w: WorkerState, wake_at: float) -> None:
     check(not w.to_load, "values wait to be loaded")
     if w.now < w.lease_until and any(slot.free for slot in w.slots):
         ready = {name for name, run in w.runs.items() if run.state == READY}
+        busy = Counter(next(iter(slot.batch.values())).lane.user for slot in w.slots if slot.batch)
+        busy.update(slot.reserved.lane.user for slot in w.slots if slot.reserved)
+        capped = {user for user, slots in w.allotted.items() if busy[user] >= slots}
+        ready = {name for name in ready if w.runs[name].lane.user not in capped}
         check(ready <= w.held.keys(), "a ready run and a free slot")
     if w.held:
         check(any(slot.batch for slot in w.slots), "a senior run waits for nothing")

@@ -33,6 +33,8 @@ class Conduct:
         self._overran: set[int] = set()  # runs
         self._preempted: set[int] = set()
         self._fragile: set[int] = set()  # runs with side effects
+        self._users: dict[int, str] = {}  # by run
+        self._allotted: dict[str, int] = {}  # slots, by user
         self._longest_hold = 0.0
         self.report_by = NEVER  # for the reports that are being held back, by the worker's clock
         self._killed: list[int] = []  # slots, in this step
@@ -62,7 +64,9 @@ class Conduct:
         if type(order) is control.Assign:
             inputs = iter(order.inputs)
             self._longest_hold = max(self._longest_hold, order.hold)
+            self._allotted[order.user] = order.slots
             for name, flags in enumerate(order.flags, order.first):
+                self._users[name] = order.user
                 self.inputs[name] = list(islice(inputs, order.input_counts[name - order.first]))
                 if flags & (ALONE | AT_MOST_ONCE):
                     self._solitary.add(name)
@@ -141,6 +145,7 @@ class Conduct:
             check(self._ungranted.isdisjoint(names), "a run without its grant:", instruction)
             check(not self._draining, "a draining worker starts more:", instruction)
             self._batches[instruction.slot] = names
+            self._judge_allotment(self._users[names[0]], instruction.slot, names[0])
         elif type(instruction) is io.Fetch:
             peer = instruction.peer.worker
             needless = instruction.relay and peer not in self._failed_peers
@@ -172,6 +177,12 @@ class Conduct:
         elif type(instruction) is io.Evict:
             spoilt = self._damaged.intersection(instruction.values)
             check(not spoilt, "evicted, though its file is known to be damaged:", spoilt)
+
+    def _judge_allotment(self, user: str, slot: int, run: int) -> None:
+        if (slots := self._allotted[user]) and run not in self._once:  # that held its slot before
+            others = [x.batch for x in self._worker.executors if x.slot != slot]
+            theirs = [x for x in others if x and self._users[x.order.assignments[0]] == user]
+            check(len(theirs) < slots, "more slots than the cap allows are filled for", user)
 
     def _unfinished(self, slot: int) -> list[int]:
         return [name for name in self._batches.get(slot, ()) if name not in self._executed]
@@ -277,7 +288,8 @@ class Conduct:
             slot = self._killed.pop()
             batch = self._batches.get(slot, ())
             wanted = all(name in runs for name in batch) and self._overran.isdisjoint(batch)
-            wanted &= self._preempted.isdisjoint(batch) or not self._fragile.isdisjoint(batch)
+            writing = not self._fragile.isdisjoint(set(batch) - self._preempted)
+            wanted &= self._preempted.isdisjoint(batch) or writing
             wanted &= not self._may_make_way(slot)
             check(not wanted or slot in self._swollen, "an executor is killed for nothing:", slot)
         if self._confirming:

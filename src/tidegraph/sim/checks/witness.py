@@ -69,6 +69,9 @@ class History:
         self.directories: dict[tuple[int, int], control.Directory] = {}  # by worker and barrier
         self.importers: list[History] = []
         self.versions: tuple[tuple[str, str], ...] | None = None  # of the workers that it keeps to
+        self.former: tuple[tuple[str, str], ...] | None = None  # those, once all have gone
+        self.moved = 0  # the last assignment of all, when it went on with other libraries
+        self.outdated: set[int] = set()  # values that were made with other libraries
         self.preempted: set[int] = set()
         self.lossy_batches: set[int] = set()  # each lost inner values that were still wanted
         self._read = self.unread.copy()
@@ -165,6 +168,8 @@ class Witness:
         self.write_offs = 0  # values remade because their holders were silent or isolated
         self.respites: Counter[str] = Counter()  # endings that restart a user's time over the cap
         self._written_off: set[int] = set()
+        self._allotted: dict[tuple[str, int], int] = {}  # slots, by user and worker
+        self._crowding: set[int] = set()  # runs with side effects that left few slots for others
         self._occupied: dict[tuple[str, int], int] = {}  # by user and worker, before this step
         self._packs: dict[int, tuple[list[int], bool]] = {}  # their values, and if they are saved
         self._unanswered: Counter[int] = Counter()  # pings to each worker since its last pong
@@ -210,7 +215,8 @@ class Witness:
     def slots_of(self, user: str, workers: Iterable[int]) -> int:
         """How many of these workers' slots a user's runs could fill."""
         machines = self._scheduler.workers
-        return sum([min(self.runs_of(user, x), machines[x].machine.slots) for x in workers])
+        most = {x: self._allotted.get((user, x)) or machines[x].machine.slots for x in workers}
+        return sum([min(self.runs_of(user, x), slots) for x, slots in most.items()])
 
     def bytes_of(self, histories: Iterable[History], living: bool) -> int:
         """What these graphs hold, counting each value once; if ``living``, not on the dead."""
@@ -440,7 +446,9 @@ class Witness:
         """It is for another user, or else it is a straggler's one further chance."""
         history, task, _ = self.runs[order.assignment]
         plan = history.job.plan
-        check(task not in plan.writes | plan.at_most_once, "a side effect is cut off:", order)
+        check(task not in plan.at_most_once, "a side effect is cut off:", order)
+        on_trial = order.assignment in self._crowding and task not in history.preempted
+        check(on_trial or task not in plan.writes, "a side effect is cut off:", order)
         users = {self.user(other) for other in self.histories.values() if not other.job.removed}
         straggler = self._may_speculate(order.assignment) and task not in history.preempted
         check(straggler or len(users) > 1, "a run is preempted for nobody:", order)
@@ -470,6 +478,10 @@ class Witness:
             wanted = history.wanted_once_closed(again=True).issuperset(assign.tasks)
             check(wanted, "a closed graph starts what no importer needs:", assign)
         self._judge_choice_of_worker(worker, history)
+        self._allotted[self.user(history), worker] = assign.slots
+        check(assign.user == self.user(history), "a graph is given as another user's:", assign)
+        if not plan.writes.isdisjoint(assign.tasks):
+            self._note_crowding(assign)
         history.directories.update(((worker, d.barrier), d) for d in assign.directories)
         check(plan.exchanges.keys().isdisjoint(assign.tasks), "a barrier is assigned:", assign)
         parts = iter(assign.parts)
@@ -498,12 +510,31 @@ class Witness:
             earlier.append(name)
             self.runs[name] = history, task, worker
 
+    def _note_crowding(self, assign: control.Assign) -> None:
+        """A write may be cut off only if it was given a slot that such tasks must leave."""
+        ledgers, workers = self._scheduler.ledgers, self._scheduler.workers
+        sure = [x for x in ledgers if self.is_accepting(x) and self.is_answering(x)]
+        slots = sum([workers[x].machine.slots for x in filterfalse(self.may_be_isolated, sure)])
+        runs = [self.runs[name][:2] for ledger in ledgers.values() for name in ledger.runs]
+        runs += [(self.histories[assign.graph], task) for task in assign.tasks]
+        count = sum([x in h.job.plan.writes or x in h.job.plan.at_most_once for h, x in runs])
+        if count > slots - max(1, slots // 10):
+            self._crowding.update(range(assign.first, assign.first + len(assign.tasks)))
+
     def _judge_choice_of_worker(self, worker: int, history: History) -> None:
         machine, plan = self._scheduler.workers[worker].machine, history.job.plan
         python = dict(machine.versions).get("python")
         check(plan.versions.get("python", python) == python, "the wrong Python for", plan)
         check(history.versions in (None, machine.versions), "two environments are mixed in", plan)
-        history.versions = machine.versions
+        if history.former not in (None, machine.versions) and not history.announced:
+            history.moved = max(self.runs)
+            if history.completed_at == NEVER:
+                fixed = plan.at_most_once.union(plan.imports)
+                made = {
+                    x for task, xs in history.assignments.items() if task not in fixed for x in xs
+                }
+                history.outdated |= made - history.job.lent
+        history.versions, history.former = machine.versions, None
         if self._scheduler.world.conditions.slot_cap:
             user = self.user(history)
             self._occupied.setdefault((user, worker), self.slots_of(user, [worker]))
@@ -556,6 +587,8 @@ class Witness:
             fault = "has no retries left"
         elif history.crashed[task] >= max(_MOST_CRASHES, retries + 1):
             fault = "has crashed too often"
+        elif last <= history.moved:
+            return
         elif last in self.copies and history.needs_no_holder(task) and not history.changed:
             fault = "has a result that no death can lose"
         else:
@@ -579,6 +612,7 @@ class Witness:
         job = owner.job
         if name != owner.assignments[task][-1]:
             raise Violation(f"value {name} is not the latest of {job.plan} task {task}")
+        check(lent or name not in owner.outdated, "an input was made with other libraries:", name)
         if name not in self.copies:
             if lent or holder != worker or self.runs[name][2] != worker:
                 raise Violation(f"worker {worker} is to read value {name}, which it is not making")
@@ -608,6 +642,7 @@ class Witness:
         history = self.histories[outputs.graph]
         detached, exposed = history.job.plan.keep_seconds, []
         for name, holder in zip(names, holders.cast("i"), strict=True):
+            check(name not in history.outdated, "a result was made with other libraries:", name)
             if holder != NO_WORKER and name not in history.shelved:
                 exposed.append(name)
                 check(holder != SHELF, "a value is not on its shelf:", name)
@@ -657,7 +692,7 @@ class Witness:
         left = {worker.machine.versions for worker in self._scheduler.members()}
         for history in self.histories.values():
             if history.versions not in left:
-                history.versions = None
+                history.versions, history.former = None, history.versions or history.former
 
     def _judge_occupation(self) -> None:
         """Workers that have come back with their runs may put a user over the cap, but no more."""
@@ -715,7 +750,9 @@ class Witness:
             elif not self.holders(name) and history.is_needed(task):
                 complaints = max([self.accused[worker] for worker in workers])
                 suspect = name in self._dropped or complaints >= _FEWEST_COMPLAINTS
-                excused = suspect or history.changed or history.job.removed
+                moving = history.former is not None or name <= history.moved
+                moving &= not (history.announced or task in history.job.plan.at_most_once)
+                excused = suspect or moving or history.changed or history.job.removed
                 check(excused, "the last copy of a value was released while it is needed:", name)
 
 

@@ -143,7 +143,8 @@ class Cluster:
             before = user.runs.pop(w.id, 0)
             if before + runs:
                 user.runs[w.id] = before + runs
-            user.slots += min(before + runs, w.slots) - min(before, w.slots)
+            most = user.allotted.get(w.id, w.slots)
+            user.slots += min(before + runs, most) - min(before, most)
         if runs <= 0:
             self.touched[w.id] = w
 

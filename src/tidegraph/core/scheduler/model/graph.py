@@ -119,9 +119,12 @@ class Lending:
     links: set[int] = field(default_factory=set)
     sources: "dict[int, Graph]" = field(default_factory=dict)
     claiming: set[int] = field(default_factory=set)  # imports that unfinished tasks read
+    holding: set[int] = field(default_factory=set)  # those that a loss could make it read again
+    thrifty: bool = False  # room has been short, so it holds none
     # As a source.
     importers: "dict[int, Graph]" = field(default_factory=dict)
     claims: dict[int, int] = field(default_factory=dict)  # on each output
+    holds: dict[int, int] = field(default_factory=dict)  # likewise, where there are any
     watchers: "dict[int, list[tuple[Graph, int]]]" = field(default_factory=dict)  # parked on it
     sealed: set[int] = field(default_factory=set)  # outputs that were read, or reported done
     # Those that were then rolled back: its fingerprint, and the changed value that it came from.

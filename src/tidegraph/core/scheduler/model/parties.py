@@ -84,9 +84,13 @@ class User:
     memory_cap: int = 0
     share: Share = field(default_factory=Share)
     runs: dict[int, int] = field(default_factory=dict)  # unfinished assignments, by worker
+    allotted: dict[int, int] = field(default_factory=dict)  # where they may not fill every slot
     slots: int = 0  # that those could fill
     progress_at: float = 0.0  # when one of them last finished
     busy_micros: int = 0
+
+    def slots_on(self, w: Worker) -> int:
+        return min(self.runs.get(w.id, 0), self.allotted.get(w.id, w.slots))
 
 
 @dataclass

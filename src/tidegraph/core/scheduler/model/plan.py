@@ -38,11 +38,14 @@ class Queues:
     equipped: dict[int, set[int]] = field(default_factory=dict)  # needy tasks given to each worker
     following: dict[int, list[int]] = field(default_factory=dict)  # wait only for that worker
     unstoppable: dict[int, int] = field(default_factory=dict)  # assignments; see ``policy.limits``
+    trial: tuple[int, int] = (-1, 0)  # a write beyond those, and its assignment
     served: set[int] = field(default_factory=set)  # workers that have been given some
     deserted: set[int] = field(default_factory=set)  # silent workers whose runs were taken back
     emptied: set[int] = field(default_factory=set)  # isolated workers whose values were given up
     environment: Environment | None = None  # of the workers that may run them
     unsuited_ticks: int = 0
+    split_ticks: int = 0  # in which a task could run only in another
+    last_environment: Environment | None = None  # that it has had
 
     retained: dict[int, None] = field(default_factory=dict)  # barriers; see ``policy.retention``
 
@@ -78,11 +81,12 @@ class Cut:
     turn: int  # which chose the buddies for those
     kept: bool = True  # in workers' memory; a cut that is on storage need not be
     safe: bool = False  # every value has a confirmed backup, or is on storage
+    left_out: int = 0  # of its work, what remaking the values that it lacks would repeat
 
 
 @dataclass(eq=False)
 class Cuts:
-    """See ``policy.cuts``, and for the last four ``policy.generations``."""
+    """See ``policy.cuts``, and from ``history`` on ``policy.generations``."""
 
     held: list[Cut] = field(default_factory=list)  # oldest first
     taken: int = 0
@@ -94,12 +98,18 @@ class Cuts:
     losses: int = 0  # ``Tally.losses`` when the newest was taken
     frontier: int = 0  # the values that unfinished tasks read, at the last look
     mended: int = 0  # and when their backups were last replaced
+    lacking_since: float = NEVER  # while a cut waits for values that never leave their executors
     lineage: "array[float]" = field(default_factory=lambda: array("f"))  # columns, if it is bulky
     made_at: "array[float]" = field(default_factory=lambda: array("f"))
     history: int = -1  # microseconds to replay it from the last insured generation, once complete
     depth: int = 0  # generations up to and including it
     insured: list[int] = field(default_factory=list)  # the outputs that are pinned
     fallbacks: list[int] = field(default_factory=list)  # the nearest earlier insured graphs
+    storing: list[int] = field(default_factory=list)  # outputs kept while storage takes them
+    store_at: float = NEVER
+    stored: bool = False  # its outputs were sent to storage, and no later generation is there yet
+    stores: list[int] = field(default_factory=list)  # the earlier graphs of which that is so
+    superseded: bool = False  # and it has packs, which go once it is retired
 
 
 @dataclass(eq=False)

@@ -3,6 +3,9 @@
 Old generations release their outputs (see ``safety.imports``), so losing one value of the newest
 could replay the whole loop. So every so often all the outputs of a generation are pinned,
 which backs them up. They are let go once a later one is safe, so a chain holds two at most.
+
+With shared storage they are also saved there, one generation at a time, and each that is saved
+replaces those before it. The backups stay, since storage may be slow, full or hung.
 """
 
 from typing import Final
@@ -11,6 +14,7 @@ from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model import columns
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import NEVER
 from tidegraph.core.scheduler.policy import cuts, replication
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.protocol.names import NO_WORKER
@@ -28,6 +32,40 @@ def reconsider(s: Cluster, g: Graph) -> None:
         for earlier in _fallbacks(s, g):
             _let_go(s, earlier)
         g.cuts.fallbacks = []
+    if g.cuts.store_at <= s.now:
+        g.cuts.store_at = NEVER
+        tasks = replication.held(g, columns.ints(g.cuts.storing))
+        for holder, part in replication.by_holder(s, g, tasks) if s.settings.storage else ():
+            commands.save(s, g, holder, part)
+    if g.cuts.storing and g.cuts.store_at == NEVER and not g.copies.saving:
+        _on_stored(s, g)
+    if g.cuts.superseded and g.lending.retired:
+        if g.copies.packs:
+            commands.delete_packs(s, g, set())
+        g.cuts.superseded = bool(g.copies.packs)  # some may be in use
+
+
+def _stores(s: Cluster, g: Graph) -> list[Graph]:
+    return [s.graphs[x] for x in g.cuts.stores if x in s.graphs and s.graphs[x].cuts.stored]
+
+
+def _store(s: Cluster, g: Graph) -> None:
+    if any(x.cuts.storing and x.failure is None for x in _stores(s, g)):
+        return
+    tasks = replication.held(g, columns.view(g.outputs))
+    if len(tasks):
+        g.cuts.history, g.cuts.stored, g.cuts.storing = 0, True, tasks.tolist()
+        g.cuts.store_at = g.submitted_at + s.settings.checkpoint_seconds  # it has a folder by then
+        commands.keep(g, tasks)
+
+
+def _on_stored(s: Cluster, g: Graph) -> None:
+    tasks, g.cuts.storing = columns.ints(g.cuts.storing), []
+    whole = g.copies.saved and columns.view(g.copies.saved).take(tasks).all()
+    commands.let_go(s, g, tasks)
+    for x in _stores(s, g) if whole else [g]:
+        x.cuts.stored, x.cuts.superseded = False, True
+        s.stirred[x.id] = x
 
 
 def _fallbacks(s: Cluster, g: Graph) -> list[Graph]:
@@ -42,12 +80,18 @@ def _on_complete(s: Cluster, g: Graph) -> None:
     sources = g.lending.sources.values()
     nearest = [x for y in sources for x in ([y] if y.cuts.insured else _fallbacks(s, y))]
     g.cuts.fallbacks = [x.id for x in dict.fromkeys(nearest)]
+    stores = [x for y in sources for x in (y, *_stores(s, y)) if x.cuts.stored]
+    g.cuts.stores = [x.id for x in dict.fromkeys(stores)]
     own = g.tally.work + _REPLAY_MICROS
     g.cuts.history = own + max([0, *(source.cuts.history for source in sources)])
     g.cuts.depth = 1 + max([0, *(source.cuts.depth for source in sources)])
     # In a loop that waits for each step, the generation before this one is not yet retired.
     looping = any(x.lending.retired for y in sources for x in (y, *y.lending.sources.values()))
     if not looping or g.lending.released or not _is_worth_insuring(s, g):
+        return
+    if s.settings.storage:
+        _store(s, g)
+    if len(s.workers) < 2 or 2 * g.tally.held_bytes > tuning.CUT_MEMORY_SHARE * s.memory_limit:
         return
     s.counters["generations insured"] += 1
     g.cuts.history = 0
@@ -61,13 +105,13 @@ def _on_complete(s: Cluster, g: Graph) -> None:
 
 
 def _is_worth_insuring(s: Cluster, g: Graph) -> bool:
-    if not s.settings.checkpoint_seconds or len(s.workers) < 2:
+    if not s.settings.checkpoint_seconds:
         return False
     size = g.tally.held_bytes
     # The pause is shorter in a young loop, so that few of its steps are at stake at any speed.
     pause = min(s.settings.checkpoint_seconds * 1e6, g.cuts.depth * _REPLAY_MICROS / 10)
     cost = size / tuning.NETWORK_RATE / tuning.CUT_SHARE + pause
-    return g.cuts.history >= cost and 2 * size <= tuning.CUT_MEMORY_SHARE * s.memory_limit
+    return g.cuts.history >= cost
 
 
 def _let_go(s: Cluster, g: Graph) -> None:

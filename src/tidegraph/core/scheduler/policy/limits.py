@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable
+from typing import Final
 
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
@@ -9,22 +10,57 @@ from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE
 from tidegraph.core.scheduler.policy import cuts, resources, suiting
 from tidegraph.core.scheduler.safety import commands
-from tidegraph.core.scheduler.tuning import PATIENT_TICKS, RESERVED_SHARE, STARVED_SECONDS
+from tidegraph.core.scheduler.tuning import (
+    PATIENT_TICKS,
+    RESERVED_SHARE,
+    STARVED_SECONDS,
+    WINDOW_MICROS,
+)
 from tidegraph.protocol.control import Status
 from tidegraph.protocol.jobs import Ending
-from tidegraph.protocol.names import SIDE_EFFECTS
+from tidegraph.protocol.names import AT_MOST_ONCE, SIDE_EFFECTS
+
+_FLOWING_SECONDS: Final = 0.5
 
 
 def most_runs(s: Cluster, w: Worker, g: Graph) -> int:
     """How many more runs of this graph a worker may be given."""
-    user, cap = g.user, g.user.slot_cap or s.slots
+    user = g.user
     most = _beside_loans(s, w, user) if s.pool.lent or user.share.waiting else 1 << 30
-    spare = cap - user.slots
-    if cap >= s.slots or (spare >= 0 and user.runs.get(w.id, 0) + spare >= w.slots):
+    if not 0 < user.slot_cap < s.slots:
+        return most
+    slots = _usable(w, user)
+    if slots >= w.slots:
         return most  # more would only queue for the slots that it has
-    s.counters["refusals at a cap"] += spare <= 0
     s.pool.held_back = True
+    if slots and _is_flowing(s, g):
+        return most  # and the worker keeps them to those
+    own = g.loads[w.id].runs if w.id in g.loads else 0
+    # Behind another graph's queue, which would otherwise never leave it room.
+    queued = user.runs.get(w.id, 0) > slots and s.now < user.progress_at + _FLOWING_SECONDS
+    spare = slots - (own if queued else user.runs.get(w.id, 0))
+    s.counters["refusals at a cap"] += spare <= 0
     return min(most, max(0, spare))
+
+
+def _usable(w: Worker, user: User) -> int:
+    """The slots that a capped user may fill on this worker. None if they are over the cap."""
+    spare = user.slot_cap - user.slots
+    return user.slots_on(w) + spare if spare >= 0 else 0
+
+
+def _is_flowing(s: Cluster, g: Graph) -> bool:
+    """Whether a slot would idle for much of its time if each task waited for a round trip."""
+    brief = 0 < g.profile.typical < WINDOW_MICROS
+    return brief and s.now < g.user.progress_at + _FLOWING_SECONDS
+
+
+def allotment(s: Cluster, w: Worker, user: User) -> int:
+    """The slots to which a worker must keep this user's runs, or 0 if it need not."""
+    if not 0 < user.slot_cap < s.slots:
+        return 0
+    slots = _usable(w, user)
+    return slots if slots < w.slots else 0
 
 
 def _beside_loans(s: Cluster, w: Worker, user: User) -> int:
@@ -65,6 +101,22 @@ def unstoppable_allowed(s: Cluster, user: User) -> int:
     return allowed if own else max(allowed, min(1, s.slots - 1 - count))
 
 
+def may_go_on_trial(s: Cluster, g: Graph, task: int) -> bool:
+    """Whether a write may have a slot that is kept from such tasks, until somebody else needs it.
+
+    Only one of each user's, and each only once, so that it is not begun again and again.
+    """
+    if g.flags[task] & AT_MOST_ONCE or task in g.attempts.interrupted:
+        return False
+    own = [x for x in s.graphs.values() if x.user is g.user]
+    return not any(x.queues.unstoppable or is_on_trial(x, x.queues.trial[0]) for x in own)
+
+
+def is_on_trial(g: Graph, task: int) -> bool:
+    current = task >= 0 and g.queues.trial == (task, g.assignment[task])
+    return current and AHEAD <= g.state[task] <= ASSIGNED
+
+
 def enforce(s: Cluster) -> None:
     """Once a tick."""
     held: Counter[User] = Counter()
@@ -81,8 +133,12 @@ def enforce(s: Cluster) -> None:
     for user, size in held.items():
         if 0 < user.slot_cap < user.slots:  # it has been lowered, so what is queued must not start
             for worker, runs in user.runs.items():
-                if runs > 1 and (w := s.accepting.get(worker)) and w.load.runs > w.slots:
+                w = s.accepting.get(worker)
+                if runs > 1 and w and w.load.runs > user.allotted.get(worker, w.slots):
                     commands.retract(s, w, whole=True)
+        for worker, slots in user.allotted.items():  # a queue that has stopped keeps others out
+            if user.runs.get(worker, 0) > slots and s.now > user.progress_at + _FLOWING_SECONDS:
+                commands.retract(s, s.workers[worker], whole=True)
         user.share.over_cap_ticks = (
             user.share.over_cap_ticks + 1 if 0 < user.memory_cap < size else 0
         )
@@ -97,11 +153,16 @@ def enforce(s: Cluster) -> None:
 
 
 def _spare_workers(s: Cluster, graphs: Iterable[Graph]) -> bool:
-    """Take off the workers those results that are on disk too. False if there are none."""
+    """Take off the workers those results that are on disk too, and inputs that have been read.
+
+    False if there are none.
+    """
+    graphs = list(graphs)
+    freed = [commands.spare_sources(s, g) for g in graphs if g.lending.imports]
     saved = [g for g in graphs if g.shelf.saved and g.tally.held_bytes and g.failure is None]
     for g in saved:
         commands.free_workers(s, g)
-    return bool(saved)
+    return bool(saved) or any(freed)
 
 
 def _enforce_cap(s: Cluster, user: User) -> None:

@@ -50,18 +50,22 @@ def back_up(s: Cluster, g: Graph, tasks: Ints, count: int, turn: int = 0) -> Non
 def _buddy(
     s: Cluster, holder: Worker, size: int, largest: int, turn: int, count: int
 ) -> Worker | None:
-    """One of a few workers far round the ring, preferring another machine, then spare memory."""
+    """A worker far round the ring: by preference prompt, on another machine, roomy."""
     workers = s.pool.members
     start = s.pool.positions.get(holder.id, holder.id + s.last_ticket)
-    best, best_rank = None, -5
+    best, best_rank = None, -13
     for step in range(turn, turn + BUDDIES) if workers else ():
         w = workers[_candidate(start, len(workers), step % BUDDIES, count)]
         rank = 2 * (w.peer.host != holder.peer.host) + (w.memory + size < w.memory_limit // 2)
-        rank -= 4 * (largest > w.memory_limit)  # it can be given only the smaller ones
+        rank -= 4 * (w.lag > 0)  # what is awaited would wait for its late answer
+        rank -= 8 * (largest > w.memory_limit)  # it can be given only the smaller ones
         if w is not holder and rank > best_rank:
             best, best_rank = w, rank
             if rank == 3:
                 break
+    if best is not None and largest > best.memory_limit:  # one that is not among those may do
+        able = [w for w in workers if w is not holder and largest <= w.memory_limit]
+        return able[(start + turn) % len(able)] if able else best
     return best
 
 

@@ -94,5 +94,7 @@ def _tick(s: Cluster) -> None:
             environments.reconsider(s, g)
             replication.top_up(s, g)
             cuts.tick(s, g)
+            if g.cuts.storing or g.cuts.superseded:
+                generations.reconsider(s, g)
             if g.queues.retained:
                 retention.trim(s, g)

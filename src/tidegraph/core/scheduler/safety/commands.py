@@ -21,6 +21,7 @@ from tidegraph.core.scheduler.safety import (
 )
 from tidegraph.core.scheduler.safety.copies import pin, unpin
 from tidegraph.core.scheduler.safety.doubling import copy_again, lacking_copies, make_room
+from tidegraph.core.scheduler.safety.imports import spare_sources
 from tidegraph.core.scheduler.safety.keeping import (
     end_for_room,
     is_confirmed,
@@ -35,13 +36,15 @@ from tidegraph.core.scheduler.safety.orders import (
     may_be_followed,
 )
 from tidegraph.core.scheduler.safety.reports import on_too_big
+from tidegraph.core.scheduler.safety.rollback import begin_again
 from tidegraph.core.scheduler.safety.shelving import free_workers
 from tidegraph.core.scheduler.safety.storage import delete_packs
 from tidegraph.protocol.control import Cancel, PeersSilent, Preempt, Retract, Running, TryLink
-from tidegraph.protocol.names import NO_WORKER, SIDE_EFFECTS
+from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, SIDE_EFFECTS
 
 __all__ = [
     "assign",
+    "begin_again",
     "copy_again",
     "delete_packs",
     "end_for_room",
@@ -56,6 +59,7 @@ __all__ = [
     "may_write_off",
     "on_too_big",
     "pin",
+    "spare_sources",
     "unpin",
 ]
 
@@ -161,7 +165,7 @@ def restore(s: Cluster, g: Graph, target: Worker, tasks: Ints) -> None:
 
 def preempt(s: Cluster, w: Worker, g: Graph, run: Running) -> None:
     """Have a run killed. It is handed back once its process has exited, with the worker's queue."""
-    assert not g.flags[run.task] & SIDE_EFFECTS
+    assert not g.flags[run.task] & AT_MOST_ONCE
     g.attempts.interrupted.add(run.task)
     finishing.bill(g, int(1e6 * min(max(0.0, run.seconds), s.now - g.submitted_at)))
     s.stirred[g.id] = g

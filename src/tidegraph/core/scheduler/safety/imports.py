@@ -5,6 +5,9 @@ persisted graph, all its outputs are kept. Once it has none the graph is *retire
 for as long as it has importers, but an output that nobody claims is released. Such an output loses
 its ``OUTPUT`` flag, and so is a task like any other, until ``repair`` finds it claimed again.
 
+A claim that ends becomes a *hold*, which keeps the output until the importer's results are safe.
+Otherwise one death could call for it again, and it may not come out the same.
+
 A source that fails takes with it only what claims its outputs, then or later.
 """
 
@@ -80,8 +83,48 @@ def unclaim(s: Cluster, g: Graph, tasks: Iterable[int]) -> None:
 def on_finished(s: Cluster, g: Graph, tasks: list[int]) -> None:
     if g.lending.imports:
         read = [x for task in tasks for x in g.imports_read_by(task)]
-        unclaim(s, g, [x for x in read if x not in g.lending.links or not g.needed[x]])
+        read = [x for x in read if x not in g.lending.links or not g.needed[x]]
+        if not g.lending.thrifty:
+            _hold(g, read)
+        unclaim(s, g, read)
     release_unclaimed(s, g, tasks)
+
+
+def _hold(g: Graph, tasks: list[int]) -> None:
+    for task in tasks:
+        if task in g.lending.claiming and task not in g.lending.holding:
+            g.lending.holding.add(task)
+            source, output = g.lending.imports[task]
+            source.lending.holds[output] = source.lending.holds.get(output, 0) + 1
+
+
+def end_holds(s: Cluster, g: Graph, tasks: Iterable[int] | None = None) -> bool:
+    """On these imports, or on all. False if that frees nothing."""
+    freed = s.counters["retired outputs released"] if g.lending.holding else 0
+    ended = sorted(g.lending.holding if tasks is None else g.lending.holding.intersection(tasks))
+    for task in ended:
+        g.lending.holding.remove(task)
+        source, output = g.lending.imports[task]
+        if others := source.lending.holds.pop(output) - 1:
+            source.lending.holds[output] = others
+        elif source.id in s.graphs:
+            release_unclaimed(s, source, [output])
+    return bool(ended) and s.counters["retired outputs released"] > freed
+
+
+def tick(s: Cluster, g: Graph) -> None:
+    """Calls are safe one by one. And a graph whose results are safe may have remade some."""
+    if g.submit.separate:
+        unsafe = {x for task in g.copies.awaited for x in g.imports_read_by(task)}
+        end_holds(s, g, g.lending.holding - unsafe)
+    elif g.reported and not g.tally.outputs_left and (g.submit.persist or g.submit.keep_seconds):
+        end_holds(s, g)
+
+
+def spare_sources(s: Cluster, g: Graph) -> bool:
+    """Room is short, and failing for that would be worse than failing after a death."""
+    g.lending.thrifty |= bool(g.lending.imports)
+    return end_holds(s, g)
 
 
 def release_unclaimed(s: Cluster, g: Graph, tasks: Iterable[int]) -> None:
@@ -94,6 +137,7 @@ def release_unclaimed(s: Cluster, g: Graph, tasks: Iterable[int]) -> None:
         t
         for t in tasks
         if g.flags[t] & OUTPUT and g.state[t] == DONE and not g.lending.claims.get(t)
+        if t not in g.lending.holds
     ]
     for task in idle:
         s.counters["retired outputs released"] += 1

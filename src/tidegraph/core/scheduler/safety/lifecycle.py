@@ -328,6 +328,8 @@ def _announce(s: Cluster, g: Graph) -> None:
     if g.submit.keep_seconds and g.id not in s.detached:
         s.detached[g.id] = Detached(g.user, s.now + g.submit.keep_seconds, None)
     s.stirred[g.id] = g
+    if g.submit.persist or g.submit.keep_seconds:
+        imports.end_holds(s, g)
     if g.lending.retired or g.submit.separate:
         return
     if g.submit.persist or g.submit.keep_seconds:
@@ -397,6 +399,7 @@ def _remove(s: Cluster, g: Graph) -> None:
                 if (others := [watcher for watcher in watchers if watcher[0] is not g])
             }
     imports.unclaim(s, g, sorted(g.lending.claiming))
+    imports.end_holds(s, g)
     g.lending.watchers.clear()  # they would hold a cycle of columns until a full collection
 
     if g.failure is not None and not g.closed:

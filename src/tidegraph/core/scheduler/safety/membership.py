@@ -122,7 +122,7 @@ def dismiss(s: Cluster, w: Worker, reason: str) -> None:
     _evacuate(s, w)
     _reassess(s, w)
     for user in s.users.values():
-        user.slots -= min(user.runs.pop(w.id, 0), w.slots)
+        user.slots -= min(user.runs.pop(w.id, 0), user.allotted.pop(w.id, w.slots))
     for g in s.graphs.values():
         if g.loads.pop(w.id, None) is None:
             continue

@@ -13,7 +13,7 @@ from tidegraph.core.scheduler.model import columns
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.core.scheduler.model.parties import NEVER, User, Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, WAITING
 from tidegraph.core.scheduler.safety import copies, exchanges, imports
 from tidegraph.core.scheduler.safety.keeping import is_fragile
@@ -35,8 +35,10 @@ def has_inner_values(g: Graph) -> bool:
     """Whether large values with one reader may stay in their executors, and be lost if it fails.
 
     Not where tasks are expected to fail, since each retry would remake all that is behind it. Nor
-    in a fragile graph, since the reader may be preempted.
+    in a fragile graph, since the reader may be preempted. Nor while a cut waits to copy them.
     """
+    if g.cuts.lacking_since != NEVER:
+        return False
     return g.profile.bulky and not (g.submit.retries or g.attempts.retries or is_fragile(g))
 
 
@@ -54,10 +56,13 @@ def has_sources(s: Cluster, g: Graph, task: int) -> bool:
     )
 
 
-def assign(s: Cluster, w: Worker, g: Graph, block: dict[int, int], hold: float) -> None:
+def assign(
+    s: Cluster, w: Worker, g: Graph, block: dict[int, int], hold: float, slots: int = 0
+) -> None:
     """Give a worker these tasks, in this order, each with an estimate of its duration.
 
-    Every input must be made, with a source, or be on its way on the same worker.
+    Every input must be made, with a source, or be on its way on the same worker. The user's runs
+    may then fill only so many of its ``slots``, unless that is 0.
     """
     assert w.id in s.accepting and not g.halted and max(block) < g.spooled
     bulk = len(block) >= s.settings.bulk and not g.repairs.pending
@@ -66,7 +71,9 @@ def assign(s: Cluster, w: Worker, g: Graph, block: dict[int, int], hold: float) 
         s.must_sync = True  # a write may be about to replace one that the log has as done
     s.introduce(w, g)
     message = Assign(g.id, s.last_assignment + 1, list(block), [], [], [], [], [], [], hold)
-    message.needy = bool(g.needs)
+    message.needy, message.user, message.slots = bool(g.needs), g.user.name, slots
+    if slots or g.user.allotted:
+        _allot(w, g.user, slots)
     s.last_assignment += len(block)
     if g.barriers:
         assert g.barriers.keys().isdisjoint(block)
@@ -81,6 +88,14 @@ def assign(s: Cluster, w: Worker, g: Graph, block: dict[int, int], hold: float) 
     if not w.load.runs:
         w.progress_at = s.now
     s.charge(w, g, len(block), ahead, sum(block.values()))
+
+
+def _allot(w: Worker, user: User, slots: int) -> None:
+    user.slots -= user.slots_on(w)
+    user.allotted.pop(w.id, None)
+    if slots:
+        user.allotted[w.id] = slots
+    user.slots += user.slots_on(w)
 
 
 def _mark_by_loop(g: Graph, worker: int, first: int, block: dict[int, int]) -> int:

@@ -4,13 +4,16 @@ The graph is fenced in constant time, so that nothing wrong can be assigned or a
 walk goes on in slices, and the fence stays until every cancelled run is known to have stopped.
 """
 
+from tidegraph.core.scheduler.model import columns
 from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE
+from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, RESTORING
 from tidegraph.core.scheduler.safety import copies, imports, repair
 from tidegraph.core.scheduler.tuning import MAX_MISMATCHES
 from tidegraph.protocol.control import Cancel
 from tidegraph.protocol.jobs import Ending
+from tidegraph.protocol.names import AT_MOST_ONCE, BARRIER
 
 
 def on_changed_value(s: Cluster, g: Graph, task: int) -> None:
@@ -28,6 +31,25 @@ def on_changed_value(s: Cluster, g: Graph, task: int) -> None:
         g.repairs.changed.append((len(g.repairs.rollback), task))
         g.repairs.rollback += g.readers_of(task)
         s.repairing[g.id] = g
+
+
+def begin_again(s: Cluster, g: Graph) -> None:
+    """Give up whatever a graph has made, except what cannot be replaced, as if it had been lost."""
+    s.counters["graphs begun again"] += 1
+    for _, _, names in g.copies.saving.values():
+        names[:] = [0] * len(names)
+    state, flags = view(g.state), view(g.flags)
+    fixed = flags & AT_MOST_ONCE != 0
+    fixed[columns.ints([*g.lending.sealed, *g.lending.imports])] = True
+    for task in ((state == RESTORING) & ~fixed).nonzero()[0].tolist():
+        repair.unsave(s, g, task)
+        repair.activate(s, g, task)
+    if g.copies.saved:
+        view(g.copies.saved)[~fixed] = 0
+    for task in ((state == DONE) & ~fixed & (flags & BARRIER == 0)).nonzero()[0].tolist():
+        if g.state[task] == DONE:
+            repair.do_without(s, g, task)
+    s.repairing[g.id] = g
 
 
 def walk(s: Cluster, g: Graph, budget: int) -> int:

@@ -36,6 +36,7 @@ def on_saved(s: Cluster, _: Worker, report: Saved) -> None:
     g = s.graphs[report.graph]
     tasks, names = g.copies.saving.pop(report.pack)[1:]
     s.counters["packs saved" if report.ok else "packs not saved"] += 1
+    s.stirred[g.id] = g
     if report.ok:
         index = columns.ints(tasks)
         same = view(g.assignment).take(index) == columns.ints(names)
