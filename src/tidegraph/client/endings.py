@@ -67,6 +67,9 @@ def explain(
             reason = "needs resources that only workers with other libraries have"
             advice = "give those workers the same libraries, or submit the steps separately"
             return TaskError(key, f"{reason} than those for the rest of its graph; {advice}")
+        case Ending.UNFETCHABLE:
+            reason = f"worker {failed.amount} cannot take in the inputs of {key!r}"
+            return ClusterError(f"{reason}, and no other could run it; see that worker's limits")
         case Ending.CANCELLED:
             return JobCancelled(f"job {job} was cancelled from elsewhere")
         case Ending.SOURCE_LOST:

@@ -239,7 +239,7 @@ class Unreachable(Record):
     """Inputs could not be had from these peers, so their readers are handed back.
 
     This is all that a death costs: one message, whose size depends on the worker's own queue
-    and not on how much the peer held.
+    and not on how much the peer held. A worker names itself if the fault was its own.
     """
 
     peers: list[int]

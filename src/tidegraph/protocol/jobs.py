@@ -147,6 +147,7 @@ class Ending(enum.IntEnum):
     OVER_CAP = 13  # its user holds more memory than is allowed, which is ``amount`` bytes
     TOO_WIDE = 14  # ``task`` has ``amount`` inputs, which is more than ``MOST_INPUTS``
     SPLIT_RESOURCES = 15  # only workers with other libraries have what ``task`` needs
+    UNFETCHABLE = 16  # the workers that suit ``task``, such as ``amount``, cannot take its inputs
 
 
 class GraphFailed(Record):

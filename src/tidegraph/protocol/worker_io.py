@@ -84,6 +84,7 @@ class Fetched(Record):
 class FetchFailed(Record):
     fetch: int
     timed_out: bool
+    own_fault: bool = False  # there was no memory for what came
 
 
 class Knocked(Record):

@@ -163,6 +163,10 @@ def on_fetch_failed(w: WorkerState, failed: FetchFailed) -> None:
     link.queue[:0] = again
     _end(w, transfer, [])
 
+    if failed.own_fault and link.peer.worker > 0:
+        link.retry_at = w.now + RETRY_DELAY
+        lose(w, again, [w.settings.worker])
+        return
     link.failures += 1
     if failed.timed_out:
         link.patience = min(2 * link.patience, 4 * w.settings.lease)
@@ -223,6 +227,7 @@ def _give_up_on(w: WorkerState, peers: list[int]) -> None:
 
 def on_replicate(w: WorkerState, order: Replicate) -> None:
     lane = w.lane(order.graph)
+    lane.copied |= not order.surplus
     copied, dropped = Copied(order.graph, [], []), Dropped(order.graph, [], [])
     for task, name, holder, size in zip(
         order.tasks, order.assignments, order.holders, order.sizes, strict=True

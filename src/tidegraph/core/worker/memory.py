@@ -53,6 +53,7 @@ UNWRITTEN_SPLITS: Final = 1 / 32  # of one graph
 
 MAX_SPILLS: Final = 2
 PAUSE_AFTER: Final = 1.0
+PLEA_SECONDS: Final = 0.5  # for the scheduler to take second copies off, before a task is killed
 SPILL_RETRY: Final = 2.0
 INSPECTION: Final = 0.75  # long enough for the driver to take another sample
 
@@ -61,10 +62,14 @@ def regulate(w: WorkerState) -> bool:
     """Act on the memory in use. Returns whether new work may start."""
     limit = w.settings.memory_limit
     if w.memory_in_use() + w.incoming <= SWOLLEN_ABOVE * limit and w.throttled_since == NEVER:
-        w.spill_retry_at = NEVER
+        w.spill_retry_at = w.pleading_since = NEVER
         return True
     _make_room(w)
-    _police_executors(w)
+    stuck = w.spill_retry_at != NEVER
+    pleading = stuck and w.memory_in_use() > limit and any(x.copied for x in w.lanes.values())
+    w.pleading_since = min(w.pleading_since, w.now) if pleading else NEVER
+    if not (pleading and w.now < w.pleading_since + PLEA_SECONDS):
+        _police_executors(w)
     stuck = w.spill_retry_at != NEVER
     throttled = (
         bool(w.spills) or stuck
@@ -74,7 +79,7 @@ def regulate(w: WorkerState) -> bool:
         _set_status(w, Status.ACTIVE)
         return True
     w.throttled_since = min(w.throttled_since, w.now)
-    if w.now >= w.throttled_since + PAUSE_AFTER:
+    if w.now >= w.throttled_since + PAUSE_AFTER or (pleading and stuck):
         _set_status(w, Status.FULL if stuck else Status.PAUSED)
     return False
 

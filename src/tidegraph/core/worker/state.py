@@ -195,6 +195,7 @@ class Lane:
         self.batch_limit = 16
         self.hold = 0.0  # for how long its results may go unreported
         self.user = ""
+        self.copied = False  # it has been given backups, which the scheduler might do without
         self.needy = False  # some of its tasks need resources
         self.timed = False  # some run has had a timeout
         self.directories: dict[int, Directory] = {}  # by assignment
@@ -303,6 +304,7 @@ class WorkerState:
         self.loads: dict[int, list[Value]] = {}
         self.spill_retry_at = NEVER  # set while the disk is failing
         self.throttled_since = NEVER
+        self.pleading_since = NEVER  # over its limit, with a failing disk, and perhaps with backups
         self.starved_at = NEVER  # when deferred runs will have kept a slot idle for too long
 
         # For a restarted scheduler. See ``rejoining``.

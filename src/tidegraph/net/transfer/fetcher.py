@@ -29,6 +29,7 @@ from tidegraph.net.transfer.frames import (
     FrameReader,
     Header,
     Kind,
+    NoRoomError,
     Request,
     Shared,
     TransferError,
@@ -102,7 +103,10 @@ class Arrivals(Generic[V]):
 
     def room_for(self, value: int, size: int, offset: int, length: int) -> memoryview:
         if offset == 0:
-            self._partial, self._filled = (value, *self._landing.allocate(value, size)), 0
+            try:
+                self._partial, self._filled = (value, *self._landing.allocate(value, size)), 0
+            except (OSError, MemoryError) as error:
+                raise NoRoomError(f"there is no memory for {size:,} bytes: {error}") from None
         if self._partial is None or length == 0 or offset + length > size:
             raise TransferError("a piece does not fit its value")
         if (value, size, offset) != (self._partial[0], len(self._partial[2]), self._filled):

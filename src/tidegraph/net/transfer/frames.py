@@ -73,6 +73,10 @@ class TransferError(ConnectionError):
         self.timed_out = timed_out
 
 
+class NoRoomError(TransferError):
+    """The reader could not get the memory for a value, which is no fault of its holder's."""
+
+
 def header(
     kind: Kind, payload: bytes | memoryview = b"", value: int = 0, size: int = 0, offset: int = 0
 ) -> bytes:
@@ -134,7 +138,8 @@ class FrameReader(BufferedProtocol, ABC):
                 self._deliver(head, room)
         except (OSError, MemoryError, OverflowError, msgspec.DecodeError) as error:
             self._broken, self._arriving, self._staged = True, None, 0
-            self.fail(TransferError(str(error) or type(error).__name__))
+            kind = NoRoomError if isinstance(error, NoRoomError) else TransferError
+            self.fail(kind(str(error) or type(error).__name__))
 
     def _unstage(self) -> None:
         staging, start = self._staging, 0

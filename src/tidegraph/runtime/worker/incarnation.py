@@ -18,7 +18,7 @@ from tidegraph.core.worker.memory import graph_of, room_before_spilling
 from tidegraph.eventlog import LoggedCore
 from tidegraph.net.stream.dialer import Dialer
 from tidegraph.net.transfer.fetcher import Fetcher
-from tidegraph.net.transfer.frames import TransferError
+from tidegraph.net.transfer.frames import NoRoomError, TransferError
 from tidegraph.net.transfer.hedge import HEDGED_BYTES, HedgedFetcher
 from tidegraph.net.transfer.relay import RelayFetcher
 from tidegraph.protocol import control, wire
@@ -340,7 +340,8 @@ class Incarnation:
             self.post(_as_fetched(fetch, future.result()))
         else:
             error.__traceback__ = None  # its frames would keep half-fetched values alive
-            self.post(io.FetchFailed(fetch, getattr(error, "timed_out", False)))
+            own = isinstance(error, NoRoomError | MemoryError)
+            self.post(io.FetchFailed(fetch, getattr(error, "timed_out", False), own))
 
     def _knock(self, knock: io.Knock) -> None:
         async def ask_for_nothing() -> None:

@@ -169,6 +169,7 @@ class Witness:
         self.respites: Counter[str] = Counter()  # endings that restart a user's time over the cap
         self._written_off: set[int] = set()
         self._allotted: dict[tuple[str, int], int] = {}  # slots, by user and worker
+        self._adrift: list[History] = []  # the last worker of whose environment has gone
         self._crowding: set[int] = set()  # runs with side effects that left few slots for others
         self._occupied: dict[tuple[str, int], int] = {}  # by user and worker, before this step
         self._packs: dict[int, tuple[list[int], bool]] = {}  # their values, and if they are saved
@@ -682,6 +683,8 @@ class Witness:
         self._returned.clear()
         if self._admitted:
             self._judge_admissions()
+        if self._adrift:
+            self._note_other_libraries()
         if self._released:
             self._judge_releases()
         if self._occupied:
@@ -693,6 +696,15 @@ class Witness:
         for history in self.histories.values():
             if history.versions not in left:
                 history.versions, history.former = None, history.versions or history.former
+        self._adrift = [h for h in self.histories.values() if h.former is not None]
+
+    def _note_other_libraries(self) -> None:
+        """A graph that has lost its own may begin again as soon as there are others."""
+        present = {worker.machine.versions for worker in self._scheduler.members()}
+        self._adrift = [h for h in self._adrift if h.former is not None and not h.job.removed]
+        for history in self._adrift:
+            if present - {history.former} and not history.announced:
+                history.moved = max(self.runs)
 
     def _judge_occupation(self) -> None:
         """Workers that have come back with their runs may put a user over the cap, but no more."""
@@ -750,7 +762,7 @@ class Witness:
             elif not self.holders(name) and history.is_needed(task):
                 complaints = max([self.accused[worker] for worker in workers])
                 suspect = name in self._dropped or complaints >= _FEWEST_COMPLAINTS
-                moving = history.former is not None or name <= history.moved
+                moving = name <= history.moved
                 moving &= not (history.announced or task in history.job.plan.at_most_once)
                 excused = suspect or moving or history.changed or history.job.removed
                 check(excused, "the last copy of a value was released while it is needed:", name)

@@ -86,6 +86,7 @@ class Cluster:
         self.gone: list[int] = []
         self.reachability_changed = False
         self.admission_due = False
+        self.filled = False  # some worker has become full, and policy has yet to look
         self.to_workers: dict[int, list[SchedulerMessage]] = {}
         self.to_clients: dict[int, list[JobMessage]] = {}
         self.instructions: list[SchedulerInstruction] = []

@@ -99,6 +99,8 @@ class Attempts:
     crashes: dict[int, int] = field(default_factory=dict)
     mismatches: dict[int, int] = field(default_factory=dict)
     bounces: dict[tuple[int, int], int] = field(default_factory=dict)  # by task and failed holder
+    # By task, and the graph and task of its input: the first reader and holder that fell out.
+    accusations: dict[tuple[int, int, int], tuple[int, int]] = field(default_factory=dict)
     bounced_at: dict[tuple[int, int], float] = field(default_factory=dict)  # the first of those
     needs_memory: dict[int, int] = field(default_factory=dict)
     crowded: set[int] = field(default_factory=set)  # their runs are ``SENIOR``

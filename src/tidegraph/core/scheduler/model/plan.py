@@ -139,6 +139,9 @@ class Pool:
     reserved: dict[int, tuple[int, int]] = field(default_factory=dict)  # for a graph's need
     blockers: dict[int, set[int]] = field(default_factory=dict)  # runs older than each of those
     overload: int | None = None  # bytes beyond half of all memory, when second copies were given up
+    copy_at: float = NEVER  # when those are to be tried again, whatever the load
+    copied_at: float = -NEVER
+    copy_pause: float = 0.0
     rings: dict[Environment, list[int]] = field(default_factory=dict)  # a worker for each slot
     members: list[Worker] = field(default_factory=list)  # those that accept work, in that order
     equipped: list[Worker] = field(default_factory=list)  # those of them that have resources

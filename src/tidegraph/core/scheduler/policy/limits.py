@@ -6,7 +6,7 @@ from typing import Final
 
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import User, Worker
+from tidegraph.core.scheduler.model.parties import NEVER, User, Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE
 from tidegraph.core.scheduler.policy import cuts, resources, suiting
 from tidegraph.core.scheduler.safety import commands
@@ -21,6 +21,8 @@ from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import AT_MOST_ONCE, SIDE_EFFECTS
 
 _FLOWING_SECONDS: Final = 0.5
+_LEAST_COPY_PAUSE: Final = 5.0
+_MOST_COPY_PAUSE: Final = 60.0
 
 
 def most_runs(s: Cluster, w: Worker, g: Graph) -> int:
@@ -176,11 +178,39 @@ def _enforce_cap(s: Cluster, user: User) -> None:
         user.share.over_cap_ticks = 0
 
 
+def _doubled(s: Cluster) -> list[Graph]:
+    return [g for g in s.graphs.values() if g.copies.doubled and g.running and not g.failure]
+
+
 def _make_room(s: Cluster, full: list[int]) -> bool:
     """Free what is also on disk, or on another worker. False if there is nothing."""
-    doubled = [g for g in s.graphs.values() if g.copies.doubled and g.running and not g.failure]
-    freed = [commands.make_room(s, g, full) for g in doubled if g.copies.backed_up]
+    freed = [commands.make_room(s, g, full) for g in _doubled(s) if g.copies.backed_up]
     return _spare_workers(s, s.graphs.values()) or any(freed)
+
+
+def relieve_at_once(s: Cluster) -> None:
+    """A worker that has just become full may be about to kill a task."""
+    s.filled = False
+    _make_room(s, [w.id for w in s.workers.values() if w.status == Status.FULL])
+
+
+def _try_copies_again(s: Cluster) -> None:
+    """Nothing tells us that a disk has been emptied. So we try, less often while that fails."""
+    pool = s.pool
+    lacking = [
+        g for g in _doubled(s) if max(g.copies.refusals.values(), default=0) >= PATIENT_TICKS
+    ]
+    if not lacking:
+        pool.copy_at = NEVER
+        if s.now > pool.copied_at + _MOST_COPY_PAUSE:
+            pool.copy_pause = 0.0
+    elif pool.copy_at == NEVER:
+        pool.copy_pause = min(max(2 * pool.copy_pause, _LEAST_COPY_PAUSE), _MOST_COPY_PAUSE)
+        pool.copy_at = s.now + pool.copy_pause
+    elif s.now >= pool.copy_at:
+        pool.copy_at, pool.copied_at = NEVER, s.now
+        for g in lacking:
+            commands.copy_again(g)
 
 
 def _restore_copies(s: Cluster, is_full: bool) -> None:
@@ -189,7 +219,7 @@ def _restore_copies(s: Cluster, is_full: bool) -> None:
     if is_full:
         s.pool.overload = max(s.pool.overload or 0, load)
         return
-    doubled = [g for g in s.graphs.values() if g.copies.doubled and g.running and not g.failure]
+    doubled = _doubled(s)
     lacking = sum([g.size[task] for g in doubled for task in g.copies.refusals])
     if not lacking or load + lacking <= (s.pool.overload or 0) // 2:
         s.pool.overload = None
@@ -226,6 +256,7 @@ def _relieve_full_cluster(s: Cluster, held: Counter[User]) -> None:
     made_room = bool(full) and _make_room(s, full)
     if full or s.pool.overload is not None:
         _restore_copies(s, bool(full))
+    _try_copies_again(s)
     _end_those_with_only_full_workers(s, held, Status.ACTIVE in statuses and not made_room)
     if made_room or Status.FULL not in statuses or Status.ACTIVE in statuses:
         s.pool.full_ticks = 0

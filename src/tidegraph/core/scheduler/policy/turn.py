@@ -54,6 +54,8 @@ def choose(s: Cluster, ticking: bool) -> None:
         windows.size(s)
     if ticking:
         _tick(s)
+    if s.filled:
+        limits.relieve_at_once(s)
     while s.unblocked:
         balance.offer(s, s.unblocked.popitem()[1])
     for g in list(s.stirred.values()):

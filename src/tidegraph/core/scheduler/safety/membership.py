@@ -91,7 +91,7 @@ def on_status_changed(s: Cluster, w: Worker, change: StatusChanged) -> None:
         return
     w.status = change.status
     if change.status == Status.FULL:
-        w.full_at = s.now
+        w.full_at, s.filled = s.now, True
     if change.status == Status.DRAINING:
         s.counters["drains"] += 1
         _evacuate(s, w)

@@ -13,7 +13,12 @@ from tidegraph.core.scheduler.safety import (
     repair,
     storage,
 )
-from tidegraph.core.scheduler.tuning import MAX_STRIKES, PATIENT_TICKS, RETURN_LEASES
+from tidegraph.core.scheduler.tuning import (
+    MAX_STRIKES,
+    PATIENT_TICKS,
+    PRECIOUS_STRIKES,
+    RETURN_LEASES,
+)
 from tidegraph.protocol.control import (
     Copied,
     Dropped,
@@ -74,8 +79,21 @@ def on_unreachable(s: Cluster, w: Worker, report: Unreachable) -> None:
         g = s.graphs[returned.graph]
         on_returned(s, w, g, returned)
         for task, assignment in zip(returned.tasks, returned.assignments, strict=True):
-            if answering and not (assignment <= s.last_before_stall and s.now <= s.excusing_until):
+            if w.id in report.peers:
+                _count_own_fault(s, w, g, task)
+            elif answering and not (
+                assignment <= s.last_before_stall and s.now <= s.excusing_until
+            ):
                 _count_bounce(s, w, g, task, answering)
+
+
+def _count_own_fault(s: Cluster, w: Worker, g: Graph, task: int) -> None:
+    """This reader cannot take in the task's inputs, and their holders are not to blame."""
+    g.attempts.bounces[task, w.id] = strikes = g.attempts.bounces.get((task, w.id), 0) + 1
+    able = [x.id for x in _suited(s, w, g, task) if not s.leaving[x.id]]
+    tried = (g.attempts.bounces.get((task, x), 0) >= MAX_STRIKES for x in able)
+    if strikes >= PRECIOUS_STRIKES and all(tried) and g.failure is None:
+        s.fail(g, Ending.UNFETCHABLE, task, amount=w.id)
 
 
 def _count_bounce(s: Cluster, w: Worker, g: Graph, task: int, peers: set[int]) -> None:
@@ -100,6 +118,10 @@ def _count_bounce(s: Cluster, w: Worker, g: Graph, task: int, peers: set[int]) -
             condemned.add(peer)
     for owner, x, peer in useless:
         if peer in condemned and owner.state[x] == DONE and owner.is_at(x, peer):
+            accusation = g.attempts.accusations.setdefault((task, owner.id, x), (w.id, peer))
+            if accusation[0] == w.id and accusation[1] != peer and keeping.is_fragile(owner):
+                _count_own_fault(s, w, g, task)  # two holders, and nobody else has complained
+                continue
             s.counters["copies written off"] += 1
             remove_copy(s, owner, x, peer)
 
@@ -193,6 +215,8 @@ def on_copied(s: Cluster, w: Worker, g: Graph, report: Copied) -> None:
             s.unblocked[g.id] = g
         if leaving[holder[task]]:
             heirs.append(task)
+    if refusals := g.copies.refusals:  # a slow taker drops its queue at each pause, yet gets on
+        g.copies.refusals = {task: n for task, n in refusals.items() if n >= PATIENT_TICKS}
     if g.copies.awaited:
         doubling.on_copied(s, g, report.tasks)
     if heirs:  # not at once, since this step may yet bring news of this worker's death

@@ -1,0 +1,116 @@
+"""What is said to be insured is, and a graph's answer comes from one set of libraries."""
+
+import pytest
+
+from tidegraph.core.scheduler.policy import cuts
+from tidegraph.core.scheduler.policy.replication import _buddy
+from tidegraph.protocol import scheduler_io as io
+from tidegraph.sim.cluster.world import World
+from tidegraph.sim.model.environment import Conditions
+from tidegraph.sim.model.nodes import Machine
+from tidegraph.sim.model.plans import Plan
+
+LARGE = 800_000
+
+
+def cluster(workers, **settings):
+    world = World(Conditions(scheduler=io.SchedulerSettings(**settings)))
+    for n in range(workers):
+        world.add_worker(Machine(f"w{n}", f"host{n}"))
+    return world
+
+
+def chain(steps, **options):
+    inputs = [[], *([n] for n in range(steps - 1))]
+    return Plan("chain", inputs, [0.1] * steps, [LARGE] * steps, [0] * steps, **options)
+
+
+def replace_all(world, **options):
+    for worker in world.living_workers():
+        worker.kill()
+    world.add_worker(Machine("new", "new", **options))
+
+
+@pytest.mark.parametrize("storage", [False, True])
+def test_a_death_costs_a_chain_of_inner_values_no_more_than_was_said_to_be_at_risk(storage):
+    world = cluster(3, storage=storage)
+    job = world.add_client().submit(chain(400))
+    world.run_for(35.0)
+    said = cuts.exposed_seconds(world.scheduler.core.graphs[job.graph])
+    assert job.passed_on and said < 15
+    (busy,) = [w for w in world.living_workers() if w.executors[0].running()]
+    busy.kill()
+    world.run_for(60.0)
+    assert job.outcome == "answered" and 0.1 * (sum(job.starts) - 400) < said + 2
+
+
+@pytest.mark.parametrize("workers", [1, 2])
+def test_a_loop_of_persists_outlives_all_workers(workers):
+    world = cluster(workers, storage=True)
+    client = world.add_client()
+    jobs = [client.submit(Plan("0", [[]], [0.1], [LARGE], [0], persist=True))]
+    shape = [[], [0]], [0.0, 0.1], [LARGE] * 2, [0, 1]
+    for n in range(1, 101):
+        world.run_for(0.2)
+        if n == 100:
+            assert sum([len(g.copies.packs) for g in world.scheduler.core.graphs.values()]) <= 3
+            replace_all(world)
+        jobs.append(
+            client.submit(
+                Plan(str(n), *shape, imports={0: (jobs[-1].plan, int(n > 1))}, persist=True)
+            )
+        )
+        client.retire(jobs[-2])
+    world.run_for(40.0)
+    assert jobs[-1].outcome == "persisted"
+    assert sum([job.starts[-1] - 1 for job in jobs]) < 20
+
+
+@pytest.mark.parametrize("options", [{}, {"keep_seconds": 1e3}, {"persist": True}])
+def test_persisted_inputs_are_kept_until_their_reader_is_safe(options):
+    world = cluster(3)
+    client = world.add_client()
+    source = client.submit(Plan("source", [[]], [0.1], [LARGE], [0], random={0}, persist=True))
+    world.run_for(1.0)
+    shape = [[], [0], [1], [1]], [0.0, 0.001, 5.0, 0.001], [LARGE] * 4, [0, 1, 2, 3]
+    job = client.submit(Plan("job", *shape, imports={0: (source.plan, 0)}, **options))
+    client.retire(source)
+    world.run_for(2.0)
+    (busy,) = [w for w in world.living_workers() if w.executors[0].running()]
+    busy.kill()
+    world.run_for(30.0)
+    assert job.outcome and not job.failure and source.starts == [1]
+    g = world.scheduler.core.graphs.get(source.graph)
+    assert g is None or not g.tally.held_bytes
+
+
+def test_a_copy_finds_the_one_worker_that_is_large_enough():
+    world = cluster(0)
+    for n in range(9):
+        world.add_worker(Machine(f"w{n}", f"host{n}", memory_limit=(1500 if n < 2 else 200) << 20))
+    world.run_for(0.1)
+    core = world.scheduler.core
+    first, second, *_ = core.pool.members
+    for holder, other in (first, second), (second, first):
+        assert {_buddy(core, holder, 250 << 20, 250 << 20, n, 1) for n in range(6)} == {other}
+
+
+def test_a_copy_goes_to_a_prompt_worker_if_there_is_one():
+    world = cluster(3)
+    world.run_for(0.1)
+    core = world.scheduler.core
+    holder, late, prompt = core.pool.members
+    late.lag = 2.0
+    assert {_buddy(core, holder, LARGE, LARGE, n, 1) for n in range(6)} == {prompt}
+
+
+def test_a_graph_that_moves_to_other_libraries_begins_again():
+    world = cluster(0, storage=True)
+    old = world.add_worker(Machine("old", "old", versions=(("dask", "1"),)))
+    job = world.add_client().submit(chain(50, at_most_once={9}, retries=1))
+    world.run_for(3.0)
+    new = world.add_worker(Machine("new", "new", versions=(("dask", "2"),)))
+    world.scheduler.post(io.DrainOrdered(old.id, 30.0))
+    world.run_for(30.0)
+    assert job.outcome == "answered" and new.alive
+    assert job.starts[:10] == [1] * 10 and job.starts[10:25] == [2] * 15
