@@ -79,6 +79,7 @@ def on_unreachable(s: Cluster, w: Worker, report: Unreachable) -> None:
         g = s.graphs[returned.graph]
         on_returned(s, w, g, returned)
         for task, assignment in zip(returned.tasks, returned.assignments, strict=True):
+            excused = assignment <= s.last_before_stall and s.now <= s.excusing_until
             if w.id in report.peers:
                 _count_own_fault(s, w, g, task)
             elif answering and not (
