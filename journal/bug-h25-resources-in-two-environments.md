@@ -1,13 +1,13 @@
-# H25: a graph waits for ever for resources in two environments
+# H25: a graph waited for ever for resources in two environments
 
 **Found by:** An independent tester.
 
 **How it showed.** Its steps needed resources that only workers with different libraries had. Not even the first ran.
 
-**Cause.** `policy/environments.py` chooses by all of a graph's needs, and so picks the same environment again.
+**Cause.** `policy/environments.py` chose by all of a graph's needs, and so picked the same environment again.
 
-**Fix.** Not yet fixed. Choosing by the needs that are waiting would let it run, but in two sets of libraries, which is K10. It should probably fail, and say why.
+**Fix.** Running it in two sets of libraries would be K10. So after 10 s it fails, and names the task and the reason. The calls of a `map` have nothing to do with each other, and move to wherever the waiting ones can run.
 
-**Test.** The script is in `tests/bugs/core/`. It is expected to fail.
+**Test.** `tests/bugs/core/resources_in_two_environments_wait_for_ever.py`.
 
-**Cost.** None yet.
+**Cost.** It fails even if a suitable worker would have come later. The protocol has one more ending.

@@ -135,7 +135,6 @@ def test_a_graph_runs_one_version_of_a_module(rig, tmp_path, monkeypatch):
         expect(len(set(versions)) == 1, f"it ran {versions}")
 
 
-@open_bug("K10: one graph moves between workers with different libraries")
 @pytest.mark.filterwarnings("ignore:a worker differs")
 def test_a_graph_runs_one_version_of_a_library(rig, tmp_path):
     def version(*earlier):

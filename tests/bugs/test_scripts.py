@@ -66,6 +66,7 @@ NEEDS = [
             "restart_on_full_spool_",
             "second_copies_",
             "short_spill_",
+            "slow_spill_",
             "ended_graphs_",
             "hung_home_",
         ),
@@ -86,17 +87,17 @@ NEEDS = [
     (
         "root and a mount namespace",
         lambda: not os.geteuid() and may_unshare("--mount"),
-        ("one_upload_",),
+        ("one_upload_", "submit_confirms_", "cancel_and_revoke_"),
     ),
     (
         "FUSE",
         lambda: os.access("/dev/fuse", os.R_OK | os.W_OK),
-        ("hung_spill_disk_", "hung_home_", "short_spill_"),
+        ("hung_spill_disk_", "hung_home_", "short_spill_", "slow_spill_"),
     ),
     (
         "a C compiler",
         lambda: succeeds("cc", "--version"),
-        ("read_error_at_restart_", "refused_submission_runs_on_slow_"),
+        ("read_error_at_restart_", "spool_read_error_", "refused_submission_runs_on_slow_"),
     ),
     ("16 GB of free memory", lambda: psutil.virtual_memory().available > 16e9, ("huge_value_",)),
     (

@@ -114,3 +114,19 @@ def test_a_graph_that_moves_to_other_libraries_begins_again():
     world.run_for(30.0)
     assert job.outcome == "answered" and new.alive
     assert job.starts[:10] == [1] * 10 and job.starts[10:25] == [2] * 15
+
+
+def test_a_saved_value_is_restored_only_where_it_fits():
+    world = cluster(0, storage=True)
+    large = world.add_worker(Machine("large", "large", memory_limit=2000 << 20))
+    plan = Plan("job", [[], [0]], [30.0, 100.0], [300 << 20, 8], [0, 1], retries=1)
+    job = world.add_client().submit(plan)
+    world.run_for(60.0)
+    assert world.scheduler.core.counters["packs saved"]
+    small = world.add_worker(Machine("small", "small", memory_limit=200 << 20))
+    large.kill()
+    world.run_for(10.0)
+    assert not small.core.values
+    world.add_worker(Machine("another", "another", memory_limit=2000 << 20))
+    world.run_for(110.0)
+    assert job.outcome == "answered" and job.starts[0] == 1

@@ -24,7 +24,7 @@ from tidegraph.client.local import LocalCluster
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.turns import SessionTurns
 from tidegraph.client.writing import WritingJob
-from tidegraph.errors import GraphError
+from tidegraph.errors import ClusterError, GraphError
 from tidegraph.graph.compile.compiler import (
     CompiledGraph,
     Timeout,
@@ -488,9 +488,15 @@ class Client:
     def _launch(
         self, compiled: CompiledGraph, plan: Plan, options: submission.Options
     ) -> RemoteGraph:
-        if compiled.tasks:
-            return submission.launch(self._connection, compiled, plan, options)
-        return RemoteGraph.empty(self._connection.session(Patience()))
+        connection = self._connection
+        if not compiled.tasks:
+            return RemoteGraph.empty(connection.session(Patience()))
+        remote = submission.launch(connection, compiled, plan, options)
+        if remote.detached and remote.tentative:  # it has failed, and nobody could collect that
+            error = Job(self, connection, remote, plan, compiled)._failure()
+            connection.post(remote.cancel)
+            raise error or ClusterError("a detached job cannot be kept: it ended before it began")
+        return remote
 
 
 def _compile(dsk: Any, keys: Any, persist: bool) -> CompiledGraph:

@@ -62,7 +62,7 @@ class RemoteGraph:
         self.blobs: dict[int, Blob] = {}  # by assignment, from any run
         self.notices: deque[Printed] = deque(maxlen=_MOST_NOTICES)
         self.view: GraphView | None = None
-        self._tentative = False  # the scheduler runs nothing until it hears ``Start``
+        self.tentative = False  # the scheduler runs nothing until it hears ``Start``
         self._withdrawn = self._warned = False
         self._deciding = threading.Lock()  # between starting it and withdrawing it
         self._asking = False
@@ -90,7 +90,7 @@ class RemoteGraph:
             self.fail(session.ended)
             return
         session.graphs[self.graph] = self
-        self._tentative = isinstance(opening[0], Submit) and opening[0].tentative
+        self.tentative = isinstance(opening[0], Submit) and opening[0].tentative
         try:
             # Nothing else tells a scheduler that took a small graph from one that is frozen.
             session.send(*opening, *self.upload.first_frame(), self._question())
@@ -109,8 +109,8 @@ class RemoteGraph:
         return self._withdrawn
 
     def _start(self) -> None:
-        if self._tentative and not self._withdrawn and self.failure is None:
-            self._tentative = False
+        if self.tentative and not self._withdrawn and self.failure is None:
+            self.tentative = False
             self.session.send(Start(self.graph))
 
     def refresh(self) -> None:
@@ -132,12 +132,12 @@ class RemoteGraph:
                     return
                 if self.settled.is_set() and self.failure is None:  # or ``result`` will raise
                     why = "it ran, but then lost data that it had read"
-            elif self._tentative and not why and self.failure is None:
+            elif self.tentative and not why and self.failure is None:
                 self._start()
                 self.confirm(arrived)
                 return
             if why:
-                began = "" if self._tentative else f". Job {self.id} had begun, and is cancelled"
+                began = "" if self.tentative else f". Job {self.id} had begun, and is cancelled"
                 self.refusal = ClusterError(f"a detached job cannot be kept: {why}{began}")
                 self.cancel(self.refusal)
             arrived.set()
@@ -168,7 +168,7 @@ class RemoteGraph:
         assert self.session.ended is not None
         hope = _STILL_THERE if self.detached else ""
         lost = GraphLost(f"job {self.id} was lost: {reason}{hope}")
-        self.fail(self.session.ended if self._tentative else lost)
+        self.fail(self.session.ended if self.tentative else lost)
 
     def fail(self, failure: GraphFailed | Exception) -> None:
         if self.failure is None and (self.persisted or not self.settled.is_set()):

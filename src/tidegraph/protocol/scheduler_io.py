@@ -111,6 +111,7 @@ class CancelRequested(Record):
     """The driver has checked that the requester may cancel this graph."""
 
     graph: int
+    forget: bool = False  # nobody will ever ask how it ended
 
 
 class DrainOrdered(Record):
@@ -199,6 +200,12 @@ class ForgetGraph(Record):
     graph: int
 
 
+class DeleteFiles(Record):
+    """A detached graph has failed. It is remembered, but its packs and its shelf are of no use."""
+
+    graph: int
+
+
 class DeletePacks(Record):
     """Nothing will read these packs again. The rest go with ``ForgetGraph``."""
 
@@ -233,6 +240,7 @@ SchedulerInstruction = (
     | Dismiss
     | Expel
     | ForgetGraph
+    | DeleteFiles
     | DeletePacks
     | Shelve
     | Sync

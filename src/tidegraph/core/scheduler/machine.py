@@ -121,6 +121,8 @@ class SchedulerCore(Cluster):
             lifecycle.on_user_changed(self, stimulus)
         elif isinstance(stimulus, io.Restarted):
             restart.on_restarted(self, stimulus)
+        elif isinstance(stimulus, io.CancelRequested) and stimulus.forget:
+            lifecycle.on_revoked(self, stimulus.graph)
         elif (subject := self._subject(stimulus)) is None:
             self._ignore(stimulus)
         else:

@@ -26,6 +26,7 @@ from tidegraph.net.stream.sessions import Sessions
 from tidegraph.protocol.names import Record, split_graph_id
 from tidegraph.protocol.scheduler_io import (
     CancelRequested,
+    DeleteFiles,
     DeletePacks,
     Dismiss,
     Expel,
@@ -413,6 +414,8 @@ class Driver:
                     clients[instruction.client].forward(instruction.messages)
                 case ForgetGraph():
                     self._forget(instruction.graph)
+                case DeleteFiles():
+                    self._delete_files(instruction.graph)
                 case DeletePacks() if self._folders is not None:
                     delete = self._folders.delete_packs
                     self.state.once_synced(partial(delete, instruction.graph, instruction.packs))
@@ -428,12 +431,15 @@ class Driver:
     def _forget(self, graph: int) -> None:
         self.jobs.forget(graph)
         self.graphs.forget(graph)
-        self.state.once_synced(partial(self._shelves.remove, graph))
-        if self._folders is not None:
-            self.state.once_synced(partial(self._folders.remove, graph))
+        self._delete_files(graph)
         self.outbox.deliveries.pop(graph, None)
         self.logged.release_names(graph)
         self._announce_if_ended(split_graph_id(graph)[0])
+
+    def _delete_files(self, graph: int) -> None:
+        self.state.once_synced(partial(self._shelves.remove, graph))
+        if self._folders is not None:
+            self.state.once_synced(partial(self._folders.remove, graph))
 
     def _announce_if_ended(self, client: int) -> None:
         if client not in self.members.clients and not self.graphs.has_any_of(client):

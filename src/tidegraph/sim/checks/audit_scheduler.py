@@ -92,6 +92,10 @@ def _audit_graph(s: Cluster, g: Graph, runs: Holdings, values: Holdings) -> None
     state, holder, assignment, repairs = bytes(g.state), g.holder, g.assignment, g.repairs
     inputs, input_start, missing = g.inputs.tolist(), g.input_start.tolist(), g.missing
     reviews = set(repairs.reviews)
+    if g.copies.awaited and not s.returning and s.tick_at > s.now:
+        ticked_at = s.tick_at - s.tick_seconds
+        due = g.copies.awaited_since + s.settings.lease + s.tick_seconds
+        check(ticked_at <= due, "a second copy is awaited for over a lease:", g.id)
     kept = Counter(task for cut in g.cuts.held if cut.kept for task in cut.tasks)
     kept.update(g.queues.retained.keys())
     kept.update(g.cuts.storing)

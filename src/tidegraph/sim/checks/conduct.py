@@ -45,6 +45,7 @@ class Conduct:
         self._seniors: set[int] = set()  # runs for which others make way
         self._made_way: set[Executor] = set()  # stopped while one of those ran beside it
         self._once: set[int] = set()  # runs that cannot be repeated
+        self._spared: set[Executor] = set()  # stopped with none of those beside it
         self._executed: set[int] = set()  # runs
         self._raised: set[int] = set()  # runs
         self._interrupted: dict[int, io.ExecutorDied] = {}  # by run
@@ -161,6 +162,8 @@ class Conduct:
                 self._crowded.add(executor)
             if self._may_make_way(instruction.slot):
                 self._made_way.add(executor)
+            if self._once.isdisjoint(self._beside(instruction.slot)):
+                self._spared.add(executor)
         elif type(instruction) is io.Exit:
             ledger = self._worker.ledger
             holding = ledger.runs or self._promised & ledger.values.keys()
@@ -187,9 +190,12 @@ class Conduct:
     def _unfinished(self, slot: int) -> list[int]:
         return [name for name in self._batches.get(slot, ()) if name not in self._executed]
 
+    def _beside(self, slot: int) -> set[int]:
+        beside = {x for other in self._batches if other != slot for x in self._unfinished(other)}
+        return beside - self._interrupted.keys()
+
     def _may_make_way(self, slot: int) -> bool:
-        beside = [x for other in self._batches if other != slot for x in self._unfinished(other)]
-        favoured = self._seniors.intersection(beside) - self._interrupted.keys()
+        favoured = self._seniors & self._beside(slot)
         return bool(favoured) and self._once.isdisjoint(self._unfinished(slot))
 
     def _is_crowded(self, executor: Executor) -> bool:
@@ -276,6 +282,8 @@ class Conduct:
         if report.failure == control.Failure.TIMED_OUT:
             return run in self._overran
         if report.failure == control.Failure.CROWDED:
+            if run in self._once and executor in self._spared:
+                return False  # its neighbours could have made way
             return executor in self._measured or executor in self._made_way
         guilty = executor in self._measured and executor not in self._crowded
         guilty &= bool(death.culprit) or run in self._solitary

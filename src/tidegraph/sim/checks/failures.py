@@ -91,7 +91,9 @@ def _suits_only_full_workers(scheduler: JudgedScheduler, history: History) -> bo
     witness, plan = scheduler.witness, history.job.plan
     workers = [w for w in scheduler.members() if history.versions in (None, w.machine.versions)]
     workers = [w for w in workers if witness.statuses.get(w.id) != Status.DRAINING]
-    for size in {_input_bytes(plan, task) for task in range(len(plan.inputs))}:
+    again = scheduler.world.lossy or scheduler.losses(history.job.graph) or history.changed
+    tasks = [task for task in range(len(plan.inputs)) if again or task not in history.fingerprints]
+    for size in {_input_bytes(plan, task) for task in tasks}:
         able = [w.id for w in workers if size <= w.memory_limit]
         times = [history.times_full[worker] for worker in able]
         full = all(witness.statuses.get(worker) == Status.FULL for worker in able)

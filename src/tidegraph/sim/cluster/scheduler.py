@@ -275,6 +275,8 @@ class Scheduler(JudgedScheduler):
                 check(instruction.graph in self.spools, "forgotten twice:", instruction)
                 self.spools.remove(instruction.graph)
                 del self.storage.graphs[instruction.graph]
+            elif type(instruction) is io.DeleteFiles:
+                check(instruction.graph not in self.core.graphs, "still in use:", instruction)
             elif type(instruction) is io.DeletePacks:
                 self.storage.delete(instruction.graph, instruction.packs)
             elif type(instruction) is io.Shelve:

@@ -99,7 +99,18 @@ def _place(s: Cluster, g: Graph, tasks: Ints) -> None:
             for task in tasks.tolist()
         ]
         for target, part in columns.grouped(columns.ints(targets), tasks):
-            commands.restore(s, g, s.accepting[target], columns.ints(part))
+            _restore(s, g, s.accepting[target], columns.ints(part))
+
+
+def _restore(s: Cluster, g: Graph, target: Worker, tasks: Ints) -> None:
+    fits = view(g.size).take(tasks) <= target.memory_limit
+    if fits.any():
+        commands.restore(s, g, target, tasks[fits])
+    for task in tasks[~fits].tolist():
+        if able := [w for w in s.pool.members if g.size[task] <= w.memory_limit]:
+            commands.restore(s, g, able[task % len(able)], columns.ints([task]))
+        elif all(g.size[task] > w.memory_limit for w in s.workers.values()):
+            commands.await_larger_worker(s, g, task)
 
 
 def _back_up_again(s: Cluster, g: Graph, tasks: Ints, turn: int) -> None:

@@ -38,12 +38,13 @@ from tidegraph.core.scheduler.safety.orders import (
 from tidegraph.core.scheduler.safety.reports import on_too_big
 from tidegraph.core.scheduler.safety.rollback import begin_again
 from tidegraph.core.scheduler.safety.shelving import free_workers
-from tidegraph.core.scheduler.safety.storage import delete_packs
+from tidegraph.core.scheduler.safety.storage import await_larger_worker, delete_packs
 from tidegraph.protocol.control import Cancel, PeersSilent, Preempt, Retract, Running, TryLink
 from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, SIDE_EFFECTS
 
 __all__ = [
     "assign",
+    "await_larger_worker",
     "begin_again",
     "copy_again",
     "delete_packs",
@@ -160,6 +161,7 @@ def restore(s: Cluster, g: Graph, target: Worker, tasks: Ints) -> None:
     """Have a worker read values from storage. A pack is named as a holder by its negation."""
     assert target.id in s.accepting and (view(g.state).take(tasks) == RESTORING).all()
     assert not view(g.copies.backups[0]).take(tasks).any()
+    assert (view(g.size).take(tasks) <= target.memory_limit).all()
     copies.order(s, g, target, tasks, -view(g.copies.saved).take(tasks))
 
 

@@ -3,6 +3,7 @@
 from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 
 from tidegraph.core.scheduler.model.cluster import Cluster, Detached
 from tidegraph.core.scheduler.model.columns import ints, view
@@ -43,6 +44,7 @@ from tidegraph.protocol.names import (
 )
 from tidegraph.protocol.scheduler_io import (
     ClientJoined,
+    DeleteFiles,
     Expel,
     ForgetGraph,
     RecipesSpooled,
@@ -408,6 +410,7 @@ def _remove(s: Cluster, g: Graph) -> None:
         s.must_sync = True
         if g.submit.keep_seconds:
             s.detached[g.id] = Detached(g.user, s.now + g.submit.keep_seconds, g.failure)
+            s.afterwards.append(DeleteFiles(g.id))
             return
         if s.settings.durable and g.client:
             s.clients[g.client].failures[g.id] = g.failure
@@ -428,6 +431,15 @@ def on_close_of_failed(s: Cluster, client: Client, graph: int) -> bool:
         return False
     s.afterwards.append(ForgetGraph(graph))
     return True
+
+
+def on_revoked(s: Cluster, graph: int) -> None:
+    """Cancel it, and let the record of a detached one expire at the next tick."""
+    if (g := s.graphs.get(graph)) is not None:
+        g.submit = replace(g.submit, keep_seconds=min(g.submit.keep_seconds, s.tick_seconds))
+        s.fail(g, Ending.CANCELLED)
+    elif (record := s.detached.get(graph)) is not None:
+        record.expires = s.now
 
 
 def tend_detached(s: Cluster) -> None:

@@ -82,9 +82,7 @@ def on_unreachable(s: Cluster, w: Worker, report: Unreachable) -> None:
             excused = assignment <= s.last_before_stall and s.now <= s.excusing_until
             if w.id in report.peers:
                 _count_own_fault(s, w, g, task)
-            elif answering and not (
-                assignment <= s.last_before_stall and s.now <= s.excusing_until
-            ):
+            elif answering and not excused:
                 _count_bounce(s, w, g, task, answering)
 
 

@@ -17,7 +17,7 @@ from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
 from tidegraph.core.scheduler.safety import copies, finishing, imports, repair
 from tidegraph.core.scheduler.safety.moves import TO_DONE
-from tidegraph.core.scheduler.tuning import HOT_READERS, MAX_STRIKES
+from tidegraph.core.scheduler.tuning import HOT_READERS, MAX_STRIKES, RETURN_LEASES
 from tidegraph.protocol.control import Save, Saved, Status
 from tidegraph.protocol.names import NO_WORKER, OUTPUT
 from tidegraph.protocol.scheduler_io import DeletePacks
@@ -56,6 +56,7 @@ def delete_packs(s: Cluster, g: Graph, wanted: set[int]) -> None:
 
 def on_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
     s.counters["values restored"] += 1
+    g.attempts.bounced_at.pop((task, -g.copies.saved[task]), None)
     g.state[task] = TO_DONE[g.state[task]]
     g.holder[task], g.copies.backups[0][task] = w.id, NO_WORKER
     g.tally.held_bytes += g.size[task]
@@ -77,6 +78,17 @@ def on_not_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
         copies.release_backups(s, g, task)
         copies.expose(s, g, [task])
         return
+    _give_up(s, g, task)
+
+
+def await_larger_worker(s: Cluster, g: Graph, task: int) -> None:
+    """None could hold this saved value. If none comes, its task is left to say what is wrong."""
+    since = g.attempts.bounced_at.setdefault((task, -g.copies.saved[task]), s.now)
+    if s.now >= since + RETURN_LEASES * s.settings.lease:
+        _give_up(s, g, task)
+
+
+def _give_up(s: Cluster, g: Graph, task: int) -> None:
     s.counters["values not restored"] += 1
     repair.unsave(s, g, task)
     if g.needed[task] > g.copies.kept[task]:

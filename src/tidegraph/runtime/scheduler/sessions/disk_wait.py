@@ -10,6 +10,20 @@ from collections.abc import Callable
 from tidegraph.protocol.control import Assign
 from tidegraph.protocol.names import Record
 from tidegraph.runtime.scheduler.storage.graphs import GraphData, Graphs
+from tidegraph.runtime.scheduler.storage.spools import READ_PAUSE, READ_TRIES
+
+
+async def _recipes(assign: Assign, data: GraphData) -> list[Record]:
+    """One error must not cost a night's job."""
+    tries = 0
+    while True:
+        try:
+            await data.recipes.warm(assign.tasks)
+            return [*data.recipes.messages(assign.first, assign.tasks, wait=True)]
+        except OSError:
+            if (tries := tries + 1) >= READ_TRIES or data.broken:
+                raise
+            await asyncio.sleep(READ_PAUSE)
 
 
 class DiskWait:
@@ -35,8 +49,7 @@ class DiskWait:
                 if data is not None:
                     assert isinstance(message, Assign)
                     try:
-                        await data.recipes.warm(message.tasks)
-                        outgoing += data.recipes.messages(message.first, message.tasks, wait=True)
+                        outgoing += await _recipes(message, data)
                     except OSError as error:
                         self._graphs.spool_failed(data.id, error)
                         continue

@@ -219,7 +219,7 @@ class Members:
                 client.end("its credentials were revoked")
         for data in self._context.graphs:
             if data.owner in revoked:
-                self._context.inbox.post(CancelRequested(data.id))
+                self._context.inbox.post(CancelRequested(data.id, forget=True))
 
 
 def _first_client(ledger: Ledger, epoch: int) -> int:

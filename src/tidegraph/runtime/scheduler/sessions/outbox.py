@@ -20,7 +20,7 @@ from tidegraph.protocol.jobs import JobMessage
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.wire import Mark, PullBlob, Synced, Welcome
 from tidegraph.runtime.scheduler.storage.graphs import Graphs
-from tidegraph.runtime.scheduler.storage.spools import UploadSpool
+from tidegraph.runtime.scheduler.storage.spools import READ_PAUSE, READ_TRIES, UploadSpool
 
 WINDOW: Final = 1 << 20
 """A session with this many bytes unacknowledged is sent no more bulk data for now."""
@@ -41,6 +41,8 @@ class Party(Session):
         self.id = welcome.id
         self.synced = Synced(None, welcome.heard)  # the last that it was sent
         self._pulls: deque[PullBlob] = deque()
+        self._read_errors = 0  # in a row
+        self._retry: asyncio.TimerHandle | None = None
         self._deliveries: dict[Delivery, None] = {}  # those with something to send, in rotation
         self.errands: set[asyncio.Task[None]] = set()  # slow answers, which end with the session
 
@@ -97,9 +99,32 @@ class Party(Session):
         self._outbox.pulling.add(self)
         return max(WINDOW, min(self._pulls[0].window, _WIDE_BYTES // len(self._outbox.pulling)))
 
+    def unreadable(self, pull: PullBlob, error: OSError) -> None:
+        """The disk has kept failing. That must not cost a client's graph, which may be done."""
+        self.end(f"the scheduler cannot read a job back from its disk: {error}")
+
+    def _answer_pull(self) -> None:
+        try:
+            self.send([self._outbox.graphs.piece(self._pulls[0], self.principal)])
+        except OSError as error:
+            self._read_errors += 1
+            if self._read_errors < READ_TRIES:
+                self._retry = asyncio.get_running_loop().call_later(READ_PAUSE, self._try_again)
+                return
+            self.unreadable(self._pulls[0], error)
+        self._read_errors = 0
+        if self._pulls:  # the session may have ended
+            self._pulls.popleft()
+
+    def _try_again(self) -> None:
+        self._retry = None
+        self.room_made()
+
     def send_some(self) -> None:
+        if self._retry is not None:
+            return
         if self._pulls:
-            self.send([self._outbox.graphs.piece(self._pulls.popleft(), self.principal)])
+            self._answer_pull()
         if self._deliveries:
             delivery = next(iter(self._deliveries))
             del self._deliveries[delivery]

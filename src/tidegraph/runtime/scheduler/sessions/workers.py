@@ -52,6 +52,7 @@ from tidegraph.runtime.scheduler.sessions.context import Context
 from tidegraph.runtime.scheduler.sessions.disk_wait import DiskWait
 from tidegraph.runtime.scheduler.sessions.outbox import WINDOW, Party
 from tidegraph.runtime.scheduler.sessions.probe import Pace, Probe
+from tidegraph.runtime.scheduler.storage.spools import missing_piece
 
 logger = logging.getLogger(__name__)
 
@@ -191,6 +192,10 @@ class WorkerSession(Party):
         if delivery := self._context.outbox.deliveries.get(data.id):
             delivery.uploads_grew()
 
+    def unreadable(self, pull: PullBlob, error: OSError) -> None:
+        self._context.graphs.spool_failed(pull.graph, error)
+        self.send([missing_piece(pull)])
+
     def link_changed(self, up: bool) -> None:
         self._context.inbox.post(LinkChanged(self.id, up))
         if up or time.monotonic() > self._spoken_at + _LAST_WORDS_SECONDS:
@@ -238,13 +243,10 @@ class WorkerSession(Party):
                 if type(message) is Assign:
                     try:
                         outgoing += data.recipes.messages(message.first, message.tasks)
-                    except BlockingIOError:
+                    except OSError:  # it would have to wait for the disk, or that has failed
                         self._disk_wait.add(outgoing)
                         self._disk_wait.add_cold(message, data, self.send)
                         outgoing = []
-                        continue
-                    except OSError as error:
-                        graphs.spool_failed(data.id, error)
                         continue
             elif type(message) is DropGraph and (data := graphs.get(message.graph)) is not None:
                 data.briefed.discard(self.id)

@@ -142,12 +142,9 @@ class Graphs:
         return data if data is not None and principal.may_read(data.owner.id) else None
 
     def piece(self, pull: PullBlob, principal: Principal) -> BlobPiece:
-        if (data := self.visible(pull.graph, principal)) is not None:
-            try:
-                return data.blobs.piece(pull)
-            except OSError as error:
-                self.spool_failed(data.id, error)
-        return missing_piece(pull)
+        """Raises ``OSError``, which is no proof that anything is lost."""
+        data = self.visible(pull.graph, principal)
+        return missing_piece(pull) if data is None else data.blobs.piece(pull)
 
     def spool_failed(self, graph: int, error: OSError) -> None:
         if (data := self._graphs.get(graph)) is not None and not data.broken:

@@ -185,6 +185,9 @@ class BlobSpool:
         return BlobPiece(pull.graph, pull.blob, pull.offset, blob.size, b"".join(parts))
 
 
+READ_TRIES, READ_PAUSE = 20, 0.25  # in all, well within a lease, since pings may wait behind them
+
+
 def missing_piece(pull: PullBlob) -> BlobPiece:
     return BlobPiece(pull.graph, pull.blob, pull.offset, MISSING, b"")
 
