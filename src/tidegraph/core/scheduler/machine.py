@@ -194,7 +194,7 @@ class SchedulerCore(Cluster):
                 if g.copies.awaited and g.failure is None and not self.returning:
                     doubling.tick(self, g)
                 if g.lending.holding and not self.returning:
-                    imports.tick(self, g)
+                    imports.review_holds(self, g)
         if self.tick_at == NEVER and (self.workers or self.detached or self.graphs):
             self.tick_at = self.now + self.tick_seconds
         if self.gone:
@@ -217,6 +217,8 @@ class SchedulerCore(Cluster):
             self._repair_some()
         if self.changed:
             lifecycle.settle(self)
+        for g in [g for g in self.stirred.values() if g.lending.holding]:
+            imports.review_holds(self, g)
         policy.choose(self, ticking)
         if self.blank_orders:
             orders.complete_all(self)

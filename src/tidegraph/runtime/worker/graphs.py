@@ -106,7 +106,7 @@ class Blobs:
         self._time_link(piece)
         ahead = max(_PULLS_AHEAD, self._ahead) * PIECE_BYTES
         while pull.asked < min(piece.size, pull.received + ahead):
-            self._send(PullBlob(*name, pull.asked, ahead))
+            self._send(PullBlob(*name, pull.asked, ahead * (self._ahead > _PULLS_AHEAD)))
             pull.asked += PIECE_BYTES
 
     def _time_link(self, piece: BlobPiece) -> None:

@@ -190,7 +190,6 @@ def _make_room(s: Cluster, full: list[int]) -> bool:
 
 def relieve_at_once(s: Cluster) -> None:
     """A worker that has just become full may be about to kill a task."""
-    s.filled = False
     _make_room(s, [w.id for w in s.workers.values() if w.status == Status.FULL])
 
 

@@ -25,6 +25,7 @@ from tidegraph.core.scheduler.policy import (
     retention,
     windows,
 )
+from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import SIZING_SECONDS
 from tidegraph.protocol.control import Pong
 
@@ -54,7 +55,7 @@ def choose(s: Cluster, ticking: bool) -> None:
         windows.size(s)
     if ticking:
         _tick(s)
-    if s.filled:
+    if commands.take_filled(s):
         limits.relieve_at_once(s)
     while s.unblocked:
         balance.offer(s, s.unblocked.popitem()[1])

@@ -83,6 +83,12 @@ def take_exposed(g: Graph) -> Ints:
     return columns.distinct(view(exposed))
 
 
+def take_filled(s: Cluster) -> bool:
+    """Whether some worker has become full since the last call."""
+    filled, s.filled = s.filled, False
+    return filled
+
+
 def take_bill(g: Graph) -> int:
     """Slot time used beyond the estimates since the last call. It may be negative."""
     unbilled, g.tally.unbilled = g.tally.unbilled, 0

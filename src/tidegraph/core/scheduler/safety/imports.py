@@ -112,10 +112,11 @@ def end_holds(s: Cluster, g: Graph, tasks: Iterable[int] | None = None) -> bool:
     return bool(ended) and s.counters["retired outputs released"] > freed
 
 
-def tick(s: Cluster, g: Graph) -> None:
+def review_holds(s: Cluster, g: Graph) -> None:
     """Calls are safe one by one. And a graph whose results are safe may have remade some."""
     if g.submit.separate:
-        unsafe = {x for task in g.copies.awaited for x in g.imports_read_by(task)}
+        awaited = g.copies.awaited.difference(g.lending.unwanted, g.lending.dropped)
+        unsafe = {x for task in awaited for x in g.imports_read_by(task)}
         end_holds(s, g, g.lending.holding - unsafe)
     elif g.reported and not g.tally.outputs_left and (g.submit.persist or g.submit.keep_seconds):
         end_holds(s, g)
