@@ -20,6 +20,7 @@ from tidegraph.core.scheduler.safety import (
     doubling,
     finishing,
     gate,
+    imports,
     lifecycle,
     membership,
     orders,
@@ -120,6 +121,8 @@ class SchedulerCore(Cluster):
             lifecycle.on_user_changed(self, stimulus)
         elif isinstance(stimulus, io.Restarted):
             restart.on_restarted(self, stimulus)
+        elif isinstance(stimulus, io.CancelRequested) and stimulus.forget:
+            lifecycle.on_revoked(self, stimulus.graph)
         elif (subject := self._subject(stimulus)) is None:
             self._ignore(stimulus)
         else:
@@ -190,6 +193,8 @@ class SchedulerCore(Cluster):
                 repair.look_again_at_lingering(self, g)
                 if g.copies.awaited and g.failure is None and not self.returning:
                     doubling.tick(self, g)
+                if g.lending.holding and not self.returning:
+                    imports.review_holds(self, g)
         if self.tick_at == NEVER and (self.workers or self.detached or self.graphs):
             self.tick_at = self.now + self.tick_seconds
         if self.gone:
@@ -212,6 +217,8 @@ class SchedulerCore(Cluster):
             self._repair_some()
         if self.changed:
             lifecycle.settle(self)
+        for g in [g for g in self.stirred.values() if g.lending.holding]:
+            imports.review_holds(self, g)
         policy.choose(self, ticking)
         if self.blank_orders:
             orders.complete_all(self)

@@ -91,7 +91,7 @@ def on_status_changed(s: Cluster, w: Worker, change: StatusChanged) -> None:
         return
     w.status = change.status
     if change.status == Status.FULL:
-        w.full_at = s.now
+        w.full_at, s.filled = s.now, True
     if change.status == Status.DRAINING:
         s.counters["drains"] += 1
         _evacuate(s, w)
@@ -122,7 +122,7 @@ def dismiss(s: Cluster, w: Worker, reason: str) -> None:
     _evacuate(s, w)
     _reassess(s, w)
     for user in s.users.values():
-        user.slots -= min(user.runs.pop(w.id, 0), w.slots)
+        user.slots -= min(user.runs.pop(w.id, 0), user.allotted.pop(w.id, w.slots))
     for g in s.graphs.values():
         if g.loads.pop(w.id, None) is None:
             continue
