@@ -126,6 +126,7 @@ def store(rig):
 def test_a_new_client_is_served_while_checkpoint_storage_hangs(rig, store):
     def reach():
         links = [os.path.realpath(f"/proc/self/fd/{n}") for n in os.listdir("/proc/self/fd")]
+        assert store.is_dir()
         return os.path.exists(secret) or os.path.isfile(file) or "/" in links
 
     rig.start(0, AMPLE, f"--checkpoint-dir={store}")

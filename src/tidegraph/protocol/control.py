@@ -96,6 +96,8 @@ class Assign(Record):
     parts: list[int] = []
     large: list[int] = []  # merges that have proved too big to be fetched with their neighbours
     needy: bool = False  # some of the graph's tasks need resources
+    user: str = ""  # whose graph it is
+    slots: int = 0  # that this user's runs may fill here from now on; 0 for all
 
 
 class Replicate(Record):
@@ -237,7 +239,7 @@ class Unreachable(Record):
     """Inputs could not be had from these peers, so their readers are handed back.
 
     This is all that a death costs: one message, whose size depends on the worker's own queue
-    and not on how much the peer held.
+    and not on how much the peer held. A worker names itself if the fault was its own.
     """
 
     peers: list[int]

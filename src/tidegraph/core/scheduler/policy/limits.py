@@ -2,29 +2,67 @@
 
 from collections import Counter
 from collections.abc import Iterable
+from typing import Final
 
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import User, Worker
+from tidegraph.core.scheduler.model.parties import NEVER, User, Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE
 from tidegraph.core.scheduler.policy import cuts, resources, suiting
 from tidegraph.core.scheduler.safety import commands
-from tidegraph.core.scheduler.tuning import PATIENT_TICKS, RESERVED_SHARE, STARVED_SECONDS
+from tidegraph.core.scheduler.tuning import (
+    PATIENT_TICKS,
+    RESERVED_SHARE,
+    STARVED_SECONDS,
+    WINDOW_MICROS,
+)
 from tidegraph.protocol.control import Status
 from tidegraph.protocol.jobs import Ending
-from tidegraph.protocol.names import SIDE_EFFECTS
+from tidegraph.protocol.names import AT_MOST_ONCE, SIDE_EFFECTS
+
+_FLOWING_SECONDS: Final = 0.5
+_LEAST_COPY_PAUSE: Final = 5.0
+_MOST_COPY_PAUSE: Final = 60.0
 
 
 def most_runs(s: Cluster, w: Worker, g: Graph) -> int:
     """How many more runs of this graph a worker may be given."""
-    user, cap = g.user, g.user.slot_cap or s.slots
+    user = g.user
     most = _beside_loans(s, w, user) if s.pool.lent or user.share.waiting else 1 << 30
-    spare = cap - user.slots
-    if cap >= s.slots or (spare >= 0 and user.runs.get(w.id, 0) + spare >= w.slots):
+    if not 0 < user.slot_cap < s.slots:
+        return most
+    slots = _usable(w, user)
+    if slots >= w.slots:
         return most  # more would only queue for the slots that it has
-    s.counters["refusals at a cap"] += spare <= 0
     s.pool.held_back = True
+    if slots and _is_flowing(s, g):
+        return most  # and the worker keeps them to those
+    own = g.loads[w.id].runs if w.id in g.loads else 0
+    # Behind another graph's queue, which would otherwise never leave it room.
+    queued = user.runs.get(w.id, 0) > slots and s.now < user.progress_at + _FLOWING_SECONDS
+    spare = slots - (own if queued else user.runs.get(w.id, 0))
+    s.counters["refusals at a cap"] += spare <= 0
     return min(most, max(0, spare))
+
+
+def _usable(w: Worker, user: User) -> int:
+    """The slots that a capped user may fill on this worker. None if they are over the cap."""
+    spare = user.slot_cap - user.slots
+    return user.slots_on(w) + spare if spare >= 0 else 0
+
+
+def _is_flowing(s: Cluster, g: Graph) -> bool:
+    """Whether a slot would idle for much of its time if each task waited for a round trip."""
+    brief = 0 < g.profile.typical < WINDOW_MICROS
+    return brief and s.now < g.user.progress_at + _FLOWING_SECONDS
+
+
+def allotment(s: Cluster, w: Worker, user: User) -> int:
+    """The slots to which a worker must keep this user's runs, or 0 if it need not."""
+    if not 0 < user.slot_cap < s.slots:
+        return 0
+    slots = _usable(w, user)
+    return slots if slots < w.slots else 0
 
 
 def _beside_loans(s: Cluster, w: Worker, user: User) -> int:
@@ -65,6 +103,22 @@ def unstoppable_allowed(s: Cluster, user: User) -> int:
     return allowed if own else max(allowed, min(1, s.slots - 1 - count))
 
 
+def may_go_on_trial(s: Cluster, g: Graph, task: int) -> bool:
+    """Whether a write may have a slot that is kept from such tasks, until somebody else needs it.
+
+    Only one of each user's, and each only once, so that it is not begun again and again.
+    """
+    if g.flags[task] & AT_MOST_ONCE or task in g.attempts.interrupted:
+        return False
+    own = [x for x in s.graphs.values() if x.user is g.user]
+    return not any(x.queues.unstoppable or is_on_trial(x, x.queues.trial[0]) for x in own)
+
+
+def is_on_trial(g: Graph, task: int) -> bool:
+    current = task >= 0 and g.queues.trial == (task, g.assignment[task])
+    return current and AHEAD <= g.state[task] <= ASSIGNED
+
+
 def enforce(s: Cluster) -> None:
     """Once a tick."""
     held: Counter[User] = Counter()
@@ -81,8 +135,12 @@ def enforce(s: Cluster) -> None:
     for user, size in held.items():
         if 0 < user.slot_cap < user.slots:  # it has been lowered, so what is queued must not start
             for worker, runs in user.runs.items():
-                if runs > 1 and (w := s.accepting.get(worker)) and w.load.runs > w.slots:
+                w = s.accepting.get(worker)
+                if runs > 1 and w and w.load.runs > user.allotted.get(worker, w.slots):
                     commands.retract(s, w, whole=True)
+        for worker, slots in user.allotted.items():  # a queue that has stopped keeps others out
+            if user.runs.get(worker, 0) > slots and s.now > user.progress_at + _FLOWING_SECONDS:
+                commands.retract(s, s.workers[worker], whole=True)
         user.share.over_cap_ticks = (
             user.share.over_cap_ticks + 1 if 0 < user.memory_cap < size else 0
         )
@@ -97,11 +155,16 @@ def enforce(s: Cluster) -> None:
 
 
 def _spare_workers(s: Cluster, graphs: Iterable[Graph]) -> bool:
-    """Take off the workers those results that are on disk too. False if there are none."""
+    """Take off the workers those results that are on disk too, and inputs that have been read.
+
+    False if there are none.
+    """
+    graphs = list(graphs)
+    freed = [commands.spare_sources(s, g) for g in graphs if g.lending.imports]
     saved = [g for g in graphs if g.shelf.saved and g.tally.held_bytes and g.failure is None]
     for g in saved:
         commands.free_workers(s, g)
-    return bool(saved)
+    return bool(saved) or any(freed)
 
 
 def _enforce_cap(s: Cluster, user: User) -> None:
@@ -115,11 +178,38 @@ def _enforce_cap(s: Cluster, user: User) -> None:
         user.share.over_cap_ticks = 0
 
 
+def _doubled(s: Cluster) -> list[Graph]:
+    return [g for g in s.graphs.values() if g.copies.doubled and g.running and not g.failure]
+
+
 def _make_room(s: Cluster, full: list[int]) -> bool:
     """Free what is also on disk, or on another worker. False if there is nothing."""
-    doubled = [g for g in s.graphs.values() if g.copies.doubled and g.running and not g.failure]
-    freed = [commands.make_room(s, g, full) for g in doubled if g.copies.backed_up]
+    freed = [commands.make_room(s, g, full) for g in _doubled(s) if g.copies.backed_up]
     return _spare_workers(s, s.graphs.values()) or any(freed)
+
+
+def relieve_at_once(s: Cluster) -> None:
+    """A worker that has just become full may be about to kill a task."""
+    _make_room(s, [w.id for w in s.workers.values() if w.status == Status.FULL])
+
+
+def _try_copies_again(s: Cluster) -> None:
+    """Nothing tells us that a disk has been emptied. So we try, less often while that fails."""
+    pool = s.pool
+    lacking = [
+        g for g in _doubled(s) if max(g.copies.refusals.values(), default=0) >= PATIENT_TICKS
+    ]
+    if not lacking:
+        pool.copy_at = NEVER
+        if s.now > pool.copied_at + _MOST_COPY_PAUSE:
+            pool.copy_pause = 0.0
+    elif pool.copy_at == NEVER:
+        pool.copy_pause = min(max(2 * pool.copy_pause, _LEAST_COPY_PAUSE), _MOST_COPY_PAUSE)
+        pool.copy_at = s.now + pool.copy_pause
+    elif s.now >= pool.copy_at:
+        pool.copy_at, pool.copied_at = NEVER, s.now
+        for g in lacking:
+            commands.copy_again(g)
 
 
 def _restore_copies(s: Cluster, is_full: bool) -> None:
@@ -128,7 +218,7 @@ def _restore_copies(s: Cluster, is_full: bool) -> None:
     if is_full:
         s.pool.overload = max(s.pool.overload or 0, load)
         return
-    doubled = [g for g in s.graphs.values() if g.copies.doubled and g.running and not g.failure]
+    doubled = _doubled(s)
     lacking = sum([g.size[task] for g in doubled for task in g.copies.refusals])
     if not lacking or load + lacking <= (s.pool.overload or 0) // 2:
         s.pool.overload = None
@@ -165,6 +255,7 @@ def _relieve_full_cluster(s: Cluster, held: Counter[User]) -> None:
     made_room = bool(full) and _make_room(s, full)
     if full or s.pool.overload is not None:
         _restore_copies(s, bool(full))
+    _try_copies_again(s)
     _end_those_with_only_full_workers(s, held, Status.ACTIVE in statuses and not made_room)
     if made_room or Status.FULL not in statuses or Status.ACTIVE in statuses:
         s.pool.full_ticks = 0

@@ -25,6 +25,7 @@ from tidegraph.core.scheduler.policy import (
     retention,
     windows,
 )
+from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import SIZING_SECONDS
 from tidegraph.protocol.control import Pong
 
@@ -54,6 +55,8 @@ def choose(s: Cluster, ticking: bool) -> None:
         windows.size(s)
     if ticking:
         _tick(s)
+    if commands.take_filled(s):
+        limits.relieve_at_once(s)
     while s.unblocked:
         balance.offer(s, s.unblocked.popitem()[1])
     for g in list(s.stirred.values()):
@@ -94,5 +97,7 @@ def _tick(s: Cluster) -> None:
             environments.reconsider(s, g)
             replication.top_up(s, g)
             cuts.tick(s, g)
+            if g.cuts.storing or g.cuts.superseded:
+                generations.reconsider(s, g)
             if g.queues.retained:
                 retention.trim(s, g)

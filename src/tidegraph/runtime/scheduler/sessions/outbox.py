@@ -20,7 +20,7 @@ from tidegraph.protocol.jobs import JobMessage
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.wire import Mark, PullBlob, Synced, Welcome
 from tidegraph.runtime.scheduler.storage.graphs import Graphs
-from tidegraph.runtime.scheduler.storage.spools import UploadSpool
+from tidegraph.runtime.scheduler.storage.spools import READ_PAUSE, READ_TRIES, UploadSpool
 
 WINDOW: Final = 1 << 20
 """A session with this many bytes unacknowledged is sent no more bulk data for now."""
@@ -29,6 +29,7 @@ _TURN_SECONDS = 0.005
 _AT_ONCE_BYTES = 32 << 10  # uploads this small skip the rotation
 _UPLOAD_BYTES = 256 << 10
 _MOST_PULLS = 1 << 16
+_WIDE_BYTES = 64 << 20  # what the windows that pulls ask for may come to, in all
 
 
 class Party(Session):
@@ -40,6 +41,8 @@ class Party(Session):
         self.id = welcome.id
         self.synced = Synced(None, welcome.heard)  # the last that it was sent
         self._pulls: deque[PullBlob] = deque()
+        self._read_errors = 0  # in a row
+        self._retry: asyncio.TimerHandle | None = None
         self._deliveries: dict[Delivery, None] = {}  # those with something to send, in rotation
         self.errands: set[asyncio.Task[None]] = set()  # slow answers, which end with the session
 
@@ -75,18 +78,53 @@ class Party(Session):
     def room_made(self) -> None:
         if self.over:
             self._pulls.clear()
+            self._outbox.pulling.discard(self)
             self._deliveries.clear()
             for errand in self.errands:
                 errand.cancel()
         elif self._pulls or self._deliveries:
-            if self.stream.backlog < WINDOW:
+            if self.stream.backlog < self._window():
                 self._outbox.join(self)
             else:
                 self.wants_room = True
+        elif self in self._outbox.pulling:
+            if self.stream.backlog < WINDOW:
+                self._outbox.pulling.remove(self)
+            else:
+                self.wants_room = True
+
+    def _window(self) -> int:
+        if not self._pulls:
+            return WINDOW
+        self._outbox.pulling.add(self)
+        return max(WINDOW, min(self._pulls[0].window, _WIDE_BYTES // len(self._outbox.pulling)))
+
+    def unreadable(self, pull: PullBlob, error: OSError) -> None:
+        """The disk has kept failing. That must not cost a client's graph, which may be done."""
+        self.end(f"the scheduler cannot read a job back from its disk: {error}")
+
+    def _answer_pull(self) -> None:
+        try:
+            self.send([self._outbox.graphs.piece(self._pulls[0], self.principal)])
+        except OSError as error:
+            self._read_errors += 1
+            if self._read_errors < READ_TRIES:
+                self._retry = asyncio.get_running_loop().call_later(READ_PAUSE, self._try_again)
+                return
+            self.unreadable(self._pulls[0], error)
+        self._read_errors = 0
+        if self._pulls:  # the session may have ended
+            self._pulls.popleft()
+
+    def _try_again(self) -> None:
+        self._retry = None
+        self.room_made()
 
     def send_some(self) -> None:
+        if self._retry is not None:
+            return
         if self._pulls:
-            self.send([self._outbox.graphs.piece(self._pulls.popleft(), self.principal)])
+            self._answer_pull()
         if self._deliveries:
             delivery = next(iter(self._deliveries))
             del self._deliveries[delivery]
@@ -143,6 +181,7 @@ class Outbox:
         self.graphs = graphs
         self.deliveries: dict[int, Delivery] = {}  # by graph, to the client that hears of it now
         self.sent: defaultdict[type, int] = defaultdict(int)
+        self.pulling: set[Party] = set()  # whose pulls have yet to be answered, or acknowledged
         self._waiting: dict[Party, None] = {}
         self.behind: Callable[[], bool] = lambda: False  # while true, nobody is served
         self._due = False
