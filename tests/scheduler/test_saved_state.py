@@ -244,3 +244,7 @@ def test_an_issued_file_that_missed_a_move_is_put_right_and_one_for_a_proxy_is_n
     saved.run()
     assert ClusterFile.read(tmp_path / "stranded.json").address == ClusterFile.read(file).address
     assert ClusterFile.read(tmp_path / "proxied.json").address == gone
+
+
+def test_the_refusal_of_another_version_says_what_to_do(tmp_path):
+    assert f"Then delete {tmp_path}" in str(files.unreadable(tmp_path, "it is old", "0.1"))

@@ -113,6 +113,7 @@ class Replicate(Record):
     holders: list[int]
     sizes: list[int]
     surplus: bool
+    optional: bool = False  # it is only insurance, so it must not take the worker over its limit
 
 
 class Save(Record):

@@ -12,6 +12,7 @@ from typing import Final
 
 from tidegraph.core.worker import bundles
 from tidegraph.core.worker.abandoning import lose
+from tidegraph.core.worker.crowding import SLIGHT
 from tidegraph.core.worker.holdings import PATIENCE, arrive, want
 from tidegraph.core.worker.state import (
     FETCHING,
@@ -229,13 +230,16 @@ def on_replicate(w: WorkerState, order: Replicate) -> None:
     lane = w.lane(order.graph)
     lane.copied |= not order.surplus
     copied, dropped = Copied(order.graph, [], []), Dropped(order.graph, [], [])
+    limit = w.settings.memory_limit
+    room = max(limit - w.memory_in_use() + w.stored - w.pinned, SLIGHT * limit)
     for task, name, holder, size in zip(
         order.tasks, order.assignments, order.holders, order.sizes, strict=True
     ):
         value = w.values.get(name)
         here = value is not None and value.state >= MEMORY
         known = value is not None or holder in w.peers or holder < 0
-        if not here and (w.status != Status.ACTIVE or not known):
+        too_large = order.optional and value is None and size > room
+        if not here and (w.status != Status.ACTIVE or not known or too_large):
             dropped.tasks.append(task)
             dropped.assignments.append(name)
             continue

@@ -129,14 +129,19 @@ def order(s: Cluster, g: Graph, target: Worker, tasks: Ints, sources: Ints) -> N
     g.copies.backed_up = True
     s.introduce(target, g)
     names, sizes = (view(column).take(tasks).tolist() for column in (g.assignment, g.size))
-    s.outbox(target.id).append(Replicate(g.id, listed, names, sources.tolist(), sizes, False))
+    message = Replicate(g.id, listed, names, sources.tolist(), sizes, False)
+    message.optional = all(x > 0 and not s.leaving[x] for x in set(message.holders))
+    s.outbox(target.id).append(message)
 
 
 def _order_one(s: Cluster, g: Graph, w: Worker, task: int, source: int, surplus: bool) -> None:
     s.introduce(w, g)
     messages = s.outbox(w.id)
     last = messages[-1] if messages else None
-    if not (type(last) is Replicate and last.graph == g.id and last.surplus == surplus):
+    if not (
+        type(last) is Replicate
+        and (last.graph, last.surplus, last.optional) == (g.id, surplus, False)
+    ):
         last = Replicate(g.id, [], [], [], [], surplus)
         messages.append(last)
     last.tasks.append(task)

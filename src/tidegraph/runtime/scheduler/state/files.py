@@ -127,7 +127,8 @@ def unreadable(state: Path, why: str, release: str) -> StateError:
     which = f"the release that wrote it ({release})" if release else "the release that wrote it"
     return StateError(
         f"cannot resume the state in {state.parent}: {why}. "
-        f"Run {which} until its graphs are done, or delete {state} to give them up"
+        f"Run {which} until its graphs are done and collected, unless you give them up. "
+        f"Then delete {state}"
     )
 
 

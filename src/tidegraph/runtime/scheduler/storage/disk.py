@@ -2,7 +2,8 @@
 
 A small spool never leaves memory. A large one is a nameless file, so a killed scheduler leaves
 nothing behind. Even a write to the page cache can block for a tenth of a second, so one thread
-does all the writing, and bytes stay readable in memory until it has.
+does all the writing, and bytes stay readable in memory until it has. Each page has a checksum in
+memory, so that damage is an error and never another answer.
 
 So a disk that is full or failing costs memory, and writing is tried again until it succeeds. Only
 a spool that grows when that memory is used up fails.
@@ -12,6 +13,7 @@ Each file costs a descriptor, so past a share of those, new spools put their blo
 
 import asyncio
 import contextlib
+import errno
 import functools
 import logging
 import operator
@@ -21,12 +23,15 @@ import resource
 import tempfile
 import threading
 import weakref
+from array import array
 from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Callable
 from itertools import repeat
 from pathlib import Path
 from typing import Final
+
+from xxhash import xxh3_64_intdigest
 
 from tidegraph.values.segments import punch_hole
 
@@ -185,6 +190,7 @@ class Spool:
         self._on_failure = on_failure
         self._blocks = [bytearray()]
         self._starts = [0]
+        self._sums = array("Q")  # of each page of the full blocks, which have only whole ones
         self._handed = 0  # blocks that the disk has been asked to write
         self._refusal: OSError | None = None  # of the latest write
 
@@ -196,9 +202,11 @@ class Spool:
         tail = self._blocks[-1]
         tail += data
         self.size += len(data)
-        if len(tail) > MEMORY_BYTES and not self.failed:
-            self._blocks.append(bytearray())
-            self._starts.append(self.size)
+        if len(tail) > max(MEMORY_BYTES, _PAGE) and not self.failed:
+            self._blocks.append(tail[(whole := len(tail) - len(tail) % _PAGE) :])
+            self._starts.append(self.size - len(self._blocks[-1]))
+            del tail[whole:]
+            self._sums += _checksums(tail)
             if self._refusal is None:
                 self.write_some()
             else:
@@ -264,13 +272,7 @@ class Spool:
 
     def read_each(self, starts: list[int], ends: list[int], wait: bool) -> bytes:
         """Like ``read``, for spans in ascending order, which it gives end to end."""
-        count = bisect_right(ends, self.on_disk) if self.on_disk and not self.common else 0
-        parts = [bytearray(size) for size in map(operator.sub, ends[:count], starts)]
-        flags = 0 if wait else self.no_wait
-        got = sum(map(os.preadv, repeat(self.file), zip(parts), starts, repeat(flags)))
-        if got != sum(map(len, parts)):
-            raise _cut_short(flags)
-        return b"".join([*parts, *map(self.read, starts[count:], ends[count:], repeat(wait))])
+        return b"".join(map(self.read, starts, ends, repeat(wait)))
 
     async def warm(self, starts: list[int], ends: list[int]) -> None:
         """Have a thread bring these spans into the page cache."""
@@ -288,13 +290,23 @@ class Spool:
     def _read_file(self, start: int, end: int, wait: bool) -> bytes:
         if start >= end:
             return b""
-        data, flags = bytearray(end - start), 0 if wait else self.no_wait
+        left, right = start - start % _PAGE, end + -end % _PAGE
+        data, flags = bytearray(right - left), 0 if wait else self.no_wait
         rest = memoryview(data)
-        for offset, size in self.locate(start, end):
+        for offset, size in self.locate(left, right):
             if os.preadv(self.file, (rest[:size],), offset, flags) != size:
                 raise _cut_short(flags)
             rest = rest[size:]
-        return bytes(data)
+        if _checksums(data) != self._sums[left // _PAGE : right // _PAGE]:
+            raise OSError(errno.EIO, "a spool has been damaged on its disk")
+        return bytes(memoryview(data)[start - left : end - left])
+
+
+def _checksums(data: bytearray) -> "array[int]":
+    with memoryview(data) as view:
+        return array(
+            "Q", [xxh3_64_intdigest(view[x : x + _PAGE]) for x in range(0, len(view), _PAGE)]
+        )
 
 
 def _vacate(common: _Common, places: list[tuple[int, int, int]]) -> None:
