@@ -29,6 +29,7 @@ from tidegraph.protocol.job_ids import parse_job_id
 from tidegraph.protocol.jobs import Ending
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.process import scheduler
+from tidegraph.runtime.scheduler.state.files import unreadable
 from tidegraph.runtime.scheduler.state.marks import Marks
 
 
@@ -247,4 +248,4 @@ def test_an_issued_file_that_missed_a_move_is_put_right_and_one_for_a_proxy_is_n
 
 
 def test_the_refusal_of_another_version_says_what_to_do(tmp_path):
-    assert f"Then delete {tmp_path}" in str(files.unreadable(tmp_path, "it is old", "0.1"))
+    assert f"Then delete {tmp_path}" in str(unreadable(tmp_path, "it is old", "0.1"))
