@@ -1,15 +1,22 @@
-# K16: running tasks saw new secrets, and their processes outlived revocation
+# K16: running tasks saw new secrets, and their processes outlived revocation (partly open)
 
 **Found by:** The documents admitted it.
 
-**How it showed.** A task that was running read a newly issued cluster file, and a moved state folder. A process in a session of its own ran on after `user revoke`.
+**How it showed.** A task that was running read a newly issued cluster file, and a moved state folder. A process in a session of its own ran on after `user revoke`. py-spy, which parses what a task controls, had all the worker's powers.
 
 **Cause.** An executor was confined once, at its start, and only its process group was ever killed.
 
-**Fix.** When there is more to hide, the worker has a helper enter each executor's mount namespace and hide it there (`later.py`). A process that forbids that is killed. For a minute after a revocation, and as it stops, the worker kills its children whose namespace belongs to no living executor. It does not know whose they were, so those of other analysts go too.
+**Fix.** When there is more to hide, the worker has a helper enter each executor's mount namespace and hide it there (`later.py`). A process that forbids that is killed.
 
-**Still open.** A new file is open for about a second. Without mount namespaces neither fix applies: Landlock cannot be tightened from outside, and nothing marks a stray process. py-spy is still unconfined. It must trace the executor, which Landlock forbids from any other domain, and which Yama allows only with a capability that would undo confinement. No way round that was built.
+For a minute after a revocation, and as it stops, the worker kills its children that belong to no living executor. It does not know whose they were, so those of other analysts go too. They are told apart by their namespace. Without one, each executor has a pair of unused limits that its descendants inherit, and cannot turn into another's.
 
-**Test.** `tests/bugs/test_admitted_gaps.py`, where `test_the_profiler_is_confined` is expected to fail.
+py-spy runs in a read-only copy of its executor's namespace, with no other process in `/proc` (`looking.py`). A filter lets it read that one process's memory, and refuses tracing, signals and sockets.
 
-**Cost.** Each worker starts one short process when a file is issued or a protected path changes.
+**Still open.**
+
+- Without mount namespaces py-spy is unconfined. Only Landlock could keep it from files there, and Landlock forbids tracing any process outside the domain. For the same lack, new paths stay open to running tasks: a domain cannot be tightened from outside.
+- A new file is open for about a second. Hiding an empty file first and filling it later does not help, since a task can open the empty one and keep it. Nor does renaming a finished file into place, which undoes the mount that hides the name. Only a folder that was hidden beforehand is safe, and the administrator chooses the folder.
+
+**Test.** `tests/bugs/test_admitted_gaps.py`, where `test_the_profiler_is_confined` is expected to fail without mounts.
+
+**Cost.** Each worker starts one short process when a file is issued or a protected path changes, and one more Python for each flame graph.

@@ -5,15 +5,19 @@ import contextlib
 import os
 import shutil
 import subprocess
+import sys
 import time
 
+import msgspec
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from tests.bugs.marks import expect, open_bug
-from tests.cli.test_cli_confinement import call, started
+from tests.cli.test_cli_confinement import call, skip_unless_confinable, started
 from tests.faults.rig import PATIENCE
 from tests.support.waiting import eventually, is_running
+from tidegraph.runtime import confinement
 from tidegraph.runtime.worker import profiler
 
 pytestmark = pytest.mark.slow
@@ -89,12 +93,99 @@ def test_revoking_an_analyst_ends_the_processes_of_their_tasks(lab):
     expect(not survived, "it is still running 15 s later")
 
 
-@open_bug("K16: py-spy reads a task's memory unconfined")
-def test_the_profiler_is_confined(tmp_path, monkeypatch):
-    (program := tmp_path / "py-spy").write_text(
-        f"#!/bin/sh\n/bin/readlink /proc/self/ns/mnt > {tmp_path}/seen\n"
-    )
-    program.chmod(0o755)
-    monkeypatch.setattr(profiler, "_program", lambda: str(program))
-    asyncio.run(profiler.profile(1, [os.getpid()]))
-    expect((tmp_path / "seen").read_text().strip() != os.readlink("/proc/self/ns/mnt"), "it is not")
+SPY = """#!{python} -S
+import ctypes, os, socket, sys
+def can(act):
+    try:
+        return act() != -1
+    except OSError:
+        return False
+def peek(pid):  # at nothing, which is allowed if it fails only for a bad address
+    libc, vector = ctypes.CDLL(None, use_errno=True), (ctypes.c_long * 2)(8, 8)
+    libc.process_vm_readv(pid, vector, 1, vector, 1, 0)
+    return -(ctypes.get_errno() != 14)
+acts = dict(
+    target=lambda: peek({target}),
+    secret=lambda: open("{folder}/secret"),
+    write=lambda: open("{folder}/written", "w"),
+    memory=lambda: peek({other}),
+    proc=lambda: open("/proc/{other}/environ"),
+    signal=lambda: os.kill({other}, 0),
+    network=socket.socket,
+)
+sys.exit(" ".join(name for name, act in acts.items() if can(act)))
+"""
+CONFINED = """
+import sys, msgspec
+from tidegraph.runtime.confinement import Policy, confine
+confine(msgspec.json.decode(sys.argv[1], type=Policy))
+print(flush=True)
+exec(sys.stdin.readline())
+sys.stdin.read()
+"""
+NO_MOUNTS = open_bug("K16: without mount namespaces, py-spy reads a task's memory unconfined")
+
+
+@contextlib.contextmanager
+def executor(policy):
+    command = [sys.executable, "-c", CONFINED, msgspec.json.encode(policy)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        process.stdout.readline()
+        yield process
+
+
+@pytest.mark.parametrize("mounts", [True, pytest.param(False, marks=NO_MOUNTS)])
+def test_the_profiler_is_confined(tmp_path, monkeypatch, mounts):
+    skip_unless_confinable()
+    (secret := tmp_path / "secret").touch()
+    policy = replace(confinement.probe()[0], mounts=mounts, hidden=(str(secret),))
+    with executor(policy) as target, executor(policy) as other:
+        about = {"target": target.pid, "other": other.pid, "folder": tmp_path}
+        (program := tmp_path / "py-spy").write_text(SPY.format(python=sys.executable, **about))
+        program.chmod(0o755)
+        monkeypatch.setattr(profiler, "_program", lambda: str(program))
+        error = asyncio.run(profiler.profile(1, [target.pid], policy)).error
+    expect(error == "py-spy failed: target", error)
+
+
+def test_a_confined_profiler_still_sees_what_a_task_does(lab):
+    def conspicuous(signs):
+        (signs / "started").write_text(str(os.getpid()))
+        while not (signs / "go").exists():
+            time.sleep(0.01)
+
+    (signs := lab.shell.folder / "signs").mkdir()
+    with lab.client("eve") as eve:
+        job = eve.submit({"x": (conspicuous, signs)}, "x")
+        pid = eventually(lambda: (signs / "started").exists() and (signs / "started").read_text())
+        profiled = asyncio.run(profiler.profile(1, [int(pid)], confinement.probe()[0]))
+        (signs / "go").touch()
+        job.result(PATIENCE)
+    assert any("conspicuous" in stack for stack in profiled.stacks), profiled
+
+
+SWEEPER = """
+import os, subprocess, sys, psutil
+from tidegraph.runtime.worker import child, guarding
+child.adopt_orphans()
+leave = b"import os; os.system('setsid sleep 60 >/dev/null & echo $!')\\n"
+executors = [subprocess.Popen(sys.argv[1:], stdin=-1, stdout=-1, bufsize=0) for _ in range(2)]
+strays = []
+for each in executors:
+    each.stdout.readline()
+    each.stdin.write(leave)
+    strays.append(int(each.stdout.readline()))
+executors[0].communicate()
+while any(psutil.Process(stray).ppid() != os.getpid() for stray in strays):
+    pass
+guarding.end_strays([executors[1].pid])
+os.kill(strays[1], 15)
+print(*(os.waitpid(stray, 0)[1] for stray in strays))
+"""
+
+
+def test_strays_are_told_apart_without_mount_namespaces():
+    skip_unless_confinable()
+    policy = msgspec.json.encode(replace(confinement.probe()[0], mounts=False))
+    command = [sys.executable, "-c", SWEEPER, sys.executable, "-c", CONFINED, policy]
+    assert subprocess.check_output(command, text=True).split() == ["9", "15"]

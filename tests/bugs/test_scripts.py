@@ -92,6 +92,7 @@ NEEDS = [
             "submit_confirms_",
             "cancel_and_revoke_",
             "storage_mounted_",
+            "state_disk_mounted_",
             "small_results_fill_",
             "spool_on_the_",
         ),

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import sys
 import sysconfig
+import time
 from pathlib import Path
 
 import pytest
@@ -122,6 +123,13 @@ def test_no_library_can_be_planted_above_python(shell):
             path.parent.mkdir(exist_ok=True)
             path.write_bytes(b"")
 
+    def squat(path, signs):
+        if not (signs / "started").exists():  # it may be run again
+            (signs / "started").touch()
+            while not (signs / "tidied").exists():
+                time.sleep(0.001)
+            plant(path)
+
     with subprocess.Popen(command, cwd=shell.folder, env=variables) as worker:
         try:
             shell.await_workers(1)
@@ -129,6 +137,14 @@ def test_no_library_can_be_planted_above_python(shell):
                 for folder in (prefix.parent, shell.folder):
                     call(client, plant, folder / name)
                     assert not (folder / name).is_file()
+                (signs := shell.folder / "signs").mkdir()
+                job = client.submit({"squat": (squat, prefix.parent / name, signs)}, "squat")
+                eventually((signs / "started").exists)
+                with contextlib.suppress(OSError):
+                    (prefix.parent / name).rmdir()  # somebody tidies up
+                (signs / "tidied").touch()
+                job.result(60)
+                eventually((prefix.parent / name).is_dir)
         finally:
             worker.terminate()
     found = subprocess.check_output([python, "-c", "import sys; print(sys.prefix)"], text=True)

@@ -1,4 +1,4 @@
-"""py-spy runs unconfined, so a task must have no say in what is run, or in whom it reads."""
+"""py-spy may run unconfined, so a task must have no say in what is run, or in whom it reads."""
 
 import asyncio
 import subprocess

@@ -41,6 +41,7 @@ class Policy(msgspec.Struct, frozen=True):
         str, ...
     ] = ()  # those that were missing, so that a task may have put a link there
     lists: tuple[str, ...] = ()  # files that name more files to hide, one a line
+    placeholders: tuple[str, ...] = ()  # names that are occupied so that tasks cannot have them
     needed: tuple[str, ...] = ()  # folders that tasks must be able to work in
     storage: str = ""  # the hidden folder of checkpoints, which may hang: see ``shelter``
     former_storage: tuple[str, ...] = ()  # others that have been, and may hold some still
@@ -93,6 +94,8 @@ def confine(policy: Policy) -> None:
     if policy.mounts:
         mounts.enter(hidden, read_only, links)
         hidden = read_only = links = []
+    else:
+        privileges.brand()  # with no namespace to tell whose a process is
     privileges.drop()
     if policy.landlock:
         free = [link for link in links if not any(map(link.is_relative_to, hidden + read_only))]

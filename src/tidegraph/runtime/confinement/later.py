@@ -9,15 +9,12 @@ import os
 import signal
 import sys
 from pathlib import Path
-from typing import Final
 
 import msgspec
 import psutil
 from msgspec.structs import replace
 
-from tidegraph.runtime.confinement import Policy, mounts
-
-_MAY_MOUNT: Final = 1 << 21  # CAP_SYS_ADMIN
+from tidegraph.runtime.confinement import Policy, mounts, privileges
 
 
 def main() -> None:
@@ -25,7 +22,7 @@ def main() -> None:
     slow = list(filter(None, (policy.storage, *policy.former_storage)))
     _hide_from_all(replace(policy, hidden=tuple(set(policy.hidden) - set(slow))))
     for folder in slow:  # last, since storage may hang
-        _hide_from_all(replace(policy, hidden=(folder,), lists=()))
+        _hide_from_all(replace(policy, hidden=(folder,), lists=(), placeholders=()))
 
 
 def _hide_from_all(policy: Policy) -> None:
@@ -36,15 +33,15 @@ def _hide_from_all(policy: Policy) -> None:
     for child in psutil.Process(os.getppid()).children():
         if not (helper := os.fork()):
             try:
-                _hide_from(child.pid, found)
+                _hide_from(child.pid, found, policy.placeholders)
             finally:
                 os._exit(0)
         os.waitpid(helper, 0)
 
 
-def _hide_from(pid: int, found: dict[Path, os.stat_result]) -> None:
+def _hide_from(pid: int, found: dict[Path, os.stat_result], placeholders: tuple[str, ...]) -> None:
     process = os.open(f"/proc/{pid}", os.O_RDONLY)  # which goes on meaning this one
-    if not _is_confined(process):  # if it is about to be, it will look for itself
+    if not privileges.are_dropped(process):  # if it is about to be, it will look for itself
         return
     try:
         users, space, root = (os.open(name, os.O_RDONLY, dir_fd=process) for name in mounts.PARTS)
@@ -52,16 +49,13 @@ def _hide_from(pid: int, found: dict[Path, os.stat_result]) -> None:
         signal.pidfd_send_signal(process, signal.SIGKILL)
         return
     # One that has its namespace and can still mount has not yet parted that from the machine's.
-    if mounts.is_ours(space, "mnt") or not _is_confined(process):
+    if mounts.is_ours(space, "mnt") or not privileges.are_dropped(process):
         return
     mounts.join(users, space, root)
     for path, status in found.items():
         with contextlib.suppress(OSError):
             if os.path.samestat(path.stat(), status):
                 mounts.cover(path)
-
-
-def _is_confined(process: int) -> bool:
-    with open(os.open("status", os.O_RDONLY, dir_fd=process), errors="replace") as file:
-        status = {name: rest.strip() for name, _, rest in (line.partition(":") for line in file)}
-    return status["NoNewPrivs"] == "1" and not int(status["CapPrm"], 16) & _MAY_MOUNT
+    for name in placeholders:  # one that was tidied away and made again has lost its mount
+        with contextlib.suppress(OSError):
+            mounts.freeze(Path(name))

@@ -15,7 +15,7 @@ _NEW_MOUNTS, _NEW_USERS = 0x20000, 0x10000000  # flags of unshare
 _READ_ONLY, _NO_DEVICES, _BIND, _RECURSIVE, _SLAVE = 1, 4, 0x1000, 0x4000, 0x80000  # of mount
 _OPEN_TREE, _MOVE_MOUNT, _MOUNT_SETATTR = 428, 429, 442
 _CLONE, _FROM_DESCRIPTOR = 1, 4  # flags of the first two
-_AT_CWD, _AT_RECURSIVE = -100, 0x8000
+_AT_CWD, _NO_FOLLOW, _AT_RECURSIVE = -100, 0x100, 0x8000
 _STAGE: Final = b"/proc"  # any folder would do that holds nothing to be protected
 
 PARTS: Final = "ns/user", "ns/mnt", "root"
@@ -45,7 +45,7 @@ def enter(covered: list[Path], frozen: list[Path], links: list[Path]) -> None:
     os.chdir(_STAGE)
     for link in sorted(links, reverse=True):
         if not link.is_relative_to(os.fsdecode(_STAGE)):
-            _cover_link(link)
+            _cover_link(link, Path(os.devnull))
     above = {folder for path in frozen + covered + links for folder in path.parents[:-1]}
     for folder in sorted(above, reverse=True):
         if not folder.is_relative_to(os.fsdecode(_STAGE)):
@@ -63,8 +63,31 @@ def join(users: int, space: int, root: int) -> None:
     os.chroot(".")
 
 
+def narrow_to(pid: int) -> None:
+    """Make every file read-only, and leave only that process and this one in ``/proc``."""
+    own = os.getpid()
+    call("unshare", _NEW_MOUNTS)
+    _mount(None, b"/", _SLAVE | _RECURSIVE)
+    kept = {n: call("syscall", _OPEN_TREE, _AT_CWD, b"/proc/%d" % n, _CLONE) for n in (pid, own)}
+    call("mount", b"narrow", b"/proc", b"tmpfs", 0, b"mode=755")
+    os.symlink(str(own), "/proc/self")
+    for number, copy in kept.items():
+        os.mkdir(place := b"/proc/%d" % number)
+        call("syscall", _MOVE_MOUNT, copy, b"", _AT_CWD, place, _FROM_DESCRIPTOR)
+        os.close(copy)
+    _restrict(b"/", _READ_ONLY)
+
+
 def is_ours(namespace: int, kind: str) -> bool:
     return os.path.samestat(os.fstat(namespace), os.stat(f"/proc/self/ns/{kind}"))
+
+
+def freeze(path: Path) -> None:
+    """Unless it is so already. A link is kept as it is, and not followed."""
+    if path.is_symlink():
+        _cover_link(path, path)
+    elif not os.statvfs(path).f_flag & os.ST_RDONLY:
+        _bind(path, path, _READ_ONLY)
 
 
 def cover(path: Path) -> None:
@@ -74,9 +97,9 @@ def cover(path: Path) -> None:
         _bind(Path(os.devnull), path, _READ_ONLY | _NO_DEVICES)  # which nobody can open
 
 
-def _cover_link(link: Path) -> None:
+def _cover_link(link: Path, source: Path) -> None:
     """``mount`` would follow it."""
-    copy = call("syscall", _OPEN_TREE, _AT_CWD, os.fsencode(os.devnull), _CLONE)
+    copy = call("syscall", _OPEN_TREE, _AT_CWD, bytes(source), _CLONE | _NO_FOLLOW)
     try:
         call("syscall", _MOVE_MOUNT, copy, b"", _AT_CWD, bytes(link), _FROM_DESCRIPTOR)
     finally:
@@ -101,8 +124,12 @@ def _cover_folder(path: Path) -> None:
 
 def _bind(source: Path, target: Path, restrictions: int) -> None:
     _mount(bytes(source), bytes(target), _BIND | _RECURSIVE)
+    _restrict(bytes(target), restrictions)
+
+
+def _restrict(target: bytes, restrictions: int) -> None:
     change = struct.pack("4Q", restrictions, 0, 0, 0)
-    call("syscall", _MOUNT_SETATTR, _AT_CWD, bytes(target), _AT_RECURSIVE, change, len(change))
+    call("syscall", _MOUNT_SETATTR, _AT_CWD, target, _AT_RECURSIVE, change, len(change))
 
 
 def _mount(source: bytes | None, target: bytes, flags: int) -> None:

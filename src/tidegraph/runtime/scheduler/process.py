@@ -38,7 +38,7 @@ from tidegraph.runtime.scheduler import heap, standby
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.driver import Driver, Outdated, Service
 from tidegraph.runtime.scheduler.sessions.shelves import storage_in_use
-from tidegraph.runtime.scheduler.state import recovery
+from tidegraph.runtime.scheduler.state import home, recovery
 from tidegraph.runtime.scheduler.state.files import About
 from tidegraph.runtime.scheduler.state.folder import Forestalled, StateError, StateFolder
 from tidegraph.runtime.scheduler.state.ledger import Ledger
@@ -151,6 +151,9 @@ def _recover(
         except FileNotFoundError:
             folder.check()  # most likely, another standby has taken the state meanwhile
             raise
+        if state is None:
+            home.require_mounted(cluster_file, folder.root)
+    home.remember(cluster_file, folder.root)
     if state is not None and state.ledger.graphs and previous and previous.tls != cluster.tls:
         was, flag = ("", "--tls") if previous.tls else ("not ", "--no-tls")
         raise StateError(

@@ -15,10 +15,13 @@ import psutil
 
 from tidegraph.net.spawn import NOWHERE, python_command
 from tidegraph.runtime.checkpoints.threads import DaemonPool
-from tidegraph.runtime.confinement import Policy, paths
+from tidegraph.runtime.confinement import Policy, paths, privileges
 from tidegraph.runtime.confinement.shelter import FORMER_SECONDS
 
 logger = logging.getLogger(__name__)
+
+PYTHON_HOME: Final[dict[str, str]] = {"PYTHONHOME": f"{sys.base_prefix}:{sys.base_exec_prefix}"}
+"""With this, a starting Python does not search the folders above it for its library."""
 
 _PROGRAM: Final = "tidegraph.runtime.confinement.later"
 _LOOK_SECONDS: Final = 0.5
@@ -52,17 +55,20 @@ class Folder:
         return now is not None and (was_silent or [now] != before)
 
 
+def wary_command(module: str, policy: Policy) -> list[str]:
+    """For a Python that is not confined, and so must not look where a task could leave settings."""
+    *_, program = python_command(module)
+    places = [path for path in sys.path if os.path.isabs(path) and policy.can_protect(path)]
+    python = os.path.realpath(getattr(sys, "_base_executable", sys.executable))
+    return [python, "-S", "-P", "-c", f"import sys; sys.path[:] = {places!r}\n{program}"]
+
+
 async def hide_from_running(policy: Policy) -> None:
     """New executors have the new policy, but tasks that are running may have hours to go."""
 
     def run() -> None:
         request = msgspec.msgpack.encode(policy)
-        # It is not confined, so it must not go looking for settings where a task could leave some.
-        *_, program = python_command(_PROGRAM)
-        places = [path for path in sys.path if os.path.isabs(path) and policy.can_protect(path)]
-        python = os.path.realpath(getattr(sys, "_base_executable", sys.executable))
-        command = [python, "-S", "-P", "-c", f"import sys; sys.path[:] = {places!r}\n{program}"]
-        env = os.environ | {"PYTHONHOME": f"{sys.base_prefix}:{sys.base_exec_prefix}"}
+        command, env = wary_command(_PROGRAM, policy), os.environ | PYTHON_HOME
         subprocess.run(command, input=request, cwd=NOWHERE, env=env, timeout=_HIDING_SECONDS)
 
     try:
@@ -82,9 +88,9 @@ def end_strays(known: list[int]) -> None:
     if not all(known):  # one that is starting cannot be told from them
         return
     with contextlib.suppress(OSError, psutil.Error):
-        living = {_namespace(pid) for pid in (os.getpid(), *known)} - {None}
+        living = {_family(pid) for pid in (os.getpid(), *known)} - {None}
         for child in psutil.Process().children():
-            if child.pid not in known and _namespace(child.pid) not in living:
+            if child.pid not in known and _family(child.pid) not in living:
                 _end_family(child)
 
 
@@ -96,8 +102,9 @@ def _end_family(child: psutil.Process) -> None:
                 process.kill()
 
 
-def _namespace(pid: int) -> str | None:
+def _family(pid: int) -> object:
+    """What an executor has in common with its descendants alone."""
     try:
-        return os.readlink(f"/proc/{pid}/ns/mnt")
+        return os.readlink(f"/proc/{pid}/ns/mnt"), privileges.brand_of(pid)
     except (FileNotFoundError, ProcessLookupError, PermissionError):
         return None

@@ -532,7 +532,7 @@ class Incarnation:
     async def _profile(self, graph: int) -> None:
         async with self._profiling:
             pids = self._executors.pids_of(graph)
-            self._send(await profile(graph, pids))
+            self._send(await profile(graph, pids, self._executors.start.policy))
 
     def _growing(self, slot: int, name: int, size: int, rate: float) -> None:
         """Act sooner than the next tick would, and say whom to blame if that is still too late."""

@@ -16,6 +16,7 @@ from tidegraph.net.spawn import folder_to_start_in, python_command
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.kernels import AHEAD
 from tidegraph.runtime.worker.forking import executor_environment
+from tidegraph.runtime.worker.guarding import PYTHON_HOME
 
 _PROGRAM: Final = "tidegraph.runtime.executor.kernels"
 _MOST_KEPT: Final = 64  # of about 100 kB each
@@ -60,6 +61,7 @@ class Kernels:
         policy, folder = self._policy(), self._private_folder()
         if folder is not None:
             policy = replace(policy, hidden=tuple(set(policy.hidden) - {str(folder.parent)}))
+        home = PYTHON_HOME if policy.protects_paths else {}
         try:
             process = subprocess.Popen(
                 python_command(_PROGRAM, folder or ""),
@@ -67,7 +69,7 @@ class Kernels:
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 stderr=subprocess.DEVNULL,
-                env=executor_environment(),
+                env=executor_environment() | home,
                 process_group=0,
             )
         except OSError:

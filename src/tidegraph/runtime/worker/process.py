@@ -103,7 +103,7 @@ class _Worker:
             await asyncio.wait(self._closing, timeout=_EXIT_SECONDS)
         for guard in self._guards:
             guard.cancel()
-        if self._policy.mounts:
+        if self._policy.protects_paths:
             guarding.end_strays([])
         await self._dialer.close()
         self._listener.close()
@@ -134,7 +134,7 @@ class _Worker:
 
     def _heed(self, roster: Roster) -> None:
         self._analysts = set(roster.analysts)
-        if self._policy.mounts and self._roster - self._analysts:
+        if self._policy.protects_paths and self._roster - self._analysts:
             self._guard(guarding.sweep(lambda: self.holdings.pids() if self.holdings else []))
         self._roster = self._analysts
         if self._protection.is_known_outdated():
@@ -157,7 +157,10 @@ class _Worker:
             self._broke(error)
             return
         self._adopt(policy)
-        if gaps != self._gaps:
+        if self._protection.was_squatted:  # by a task that could do so again
+            self._guard(guarding.sweep(lambda: self.holdings.pids() if self.holdings else []))
+            self._dialer.restart("a task has taken a name that Python looks for")
+        elif gaps != self._gaps:
             self._report_gaps(gaps)
 
     def _adopt(self, policy: Policy) -> None:

@@ -1,7 +1,7 @@
 """Sample executors' stacks with py-spy, which reads their memory and does not pause them.
 
-The worker runs it, since a confined executor may not look into any process. An executor serves
-one client, so its stacks hold nobody else's code.
+The worker runs it, through ``confinement.looking``, since an executor may look into no process.
+An executor serves one client, so its stacks hold nobody else's code.
 """
 
 import asyncio
@@ -11,10 +11,15 @@ import subprocess
 import sys
 import sysconfig
 from collections import Counter
+from functools import partial
 from typing import Final
 
+from tidegraph.net.spawn import NOWHERE
 from tidegraph.protocol.wire import Profiled
+from tidegraph.runtime.confinement import Policy
+from tidegraph.runtime.worker.guarding import PYTHON_HOME, wary_command
 
+_CONFINER: Final = "tidegraph.runtime.confinement.looking"
 _SECONDS: Final = 5
 _PATIENCE: Final = 20.0
 _MOST_EXECUTORS: Final = 2
@@ -26,10 +31,10 @@ _OWN_FILES: Final = " (tidegraph/"
 _OWN_WORK: Final = "(Tidegraph reads inputs and stores results)"
 
 
-async def profile(graph: int, pids: list[int]) -> Profiled:
+async def profile(graph: int, pids: list[int], policy: Policy | None = None) -> Profiled:
     stacks: Counter[str] = Counter()
     error = ""
-    recordings = [_record_same_process(pid) for pid in pids[:_MOST_EXECUTORS]]
+    recordings = [_record_same_process(pid, policy) for pid in pids[:_MOST_EXECUTORS]]
     for recording in await asyncio.gather(*recordings, return_exceptions=True):
         if isinstance(recording, BaseException):
             error = f"py-spy failed: {recording}"
@@ -46,12 +51,15 @@ def _of_task(stack: str) -> str:
     return ";".join([f for f in frames if _OWN_FILES not in f])[:_MOST_CHARACTERS] or _OWN_WORK
 
 
-async def _record_same_process(pid: int) -> str:
+async def _record_same_process(pid: int, policy: Policy | None) -> str:
     """Nothing if it ends meanwhile, since its id may then have gone to another's executor."""
     try:
         process = os.open(f"/proc/{pid}", os.O_RDONLY)  # which goes on meaning this one
         try:
-            stacks = await asyncio.to_thread(_record, pid)
+            confined = policy and policy.mounts and policy.filter_calls
+            stacks = await asyncio.to_thread(
+                partial(_record, policy=policy) if confined else _record, pid
+            )
             os.stat("stat", dir_fd=process)
         finally:
             os.close(process)
@@ -68,14 +76,26 @@ def _program() -> str:
     raise OSError(f"it is not installed in {' or '.join(folders)}")
 
 
-def _record(pid: int) -> str:
+def _record(pid: int, policy: Policy | None = None) -> str:
     """Collapsed stacks. They go to a file with no name, which no task can open."""
     program = _program()
     with open(os.memfd_create("stacks"), "rb") as output:
         command = [program, "record", "--nonblocking", "--idle", "--format=raw", f"--pid={pid}"]
         command += [f"--duration={_SECONDS}", f"--output=/proc/self/fd/{output.fileno()}"]
+        if policy is not None:
+            command = [*wary_command(_CONFINER, policy), str(pid), *command]
+        env = (
+            PYTHON_HOME | {"LD_LIBRARY_PATH": os.environ.get("LD_LIBRARY_PATH", "")}
+            if policy
+            else {}
+        )
         ended = subprocess.run(
-            command, capture_output=True, env={}, pass_fds=[output.fileno()], timeout=_PATIENCE
+            command,
+            capture_output=True,
+            env=env,
+            cwd=NOWHERE,
+            pass_fds=[output.fileno()],
+            timeout=_PATIENCE,
         )
         # Its exit status may be lost, since the worker reaps any child that it does not know.
         if not (stacks := output.read(_MOST_BYTES)) and ended.stderr:

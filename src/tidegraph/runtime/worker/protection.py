@@ -1,7 +1,9 @@
 """Decide what a worker's tasks are kept from. ``runtime.confinement`` is what keeps them."""
 
 import contextlib
+import logging
 import os
+import secrets
 import site
 import sys
 import tempfile
@@ -18,6 +20,8 @@ from tidegraph.protocol.wire import Welcome
 from tidegraph.runtime import confinement
 from tidegraph.runtime.confinement import paths
 from tidegraph.runtime.worker.config import WorkerConfig
+
+logger = logging.getLogger(__name__)
 
 # These would start a process for a task, unconfined, because it has the worker's user id.
 _LOGIN_KEYS: Final = "~/.ssh"
@@ -55,6 +59,8 @@ class Protection:
         self._vacant: dict[str, str] = {}  # where a name first led, if there was nothing there
         self._taken: list[str] = []  # names that are occupied only so that tasks cannot have them
         self._storage: set[str] = set()  # every folder of checkpoints that there has been
+        self._ours: set[str] = set()  # those of them that have been seen to be mere placeholders
+        self.was_squatted = False  # the latest policy found something else in place of one
         self._looking: threading.Thread | None = None
         self._cluster_file = config.cluster_file.resolve()  # before a task can move a link
         self._available = confinement.Policy()
@@ -75,18 +81,19 @@ class Protection:
         for folder in filter(None, (log_folder, config.log.ship_to, config.spill_dir)):
             with contextlib.suppress(OSError):  # only what exists can be hidden
                 folder.mkdir(parents=True, exist_ok=True)
+        self.was_squatted = bool(list(filter(_evict, self._ours)))
         _make_missing_folders()
         placeholders = [*_landmarks(), *_python_settings()]
         self._taken = list(filter(os.path.lexists, placeholders))
         files = [config.cluster_file, self._cluster_file, Path(welcome.cluster_file)]
-        secrets = [*files, *map(private_folder, files), config.spill_dir]
+        private = [*files, *map(private_folder, files), config.spill_dir]
         state = [welcome.state_dir, welcome.state_mirror]
         logs = [log_folder, config.log.ship_to, welcome.log_dir, welcome.log_ship_dir]
         launchers = [path.format(user=os.geteuid()) for path in _LAUNCHERS]
         if os.path.islink(tmux := _TMUX.format(user=os.geteuid())):
             launchers.remove(tmux)  # which does not follow it, and a task may have made it
         ways_out = [os.path.expanduser(_LOGIN_KEYS), *launchers, *_disks()]
-        to_hide = _named([*secrets, *state, *logs, *ways_out, *config.hide])
+        to_hide = _named([*private, *state, *logs, *ways_out, *config.hide])
         to_freeze = _named([*_code(), config.settings_file])
         self._real([*to_hide, *to_freeze])
         diverted = {
@@ -115,6 +122,9 @@ class Protection:
         exposed += sorted(self._storage - storage)
         former = tuple(sorted(storage - {packs}))
         policy = replace(policy, storage=packs if packs in storage else "", former_storage=former)
+        # Where tasks can take them anyway, that is a gap, and no reason to end any.
+        self._ours = {name for name in placeholders if _is_placeholder(name) and policy.mounts}
+        policy = replace(policy, placeholders=tuple(sorted(self._ours)))
         read_only, writable = _divide(policy, self._real(to_freeze))
         links = sorted(set().union(*map(paths.links_in, [*to_hide, *to_freeze])))
         pinned = tuple(
@@ -161,6 +171,7 @@ class Protection:
         A mount lasts only as long as what it is on, and there is none on what is not there.
         """
         seen, changed = self._seen, not all(map(os.path.lexists, self._taken))
+        changed |= any(map(_is_squatted, self._ours))
         # Every path is tried, so that a true answer means that a new policy will not hang on one.
         for path, before in seen.items():
             if (now := paths.identity(path)) in (before, None):
@@ -234,6 +245,26 @@ def _python_settings() -> list[str]:
 
 def _frozen() -> list[str]:
     return [os.path.realpath(path) for path in (sys.prefix, sys.base_prefix, *_SYSTEM)]
+
+
+def _is_placeholder(name: str) -> bool:
+    with contextlib.suppress(OSError):
+        return os.readlink(name) == _NOTHING
+    return name.endswith(".zip") and os.path.isdir(name)
+
+
+def _is_squatted(name: str) -> bool:
+    return os.path.lexists(name) and not _is_placeholder(name)
+
+
+def _evict(name: str) -> bool:
+    """A placeholder was tidied away, and a task that was running took its name."""
+    with contextlib.suppress(OSError):
+        if _is_squatted(name):
+            os.rename(name, aside := f"{name}.{secrets.token_hex(4)}.set-aside")
+            logger.warning("A task may have made %s, so it is now %s", name, aside)
+            return True
+    return False
 
 
 def _could_be_made(path: str) -> bool:
