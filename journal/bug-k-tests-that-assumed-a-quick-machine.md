@@ -17,3 +17,14 @@
 **Cause.** The tests'. A timeout counts a task's imports, as documented, and the module of their tasks imported the whole client for one annotation. So they timed out before their first line.
 
 **Fix.** That module no longer imports the client. The tests are unchanged.
+
+## Others, with two to four test processes to a core
+
+| Test | What it assumed | Now |
+|---|---|---|
+| `test_jobs_confirmed_between_spells_of_a_full_disk_all_survive` | That a restart takes under 4 s, after which promise 5 has a submission refused. Its submitters stopped, and it timed out | A refusal in a restart is allowed only after those 4 s. A submitter's error is shown at once |
+| `test_shares_and_caps_hold_while_workers_fail` | That a task starts at once. Each new executor imported pytest and the client, which took 36 s of the 60 | Its task is in a light module |
+| `test_a_store_written_under_a_wave_equals_the_serial_one` | That its gate is reached within 60 s. It took 72 | The wait for a gate is as long as the wait at it |
+| `test_it_ends_with_the_scheduler` | That a scheduler answers within 4 s of writing its file, though it has a multiplexer to start | The rig waits until it answers |
+
+In none was the system wrong. Four more tests only ran out of time, with about a tenth of a core, and passed with more.

@@ -953,3 +953,17 @@ Judged by an independent reviewer, who wrote none of it: every check that was mo
 | Lost outputs, a lost source, a damaged log, the bytes of a merge, a job that ends while the disk fails | Tightened as was asked |
 | Jobs confirmed between spells of a full disk | Tightened as was asked |
 | `set_index` on a frame that was persisted twice | Stricter: it is no longer expected to fail |
+
+## The checks that changed with the next fixes
+
+Judged by the same reviewer, by reading, from 133b7ef to 4a24a7d.
+
+| Check | Verdict |
+|---|---|
+| The rolling upgrade, and the simulator's values from other libraries | Right. The old test required K10. Repeats are still counted exactly, and an old value may be neither input nor result |
+| A stalled spill disk, in three tests | Right. Two required N33, and each still fixes when a spill fails |
+| The drivers' window for bulk data | Right. It is wider only as far as the worker asked, and never over 32 MB |
+| Simulator: values on their way to storage count as kept | Right |
+| Simulator: a capped user's slots on a worker | Right, and the worker is held to them. But **nothing requires a cap** for an allotment, which excuses idle slots |
+| Simulator: a write on trial may be preempted | **Too wide.** Queued and quick writes count towards crowding, so most writes of a large graph are excused once |
+| Simulator: holds on a retired graph's outputs | **Only the core's own record** justifies a hold, until its importer ends |

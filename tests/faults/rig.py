@@ -16,7 +16,7 @@ import pytest
 from tests.faults.proxy import Proxy
 from tests.faults.tasks import Diary, blend, cell
 from tests.support.waiting import eventually, holds_nothing
-from tidegraph import Client, at_most_once
+from tidegraph import Client, SchedulerUnavailable, at_most_once
 from tidegraph.eventlog.reader import find_logs
 from tidegraph.eventlog.replay import Replay, check
 from tidegraph.net.auth.clusterfile import ClusterFile
@@ -35,6 +35,13 @@ NO_SPARES = "--checkpoint-seconds=0"
 
 NO_STATE = "--no-state"
 """For tests of a scheduler that forgets everything, and so is not waited for."""
+
+
+def is_served(client: Client) -> bool:
+    try:
+        return bool(client.status())
+    except SchedulerUnavailable:
+        return False
 
 
 @dataclass
@@ -85,6 +92,7 @@ class Rig(contextlib.ExitStack):
         self._scheduler_command = ["scheduler", "--lease", lease, *options], within
         self.start_scheduler()
         self.client = self.connect()
+        eventually(lambda: is_served(self.client), PATIENCE)  # it may have a multiplexer to start
         self.add_workers(workers)
 
     def start_scheduler(self, *options: object) -> None:

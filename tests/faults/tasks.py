@@ -63,3 +63,14 @@ def cell(diary: Diary, layer: int, label: str, size: int, *inputs: bytes) -> byt
     diary.wait(f"layer-{layer}")
     time.sleep(0.002)
     return blend(label, size, *inputs)
+
+
+def beat(path, seconds, value, until=None):
+    """Takes this long, or lasts until a file exists, and keeps saying that it is running."""
+    task, start = current_task(), time.time()
+    while True:
+        with open(path, "a") as file:
+            file.write(f"{(task.key, os.getppid(), start, time.time())}\n")
+        if time.time() > start + seconds or (until and until.exists()):
+            return value
+        time.sleep(0.05)

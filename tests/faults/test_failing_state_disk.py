@@ -9,10 +9,11 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 
-from tests.faults.rig import AMPLE, PATIENCE, Rig, Stencil
+from tests.faults.rig import AMPLE, PATIENCE, Rig, Stencil, is_served
 from tests.faults.tasks import blend
 from tests.support.waiting import eventually
 from tidegraph import ClusterError, GraphLost, SchedulerUnavailable, at_most_once
@@ -20,6 +21,7 @@ from tidegraph import ClusterError, GraphLost, SchedulerUnavailable, at_most_onc
 pytestmark = pytest.mark.slow
 
 LIMIT = 1_000_000
+REFUSAL_SECONDS = 4  # for which a submission waits for a scheduler that is down
 
 
 def limit_files(rig, size: int) -> None:
@@ -223,19 +225,22 @@ def test_jobs_confirmed_between_spells_of_a_full_disk_all_survive(small_disk, tm
         return
     confirmed, refused, enough = {}, [], threading.Event()
     edges = []  # one for each spell's beginning, and one for when it has been mended
+    outages = []  # likewise for each restart, which ends when every client is served again
 
     def submit_steadily(client, name: str) -> None:
         for count in itertools.count():
             label, data = f"{name}/{count}", os.urandom(5000 if count % 10 else 400_000)
             once = at_most_once(rig.diary.note)
             graph = {"blend": (blend, label, 32, data), (name, count): (once, "blend")}
-            before = len(edges)
+            before, outages_before, began = len(edges), len(outages), time.monotonic()
             try:
                 job = client.submit(graph, (name, count), detach=True)
                 confirmed[job.id] = blend(label, 32, data)
             except ClusterError as error:
                 in_spell = before % 2 or len(edges) != before
-                held_up = in_spell and isinstance(error, SchedulerUnavailable)
+                in_outage = outages_before % 2 or len(outages) != outages_before
+                outwaited = in_outage and time.monotonic() - began >= REFUSAL_SECONDS
+                held_up = (in_spell or outwaited) and isinstance(error, SchedulerUnavailable)
                 assert "cannot be kept" in str(error) or held_up
                 refused.append((name, count))
             if enough.wait(0.05):
@@ -243,11 +248,13 @@ def test_jobs_confirmed_between_spells_of_a_full_disk_all_survive(small_disk, tm
 
     def await_more(outcomes, count: int) -> None:
         goal = len(outcomes) + count
-        eventually(lambda: len(outcomes) >= goal)
+        eventually(lambda: len(outcomes) >= goal or any(each.done() for each in load))
+        assert not [each.result() for each in load if each.done()]
 
     with Rig(tmp_path) as rig, ThreadPoolExecutor(3) as pool:
         rig.start(2, AMPLE, f"--state-dir={small_disk / 'state'}")
-        load = [pool.submit(submit_steadily, rig.connect(), name) for name in "abc"]
+        clients = {name: rig.connect() for name in "abc"}
+        load = [pool.submit(submit_steadily, client, name) for name, client in clients.items()]
         try:
             for _ in range(3):
                 await_more(confirmed, 20)
@@ -256,7 +263,11 @@ def test_jobs_confirmed_between_spells_of_a_full_disk_all_survive(small_disk, tm
                     await_more(refused, 5)
                 eventually(lambda: not rig.client.status().driver.state_error)
                 edges.append("mended")
+                outages.append("killed")
                 rig.restart()
+                for client in clients.values():
+                    eventually(partial(is_served, client), PATIENCE)
+                outages.append("back")
         finally:
             enough.set()
         for submitter in load:

@@ -13,8 +13,9 @@ from typing import NamedTuple
 import pytest
 
 from tests.faults.rig import AMPLE, PATIENCE
+from tests.faults.tasks import beat
 from tests.faults.test_sharing import PROMISED_SECONDS, analyst
-from tidegraph import TaskError, at_most_once, current_task
+from tidegraph import TaskError, at_most_once
 
 STORM, SLOTS, CAP = 60.0, 6, 1
 SEED = int(os.environ.get("STORM_SEED", "0"))
@@ -25,17 +26,6 @@ class Span(NamedTuple):
     worker: int
     start: float
     end: float  # when it was last known to be running
-
-
-def beat(path, seconds, value, until=None):
-    """Takes this long, or lasts until a file exists, and keeps saying that it is running."""
-    task, start = current_task(), time.time()
-    while True:
-        with open(path, "a") as file:
-            file.write(f"{(task.key, os.getppid(), start, time.time())}\n")
-        if time.time() > start + seconds or (until and until.exists()):
-            return value
-        time.sleep(0.05)
 
 
 def read_spans(path):

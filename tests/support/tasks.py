@@ -24,9 +24,8 @@ class Gate:
 
     def executor(self) -> int:
         """Wait for the task to start, and give the process that it started in."""
-        return int(
-            eventually(lambda: self._entered.exists() and self._entered.read_text().split())[0]
-        )
+        entered = self._entered
+        return int(eventually(lambda: entered.exists() and entered.read_text().split(), 170)[0])
 
     def open(self) -> None:
         self._opened.touch()
