@@ -1,13 +1,21 @@
-# K14: refusals in a crowd, needless isolation, and failover with a short lease
+# K14: refusals in a crowd, needless isolation, and failover with a short lease (partly open)
 
 **Found by:** The developers, in [the rehearsal for a thousand](rehearsing-a-thousand.md) and [the third audit](audit-of-the-third-round.md).
 
-**How it showed.** With a lease of 4 s, and a proxy standing for a name that follows the scheduler, a standby's takeover of a frozen scheduler gave `GraphLost`. With the default lease the graph survived.
+**How it showed.** With a lease of 4 s, and a proxy standing for a name that follows the scheduler, a standby's takeover of a frozen scheduler gave `GraphLost`.
 
-The other two parts were not reproduced, nor tried, since they showed only with hundreds of machines: submissions refused while workers join with TLS, and healthy workers isolated. They have no test.
+While 1,000 stand-ins for workers dialed a scheduler with TLS, a new client's first submission took 3.9 s. It was refused if the scheduler shared its core with four busy processes. A client that was already connected was not held up.
 
-**Cause.** Workers and clients wait 10 s in a handshake with the frozen scheduler, and give up early only if the cluster file has another address. Meanwhile the new scheduler's lease runs out. Isolated workers were probably too busy to answer a knock.
+**Cause.** Workers and clients wait 10 s in a handshake with the frozen scheduler, and give up early only if the cluster file has another address. Meanwhile the new scheduler's lease runs out.
 
-**Fix.** The failover is fixed. With a short lease, a long attempt is watched by short ones to the same address, and is given up once one of them meets a later epoch (`net/stream/dialer.py`). That costs a handshake every fifth of a lease, only while an attempt hangs. The other two parts are open.
+Handshakes were taken in order of arrival, so a client, which has 4 s, waited behind all the workers, which have for ever.
 
-**Test.** `test_graphs_survive_a_failover_by_name[4.0]`, in `tests/bugs/test_admitted_waits.py`.
+**Fix.** With a short lease, a long attempt is watched by short ones to the same address, and is given up once one of them meets a later epoch (`net/stream/dialer.py`).
+
+A client says what it is in the first bytes of TLS, as the server's name, and has a queue of its own in the scheduler and the multiplexer (`net/acceptor.py`). That submission now takes 0.3 s, and 2.0 s on the shared core. Workers that use the administrator's file count as clients.
+
+**Still open.** Healthy workers were sometimes isolated on hundreds of machines, probably for being too busy to answer a knock in 3 s. To reproduce that, 24 workers rechunked on two cores beside 16 busy processes, for over a minute. Workers turned late and silent, but none was isolated. So the cause is unproven, and there is no test. A longer patience would also slow the finding of links that are really bad, and was not tried blind.
+
+**Test.** `test_graphs_survive_a_failover_by_name[4.0]` and `test_a_client_overtakes_workers_that_dialed_first`.
+
+**Cost.** A handshake every fifth of a lease, only while an attempt hangs. Somebody on the network can tell clients' connections from workers'.

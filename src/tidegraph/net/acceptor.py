@@ -19,6 +19,32 @@ _ACCEPTS_PER_TURN = 32
 _SWEEP_SECONDS: Final = 5.0
 HANDSHAKES_PER_TURN: Final = 8  # with TLS, the steps of each take about 3 ms in all
 
+HURRIED: Final = "client.tidegraph"
+"""The name that a client asks for in the first bytes of TLS, which are not encrypted."""
+
+_PEEK_BYTES: Final = 4096
+
+
+class Turnstiles:
+    """Keep handshakes from filling a turn of the event loop.
+
+    A client gives up in seconds, so it has its own, and does not queue behind a crowd of workers.
+    Anyone may claim to be one, and gains no more than the other queue has.
+    """
+
+    def __init__(self) -> None:
+        self._queues = {
+            hurried: asyncio.Semaphore(HANDSHAKES_PER_TURN) for hurried in (False, True)
+        }
+
+    async def pass_through(self, sock: socket.socket) -> None:
+        """The stranger has spoken."""
+        first = b""
+        with contextlib.suppress(OSError):
+            first = sock.recv(_PEEK_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+        async with self._queues[HURRIED.encode() in first]:
+            await asyncio.sleep(0)
+
 
 class Acceptor:
     """Accepts connections, and calls ``admit`` with each one that speaks.
@@ -44,7 +70,7 @@ class Acceptor:
         self._strangers: dict[asyncio.Task[None], None] = {}  # oldest first
         self._admitted: weakref.WeakSet[socket.socket] = weakref.WeakSet()
         self._sweep: asyncio.TimerHandle | None = None
-        self._turnstile = asyncio.Semaphore(HANDSHAKES_PER_TURN)
+        self._turnstiles = Turnstiles()
         self._loop = asyncio.get_running_loop()
         sock.setblocking(False)
         self._watch()
@@ -133,8 +159,7 @@ class Acceptor:
                 await spoke.wait()
             finally:
                 self._loop.remove_reader(sock.fileno())
-            async with self._turnstile:
-                await asyncio.sleep(0)
+            await self._turnstiles.pass_through(sock)
         except BaseException:
             sock.close()
             raise

@@ -6,9 +6,9 @@ import ssl
 from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar, cast
 
-from tidegraph.net.acceptor import MAX_STRANGERS, Acceptor
+from tidegraph.net.acceptor import HURRIED, MAX_STRANGERS, Acceptor
 from tidegraph.net.auth import handshake
-from tidegraph.net.auth.credentials import Principal
+from tidegraph.net.auth.credentials import Principal, Role
 from tidegraph.net.auth.handshake import ANY_ROUTE, Door, Exchange, Identity, Route, Ticket
 from tidegraph.net.failures import HandshakeError, HandshakeTimeout, Rejected
 from tidegraph.net.sockets import is_loopback, join_address, split_address, tune
@@ -50,7 +50,8 @@ async def dial(
         route = _route(plain, address, ticket)
         async with asyncio.timeout(timeout):
             if ticket.tls is not None:
-                secure = await loop.start_tls(plain, greeter, ticket.tls)
+                name = None if ticket.principal.role is Role.WORKER else HURRIED
+                secure = await loop.start_tls(plain, greeter, ticket.tls, server_hostname=name)
                 transport = cast(asyncio.Transport, secure)
             identity = await greeter.drive(transport, handshake.knock(ticket, route=route))
         return greeter.hand_over(transport, lambda: protocol(identity))

@@ -16,7 +16,7 @@ from typing import Final, cast
 import msgspec
 import uvloop
 
-from tidegraph.net.acceptor import HANDSHAKES_PER_TURN
+from tidegraph.net.acceptor import Turnstiles
 from tidegraph.net.auth import handshake
 from tidegraph.net.auth.tls import Certificate, listening_context
 from tidegraph.net.mux.channel import ABORT, CLOSE, CREDIT, DATA, ECHO, LOST, OPEN, WINDOW, Channel
@@ -60,7 +60,7 @@ class _Multiplexer:
         self._loop = asyncio.get_running_loop()
         self._lines: dict[int, _Connection] = {}
         self._opening: dict[int, asyncio.Task[None]] = {}
-        self._turnstile = asyncio.Semaphore(HANDSHAKES_PER_TURN)
+        self._turnstiles = Turnstiles()
         self._over = asyncio.Event()
         self._channel = Channel(self._on_record, self._over.set, _SPACING)
 
@@ -104,8 +104,7 @@ class _Multiplexer:
 
     async def _connect(self, line: _Connection, sock: socket.socket) -> None:
         try:
-            async with self._turnstile:
-                await asyncio.sleep(0)
+            await self._turnstiles.pass_through(sock)
             async with asyncio.timeout(handshake.TIMEOUT):
                 await self._loop.connect_accepted_socket(lambda: line, sock, ssl=self._tls)
         except (OSError, asyncio.CancelledError):
