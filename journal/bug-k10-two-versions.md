@@ -2,10 +2,14 @@
 
 **Found by:** It was admitted in the documents.
 
-**How it showed.** An executor that starts after an edit imports the new file. A graph whose workers drain moves to ones with other libraries.
+**How it showed.** An executor that started after an edit imported the new file. A graph whose workers drained moved to ones with other libraries.
 
-**Cause.** Executors import files as they are on disk. Environments are a preference once a graph's own have gone.
+**Cause.** Executors imported files as they were on disk. Environments were a preference once a graph's own had gone.
 
-**Fix.** Not fixed, and no fix was built. Refusing files that changed after submission would fail a night's job, or the recomputation of persisted data, for an edited comment. The serial answer needs the sources as they were, which `modules=` gives.
+**Fix.** The first executor to import one of the analyst's files keeps a copy in a folder that the client names, and the others import that copy if the file has been edited since (`graph/recipes/sources.py`). The client names a new folder once it sees an edit, which so reaches its next graph. A task that imports a module again gets the file as it is, since it may have written it.
 
-**Test.** `test_a_graph_runs_one_version_of_a_module` and `test_a_graph_runs_one_version_of_a_library`, expected to fail.
+**Still open** where workers cannot write to the client's temporary folder, and for modules that they import by themselves, as through `PYTHONPATH`. Those count as installed, and workers on different machines have no folder in common.
+
+**Test.** `test_a_graph_runs_one_version_of_a_module` and `test_a_graph_runs_one_version_of_a_library`.
+
+**Cost.** Each submission looks at the files that tasks have imported. The copies of a client that was killed or submitted a detached job stay in the temporary folder for 30 days.

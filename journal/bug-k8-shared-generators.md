@@ -6,12 +6,17 @@
 
 **Cause.** Each has a copy.
 
-**Fix.** The first task of a graph or a `map` to be given a generator gets a plain copy. Later ones get a copy that raises if it is drawn from as it is (`graph/recipes/draws.py`), so code that only holds, copies or reseeds it is not refused. One that lies deep inside an object is compared only among tasks of one kind.
+**Fix.** There are two checks (`values/randomness.py`, `graph/recipes/draws.py`). Neither refuses a task that only holds, copies or reseeds its generator.
 
-A tester then found that `delayed(rng)` and `scatter(rng)` went unseen, being one node with many readers. Such a generator is now given to each reader as a literal, and a `map` counts the calls that read its future. Bound methods, partials and closures with the same code count as one kind.
+- The first task of a graph or a `map` to be given a generator directly gets a plain copy. Later ones get a copy that raises if it is drawn from as it is.
+- Anywhere else a copy is *watched*: inside an object, in a collection, in a task's result, in scattered data, or in a call that is submitted singly ([V22](bug-v22-calls-repeat-random-numbers.md)). At its first draw the task asks the scheduler whether another has drawn from that state of that generator, and raises if so. A rerun of the same task may. The scheduler remembers 32,768 states for each user and saves none, but after a restart workers remind it of their latest.
 
-**Still open:** a generator that is one of a collection (N27), a task's result, a key of a graph of plain tuples, inside an object that is scattered or is a key by itself, or a global of an imported module, which the compiler never pickles; separate calls of `submit`; and other state, such as a counter. Seeing those would take comparing every function's state before and after every task.
+**Still open,** because right code looks the same from outside:
 
-**Test.** `tests/client/test_shared_generators.py`. `test_the_readers_of_a_generator_draw_different_numbers` is expected to fail.
+- A global of an imported module. Every process rightly repeats the draws that are made on import or behind a cache, such as of a table of weights, so a second draw from one state shows nothing.
+- One generator in several graphs or `map`s. The second may be the same collection computed again after an error, which must not be refused. Watching across them was not built.
+- A `SeedSequence` or a `BitGenerator`, from which tasks often mean to build equal generators, and other state, such as a counter. A function that fills a cache changes just as one that counts does.
 
-**Cost.** An object that holds a generator is sent twice. If only one of the tasks draws, and it is not the first, it is refused though it is right.
+**Test.** `tests/client/test_shared_generators.py`. `test_tasks_draw_different_numbers_from_a_modules_generator` is expected to fail.
+
+**Cost.** The protocol has a new message, `Draw`, and a task's first draw from a watched generator waits for the answer. A watched generator is of a subclass. An object that holds a generator may be sent twice. If a generator is given directly to several tasks and only one draws, which is not the first, it is refused though it is right. So are tasks that each fill the same cache from an object's generator.

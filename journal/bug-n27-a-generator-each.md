@@ -10,4 +10,4 @@
 
 **Test.** `test_each_task_may_choose_its_own_from_a_collection` and `test_so_may_each_call_of_a_map`.
 
-**Cost.** Tasks that choose the same one draw the same numbers unnoticed, as they did before the fix of K8.
+**Cost.** Tasks that chose the same one drew the same numbers unnoticed, until such generators were [watched](bug-k8-shared-generators.md).

@@ -4,10 +4,10 @@
 
 **How it showed.** Two methods of an object that holds a generator were tasks. Only one drew from it, and that raised.
 
-**Cause.** The fix of K8 tells kinds of task apart by their code (`graph/recipes/draws.py`), which here is the decorator's. Two partials of one function look alike too.
+**Cause.** The fix of K8 guessed which tasks would draw from their code, which here was the decorator's. Two partials of one function looked alike too.
 
-**Fix.** Open, and no fix has been tried. Following `__wrapped__` would mend the first. Undoing K8's fix would bring back equal numbers with no error.
+**Fix.** Nothing is guessed of a generator that is inside an object. A task that draws from one asks the scheduler whether another has: see [K8](bug-k8-shared-generators.md).
 
-**Test.** `tests/bugs/client/decorated_methods_refuse_the_only_draw.py`, expected to fail.
+**Test.** `test_the_only_task_to_draw_from_a_state_may` and `tests/bugs/client/decorated_methods_refuse_the_only_draw.py`.
 
-**Cost.** None that we know of.
+**Cost.** K8's.

@@ -6,6 +6,8 @@
 
 **Cause.** Pint pickles only the names of units, and a registry cannot be pickled.
 
-**Fix.** Partly. A quantity carries what its unit is in base units, and raises where that differs. **Still open:** a unit that is only the target of a conversion. Building an imitation of the registry on workers was rejected, since libraries such as MetPy install their own on import, and quantities of two registries do not mix.
+**Fix.** The application registry travels with each graph, as its options and the units, prefixes and dimensions in which it differs from the default (`values/units.py`). If it is a module's global, as MetPy's is, workers use that module's, since quantities of two registries do not mix. A quantity of any other registry raises where its unit, or a unit that its registry redefined, means something else. Contexts that convert between dimensions do not travel, so such a conversion raises.
 
-**Test.** `test_a_quantity_is_refused_by_a_registry_in_which_it_means_something_else`, and the expected failure after it. Both need pint.
+**Test.** `test_tasks_have_the_application_registry_of_their_graph`, `test_a_unit_that_is_only_converted_to_is_the_analysts_too` and the test before it. They need pint.
+
+**Cost.** A client that has used pint builds one more registry, once. An executor builds one when it turns to a graph with the script's own.

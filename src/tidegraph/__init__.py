@@ -13,6 +13,7 @@ The names below load on first use, because every worker and executor imports thi
 import importlib
 from typing import TYPE_CHECKING, Any
 
+from tidegraph.client.mark_hooks import hooks as _mark_hooks
 from tidegraph.unsupported import refusal as _refusal
 from tidegraph.version import VERSION as __version__
 
@@ -78,6 +79,8 @@ __all__ = [
     "progress",
     "wait",
 ]
+
+_mark_hooks.activate(True)
 
 _HOMES = {
     "Client": "client.client",

@@ -3,6 +3,8 @@
 import contextlib
 import os
 import signal
+import subprocess
+import sys
 import time
 
 import dask
@@ -61,7 +63,6 @@ def test_tasks_that_share_a_generator_draw_different_numbers(client, tmp_path, w
         expect(set(drawn) == set(np.random.default_rng(0).random(2)), f"they drew {drawn}")
 
 
-@open_bug("K8: the readers of a task's generator draw the same numbers")
 def test_the_readers_of_a_generator_draw_different_numbers(client):
     made = dask.delayed(np.random.default_rng)(0)
     with contextlib.suppress(*LOUD):
@@ -69,9 +70,43 @@ def test_the_readers_of_a_generator_draw_different_numbers(client):
         expect(len(set(drawn)) == 2, f"they drew {drawn}")
 
 
-@pytest.mark.parametrize(
-    "workers", [2, pytest.param(1, marks=open_bug("N1: its pickle differs, and it had no copy"))]
-)
+@open_bug("K8: each process draws the same numbers from a module's generator")
+def test_tasks_draw_different_numbers_from_a_modules_generator(rig, tmp_path, monkeypatch):
+    (module := tmp_path / "code" / "with_a_generator.py").parent.mkdir()
+    module.write_text("import random; generator = random.Random(0)")
+    monkeypatch.syspath_prepend(module.parent)
+    meet = meeting(tmp_path)
+
+    def draw(number):
+        meet(number)
+        return __import__("with_a_generator").generator.random()
+
+    rig.start(2)
+    with contextlib.suppress(*LOUD):
+        drawn = rig.client.gather(rig.client.map(draw, range(2)))
+        expect(len(set(drawn)) == 2, f"they drew {drawn}")
+
+
+@open_bug("N1: memory that was never written differs, and it had no copy")
+def test_a_value_with_unwritten_memory_survives_its_only_worker(rig):
+    diary = rig.diary
+
+    def make():
+        np.full(100, os.getpid())  # which leaves its bytes for the next array of that size
+        return diary.note((np.ma.masked_all(100), bytes(10_000)))
+
+    rig.start(1)
+    wait(future := rig.client.submit(make))
+    (holder := rig.host_of(diary.runs()[-1])).kill()
+    rig.await_state(holder, "gone")
+    rig.add_worker()
+    try:
+        future.result(PATIENCE)
+    except TaskError as error:
+        expect(False, str(error))
+
+
+@pytest.mark.parametrize("workers", [2, 1])
 def test_an_object_of_a_class_that_its_task_defines_survives_one_death(rig, workers):
     diary = rig.diary
 
@@ -92,8 +127,9 @@ def test_an_object_of_a_class_that_its_task_defines_survives_one_death(rig, work
         expect(False, str(error))
 
 
-@open_bug("K9: an object in two tasks' results arrives as two")
-@pytest.mark.parametrize("kind", [list, object])
+@pytest.mark.parametrize(
+    "kind", [pytest.param(list, marks=open_bug("K9: a list in two results arrives as two")), object]
+)
 def test_an_object_in_two_results_is_one_to_their_reader(client, kind):
     made = dask.delayed(kind)()
     same = dask.delayed(lambda one, box: box[0] is one)(made, dask.delayed(lambda x: [x])(made))
@@ -110,7 +146,6 @@ def test_a_delayed_future_is_not_taken_for_a_delayed_of_its_name(client):
         expect(both == (1, 2), f"they gave {both}")
 
 
-@open_bug("K10: one graph runs two versions of an edited module")
 def test_a_graph_runs_one_version_of_a_module(rig, tmp_path, monkeypatch):
     (module := tmp_path / "code" / "edited_meanwhile.py").parent.mkdir()
     module.write_text("VERSION = 'old'")
@@ -156,12 +191,35 @@ def test_a_graph_runs_one_version_of_a_library(rig, tmp_path):
         expect(len(set(versions)) == 1, f"it ran {versions}")
 
 
-@open_bug("K11: Dask drops the annotation if no client is open")
 def test_an_annotation_outlasts_to_delayed_with_no_client_open():
     with dask.annotate(at_most_once=True):
         marked = da.ones(2, chunks=1).map_blocks(np.negative)
     graph = compile_graph(*Arguments(list(marked.to_delayed()), True).graph())
     expect(graph.at_most_once, "no task is marked")
+
+
+BUILT_EARLY = """
+import dask, dask.array as da
+{}
+with dask.annotate(at_most_once=True):
+    array = da.ones(2, chunks=1).map_blocks(abs)
+marked = list(array.to_delayed())
+from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.graph.dask.collections import Arguments
+print(len(compile_graph(*Arguments(marked, True).graph()).at_most_once))
+"""
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "import tidegraph",
+        pytest.param("", marks=open_bug("K11: nothing of ours has been imported")),
+    ],
+)
+def test_an_annotation_outlasts_to_delayed_before_any_client(line):
+    command = [sys.executable, "-c", BUILT_EARLY.format(line)]
+    expect(int(subprocess.check_output(command, timeout=240)), "no task is marked")
 
 
 @pytest.mark.filterwarnings("ignore:Dask annotations")

@@ -27,7 +27,6 @@ def ask(rig, command):
     return json.loads(subprocess.check_output([*words, f"--cluster-file={rig.cluster_file}"]))
 
 
-@open_bug("K13: a job of futures shows as done though its call raised")
 def test_the_history_shows_that_a_call_raised(rig):
     rig.start(1)
     assert rig.client.submit(lambda: time.sleep(2) or 1 / 0).exception(PATIENCE)
@@ -35,7 +34,6 @@ def test_the_history_shows_that_a_call_raised(rig):
     expect(job["state"] != "done", "it shows as done")
 
 
-@open_bug("K13: usage misses detached jobs that are still kept")
 def test_usage_counts_a_detached_job_that_is_done(rig):
     rig.start(1)
     rig.client.submit({"x": (abs, -1)}, "x", detach=True).result(PATIENCE)
@@ -62,7 +60,6 @@ def test_ending_a_batch_spares_calls_that_do_not_read_it(rig):
     expect(not other.exception(PATIENCE), "a call that read nothing of the batch failed")
 
 
-@open_bug("K13: another client is not told which future a detached job lost")
 def test_any_client_is_told_which_future_a_detached_job_lost(rig):
     rig.start(1, AMPLE, "--checkpoint-seconds=0")
     drawn = rig.client.submit(os.urandom, 100_000, key="the-draw")

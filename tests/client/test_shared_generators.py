@@ -169,3 +169,103 @@ def test_so_may_each_call_of_a_map(client):
     ):
         assert client.gather(futures) == serial
     assert client.compute(each(pick, scattered)) == serial
+
+
+class Experiment(Model):
+    def logged(method):
+        return lambda *arguments: method(*arguments)
+
+    @logged
+    def load(self):
+        return 1
+
+    @logged
+    def add_noise(self, data):
+        return data + self.noise()
+
+    def step(self, draws):
+        return self.noise() if draws else 0
+
+
+def made(kind=np.random.default_rng):
+    return dask.delayed(kind)(0)
+
+
+ONE_DRAWS = {
+    "decorated": lambda e: dask.delayed(e.add_noise)(dask.delayed(e.load)()),
+    "partials": lambda e: [dask.delayed(functools.partial(e.step, x))() for x in (0, 1, 0)],
+    "the last of a kind": lambda e: each(lambda i, given: given.step(i == 2), e),
+    "a result": lambda _: each(lambda i, g: i == 1 and g.random(), made()),
+    "a result, copied": lambda _: each(lambda _, g: copy.deepcopy(g).random(), made()),
+    "a result, seeded": lambda _: each(reseeded, made(random.Random)),
+    "a result, set": lambda _: each(restarted, made()),
+    "handed on": lambda _: dask.delayed(draw)(
+        0, dask.delayed(lambda g: (g.random(), g))(made())[1]
+    ),
+}
+
+
+@pytest.mark.parametrize("way", ONE_DRAWS)
+def test_the_only_task_to_draw_from_a_state_may(client, way):
+    serial, ours = (
+        dask.compute(ONE_DRAWS[way](Experiment(np.random.default_rng(0))), scheduler=scheduler)
+        for scheduler in ("sync", client.get)
+    )
+    assert ours == serial
+
+
+TWO_DRAW = {
+    "a result": lambda _: each(draw, made()),
+    "in a result": lambda _: each(lambda _, m: m.noise(), dask.delayed(Model)(made())),
+    "passed on": lambda _: [draw(0, g := made()), draw(0, dask.delayed(lambda x: [x])(g)[0])],
+    "in a delayed object": lambda m: each(lambda _, x: x.noise(), dask.delayed(m)),
+    "two kinds": lambda m: [dask.delayed(m.noise)(), dask.delayed(lambda x: x.noise())(m)],
+    "one of a list": lambda m: each(lambda _, gs: pick(0, gs), [m.generator, m.spare]),
+}
+
+
+@pytest.mark.parametrize("way", TWO_DRAW)
+def test_two_that_draw_from_one_state_do_not(client, way):
+    with pytest.raises(TaskError, match="give each task a seed"):
+        client.compute(TWO_DRAW[way](Model(np.random.default_rng(0))))
+
+
+def test_nor_do_two_calls_of_a_map(client):
+    model = Model(np.random.default_rng(0))
+    for given in (client.scatter(model), client.submit(Model, np.random.default_rng(0))):
+        assert client.submit(Model.noise, given).result() == np.random.default_rng(0).random()
+        with pytest.raises(TaskError, match="give each task a seed"):
+            client.gather(client.map(Model.noise, [given] * 2))
+    with pytest.raises(TaskError, match="give each task a seed"):
+        client.gather(client.map(pick, [0, 0], generators=[model.generator, model.spare]))
+
+
+def test_the_client_gets_a_plain_generator(client):
+    assert type(client.compute(made(), sync=True)) is np.random.Generator
+
+
+@kinds
+def test_nor_do_two_calls_that_are_submitted_singly(client, kind):
+    generator = kind(0)
+    assert client.submit(bool, generator).result()
+    assert client.submit(draw, 0, generator).result() == kind(0).random()
+    with pytest.raises(TaskError, match="give each task a seed"):
+        client.submit(draw, 0, generator).result()
+    generator.random()
+    assert client.submit(draw, 0, generator).result() == generator.random()
+
+
+def test_new_generators_with_one_seed_are_not_taken_for_one(client):
+    futures = [client.submit(draw, 0, np.random.default_rng(0)) for _ in range(600)]
+    assert len(set(client.gather(futures))) == 1
+
+
+def test_a_call_that_is_run_again_may_draw_again(client, tmp_path):
+    def flaky(generator):
+        drawn = generator.random()
+        if not (tmp_path / "ran").exists():
+            (tmp_path / "ran").touch()
+            raise OSError
+        return drawn
+
+    assert client.submit(flaky, random.Random(0), retries=1).result() == random.Random(0).random()

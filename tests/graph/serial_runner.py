@@ -1,5 +1,7 @@
 """Run a compiled graph in this process, checking everything that a scheduler relies on."""
 
+import contextlib
+import uuid
 from array import array
 
 import numpy as np
@@ -7,7 +9,7 @@ import numpy as np
 from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.graph.recipes.interpreter import Interpreter
 from tidegraph.protocol.names import CHUNK_ITEMS, OUTPUT
-from tidegraph.values import decode, encode
+from tidegraph.values import decode, encode, makers, randomness
 
 
 def columns(compiled):
@@ -44,6 +46,7 @@ class Run:
 
     def __init__(self, compiled, persisted=None):
         self.blobs, self.pulls, self.recipes, self.values = {}, [], [], []
+        self.name, self.drawn = uuid.uuid4().hex, set()
         edges, _, _ = columns(compiled)
         imported = {
             task: persisted[imports.source].values[source]
@@ -66,10 +69,21 @@ class Run:
                 if task in imported:
                     assert not blobs
                     blobs = [imported[task]]
-                result = self.interpreter.run(self.recipes[-1], list(map(decode, blobs)))
-                self.values.append(bytes(encode(result)))
+                with self.as_an_executor(task):
+                    result = self.interpreter.run(self.recipes[-1], list(map(decode, blobs)))
+                    self.values.append(bytes(encode(result)))
         assert len(self.values) == compiled.tasks
         self.answer = compiled.answer.assemble([decode(self.values[t]) for t in compiled.outputs])
+
+    @contextlib.contextmanager
+    def as_an_executor(self, task):
+        before, drawn = (makers.running, randomness.claim), self.drawn
+        makers.running = lambda: (f"{self.name}-{task}", task)
+        randomness.claim = lambda *name: name not in drawn and not drawn.add(name)
+        try:
+            yield
+        finally:
+            makers.running, randomness.claim = before
 
     def pull(self, blob_id):
         self.pulls.append(blob_id)

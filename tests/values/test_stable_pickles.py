@@ -10,12 +10,12 @@ import numpy as np
 import psutil
 import pytest
 
-from tests.bugs.marks import expect, open_bug
+from tests.bugs.marks import expect
 from tidegraph.values import decode, encode, sharing
 
 MAKERS = """
 import pickle, sys, numpy as np, pandas as pd, xarray as xr
-from scipy import spatial
+from scipy import interpolate, spatial
 from tidegraph.values import encode
 earlier = [np.full(n, float(sys.argv[2])) for n in range(1, 2000)]
 del earlier[::2]
@@ -25,6 +25,8 @@ values = {
     "loaded": xr.open_dataset(sys.argv[1], engine="h5netcdf").load(),
     "rows": list(pd.DataFrame({"a": [1, 2]}).itertuples()),
     "tree": spatial.KDTree(points),
+    "smooth": interpolate.UnivariateSpline(x := np.arange(30.0), np.sin(x / 3), s=0.1),
+    "exact": interpolate.InterpolatedUnivariateSpline(x, x * x),
 }
 pickle.dump({name: bytes(encode(value)) for name, value in values.items()}, sys.stdout.buffer)
 """
@@ -40,7 +42,7 @@ def twice(tmp_path_factory):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("name", ["lazy", "loaded", "rows", "tree"])
+@pytest.mark.parametrize("name", ["lazy", "loaded", "rows", "tree", "smooth", "exact"])
 def test_no_id_of_its_process_shows_in_a_value(twice, name):
     assert twice[0][name] == twice[1][name]
 
@@ -52,6 +54,17 @@ def test_such_values_still_work(twice):
     assert [row.a for row in made["rows"]] == [1, 2]
     points = made["tree"].data
     assert made["tree"].query(points)[1].tolist() == list(range(200))
+
+
+@pytest.mark.parametrize("before", [0, 0.01, 0.5, 100])
+@pytest.mark.parametrize("after", [0, 0.001, 0.1, 200])
+def test_a_copy_of_a_spline_is_smoothed_again_like_the_original(before, after):
+    interpolate, x = pytest.importorskip("scipy.interpolate"), np.arange(40.0)
+    spline = interpolate.UnivariateSpline(x, np.sin(x / 3), s=before)
+    both = spline, decode(bytes(encode(spline)))
+    for each in both:
+        each.set_smoothing_factor(after)
+    assert both[0](x).tolist() == both[1](x).tolist()
 
 
 def test_an_empty_array_does_not_show_which_dtypes_are_one_object():
@@ -95,7 +108,6 @@ def test_a_quantity_is_refused_by_a_registry_in_which_it_means_something_else():
         decode(encode(units.Quantity(1, "m")))
 
 
-@open_bug("V16: pint's application registry does not travel")
 def test_a_unit_that_is_only_converted_to_is_the_analysts_too():
     pint = pytest.importorskip("pint")
     units = pint.UnitRegistry(on_redefinition="ignore")

@@ -37,9 +37,10 @@ class Graph(Protocol):
 class Held:
     """A large value on a worker, which is released once nothing refers to this."""
 
-    __slots__ = ("graph", "is_sealed", "task")
+    __slots__ = ("graph", "is_sealed", "name", "task")
 
-    def __init__(self, graph: Graph, task: int) -> None:
+    def __init__(self, graph: Graph, task: int, name: Hashable) -> None:
+        self.name = name
         self.graph = graph
         self.task = task
         self.is_sealed = False  # from then on, it fails if a recomputation gives another value

@@ -37,6 +37,7 @@ from tidegraph.graph.dask.adapter import HONOURED
 from tidegraph.graph.dask.collections import Arguments
 from tidegraph.graph.dask.scan import Unfinished
 from tidegraph.graph.recipes import frozen
+from tidegraph.graph.recipes.sources import Editions
 from tidegraph.graph.writes import reads
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.net.stream.dialer import OUTAGE_TIMEOUT
@@ -116,6 +117,8 @@ class Client:
         self.cluster = cluster if isinstance(cluster, LocalCluster) else None
         path = cluster.cluster_file if isinstance(cluster, LocalCluster) else cluster
         self._connection = Connection(os.path.expanduser(path), user, float(outage_timeout))
+        if self.cluster is not None:  # whose folder goes even if this process is killed
+            self._connection.editions = Editions(os.path.dirname(path))
         self._writing: set[WritingJob] = set()
         self._dispatcher = Dispatcher(self._connection)
         parts = self._connection, own, self._writing, self._dispatcher
@@ -535,5 +538,6 @@ def _close(
         dispatcher.close()
     for job in list(writing):
         job.join()
+    connection.editions.close()
     if own is not None:
         own.close()

@@ -18,6 +18,7 @@ import uvloop
 
 from tidegraph.client.session import Session
 from tidegraph.errors import ClusterError, SchedulerUnavailable
+from tidegraph.graph.recipes.sources import Editions
 from tidegraph.net.auth.clusterfile import ClusterFile
 from tidegraph.net.auth.credentials import http_token
 from tidegraph.net.failures import ClusterFileError, Rejected
@@ -81,6 +82,7 @@ class Connection:
         self._outage_timeout = outage_timeout
         self.cluster_file = os.path.realpath(cluster_file)
         self.numbering = threading.Lock()  # graphs must be posted in the order of their numbers
+        self.editions = Editions(None)
         self.last_job = ""  # the id of the latest
         self._user = user or _login_name()
         self._pid = os.getpid()

@@ -9,6 +9,7 @@ from typing import Any, Final
 
 import dask.config
 
+from tidegraph.client import mark_hooks
 from tidegraph.client.exchanges import use_exchanges
 from tidegraph.client.file_savers import protect_files
 from tidegraph.client.kept_marks import keep_marks
@@ -30,6 +31,7 @@ def claim(claimant: object, settings: dict[str, Any]) -> None:
         keep_argument_order(True)
         use_exchanges(True)
         keep_marks(True)
+        mark_hooks.hooks.activate(True)  # in case Dask was half imported the first time
         protect_files(True)
 
 

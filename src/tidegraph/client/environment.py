@@ -4,6 +4,7 @@ import functools
 import importlib.util
 import io
 import os
+import secrets
 import site
 import sys
 import sysconfig
@@ -12,6 +13,7 @@ from collections.abc import Iterable, Iterator
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from types import ModuleType
+from typing import Any, Final
 
 import xxhash
 
@@ -19,12 +21,15 @@ from tidegraph.client import notices
 from tidegraph.errors import GraphError
 from tidegraph.graph.recipes import settings
 from tidegraph.graph.recipes.environment import Environment
+from tidegraph.graph.recipes.sources import Editions
 
 Module = ModuleType | str | os.PathLike[str]
 """A module or package, its name, or its path."""
 
+_CLIENT: Final = secrets.token_hex(8)
 
-def describe(address: str, archive: bytes) -> Environment:
+
+def describe(address: str, archive: bytes, editions: Editions) -> Environment:
     """The environment for a graph. A cluster on loopback can see this machine's folders."""
     digest = xxhash.xxh3_128_hexdigest(archive) if archive else ""
     captured = settings.capture(notices.warn_ignored)
@@ -33,11 +38,16 @@ def describe(address: str, archive: bytes) -> Environment:
     except FileNotFoundError:
         cwd = ""
     if not address.startswith(("127.", "[::1]", "localhost:")):
-        return Environment(cwd=cwd, modules=digest, settings=captured)
+        return Environment(cwd=cwd, modules=digest, settings=captured, client=_CLIENT)
     candidates, order = _search_path(tuple(sys.path), cwd)
     own = tuple(filter(os.path.exists, candidates))  # each time, since a folder may be made later
     homes = _homes(order)
-    return Environment(own, cwd, digest, order if own else (), captured, homes=homes)
+    named: dict[str, Any] = {
+        "homes": homes,
+        "client": _CLIENT,
+        "edition": editions.current() if own or homes else "",
+    }
+    return Environment(own, cwd, digest, order if own else (), captured, **named)
 
 
 def _homes(order: tuple[str, ...]) -> tuple[tuple[str, str], ...]:

@@ -2,11 +2,12 @@
 
 import contextlib
 import copy
+import itertools
 import os
 import threading
 import time
 import weakref
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from typing import Any, Final, NamedTuple, NoReturn, Protocol, Self
 
 from tidegraph.client import notices
@@ -40,13 +41,15 @@ class Plan(NamedTuple):
     restore: Callable[[Any], Any] | None
     fences: tuple[str, ...]  # for whoever sees it end to remove
     writes: bool = False
+    futures: Mapping[tuple[int, int], Hashable] = {}  # that it reads, by their graphs and tasks
 
     @classmethod
     def of(cls, graph: CompiledGraph, restore: Callable[[Any], Any] | None) -> "Plan":
         fences = tuple(graph.files.claims.fences) if graph.files else ()
         once, fusion = graph.at_most_once, graph.fusion
         rest = once, fusion, restore, fences, graph.files is not None
-        return cls(graph.tasks, graph.outputs, graph.answer, *rest)
+        futures = {(x.graph.graph, x.task): x.name for x in graph.owners if isinstance(x, Held)}
+        return cls(graph.tasks, graph.outputs, graph.answer, *rest, futures)
 
     def result(self, values: Sequence[Any]) -> Any:
         shaped = self.answer.assemble(values)
@@ -254,6 +257,12 @@ class Job:
                 return error
             if (origin := self._first_to_fail()) is not self and (error := origin._loss()):
                 return error
+            if (cause := failed.cause) and (cause.graph, cause.task) in self._plan.futures:
+                name = self._plan.futures[cause.graph, cause.task]
+                return explain(cause, self.id, name, (), None, Fusion(), False)
+            if cause and self._plan.futures:  # one further back, which only its client can name
+                names = ", ".join(map(repr, itertools.islice(self._plan.futures.values(), 5)))
+                return GraphLost(f"job {self.id} lost a call behind the futures it reads: {names}")
         elif self._compiled is not None and failed.task >= 0:
             input_keys = list(map(_as_written, self._compiled.input_keys(failed.task)))
         blob = self._remote.blobs.get(failed.assignment)

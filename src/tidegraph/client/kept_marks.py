@@ -1,7 +1,7 @@
-"""While a client is open, keep what Dask would lose before any scheduler saw the graph.
+"""Keep what Dask would lose before any scheduler saw the graph.
 
 Dask drops annotations when it optimises, and dataframes record none. So there ``at_most_once`` is
-turned into a marked function, which goes wherever its task does.
+turned into a marked function, which goes wherever its task does. ``mark_hooks`` says where.
 """
 
 # mypy: allow-untyped-calls
@@ -19,7 +19,7 @@ from tidegraph.graph import once
 from tidegraph.graph.dask.calls import name_of
 from tidegraph.graph.dask.persisted import CHOSEN_KEYS, FutureKey
 from tidegraph.graph.recipes.frozen import same
-from tidegraph.graph.recipes.library_hooks import Hook, Hooks
+from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.values.codec import ATOMS
 
 
@@ -70,14 +70,14 @@ def _marked_task(key: Any, task: Any, mark: Any) -> Any:
     return Task(key, mark, task)
 
 
-def _optimizing(original: Any, /, *arguments: Any, **keywords: Any) -> Any:
+def optimizing(original: Any, /, *arguments: Any, **keywords: Any) -> Any:
     arguments, keywords = _with_marks_in_tasks((arguments, keywords), {})
     return original(*arguments, **keywords)
 
 
-def _applying(original: Any, /, *arguments: Any, **keywords: Any) -> Any:
+def applying(original: Any, /, *arguments: Any, **keywords: Any) -> Any:
     if not get_annotations().get("at_most_once"):
-        return _optimizing(original, *arguments, **keywords)
+        return optimizing(original, *arguments, **keywords)
     given = list(arguments)
     for place, name in enumerate(inspect.signature(original).parameters):
         if name not in _CALLED:  # the rest are the function's own, and must reach it as they are
@@ -86,7 +86,7 @@ def _applying(original: Any, /, *arguments: Any, **keywords: Any) -> Any:
             given[place] = _marked(given[place])
         elif name in keywords:
             keywords[name] = _marked(keywords[name])
-    return _optimizing(original, *given, **keywords)
+    return optimizing(original, *given, **keywords)
 
 
 def _marked(item: Any) -> Any:
@@ -102,22 +102,4 @@ def _delayed_leaf(original: Any, leaf: Any, item: Any, key: Any, *rest: Any, **n
 
 
 _CALLED: Final = ("func", "function", "arg", "chunk", "aggregate", "combine")
-_APPLIERS: Final = (
-    *("map_partitions", "map_overlap", "from_map", "FrameBase.reduction"),
-    *("DataFrame.apply", "DataFrame.map", "Series.apply", "Series.map", "Index.map"),
-)
-_BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
-    "dask.base": {"optimize": _optimizing},
-    "dask.delayed": {"DelayedLeaf.__init__": _delayed_leaf},
-    "dask.array.core": {"Array.to_delayed": _optimizing},
-    "dask.bag.core": dict.fromkeys(
-        ("Bag.to_delayed", "Bag.to_dataframe", "Item.to_delayed"), _optimizing
-    ),
-    "dask.dataframe.io.io": {"from_dask_array": _optimizing},
-    "dask.dataframe.dask_expr._collection": dict.fromkeys(_APPLIERS, _applying),
-    "dask.dataframe.dask_expr._groupby": dict.fromkeys(
-        ("GroupBy.apply", "GroupBy.transform"), _applying
-    ),
-    "dask.dataframe.dask_expr._rolling": {"Rolling.apply": _applying},
-}
-_hooks: Final = Hooks(_BY_MODULE)
+_hooks: Final = Hooks({"dask.delayed": {"DelayedLeaf.__init__": _delayed_leaf}})

@@ -76,7 +76,10 @@ def launch(
     _check_sources(compiled, session)
     if options.keep_seconds and not session.has_disk:
         notices.warn_of_no_disk()
-    described = surroundings or environment.describe(session.address, options.archive)
+    described = surroundings or environment.describe(
+        session.address, options.archive, connection.editions
+    )
+    connection.editions.outlives_client |= bool(options.keep_seconds)
     if compiled.reads_kept and surroundings is None:
         described = replace(described, classes=kept_classes.changed())
     if compiled.files is not None:

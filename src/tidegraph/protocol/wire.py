@@ -181,6 +181,17 @@ class PullBlob(Record):
     offset: int
 
 
+class Draw(Record):
+    """A task would draw from the state of a random generator that has this name.
+
+    The answer is the first ``Draw`` that had that name. See ``values.randomness``.
+    """
+
+    graph: int
+    name: int
+    task: int
+
+
 class Uploaded(Record):
     """Tiny outputs and exceptions, from a worker to the scheduler and on to the graph's client.
 
@@ -465,6 +476,7 @@ WorkerToScheduler = (
     | Activity
     | IfKilled
     | Profiled
+    | Draw
     | PullBlob
     | RelayPull
     | RelayPiece
@@ -480,6 +492,7 @@ SchedulerToWorker = (
     | ProfileWanted
     | Preamble
     | Recipes
+    | Draw
     | BlobPiece
     | RelayPull
     | RelayPiece

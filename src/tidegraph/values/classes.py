@@ -15,6 +15,10 @@ from typing import Any, Final
 
 from cloudpickle import cloudpickle
 
+from tidegraph.values import makers
+
+_HEAP_TYPE: Final = 1 << 9
+
 _defined: Final["weakref.WeakSet[type]"] = weakref.WeakSet()
 _sent: Final[ContextVar[set[type] | None]] = ContextVar("sent", default=None)
 _namesakes: Final[dict[str, str]] = {}  # by the id that another process gave: a name in the script
@@ -54,6 +58,7 @@ def guard(kind: type, reduced: tuple[Any, ...], *, redefine: bool) -> tuple[Any,
     make, arguments, state, _, _, set_state = reduced
     state[0].pop("__slotnames__", None)  # a cache, there once an instance has been pickled
     made = cloudpickle._get_or_create_tracker_id(kind), make, arguments
+    redefine |= made[0].startswith(makers.PREFIX)  # another run of its task may have made another
     return _find_or_make, made, (set_state, state, redefine), None, None, _define
 
 
@@ -66,6 +71,15 @@ def name_by_fields(kind: Any) -> None:
     if vars(kind).keys() - {"__slotnames__"} == vars(bare).keys() and not kind._field_defaults:
         by_class[kind] = tracker = f"{kind.__module__}.{kind.__qualname__}{fields}"
         cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.setdefault(tracker, kind)
+
+
+def name_by_maker(kind: type) -> None:
+    """Likewise for any other class that a task has defined."""
+    by_class = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS
+    if kind in by_class or not kind.__flags__ & _HEAP_TYPE:
+        return
+    if not cloudpickle._should_pickle_by_reference(kind) and (tracker := makers.name_of(kind)):
+        by_class[kind], cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID[tracker] = tracker, kind
 
 
 class OfScript:

@@ -32,7 +32,18 @@ from typing import Any, Final
 
 import cloudpickle
 
-from tidegraph.values import arrays, classes, frames, nans, origins, sentinels, sets, sharing
+from tidegraph.values import (
+    arrays,
+    classes,
+    frames,
+    makers,
+    nans,
+    origins,
+    randomness,
+    sentinels,
+    sets,
+    sharing,
+)
 from tidegraph.values.computed import AMBIGUOUS, Computed
 from tidegraph.values.foreign import reduce_foreign
 from tidegraph.values.headers import PIECES
@@ -86,6 +97,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.from_arrow: list[Any] = []  # buffers
         self.origin_of: origins.OriginOf | None = None
         self._traced = 0
+        self._globals: sentinels.Globals | None = None
         self._cells: dict[int, tuple[Any, Any]] = {}  # by id, each with its stand-in
         self._pandas_owners: dict[int, Any] = {}  # by id
         self._pandas_searched = 0
@@ -102,7 +114,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.from_arrow.append(obj)
             return NotImplemented
         if type(obj) is object:
-            return sentinels.reduce_sentinel(obj, invent=self.names_sentinels)
+            self._globals = self._globals or sentinels.Globals()
+            return sentinels.reduce_sentinel(obj, self._globals, invent=self.names_sentinels)
         if type(obj) is Computed:
             raise TypeError(AMBIGUOUS)
         if isinstance(obj, set | frozenset):
@@ -121,6 +134,10 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
                 return reduced
             if isinstance(obj, type):
                 classes.name_by_fields(obj)
+                classes.name_by_maker(obj)
+            elif randomness.is_generator(obj) or randomness.is_copy(obj):
+                name = randomness.name_of_untouched(obj) or makers.name_of(obj)
+                return randomness.reduce_watched(obj, name)
         reduced = super().reducer_override(obj)
         if isinstance(obj, type) and reduced is not NotImplemented:
             return classes.guard(obj, reduced, redefine=self.redefines_classes)

@@ -9,7 +9,7 @@ import pkgutil
 import sys
 from typing import Any, Final
 
-from tidegraph.values import memory_stores
+from tidegraph.values import memory_stores, units
 
 # ``random.random`` and ``numpy.random.normal`` are methods of one generator in each process. Given
 # a copy of the client's, every task would draw the same numbers.
@@ -48,7 +48,9 @@ def reduce_foreign(obj: Any) -> Any:
             return operator.getitem, ([obj[...]], 0)  # which only this process can still read
     elif kind.__name__ == "Quantity" and hasattr(kind, "_REGISTRY") and "pint" in sys.modules:
         make, arguments = obj.__reduce__()
-        return _checked_quantity, (make, arguments, _in_base_units(obj))
+        travels = obj._REGISTRY is sys.modules["pint"].get_application_registry().get()
+        redefined = {} if travels else units.redefined(obj._REGISTRY)
+        return _checked_quantity, (make, arguments, _in_base_units(obj), redefined)
     return NotImplemented
 
 
@@ -72,17 +74,22 @@ def _open_hdf5(path: str, name: str) -> Any:
 
 
 def _in_base_units(quantity: Any) -> str:
-    factor, units = quantity._REGISTRY.get_base_units(quantity._units)
-    powers = sorted((name, float(power)) for name, power in units._units.items())
+    factor, base = quantity._REGISTRY.get_base_units(quantity._units)
+    powers = sorted((name, float(power)) for name, power in base._units.items())
     return f"{float(factor or 0):.12g} {powers}"
 
 
-def _checked_quantity(make: Any, arguments: tuple[Any, ...], meaning: str) -> Any:
+def _checked_quantity(
+    make: Any, arguments: tuple[Any, ...], meaning: str, redefined: dict[str, str]
+) -> Any:
     """Pint's pickles name only the units, which each process looks up in its own registry."""
     quantity = make(*arguments)
-    if (here := _in_base_units(quantity)) != meaning:
-        raise ValueError(
-            f"the unit {quantity.units} was {meaning} where this quantity was made, and is {here} "
-            "here. Set up pint's application registry in a module that the task's function imports"
-        )
+    known = quantity._REGISTRY._units
+    checks = [(name, there, units.meaning(known.get(name))) for name, there in redefined.items()]
+    for name, there, here in [(quantity.units, meaning, _in_base_units(quantity)), *checks]:
+        if here != there:
+            raise ValueError(
+                f"the unit {name} was {there} where this quantity was made, and is {here} here. "
+                "Make its registry pint's application registry"
+            )
     return quantity

@@ -11,6 +11,7 @@ from typing import Any, Final
 _LOCKS: Final = "xarray.backends.locks"
 _GLOBAL_LOCKS: Final = ("HDF5_LOCK", "NETCDFC_LOCK")
 _NODE_WORDS: Final = 9  # of SciPy's ``ckdtreenode``
+_SPLINE_FIELDS: Final = 14
 _SPLIT_DIM, _SPLIT, _POINTERS = 0, 2, slice(5, 7)
 
 
@@ -23,6 +24,8 @@ def reduce_without_ids(obj: Any) -> Any:
         return _reduce_file_manager(obj)
     if name.endswith("KDTree") and str(module).startswith("scipy.spatial"):
         return _reduce_tree(obj)
+    if name.endswith("UnivariateSpline") and str(module).startswith("scipy.interpolate"):
+        return _reduce_spline(obj)
     return NotImplemented
 
 
@@ -65,3 +68,16 @@ def _reduce_tree(tree: Any) -> Any:
     leaves = words[:, _SPLIT_DIM] < 0
     words[leaves, _SPLIT] = words[leaves, _POINTERS.stop :] = 0  # which were never set
     return make, arguments, (nodes, *state[1:]), *rest
+
+
+def _reduce_spline(spline: Any) -> Any:
+    """FITPACK's work arrays are mostly never written. It reads back only what is kept here."""
+    make, arguments, state, *rest = spline.__reduce_ex__(5)
+    data: Any = state.get("_data", ()) if type(state) is dict else ()
+    if len(data) != _SPLINE_FIELDS or data[11] is None or data[12] is None:
+        return NotImplemented
+    degree, smoothing, knots = data[5:8]
+    sums, counts = data[11].copy(), data[12].copy()
+    sums[: knots - 2] = sums[knots:] = counts[knots:] = 0
+    counts[knots - 2 * degree - 1 if smoothing else 0 : knots - 1 if smoothing else knots] = 0
+    return make, arguments, state | {"_data": (*data[:11], sums, counts, data[13])}, *rest

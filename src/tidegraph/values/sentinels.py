@@ -2,38 +2,45 @@
 
 One that is a module's global, or an attribute of its class, goes by that name. Any other that a
 client sends is given a token, which stands for one object in each process. One that a task makes is
-simply copied.
+named after that task.
 """
 
 import functools
 import importlib
 import secrets
 import sys
+import threading
 import types
 from typing import Any, Final
+
+from tidegraph.values import makers
 
 Name = tuple[str, str]  # a module and a global, or else nothing and a token
 
 _by_name: Final[dict[Name, object]] = {}  # those that no module here has
 _names: Final[dict[int, Name]] = {}  # of the same, by id
 _specs: Final[list[Any]] = []  # of the modules that were last searched
+_lock: Final = threading.RLock()
+_FEW: Final = 1024
+_sweep_at = _FEW
 
 
-def reduce_sentinel(sentinel: object, invent: bool) -> Any:
+def reduce_sentinel(sentinel: object, among: "Globals", invent: bool) -> Any:
     """A reduction, or ``NotImplemented`` if it has no name and we may not ``invent`` one."""
     name = _names.get(id(sentinel))
     if name is None:
-        name = _global_name(sentinel)
-    if name is None:
-        if not invent:
-            return NotImplemented
+        name = among.name_of(sentinel)
+    if name is None and invent:
         _register(name := ("", secrets.token_hex(8)), sentinel)
-    return revive, name
+    if name is None and (token := makers.name_of(sentinel)):
+        name = "", token
+    return NotImplemented if name is None else (revive, name)
 
 
 def revive(module: str, name: str) -> object:
-    if (module, name) in _by_name:
-        return _by_name[module, name]
+    with _lock:
+        if (module, name) in _by_name:
+            return _by_name[module, name]
     try:
         found = _look_up(importlib.import_module(module), name) if module else None
     except ImportError:
@@ -42,22 +49,40 @@ def revive(module: str, name: str) -> object:
 
 
 def _register(name: Name, sentinel: object) -> object:
-    sentinel = _by_name.setdefault(name, sentinel)
-    _names[id(sentinel)] = name
-    return sentinel
+    with _lock:
+        if len(_by_name) >= _sweep_at:
+            _sweep()
+        sentinel = _by_name.setdefault(name, sentinel)
+        _names[id(sentinel)] = name
+        return sentinel
 
 
-def _global_name(sentinel: object) -> Name | None:
-    """A reload gives a module a new spec. A name may also have been bound again without one."""
-    modules = list(sys.modules.copy().values())
-    specs = [vars(x).get("__spec__") for x in modules if type(x) is types.ModuleType]
-    loaded = tuple(map(id, modules + specs))
-    found = _globals(loaded).get(id(sentinel))
-    _specs[:] = specs  # so that no new one can have the id of one of these
-    if found is not None and _look_up(sys.modules.get(found[0][0]), found[0][1]) is not sentinel:
-        _globals.cache_clear()
-        found = _globals(loaded).get(id(sentinel))
-    return None if found is None else found[0]
+def _sweep() -> None:
+    """Forget those that nothing else refers to, since they can have no weak references."""
+    global _sweep_at
+    for name in [name for name in _by_name if sys.getrefcount(_by_name[name]) == 2]:
+        del _names[id(_by_name.pop(name))]
+    _sweep_at = _FEW + 2 * len(_by_name)
+
+
+class Globals:
+    """The sentinels of the modules that are now loaded. A reload gives a module a new spec."""
+
+    def __init__(self) -> None:
+        modules = list(sys.modules.copy().values())
+        specs = [vars(x).get("__spec__") for x in modules if type(x) is types.ModuleType]
+        self._loaded = tuple(map(id, modules + specs))
+        self._found = _globals(self._loaded)
+        _specs[:] = specs  # so that no new one can have the id of one of these
+
+    def name_of(self, sentinel: object) -> Name | None:
+        """A name may have been bound again without a reload."""
+        found = self._found.get(id(sentinel))
+        if found and _look_up(sys.modules.get(found[0][0]), found[0][1]) is not sentinel:
+            _globals.cache_clear()
+            self._found = _globals(self._loaded)
+            found = self._found.get(id(sentinel))
+        return None if found is None else found[0]
 
 
 def _look_up(holder: Any, path: str) -> Any:

@@ -146,7 +146,7 @@ class Batch(RemoteGraph):
                 self._held[task] = weakref.ref(call)
                 self._handles.add(task)
                 self._names[task] = call.name
-                call.finish(Held(self, task))
+                call.finish(Held(self, task, call.name))
             else:
                 assert (blob is _NONE) == (size == NONE_SIZE), "a value was not uploaded"
                 call.finish(bytes(blob))

@@ -101,7 +101,10 @@ class Dispatcher:
         """Call a function with each row of arguments. ``names`` are their keys, or a prefix."""
         session = self._connection.session(Patience())
         self._versions = session.worker_versions
-        terms = Terms(options, environment.describe(session.address, options.archive), annotations)
+        described = environment.describe(
+            session.address, options.archive, self._connection.editions
+        )
+        terms = Terms(options, described, annotations)
         drawn: list[tuple[Any, ...]] = []
 
         def named() -> Iterator[tuple[Key, tuple[Any, ...]]]:

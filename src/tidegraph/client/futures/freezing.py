@@ -2,14 +2,23 @@
 
 import copy
 import functools
+import itertools
+import secrets
+import sys
+import threading
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any, NamedTuple
+from typing import Any, Final, NamedTuple
 
 from tidegraph.client.futures.future import Future, Key
 from tidegraph.errors import GraphError
 from tidegraph.graph.recipes import draws, entangled, frozen
-from tidegraph.values import origins
+from tidegraph.values import origins, randomness
 from tidegraph.values.codec import ATOMS, ValuePickler, encode
+
+_FEW: Final = 256
+_names: Final[dict[int, tuple[str, object]]] = {}  # of generators, by id
+_numbers: Final = itertools.count()
+_naming: Final = threading.RLock()
 
 
 class Frozen(NamedTuple):
@@ -38,13 +47,13 @@ def freeze(
     own = functools.cache(lambda: entangled.state_of(function))
     named: entangled.State | None = None
     allowance, is_always_whole = entangled.Allowance(), False
-    given = _Generators(function, *keywords.values())
+    given = _Generators(function, *keywords.values(), is_map=not is_single)
     for key, row in rows:
         try:
             if given.next_call(row):  # whose function and keywords must be other copies
                 head = b""
             if function is frozen.same and (supplied := _supplied(*row)) is not None:
-                if draws.is_generator(*row):
+                if randomness.is_generator(*row):
                     key.generator = copy.deepcopy(row[0])
                 yield key, Frozen(frozen.SUPPLIED, b"", supplied, ())
                 continue
@@ -84,15 +93,31 @@ def _supplied(value: object) -> bytes | None:
     return None if inputs else bytes(encoded)
 
 
+def _name_of(generator: Any) -> str:
+    """The same in every call. Generators have no weak references, so those held only here go."""
+    with _naming:
+        if id(generator) not in _names:
+            if (number := next(_numbers)) % (_FEW + len(_names) // _FEW * _FEW) == 0:
+                for key in [key for key, pair in _names.items() if sys.getrefcount(pair[1]) == 2]:
+                    del _names[key]
+            _names[id(generator)] = f"submitted-{number}", generator
+        return _names[id(generator)][0]
+
+
 class _Generators:
     """The random generators that the calls of a ``map`` are given, in each state: see ``draws``."""
 
-    def __init__(self, *common: Any) -> None:
+    def __init__(self, *common: Any, is_map: bool = False) -> None:
+        self.is_map = is_map
         self._calls = 0
         self._common = functools.cache(lambda: draws.to_choose_from(*common))
         self._row: tuple[Any, ...] = ()
         self._choices: set[int] | None = None  # of the row
         self._firsts: dict[tuple[int, bytes], tuple[int, object]] = {}
+
+    @functools.cached_property
+    def scope(self) -> str:
+        return secrets.token_hex(8)
 
     def next_call(self, row: tuple[Any, ...]) -> bool:
         """Whether it is the second, and the first had some."""
@@ -101,12 +126,15 @@ class _Generators:
         return self._calls == 2 and bool(self._firsts)
 
     def is_late(self, generator: Any) -> bool:
-        name = id(generator), draws.state_of(generator)
+        name = id(generator), randomness.state_of(generator)
         if self._firsts.setdefault(name, (self._calls, generator))[0] == self._calls:
             return False
+        return not self.is_a_choice(generator)
+
+    def is_a_choice(self, generator: Any) -> bool:
         if self._choices is None:
             self._choices = draws.to_choose_from(*self._row)
-        return id(generator) not in self._choices and id(generator) not in self._common()
+        return id(generator) in self._choices or id(generator) in self._common()
 
 
 def _encode(value: object, inputs: dict[Key, int], given: _Generators) -> bytes:
@@ -122,16 +150,33 @@ class _Pickler(ValuePickler):
         self._inputs = inputs
 
     def reducer_override(self, obj: Any) -> Any:
-        if draws.is_method(obj):
+        if randomness.is_method(obj):
             return obj.__reduce__()
-        if draws.is_generator(obj) and self._given.is_late(obj):
-            return draws.reduce_refusing(obj)
+        if randomness.is_generator(obj):
+            return self._reduce_generator(obj)
         if not isinstance(obj, Future):
             return super().reducer_override(obj)
         is_late = obj.key.generator is not None and self._given.is_late(obj.key.generator)
         read = frozen.late_input_at if is_late else frozen.input_at
-        return read, (self._inputs.setdefault(obj.key, len(self._inputs)),)
+        return self._in_map(read, (self._inputs.setdefault(obj.key, len(self._inputs)),))
+
+    def _reduce_generator(self, generator: Any) -> Any:
+        given = self._given
+        if given.is_late(generator):
+            return randomness.reduce_refusing(generator)
+        is_watched = not given.is_map or given.is_a_choice(generator)
+        reduced = randomness.reduce_watched(generator, _name_of(generator) if is_watched else None)
+        return reduced if reduced is NotImplemented else self._in_map(*reduced)
+
+    def _in_map(self, make: Any, arguments: tuple[Any, ...]) -> Any:
+        given = self._given
+        return (
+            (frozen.in_map, (given.scope, make, *arguments)) if given.is_map else (make, arguments)
+        )
 
 
 class _DataPickler(_Pickler):
     redefines_classes = False
+
+    def _reduce_generator(self, generator: Any) -> Any:
+        return randomness.reduce_watched(generator, f"{self._given.scope}-{id(generator)}")

@@ -176,14 +176,19 @@ class GraphWatch:
         return _graph_view(self._s, self._g)
 
     def ending(self) -> str:
-        """How it has ended, or nothing while it has work to do or outputs to be collected."""
+        """How it has ended, or nothing while it has work to do or outputs that a client awaits."""
         g = self._g
         if g.failure is not None:
             return "cancelled" if g.failure.ending is Ending.CANCELLED else "failed"
         present = self._s.graphs.get(g.id) is g
         if g.complete:
-            return "" if present and g.collecting else "done"
-        return "" if present and (g.tally.outputs_left or not g.lending.pruned) else "cancelled"
+            if present and g.collecting and not g.submit.keep_seconds:
+                return ""
+        elif present and (g.tally.outputs_left or not g.lending.pruned):
+            return ""
+        if any(g.lending.dropped.values()):  # one of its calls did
+            return "failed"
+        return "done" if g.complete else "cancelled"
 
     def runnable(self, ready: int) -> int:
         """How many tasks could be running, if there were slots and the inputs were at hand."""

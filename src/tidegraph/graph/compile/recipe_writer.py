@@ -103,8 +103,7 @@ class RecipeWriter:
 
     def begin(self, node: int) -> None:
         """Say whose literals the pool is about to be given."""
-        users = self.pool.users
-        users.task, users.kind = node, self._scan.kinds.item(node)
+        self.pool.users.task = node
 
     def unpicklable(self, node: int, error: Exception) -> GraphError:
         key = self._scan.keys[node]

@@ -20,8 +20,8 @@ from tidegraph.errors import GraphError
 from tidegraph.graph.dask.blocks import Block, BlockReader
 from tidegraph.graph.dask.key_table import KeyTable, objects
 from tidegraph.graph.edges import Edges, Indexes
-from tidegraph.graph.recipes import draws
 from tidegraph.values.codec import ATOMS, encode
+from tidegraph.values.randomness import is_generator
 
 if TYPE_CHECKING:
     from tidegraph.graph.dask.persisted import PersistedKey
@@ -348,7 +348,7 @@ class Scan:
         readers = edges.fan_out()
         for node in self.literals.intersection((readers > 1).nonzero()[0].tolist()):
             value = self.tasks[node]  # ``draws`` must see each task that is given a generator
-            if draws.is_generator(value) or (readers[node] >= _POPULAR and _is_small(value)):
+            if is_generator(value) or (readers[node] >= _POPULAR and _is_small(value)):
                 inlined[node] = True
                 self.inlined[self.keys[node]] = self.tasks[node]
         if not self.inlined:

@@ -1,14 +1,12 @@
 """Refuse to draw twice from one state of a random generator, which tasks that share it would do.
 
-The first task to be given a generator gets a copy, like any literal. Later ones get a copy that
-raises if it is drawn from as it is. So they may still hold it, copy it, or seed it and then draw.
+The first task to be given a generator to draw from gets a copy, like any literal, and later ones
+get a refusing one. Where it is only part of an object or of a collection, nobody can tell which
+tasks will draw, so all get a watched one. See ``values.randomness``.
 """
 
 import contextlib
 import functools
-import inspect
-import pickle
-import random
 import types
 from collections import deque
 from collections.abc import Hashable, Iterable, Sequence
@@ -16,28 +14,9 @@ from typing import Any, Final
 
 from tidegraph.graph.recipes import entangled
 from tidegraph.values.codec import ATOMS
-from tidegraph.values.foreign import reduce_foreign
+from tidegraph.values.randomness import is_generator
 
-_KINDS: Final = frozenset(
-    {
-        ("random", "Random"),
-        ("numpy.random.mtrand", "RandomState"),
-        ("numpy.random._generator", "Generator"),
-    }
-)
 _FUTURE: Final = "tidegraph.client.futures.future", "Future"
-_LOOKS: Final = ("getstate", "get_state")
-_SEEDS: Final = ("seed", "setstate", "set_state")
-_REFUSAL: Final = (
-    "this task drew from a random generator that other tasks were given too. Each has a copy, so "
-    "they would all draw the same numbers: give each task a seed, or a generator from spawn()"
-)
-
-
-def is_generator(obj: Any) -> bool:
-    """Other than those behind ``random.random`` and its like, of which each process has its own."""
-    kind = type(obj)
-    return (kind.__module__, kind.__name__) in _KINDS and reduce_foreign(obj) is NotImplemented
 
 
 def is_meant_for(holder: Any, generator: Any) -> bool:
@@ -98,137 +77,31 @@ def _parts(item: Any) -> tuple[bool, Iterable[Any]]:
         return False, ()
 
 
-def _code_of(holder: Any) -> Hashable:
-    """What the bound methods, partials or closures that a loop makes have in common."""
-    if type(holder) is functools.partial:
-        return _code_of(holder.func)
-    if type(holder) is types.MethodType:
-        return _code_of(holder.__func__)
-    return holder.__code__ if type(holder) is types.FunctionType else None
-
-
 class Users:
-    """Who was first to be given each generator, of all tasks and of those of each kind."""
+    """Who was first to be given each generator to draw from."""
 
     def __init__(self) -> None:
         self.task: Hashable = None  # whose literals are being encoded
-        self.kind: Hashable = None
-        self._firsts: dict[Hashable, tuple[Hashable, object]] = {}
-        self._choices: dict[int, tuple[set[int], object]] = {}  # by the holder's id
+        self._firsts: dict[int, tuple[Hashable, object]] = {}  # by id
         self._offered: dict[int, object] = {}  # by id
+        self._names: dict[int, tuple[str, object]] = {}  # by id
 
     def late(self, holder: Any, held: Sequence[Any]) -> list[int]:
         """The ids of those among its generators that an earlier task was given."""
-        if not held:
-            return []
-        if len(held) > 1:
-            if id(holder) not in self._choices:
-                self._choices[id(holder)] = to_choose_from(holder), holder
-            held = [each for each in held if id(each) not in self._choices[id(holder)][0]]
-        held = [each for each in held if id(each) not in self._offered]
-        return [id(each) for each in held if self._is_late(holder, each)]
+        meant = (each for each in held if self._is_meant(holder, each))
+        firsts = (self._firsts.setdefault(id(each), (self.task, each)) for each in meant)
+        return [id(each) for task, each in firsts if task != self.task]
+
+    def name_to_watch(self, holder: Any, generator: Any) -> str | None:
+        """None if it is given to be drawn from, as a generator for each task usually is."""
+        if self._is_meant(holder, generator):
+            return None
+        return self._names.setdefault(id(generator), (f"given-{len(self._names)}", generator))[0]
 
     def offer(self, values: Iterable[Any]) -> None:
         """The literal nodes that one task reads, which Dask may have taken out of a list."""
         if len(generators := {id(value): value for value in values if is_generator(value)}) > 1:
             self._offered |= generators
 
-    def _is_late(self, holder: Any, generator: Any) -> bool:
-        """A task that only holds one may well not draw, so it is compared with its own kind."""
-        name, entry = id(generator), (self.task, generator)
-        if is_meant_for(holder, generator) and self._firsts.setdefault(name, entry)[0] != self.task:
-            return True
-        kinds = self.kind, _code_of(holder) or self.kind
-        firsts = [self._firsts.setdefault((name, kind), entry)[0] for kind in kinds]
-        return any(first != self.task for first in firsts)
-
-
-def is_method(obj: Any) -> bool:
-    """A generator's, which must be looked up by its name for a copy to be able to refuse."""
-    return type(obj) is types.MethodType and is_generator(obj.__self__)
-
-
-def reduce_refusing(generator: Any) -> tuple[Any, ...]:
-    return _refusing, (_Plain(generator),)
-
-
-class _Plain:
-    def __init__(self, generator: Any) -> None:
-        self._generator = generator
-
-    def __reduce__(self) -> Any:
-        return self._generator.__reduce__()
-
-
-def refusing(value: Any) -> Any:
-    return _refusing(value) if is_generator(value) else value
-
-
-def _refusing(plain: Any) -> Any:
-    kind = _subclass(plain.__class__)
-    if isinstance(plain, random.Random):
-        made = kind()
-        made.setstate(plain.getstate())
-    else:
-        is_new = not hasattr(plain, "get_state")
-        made = kind(_watched(plain._bit_generator) if is_new else plain._bit_generator)
-        if not is_new:  # so it has a spare normal number too
-            made.set_state(plain.get_state(legacy=False))
-    made._untouched = state_of(made)
-    return made
-
-
-def _watched(bits: Any) -> Any:
-    """A ``Generator`` is seeded through these, perhaps to the very state that it has."""
-    if not type(bits).__module__.startswith("numpy."):
-        return bits
-    made = _watching(bits.__class__)(0)
-    made.__setstate__(bits.__getstate__())
-    made.is_seeded = False
-    return made
-
-
-@functools.cache
-def _watching(kind: Any) -> Any:
-    def seed(self: Any, state: Any) -> None:
-        kind.state.__set__(self, state)
-        self.is_seeded = True
-
-    def reduce(self: Any) -> Any:
-        return *kind(0).__reduce__()[:2], self.__getstate__()
-
-    members = {"state": property(kind.state.__get__, seed), "__reduce__": reduce}
-    return type(kind.__name__, (kind,), {**members, "__module__": __name__})
-
-
-def _is_untouched(generator: Any) -> bool:
-    is_seeded = getattr(getattr(generator, "_bit_generator", None), "is_seeded", False)
-    return not is_seeded and generator._untouched == state_of(generator)
-
-
-def state_of(generator: Any) -> bytes:
-    is_python = isinstance(generator, random.Random)
-    return pickle.dumps(generator.getstate() if is_python else generator._bit_generator.state)
-
-
-@functools.cache
-def _subclass(kind: Any) -> Any:
-    def guarded(name: str, method: Any) -> Any:
-        @functools.wraps(method)
-        def call(self: Any, *arguments: Any, **keywords: Any) -> Any:
-            if self._untouched and name not in _SEEDS and _is_untouched(self):
-                raise RuntimeError(_REFUSAL)
-            self._untouched = b""
-            return method(self, *arguments, **keywords)
-
-        return call
-
-    methods = {
-        name: guarded(name, method)
-        for name, method in inspect.getmembers(kind, callable)
-        if not name.startswith("_") and name not in _LOOKS
-    }
-    methods["__reduce__"] = lambda self: (
-        (kind, (), self.getstate()) if kind is random.Random else kind.__reduce__(self)
-    )
-    return type(kind.__name__, (kind,), {**methods, "_untouched": b"", "__module__": __name__})
+    def _is_meant(self, holder: Any, generator: Any) -> bool:
+        return id(generator) not in self._offered and is_meant_for(holder, generator)

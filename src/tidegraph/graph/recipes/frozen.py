@@ -8,12 +8,13 @@ import marshal
 from contextvars import ContextVar
 from typing import Any, Final
 
-from tidegraph.graph.recipes import draws
-from tidegraph.values import origins
+from tidegraph.values import origins, randomness
 from tidegraph.values.codec import Verbatim, decode, recode
 
 SUPPLIED: Final = b"="
 """In place of a function: the call's value is its arguments, encoded as the client sent them."""
+
+_SUBMITTED: Final = "submitted"  # one scope for all the calls that were submitted singly
 
 _inputs: Final[ContextVar[list[Any]]] = ContextVar("inputs")
 
@@ -34,15 +35,24 @@ def run(
     if origins.current is not None and origins.current.met:
         origins.current.admit_undecoded(imported)
         origins.current.join(inputs, recode)
-    token = _inputs.set(inputs)
+    token, randomness.scope = _inputs.set(inputs), _SUBMITTED
     try:
-        called: Any = function and decode(function)
-        named, given = keywords and decode(keywords), decode(arguments)
+        try:
+            called: Any = function and decode(function)
+            named, given = keywords and decode(keywords), decode(arguments)
+        finally:
+            _inputs.reset(token)
+        if type(given) is list:
+            given, named, called = (*given, called)[:3]
+        return called(*given, **named or {})
     finally:
-        _inputs.reset(token)
-    if type(given) is list:
-        given, named, called = (*given, called)[:3]
-    return called(*given, **named or {})
+        randomness.scope = ""
+
+
+def in_map(scope: str, make: Any, *arguments: Any) -> Any:
+    """Unpickles what may hold a generator that other calls of the same ``map`` have too."""
+    randomness.scope = scope
+    return make(*arguments)
 
 
 def input_at(index: int) -> Any:
@@ -53,7 +63,7 @@ def input_at(index: int) -> Any:
 def late_input_at(index: int) -> Any:
     """Likewise, a random generator that an earlier call was given too."""
     inputs = _inputs.get()
-    inputs[index] = draws.refusing(inputs[index])
+    inputs[index] = randomness.refusing(inputs[index])
     return inputs[index]
 
 

@@ -32,6 +32,12 @@ class Hooks:
                 if (module := sys.modules.get(name)) is not None:
                     self._install(name, module)
 
+    @classmethod
+    def withdraw_all(cls) -> None:
+        for hooks in [finder for finder in sys.meta_path if isinstance(finder, cls)]:
+            hooks.active = False
+            sys.meta_path.remove(hooks)
+
     def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
         """The import system's question. The answer is the usual one, with a last step added."""
         if name not in self._hooks or name in self._finding:

@@ -16,7 +16,7 @@ from xxhash import xxh3_128
 from tidegraph.graph.recipes import blobs, draws, entangled
 from tidegraph.graph.recipes import instructions as op
 from tidegraph.graph.recipes.interpreter import has_state, load_copy, load_shared
-from tidegraph.values import nans
+from tidegraph.values import nans, randomness
 from tidegraph.values.arrays import is_plain
 from tidegraph.values.codec import SCALARS, Parts, SuppliedPickler, ValuePickler, Verbatim, encode
 from tidegraph.values.origins import literal_place, new_name
@@ -327,10 +327,11 @@ class _Pickler(ValuePickler):
             return reduced
         elif obj is not self._root and is_plain(obj) and obj.nbytes > _PAGED_BYTES:
             return load_shared, (self._pool.share(obj),)
-        elif draws.is_method(obj):
+        elif randomness.is_method(obj):
             return obj.__reduce__()
-        elif draws.is_generator(obj):
+        elif randomness.is_generator(obj):
             self._pool.meet(obj)
             if id(obj) in self._refused:
-                return draws.reduce_refusing(obj)
+                return randomness.reduce_refusing(obj)
+            return randomness.reduce_watched(obj, self._pool.users.name_to_watch(self._root, obj))
         return super().reducer_override(obj)

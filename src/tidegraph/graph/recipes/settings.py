@@ -15,7 +15,7 @@ from typing import Any, Final, NamedTuple
 
 import cloudpickle
 
-from tidegraph.values import set_keys
+from tidegraph.values import set_keys, units
 
 Values = dict[str, Any]
 
@@ -193,6 +193,7 @@ LIBRARIES: Final = {
     "numpy": Library(_read_numpy, _numpy_applied, per_thread=True),
     "pandas": Library(_read_pandas, _pandas_applied),
     "xarray": Library(_read_xarray, _xarray_applied),
+    "pint": Library(units.read, units.applied),
     "decimal": Library(_read_decimal, _decimal_applied, per_thread=True),
     "time": Library(_read_time, _time_applied),
 }

@@ -21,6 +21,7 @@ from tidegraph.runtime.executor.messages import (
     Granted,
     ToExecutor,
     WantBlob,
+    WantDraw,
     WantKernel,
     WantSegment,
     pack,
@@ -73,7 +74,7 @@ class Channel:
         with self._receiving:
             return self._early.popleft() if self._early else self._read()
 
-    def ask(self, request: WantBlob | WantKernel | WantSegment) -> Received:
+    def ask(self, request: WantBlob | WantDraw | WantKernel | WantSegment) -> Received:
         with self._receiving:
             self.send(request)
             while not isinstance((received := self._read())[0], Blob | Granted):

@@ -15,6 +15,7 @@ from typing import Final, NoReturn
 
 import msgspec
 
+from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.runtime import confinement
 from tidegraph.runtime.executor import libraries
 from tidegraph.runtime.executor import main as executor
@@ -45,6 +46,7 @@ def main() -> NoReturn:
 def serve(requests: socket.socket) -> NoReturn:
     ctypes.CDLL(None).prctl(SET_PARENT_DEATH_SIGNAL, signal.SIGKILL)
     executor.outlive_workers_signals()
+    Hooks.withdraw_all()  # which importing ``tidegraph`` set for a client
     loaded: frozenset[str] = frozenset()
     preload(loaded)
     while True:

@@ -19,6 +19,7 @@ from tidegraph.runtime.executor.journal import Journal
 from tidegraph.runtime.executor.messages import PID, Descriptors, Start
 from tidegraph.runtime.executor.notices import notices
 from tidegraph.runtime.executor.runner import Runner
+from tidegraph.values import makers, randomness
 
 _WORKERS_SIGNALS: Final = (signal.SIGHUP, signal.SIGINT, signal.SIGTERM)
 
@@ -79,6 +80,7 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
     channel = Channel(descriptors.socket)
     runner = Runner(channel, Journal(descriptors.journal), start.epoch)
     current.describe = runner.describe
+    makers.running, randomness.claim = runner.running, runner.claim
     once.forbid()
     kernels.share(runner.kernel)
     runner.absent_arrays.install()
@@ -89,7 +91,7 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
         """A task has forked, and the child is not an executor."""
         runner.printer.stop()
         channel.close()
-        current.describe = None
+        current.describe = makers.running = randomness.claim = None
         for number in _WORKERS_SIGNALS:
             signal.signal(number, signal.SIG_DFL)
 

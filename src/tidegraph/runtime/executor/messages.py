@@ -102,6 +102,14 @@ class WantBlob(Record):
     blob: int
 
 
+class WantDraw(Record):
+    """Answered by an empty ``Blob``, or a refusal if another task was first. See ``wire.Draw``."""
+
+    graph: int
+    name: int
+    task: int
+
+
 class WantKernel(Record):
     """Answered by a ``Blob``. See ``kernels``."""
 
@@ -121,7 +129,7 @@ class Imported(Record):
 
 
 ToExecutor = Attached | OpenGraph | CloseGraph | Batch | Blob | Granted | Rest
-FromExecutor = Ready | Raised | WantBlob | WantKernel | WantSegment | Printed | Imported
+FromExecutor = Ready | Raised | WantBlob | WantDraw | WantKernel | WantSegment | Printed | Imported
 
 BLOB_STAMP: Final = 0
 """Stands for an assignment in the stamp of a segment that holds a blob."""

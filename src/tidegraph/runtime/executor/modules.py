@@ -16,13 +16,14 @@ import sysconfig
 import weakref
 import zipimport
 from collections.abc import Callable, Iterable, Sequence
-from importlib.machinery import ModuleSpec, PathFinder
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from types import ModuleType
 from typing import Final
 
 import msgspec
 
 from tidegraph.graph.recipes.environment import Environment
+from tidegraph.graph.recipes.sources import EarlierSource, Version, earlier_source, version_of
 from tidegraph.runtime.confinement import NOWHERE
 from tidegraph.runtime.executor import libraries
 from tidegraph.values.segments import write_at
@@ -33,8 +34,6 @@ _LIBRARY_ROOTS: Final = (
     site.getusersitepackages(),
     *site.getsitepackages(),
 )
-
-_Version = tuple[int, ...]
 
 
 class Modules:
@@ -50,6 +49,8 @@ class Modules:
     ) -> None:
         """``essential`` names what the executor itself runs on, which nothing can replace."""
         self.cwd = environment.cwd
+        self._edition = environment.edition
+        self._read: set[str] = set()  # files, before any edit
         self._order = environment.order
         self._paths = self._folders = folders
         self._essential = essential
@@ -58,9 +59,9 @@ class Modules:
         self._aliases: list[str] = []  # of its paths, which its modules added to the search path
         self._missed: set[str] = set()  # top-level names that were not found
         self._aside: dict[str, ModuleType] = {}
-        self._versions: dict[str, _Version] = {}  # of what was imported, or would have come first
+        self._versions: dict[str, Version] = {}  # of what was imported, or would have come first
         self._origins: dict[str, str] = {}  # the file of each top-level name that was imported
-        self._listings: dict[str, tuple[_Version, set[str]]] = {}  # by path, with its names
+        self._listings: dict[str, tuple[Version, set[str]]] = {}  # by path, with its names
         self._before: set[str] = set()
         self._displaced: dict[str, ModuleType] = {}
         if archive is not None:
@@ -107,9 +108,9 @@ class Modules:
 
     def is_outdated(self) -> bool:
         """Whether the analyst has edited a file since it was imported, or put another ahead."""
-        if any(_version_of(file) != version for file, version in self._versions.items()):
+        if any(version_of(file) != version for file, version in self._versions.items()):
             return True
-        changed = [x for x in self._folders if _version_of(x) != self._listings[x][0]]
+        changed = [x for x in self._folders if version_of(x) != self._listings[x][0]]
         if not changed:
             return False
         return any(self._missed & _names_in(folder) for folder in changed) or any(
@@ -124,7 +125,7 @@ class Modules:
         """Before a new graph: see which modules the folders now hold."""
         for folder in self._folders:
             sys.path_importer_cache.pop(folder, None)
-            version = _version_of(folder)
+            version = version_of(folder)
             if folder not in self._listings or self._listings[folder][0] != version:
                 _forget_listings(folder)
                 self._listings[folder] = version, _names_in(folder) - self._essential
@@ -132,15 +133,28 @@ class Modules:
     def find_spec(
         self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
     ) -> ModuleSpec | None:
-        """Find only what has a home. But note any file's version, before it is read."""
+        """Find only what has a home or has been edited. But note any file's version first."""
         if path is None and name in self._homes:
-            self._note(name, [self._homes[name]])
-            return PathFinder.find_spec(name, [self._homes[name]])
+            edited = self._as_it_was(self._note(name, [self._homes[name]]), target)
+            return edited or PathFinder.find_spec(name, [self._homes[name]])
         if path is None or self._is_private(name.partition(".")[0]):
-            self._note(name, path)
+            return self._as_it_was(self._note(name, path), target)
         return None
 
-    def _note(self, name: str, path: Sequence[str] | None) -> None:
+    def _as_it_was(self, spec: ModuleSpec | None, reloaded: ModuleType | None) -> ModuleSpec | None:
+        """A task that imports a module again gets what is there now, which it may have written."""
+        if not (self._edition and spec and spec.origin and type(spec.loader) is SourceFileLoader):
+            return None
+        source = earlier_source(self._edition, spec.origin)
+        if source is None:
+            self._read.add(spec.origin)
+        if source is None or reloaded is not None or spec.origin in self._read:
+            return None
+        spec.loader = EarlierSource(spec.name, spec.origin, source)
+        return spec
+
+    def _note(self, name: str, path: Sequence[str] | None) -> ModuleSpec | None:
+        """Gives the module, if it is private."""
         spec = PathFinder.find_spec(name, path)
         if path is None and spec is None:
             self._missed.add(name)
@@ -148,18 +162,20 @@ class Modules:
             folders = [x for x in sys.path if self._owns(x)] if path is None else path
             self._note_places(name.rpartition(".")[2], folders, spec.origin if spec else None)
             if spec is not None and spec.origin:
-                self._versions.setdefault(spec.origin, _version_of(spec.origin))
+                self._versions.setdefault(spec.origin, version_of(spec.origin))
                 if path is None and _folder_of(spec) in self._paths:
                     self._origins.setdefault(name, spec.origin)
                 if spec.cached and spec.origin.endswith(".py"):
                     _drop_if_older(spec.cached, spec.origin)
+            return spec
+        return None
 
     def _note_places(self, name: str, folders: Iterable[str], origin: str | None) -> None:
         """A file that is put in any of these would be imported instead."""
         for folder in folders:
             for place in (f"{name}/__init__.py", f"{name}.py"):
                 file = os.path.join(folder, place)
-                self._versions.setdefault(file, _version_of(file))
+                self._versions.setdefault(file, version_of(file))
                 if file == origin:
                     return
 
@@ -284,17 +300,6 @@ def _names_in(path: str) -> set[str]:
 
 def _folder_of(spec: ModuleSpec) -> str:
     return os.path.dirname(next(iter(spec.submodule_search_locations or [spec.origin or ""])))
-
-
-def _version_of(file: str) -> _Version:
-    """More than its time of writing, which a copy may keep. A zip's member has the zip's."""
-    try:
-        status = os.stat(file)
-    except NotADirectoryError:
-        return _version_of(os.path.dirname(file))
-    except OSError:
-        return ()
-    return status.st_ctime_ns, status.st_mtime_ns, status.st_size, status.st_ino
 
 
 def _drop_if_older(bytecode: str, source: str) -> None:

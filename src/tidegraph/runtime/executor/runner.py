@@ -8,10 +8,12 @@ import time
 import warnings
 from typing import Any, Final, NoReturn
 
+from xxhash import xxh3_64_intdigest
+
 from tidegraph.graph.recipes import fencing, listings
 from tidegraph.graph.recipes.environment import MODULES_BLOB, Environment, unpack_preamble
 from tidegraph.graph.recipes.interpreter import Interpreter, RecipeError, is_private
-from tidegraph.protocol.names import NONE_SIZE, fencing_token
+from tidegraph.protocol.names import NONE_SIZE, client_of, fencing_token
 from tidegraph.runtime.executor import heap, libraries
 from tidegraph.runtime.executor.absent_arrays import AbsentArrays
 from tidegraph.runtime.executor.channel import Channel
@@ -39,6 +41,7 @@ from tidegraph.runtime.executor.messages import (
     Rest,
     SegmentAt,
     WantBlob,
+    WantDraw,
     WantKernel,
 )
 from tidegraph.runtime.executor.modules import Modules, ModuleSwitcher
@@ -83,6 +86,7 @@ class Runner:
         self._graph = self._no_graph = _Graph(0, b"")
         self._task = self._assignment = 0
         self._recipe = b""
+        self._drawn: tuple[int, set[int]] = 0, set()  # a run, and the names that it has claimed
         self._late = False  # as in ``Batch``
         self._origins = origins.current = origins.Origins()
         self._switcher = ModuleSwitcher()
@@ -306,6 +310,24 @@ class Runner:
             return None
         answer, _ = self._channel.ask(WantKernel(description))
         return answer.data if isinstance(answer, Blob) and type(answer.data) is bytes else None
+
+    def running(self) -> tuple[str, int]:
+        """As ``values.makers`` wants it."""
+        return f"{self._graph.environment.client}-{self._graph.id:x}-{self._task}", self._assignment
+
+    def claim(self, scope: str, state: bytes) -> bool:
+        """As ``values.randomness`` wants it. Steps that are fused have a copy each."""
+        graph = self._graph
+        among = f"{graph.environment.client} {client_of(graph.id)} {scope or graph.id} "
+        name = xxh3_64_intdigest(among.encode() + state) >> 1
+        if self._drawn[0] != self._assignment:
+            self._drawn = self._assignment, set()
+        if name in self._drawn[1]:
+            return False
+        self._drawn[1].add(name)
+        answer, _ = self._channel.ask(WantDraw(graph.id, name, self._task))
+        self._await_lease()
+        return isinstance(answer, Blob) and answer.data is not None
 
     def _has_inputs(self) -> bool:
         assignments, inputs = self._runs

@@ -17,7 +17,7 @@ from typing import Any, Final, Protocol
 import msgspec
 
 from tidegraph.protocol.names import Record, client_of
-from tidegraph.protocol.wire import Printed
+from tidegraph.protocol.wire import Draw, Printed
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.journal import Journal, clock
 from tidegraph.runtime.executor.messages import (
@@ -34,6 +34,7 @@ from tidegraph.runtime.executor.messages import (
     Rest,
     Start,
     WantBlob,
+    WantDraw,
     WantKernel,
     WantSegment,
     pack,
@@ -170,7 +171,7 @@ class Executor:
             return
         message = _decode(data) if data else None
         unanswered = self.awaits_blob or self.child.sent < self._answered
-        if unanswered and isinstance(message, WantSegment | WantBlob | WantKernel):
+        if unanswered and isinstance(message, WantSegment | WantBlob | WantDraw | WantKernel):
             raise ValueError("it asks again without waiting for the answer")
         if message is None or isinstance(message, Raised):
             self.holder.batch_ended(message)
@@ -188,6 +189,8 @@ class Executor:
                 self._pool.blobs.get(message.graph, message.blob, self._give)
             else:
                 self._give("that graph is another client's")
+        elif isinstance(message, WantDraw):
+            self._ask_to_draw(Draw(message.graph, message.name, message.task))
         elif isinstance(message, WantKernel):
             if self._pool.server.libraries:
                 self.awaits_blob = True
@@ -199,6 +202,12 @@ class Executor:
             if size > _LONGEST_PRINT or message.stream not in _STREAMS or abs(message.task) >> 31:
                 raise ValueError("an impossible print")
             self._pool.printed(message)
+
+    def _ask_to_draw(self, draw: Draw) -> None:
+        if client_of(draw.graph) != self.client or draw.name >> 63 or draw.task >> 31:
+            raise ValueError("an impossible draw")
+        self.awaits_blob = True
+        self._pool.blobs.draws.ask(draw, lambda first: self._give(b"" if first == draw else "no"))
 
     def _wrote(self, data: bytes) -> None:
         """A library or a subprocess has written to descriptor 1 or 2, or Python has crashed."""

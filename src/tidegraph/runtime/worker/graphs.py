@@ -6,9 +6,10 @@ from bisect import bisect_right
 from collections.abc import Callable
 from typing import Final
 
-from tidegraph.protocol.wire import MISSING, PIECE_BYTES, BlobPiece, Preamble, PullBlob
+from tidegraph.protocol.wire import MISSING, PIECE_BYTES, BlobPiece, Draw, Preamble, PullBlob
 from tidegraph.runtime.executor.journal import clock
 from tidegraph.runtime.executor.messages import BLOB_STAMP
+from tidegraph.runtime.worker.draws import Draws
 from tidegraph.values.segments import Segment, SegmentPool, Stored
 
 _PULLS_AHEAD: Final = 2  # more would only delay the control messages behind them
@@ -54,8 +55,11 @@ class Blobs:
     blob that is too large for the cache is kept beside it, for as long as tasks keep asking.
     """
 
-    def __init__(self, send: Callable[[PullBlob], None], pool: SegmentPool, limit: int) -> None:
+    def __init__(
+        self, send: Callable[[PullBlob | Draw], None], pool: SegmentPool, limit: int
+    ) -> None:
         """``limit`` is the worker's memory limit."""
+        self.draws = Draws(send)  # which executors wait for in the same way
         self._send = send
         self._pool = pool
         self._limit = limit
@@ -106,6 +110,7 @@ class Blobs:
 
     def ask_again(self) -> None:
         """The stream is a new one."""
+        self.draws.ask_again()
         for name, pull in self._pulls.items():
             self._send(PullBlob(*name, pull.received))
             pull.asked = pull.received + PIECE_BYTES

@@ -236,6 +236,8 @@ class Incarnation:
                 self._graphs.setdefault(message.graph, Graph(message)).late |= message.late
             case wire.Synced():
                 self._dialer.mark = message.mark
+            case wire.Draw():
+                self._blobs.draws.answered(message)
             case wire.BlobPiece():
                 self._blobs.received(message)
             case wire.RelayPiece() | wire.RelayRefused():
@@ -590,6 +592,7 @@ _NOTED: Final = frozenset(
         wire.ClientEnded,
         wire.ActivityWanted,
         wire.ProfileWanted,
+        wire.Draw,
         wire.BlobPiece,
         wire.RelayPiece,
         wire.RelayRefused,

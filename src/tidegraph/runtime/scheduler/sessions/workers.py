@@ -32,6 +32,7 @@ from tidegraph.protocol.scheduler_io import FromWorker, LinkChanged, WorkerExite
 from tidegraph.protocol.wire import (
     Activity,
     ClientEnded,
+    Draw,
     IfKilled,
     Preloaded,
     Printed,
@@ -174,6 +175,8 @@ class WorkerSession(Party):
                 self._context.worker_counters.subtract(self.counters)
                 self._context.worker_counters.update(message.counters)
                 self.counters = message.counters
+            case Draw():
+                self.send([self._context.graphs.first_to_draw(message)])
             case PullBlob():
                 self.pull(message)
             case RelayPull():

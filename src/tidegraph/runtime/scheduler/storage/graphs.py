@@ -3,7 +3,7 @@
 import functools
 import itertools
 import logging
-from collections import Counter
+from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterator
 from typing import Final
 
@@ -20,6 +20,7 @@ from tidegraph.protocol.wire import (
     ITEM_BYTES,
     BlobPiece,
     Description,
+    Draw,
     Preamble,
     PullBlob,
     RecipeChunk,
@@ -37,6 +38,7 @@ from tidegraph.runtime.scheduler.storage.spools import (
 logger = logging.getLogger(__name__)
 
 LONGEST_KEY: Final = 1000
+_MOST_DRAWS: Final = 1 << 15  # for each user
 
 UserData = Description | Preamble | RecipeChunk | BlobPiece | Uploaded
 
@@ -114,6 +116,7 @@ class Graphs:
         self._post = post
         self._graphs: dict[int, GraphData] = {}
         self._by_client: Counter[int] = Counter()
+        self._draws: dict[str, OrderedDict[int, Draw]] = {}  # by user, and then by name
         self.get = self._graphs.get
 
     def __iter__(self) -> Iterator[GraphData]:
@@ -140,6 +143,16 @@ class Graphs:
         """Another analyst's graph looks like one that does not exist."""
         data = self._graphs.get(graph)
         return data if data is not None and principal.may_read(data.owner.id) else None
+
+    def first_to_draw(self, draw: Draw) -> Draw:
+        if (data := self._graphs.get(draw.graph)) is None:
+            return draw
+        draws = self._draws.setdefault(data.user, OrderedDict())
+        first = draws.setdefault(draw.name, draw)
+        draws.move_to_end(draw.name)
+        if len(draws) > _MOST_DRAWS:
+            draws.popitem(last=False)
+        return first
 
     def piece(self, pull: PullBlob, principal: Principal) -> BlobPiece:
         if (data := self.visible(pull.graph, principal)) is not None:
