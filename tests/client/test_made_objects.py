@@ -2,6 +2,7 @@
 
 import dataclasses
 import importlib
+import subprocess
 import sys
 
 import dask
@@ -64,3 +65,38 @@ def test_tasks_have_the_application_registry_of_their_graph(client):
         assert client.submit(lambda: pint.Quantity(52, "day").to("dog_year")).result().m == 1
     finally:
         pint.set_application_registry(before)
+
+
+SCRIPT = """
+import sys, types, dask, tidegraph
+SCALE, SETTINGS, MODEL = 1, {"shift": 0}, types.SimpleNamespace(weight=0)
+
+def scaled(x):
+    return x * SCALE + SETTINGS["shift"]
+
+def fit():
+    MODEL.weight = 7
+    return lambda: MODEL.weight
+
+def rebind():
+    global SCALE
+    SCALE = 9
+    return lambda: SCALE
+
+with tidegraph.Client(sys.argv[1]) as client:
+    held = [scaled, lambda x: x * SCALE]
+    back = client.submit(list, held).result()
+    kept = [dask.delayed(list)(held).persist(), client.scatter([held])[0], client.submit(list, held)]
+    assert back[0] is scaled
+    SCALE, SETTINGS["shift"] = 2, 10
+    use = lambda functions: [function(1) for function in functions]
+    assert use(back) == [12, 2]
+    assert [dask.delayed(use)(each).compute() for each in kept] == [[12, 2]] * 3
+    assert client.gather(client.map(use, kept[1:])) == [[12, 2]] * 2
+    assert client.submit(fit).result()() == 7
+    assert client.submit(rebind).result()() == 9
+"""
+
+
+def test_a_scripts_function_in_a_value_has_its_globals_as_they_are(cluster):
+    subprocess.run([sys.executable, "-c", SCRIPT, cluster.cluster_file], check=True, timeout=240)

@@ -29,7 +29,7 @@ Module = ModuleType | str | os.PathLike[str]
 _CLIENT: Final = secrets.token_hex(8)
 
 
-def describe(address: str, archive: bytes, editions: Editions) -> Environment:
+def describe(address: str, archive: bytes, editions: Editions | None = None) -> Environment:
     """The environment for a graph. A cluster on loopback can see this machine's folders."""
     digest = xxhash.xxh3_128_hexdigest(archive) if archive else ""
     captured = settings.capture(notices.warn_ignored)
@@ -45,7 +45,7 @@ def describe(address: str, archive: bytes, editions: Editions) -> Environment:
     named: dict[str, Any] = {
         "homes": homes,
         "client": _CLIENT,
-        "edition": editions.current() if own or homes else "",
+        "edition": editions.current() if editions and (own or homes) else "",
     }
     return Environment(own, cwd, digest, order if own else (), captured, **named)
 

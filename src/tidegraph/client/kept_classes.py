@@ -2,7 +2,8 @@
 
 A notebook's class travels by value, with the globals that its methods name. Serially, an object
 that was made earlier sees what they have since become. So a graph that reads kept data is given
-each class that has changed since such data was made.
+each class that has changed since such data was made, and each small and plain global of the script
+that a function names (``values.scripts``).
 """
 
 import threading

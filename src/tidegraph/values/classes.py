@@ -27,11 +27,18 @@ _namesakes: Final[dict[str, str]] = {}  # by the id that another process gave: a
 class Namespace:
     """The classes that one graph has brought to an executor."""
 
+    current: "Namespace"
+
     def __init__(self) -> None:
+        self.globals: dict[str, Any] = {}  # the script's that have changed: see ``scripts``
         self._by_id: weakref.WeakValueDictionary[str, type] = weakref.WeakValueDictionary()
 
     def enter(self) -> None:
         cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID = self._by_id
+        Namespace.current = self
+
+
+Namespace.current = Namespace()
 
 
 @contextlib.contextmanager
@@ -44,7 +51,11 @@ def noting(sent: set[type]) -> Iterator[None]:
         _sent.reset(token)
 
 
-def note_sent(kinds: set[type]) -> None:
+def is_noting() -> bool:
+    return _sent.get() is not None
+
+
+def note_sent(kinds: set[Any]) -> None:
     if (sent := _sent.get()) is not None:
         sent |= kinds
 

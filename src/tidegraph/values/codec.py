@@ -40,6 +40,7 @@ from tidegraph.values import (
     nans,
     origins,
     randomness,
+    scripts,
     sentinels,
     sets,
     sharing,
@@ -141,8 +142,9 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         reduced = super().reducer_override(obj)
         if isinstance(obj, type) and reduced is not NotImplemented:
             return classes.guard(obj, reduced, redefine=self.redefines_classes)
-        if reduced is not NotImplemented and type(obj) is types.FunctionType and obj.__closure__:
-            return self._sharing_cells(obj, *reduced)
+        if reduced is not NotImplemented and type(obj) is types.FunctionType:
+            reduced = self._sharing_cells(obj, *reduced) if obj.__closure__ else reduced
+            return scripts.attach(obj, reduced, is_value=not self.redefines_classes)
         return reduced
 
     def _sharing_cells(self, function: Any, make: Any, arguments: Any, *rest: Any) -> Any:

@@ -1,0 +1,123 @@
+"""Keep a script's functions attached to its globals, though they travel with copies of those.
+
+One that comes back to its client is the script's own again, or else a function over the script's
+globals. One in kept data is given those that have changed since: see ``client.kept_classes``.
+That is so only while its copies are known to be as they were sent. A task may have fitted a global
+model, say, and then the copy is the one that a serial run would have.
+"""
+
+import copy
+import secrets
+import sys
+import types
+import weakref
+from typing import Any, Final
+
+from tidegraph.values import classes
+
+_SCRIPT: Final = secrets.token_hex(8)  # this process's
+_SENT: Final = "__tidegraph_sent__"  # among copied globals: whose they are, and what they were
+_OWN: Final = frozenset({_SENT, "__builtins__", "__package__", "__name__", "__path__", "__file__"})
+_ATOMS: Final = frozenset({int, float, bool, complex, type(None), str, bytes})
+_DEFINITIONS: Final = (types.ModuleType, type, types.FunctionType, types.BuiltinFunctionType)
+_MOST_ITEMS: Final = 1000
+_LONGEST_TEXT: Final = 4096
+
+_originals: Final = weakref.WeakSet[Any]()  # that a value has been decoded as
+
+
+class Global:
+    """Stands for one of the script's among the classes of kept data. It pickles as it now is."""
+
+    known: Final[dict[str, "Global"]] = {}
+
+    def __init__(self, name: str) -> None:
+        self.name = self.__qualname__ = name
+
+    def __reduce__(self) -> Any:
+        now = vars(sys.modules["__main__"])
+        is_plain = self.name in now and _look(now[self.name], definitions=False) is not None
+        return _changed, ({self.name: now[self.name]} if is_plain else {},)
+
+
+def _changed(values: dict[str, Any]) -> None:
+    classes.Namespace.current.globals.update(values)
+
+
+def attach(function: Any, reduced: tuple[Any, ...], *, is_value: bool) -> tuple[Any, ...]:
+    """Amend cloudpickle's reduction of a function. A recipe's copy is current, unlike a value's."""
+    make, arguments, state, _, _, set_state = reduced
+    named, script = function.__globals__, _SCRIPT
+    if named is vars(sys.modules["__main__"]):
+        if classes.is_noting():
+            sent = state[1]["__globals__"].items()
+            plain = [name for name, value in sent if _look(value, definitions=False) is not None]
+            classes.note_sent({Global.known.setdefault(name, Global(name)) for name in plain})
+    elif _SENT in named and _is_as_sent(named):
+        script = named[_SENT][0]
+    else:
+        return reduced
+    making = script, is_value, function.__qualname__, make, arguments
+    return _make, making, (script, is_value, set_state, state), None, None, _fill
+
+
+def _is_as_sent(named: dict[str, Any]) -> bool:
+    looks = named[_SENT][1]
+    return all(
+        (look := looks.get(name)) is not None and look == _look(value)
+        for name, value in list(named.items())
+        if name not in _OWN
+    )
+
+
+def _make(script: str, is_value: bool, name: str, make: Any, arguments: tuple[Any, ...]) -> Any:
+    if not (is_value and script == _SCRIPT):
+        return make(*arguments)
+    code, own = arguments[0], vars(sys.modules["__main__"])
+    found = own.get(name)
+    if type(found) is types.FunctionType and not code.co_freevars and found.__code__ == code:
+        _originals.add(found)
+        return found
+    return make(code, own, *arguments[2:])
+
+
+def _fill(function: Any, definition: tuple[str, bool, Any, Any]) -> None:
+    script, is_value, set_state, (attributes, slots) = definition
+    named, sent = function.__globals__, slots["__globals__"]
+    if function in _originals:
+        return
+    if named is vars(sys.modules["__main__"]):
+        before = named.get("__builtins__")
+        set_state(function, (attributes, slots | {"__globals__": {}}))
+        named["__builtins__"] = before or named["__builtins__"]
+        return
+    if is_value:
+        now = classes.Namespace.current.globals
+        sent.update({name: copy.deepcopy(now[name]) for name in sent.keys() & now.keys()})
+    looks = named.setdefault(_SENT, (script, {}))[1]
+    looks.update({name: _look(value) for name, value in sent.items()})
+    set_state(function, (attributes, slots))
+
+
+def _look(value: Any, definitions: bool = True) -> list[Any] | None:
+    """All that there is to see of a small and plain value, and None for any other."""
+    found: list[Any] = []
+    items = [value]
+    for item in items:  # which grows
+        kind = type(item)
+        if kind in (list, tuple, dict, set, frozenset) and len(items) + len(item) <= _MOST_ITEMS:
+            items += [*item, *item.values()] if kind is dict else item
+            found.append((kind, len(item)))
+        elif kind in _ATOMS and (kind not in (str, bytes) or len(item) <= _LONGEST_TEXT):
+            found.append((kind, item if item == item else "nan"))
+        elif kind.__module__ == "numpy" and kind.__name__.startswith(("int", "float", "bool")):
+            found.append((kind, item.tobytes()))
+        elif definitions and (issubclass(kind, _DEFINITIONS) or _is_numpys_function(kind)):
+            found.append(id(item))
+        else:
+            return None
+    return found
+
+
+def _is_numpys_function(kind: type) -> bool:
+    return kind.__module__ == "numpy" and kind.__name__ in ("ufunc", "_ArrayFunctionDispatcher")
