@@ -86,7 +86,8 @@ def rebind():
 with tidegraph.Client(sys.argv[1]) as client:
     held = [scaled, lambda x: x * SCALE]
     back = client.submit(list, held).result()
-    kept = [dask.delayed(list)(held).persist(), client.scatter([held])[0], client.submit(list, held)]
+    persisted = dask.delayed(list)(held).persist()
+    kept = [persisted, *client.scatter([held]), client.submit(list, held)]
     assert back[0] is scaled
     SCALE, SETTINGS["shift"] = 2, 10
     use = lambda functions: [function(1) for function in functions]

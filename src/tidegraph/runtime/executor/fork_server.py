@@ -17,6 +17,7 @@ import msgspec
 
 from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.runtime import confinement
+from tidegraph.runtime.confinement.shelter import Shelter
 from tidegraph.runtime.executor import libraries
 from tidegraph.runtime.executor import main as executor
 from tidegraph.runtime.executor.messages import Descriptors, Start
@@ -49,6 +50,7 @@ def serve(requests: socket.socket) -> NoReturn:
     Hooks.withdraw_all()  # which importing ``tidegraph`` set for a client
     loaded: frozenset[str] = frozenset()
     preload(loaded)
+    shelter = Shelter()
     while True:
         request, fds, _, _ = socket.recv_fds(
             requests, _MOST_REQUEST_BYTES, len(Descriptors._fields)
@@ -56,7 +58,8 @@ def serve(requests: socket.socket) -> NoReturn:
         if not request:
             os._exit(0)
         start, wanted = msgspec.msgpack.decode(request, type=tuple[Start, frozenset[str]])
-        if wanted != loaded:
+        start = msgspec.structs.replace(start, policy=shelter.prepare(start.policy))
+        if wanted != loaded and not shelter.is_hung:
             preload(loaded := wanted, start.policy)
         # Forking twice makes the executor an orphan, which the worker then adopts as its child.
         if not os.fork():
@@ -67,7 +70,7 @@ def serve(requests: socket.socket) -> NoReturn:
                 if not os.fork():
                     while os.getppid() == intermediate:  # a task's parent is always the worker
                         time.sleep(0.0001)
-                    executor.run(start, Descriptors(*fds))
+                    executor.run(start, Descriptors(*fds), shelter)
             finally:
                 os._exit(0)
         for fd in fds:

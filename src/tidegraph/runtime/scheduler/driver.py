@@ -26,6 +26,7 @@ from tidegraph.net.stream.sessions import Sessions
 from tidegraph.protocol.names import Record, split_graph_id
 from tidegraph.protocol.scheduler_io import (
     CancelRequested,
+    DeleteFiles,
     DeletePacks,
     Dismiss,
     Expel,
@@ -59,6 +60,7 @@ from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder
 from tidegraph.runtime.scheduler.state.ledger import Note
 from tidegraph.runtime.scheduler.state.mirror import NoMirror
 from tidegraph.runtime.scheduler.state.recovery import Recovered, keeping_it_on_error
+from tidegraph.runtime.scheduler.state.room import kept_free
 from tidegraph.runtime.scheduler.state.writer import NoState, StateWriter
 from tidegraph.runtime.scheduler.storage.disk import Disk
 from tidegraph.runtime.scheduler.storage.graphs import Graphs
@@ -89,6 +91,8 @@ class Driver:
         self._mirror = mirror = mirror or NoMirror()
         self._loop = asyncio.get_running_loop()
         self.disk = Disk(config.spool_dir, config.spool_memory)
+        if state_folder is not None:
+            self.disk.leaves = partial(kept_free, state_folder.root, self.weigh)
         self.config = config
         self.cluster = cluster
         self.origin = recovered.ledger.origin if recovered else cluster.epoch
@@ -132,6 +136,7 @@ class Driver:
         self._shelves = Shelves(
             self.core,
             self.origin,
+            cluster.credential.key,
             self.relay,
             self.inbox.post,
             folders,
@@ -418,6 +423,8 @@ class Driver:
                     clients[instruction.client].forward(instruction.messages)
                 case ForgetGraph():
                     self._forget(instruction.graph)
+                case DeleteFiles():
+                    self._delete_files(instruction.graph)
                 case DeletePacks() if self._folders is not None:
                     delete = self._folders.delete_packs
                     self.state.once_synced(partial(delete, instruction.graph, instruction.packs))
@@ -433,12 +440,15 @@ class Driver:
     def _forget(self, graph: int) -> None:
         self.jobs.forget(graph)
         self.graphs.forget(graph)
-        self.state.once_synced(partial(self._shelves.remove, graph))
-        if self._folders is not None:
-            self.state.once_synced(partial(self._folders.remove, graph))
+        self._delete_files(graph)
         self.outbox.deliveries.pop(graph, None)
         self.logged.release_names(graph)
         self._announce_if_ended(split_graph_id(graph)[0])
+
+    def _delete_files(self, graph: int) -> None:
+        self.state.once_synced(partial(self._shelves.remove, graph))
+        if self._folders is not None:
+            self.state.once_synced(partial(self._folders.remove, graph))
 
     def _announce_if_ended(self, client: int) -> None:
         if client not in self.members.clients and not self.graphs.has_any_of(client):

@@ -18,7 +18,7 @@ from tidegraph.core.worker.memory import graph_of, room_before_spilling
 from tidegraph.eventlog import LoggedCore
 from tidegraph.net.stream.dialer import Dialer
 from tidegraph.net.transfer.fetcher import Fetcher
-from tidegraph.net.transfer.frames import TransferError
+from tidegraph.net.transfer.frames import NoRoomError, TransferError
 from tidegraph.net.transfer.hedge import HEDGED_BYTES, HedgedFetcher
 from tidegraph.net.transfer.relay import RelayFetcher
 from tidegraph.protocol import control, wire
@@ -50,6 +50,10 @@ _RESERVED_SHARE: Final = 0.25  # of the limit, which executors that wait for a t
 _HOG_SHARE: Final = 0.25  # of the limit, for a run to be suspected if its worker is killed
 _FORESIGHT_SECONDS: Final = 0.25
 _CHECKS_PER_TURN: Final = 4096
+
+
+def _storage_in(welcome: wire.Welcome) -> set[str]:
+    return {welcome.checkpoint_dir, welcome.storage_setting, *welcome.former_storage} - {""}
 
 
 class Incarnation:
@@ -136,6 +140,7 @@ class Incarnation:
         self._fetches: dict[int, asyncio.Future[dict[int, Stored]]] = {}
         self._errands: set[asyncio.Task[None]] = set()  # answers to the relay, and writes of packs
         root = Path(welcome.checkpoint_dir)
+        self._storage = _storage_in(welcome)  # and whatever is named later, which stays hidden
         self._packs = PackTransfers(root, self.epoch, store.pool, welcome.lease, ticket.key)
 
         self._sample: io.MemorySampled | None = None
@@ -168,11 +173,12 @@ class Incarnation:
 
     def rejoin(self, welcome: wire.Welcome) -> None:
         """Carry on with a restarted scheduler, over a new stream."""
-        root = Path(welcome.checkpoint_dir)
-        if welcome.checkpoint_dir and root != self._packs.root:
-            for slot in self._slots:  # its task can see that folder, and could forge a pack there
+        is_new = self._storage.isdisjoint([welcome.storage_setting, welcome.checkpoint_dir])
+        if welcome.checkpoint_dir and is_new:
+            for slot in self._slots:  # its task can see that folder, and may be holding it open
                 slot.kill(slot.generation)
-        self._packs.root = root
+        self._storage |= _storage_in(welcome)
+        self._packs.root = Path(welcome.checkpoint_dir)
         self._held, self._counters = [], {}
         self._preloaded = frozenset()
         for _, upload in self._uploads:
@@ -348,7 +354,8 @@ class Incarnation:
             self.post(_as_fetched(fetch, future.result()))
         else:
             error.__traceback__ = None  # its frames would keep half-fetched values alive
-            self.post(io.FetchFailed(fetch, getattr(error, "timed_out", False)))
+            own = isinstance(error, NoRoomError | MemoryError)
+            self.post(io.FetchFailed(fetch, getattr(error, "timed_out", False), own))
 
     def _knock(self, knock: io.Knock) -> None:
         async def ask_for_nothing() -> None:

@@ -86,6 +86,7 @@ class Cluster:
         self.gone: list[int] = []
         self.reachability_changed = False
         self.admission_due = False
+        self.filled = False  # some worker has become full, and policy has yet to look
         self.to_workers: dict[int, list[SchedulerMessage]] = {}
         self.to_clients: dict[int, list[JobMessage]] = {}
         self.instructions: list[SchedulerInstruction] = []
@@ -143,7 +144,8 @@ class Cluster:
             before = user.runs.pop(w.id, 0)
             if before + runs:
                 user.runs[w.id] = before + runs
-            user.slots += min(before + runs, w.slots) - min(before, w.slots)
+            most = user.allotted.get(w.id, w.slots)
+            user.slots += min(before + runs, most) - min(before, most)
         if runs <= 0:
             self.touched[w.id] = w
 
