@@ -76,7 +76,6 @@ def test_a_random_value_that_nobody_has_read_survives_one_death(rig, kept):
         expect(False, str(error))
 
 
-@open_bug("K6: a future's call does not wait for an earlier write")
 def test_a_call_reads_what_an_earlier_graph_writes(rig):
     rig.start(2)
     array = zarr.create_array(rig.folder / "out", shape=1, dtype=int)

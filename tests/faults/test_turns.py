@@ -423,6 +423,12 @@ READERS = {
         ),
         lambda to: xr.open_dataset(to / "a.nc", chunks={}).n.data.sum(),
     ),
+    "netcdf, chunked afterwards": (
+        lambda to, value: xr.Dataset({"n": ("t", filled(value, slowly))}).to_netcdf(
+            to / "a.nc", compute=False
+        ),
+        lambda to: xr.open_dataset(to / "a.nc").chunk().n.data.sum(),
+    ),
 }
 
 
@@ -440,3 +446,33 @@ def test_a_graph_that_reads_something_else_does_not_wait(client, out, tmp_path):
     assert dd.read_csv(out / "other.txt").n.sum().compute() == 2 * SIZE
     gate.touch()
     job.result(PATIENCE)
+
+
+def test_a_call_waits_for_the_write_of_what_it_reads_and_holds_up_no_other(client, out, tmp_path):
+    held = frame(1, waits_for(gate := tmp_path / "gate"))
+    job = client.submit(held.to_csv(f"{out}/*.csv", compute=False))
+    reading = client.submit(pd.read_csv, out / "0.csv")
+    cancelled = client.submit(os.unlink, out / "0.csv")
+    total = client.submit(lambda rows: rows.n.sum(), reading)
+    assert client.submit(abs, -1).result(PATIENCE) == 1 and not reading.done()
+    cancelled.cancel()
+    gate.touch()
+    assert total.result(PATIENCE) == SIZE
+    job.result(PATIENCE)
+    assert (out / "0.csv").exists()
+
+
+@pytest.mark.parametrize("first", ["whole", "part"])
+def test_other_clusters_see_a_data_set_and_its_partitions_meet(out, first):
+    (part := out / "p=1" / "q=2").mkdir(parents=True)
+    both = {"whole": Claims(), "part": Claims()}
+    both["whole"].add_data_set(str(out))
+    both["part"].add(str(part), "part.0.parquet")
+    earlier, later = both.pop(first), *both.values()
+    earlier._outlast_rivals(rivals.Owner("one", 1.0), bool, [])
+    earlier._lock.close()  # so it is taken to have died
+    later.take(None)
+    later.close()
+    is_fenced = not any(map(os.path.exists, earlier.fences))
+    earlier.close()
+    assert is_fenced

@@ -37,7 +37,7 @@ from tidegraph.graph.dask.adapter import HONOURED
 from tidegraph.graph.dask.collections import Arguments
 from tidegraph.graph.dask.scan import Unfinished
 from tidegraph.graph.recipes import frozen
-from tidegraph.graph.writes import reads
+from tidegraph.graph.writes import interrupts, reads
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.net.stream.dialer import OUTAGE_TIMEOUT
 from tidegraph.protocol.names import LONGEST_TIMEOUT, SMALL_GRAPH
@@ -448,6 +448,7 @@ class Client:
         rank = whole_priority(priority)
         return submission.Options(rank, retries, seconds, archive, speculate, **kind)
 
+    @interrupts.guarded
     def _start(
         self,
         dsk: Any,
@@ -465,6 +466,7 @@ class Client:
         plan = Plan.of(compiled, restore)
         if (files := compiled.files) is None:
             return Job(self, connection, self._launch(compiled, plan, options), plan, compiled)
+        interrupts.on_failure(files.abandon)
         if files.client_tasks is not None:
             options = dataclasses.replace(options, persist=False)
         if not files.take_turn(SessionTurns(connection)):
@@ -477,6 +479,8 @@ class Client:
             remote = self._launch(compiled, plan, options)
         if remote.detached:
             files.detach()
+        else:
+            interrupts.on_failure(lambda: connection.post(remote.cancel))
         return WritingJob(files, self._writing, self, connection, remote, plan, compiled)
 
     def _launch(

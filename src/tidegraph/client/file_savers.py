@@ -9,6 +9,7 @@ import contextlib
 import inspect
 import os
 import time
+import types
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from functools import partial
@@ -25,7 +26,9 @@ from tidegraph.graph.writes import (
     appends,
     durability,
     file_targets,
+    interrupts,
     locks,
+    own_writes,
     reads,
     sidecars,
     skeletons,
@@ -45,7 +48,7 @@ def protect_files(wanted: bool) -> None:
     _hooks.activate(wanted)
 
 
-@contextlib.contextmanager
+@interrupts.contextmanager
 def _protecting(
     named: Any,
     *,
@@ -70,7 +73,7 @@ def _protecting(
             yield place
 
 
-@contextlib.contextmanager
+@interrupts.contextmanager
 def _keeping_previous(
     named: Any, path: str, compute: bool, mode: str, beside: Callable[[], list[str]]
 ) -> Iterator[Any]:
@@ -83,6 +86,8 @@ def _keeping_previous(
             sidecars=beside,
             close=partial(file_targets.close_handles, path, for_good=True),
             is_unfilled=lambda: not compute and path in map(file_targets.skeleton_path, targets),
+            fence=own_writes.fence_of(path),
+            into_fence=own_writes.into_fence,
         )
         in_place = not skeletons.can_swap(path) or (not compute and staging.has_other_names(path))
         if in_place and not _can_put_back(path, saving):
@@ -104,7 +109,7 @@ def _can_put_back(path: str, saving: skeletons.Saving) -> bool:
     return os.path.isfile(path) and os.access(path, os.R_OK | os.W_OK) and not is_shared
 
 
-@contextlib.contextmanager
+@interrupts.contextmanager
 def _noting_stores() -> Iterator[list[Any]]:
     targets = _awaited.get()  # one call may save several files
     token = _awaited.set(targets := [] if targets is None else targets)
@@ -151,6 +156,7 @@ def _as_text(path: Any) -> Any:
     return path if file_targets.local_path(path) is None else os.path.abspath(path)
 
 
+@interrupts.guarded
 def _to_netcdf(original: Any, *args: Any, **kwargs: Any) -> Any:
     bound = _bind(original, *args, **kwargs)
     given = bound.arguments
@@ -167,6 +173,7 @@ def _has_lazy_nodes(tree: Any) -> bool:
     return any(is_dask_collection(node.to_dataset()) for node in nodes)
 
 
+@interrupts.guarded
 def _save_mfdataset(original: Any, *args: Any, **kwargs: Any) -> Any:
     """xarray would fill the files one after another. Here they are one graph."""
     bound = _bind(original, *args, **kwargs)
@@ -196,11 +203,13 @@ def _save_mfdataset(original: Any, *args: Any, **kwargs: Any) -> Any:
     return None
 
 
+@interrupts.guarded
 def _to_hdf5(original: Any, filename: Any, *args: Any, **kwargs: Any) -> Any:
     with _protecting(filename, lazy=True, compute=True, mode="a") as place:
         return _call(original, place, *args, **kwargs)
 
 
+@interrupts.guarded
 def _to_raster(original: Any, array: Any, raster_path: Any, *args: Any, **kwargs: Any) -> Any:
     given = _bind(original, array, raster_path, *args, **kwargs).arguments
     lazy = bool(given["lock"]) and is_dask_collection(array._obj)
@@ -215,6 +224,7 @@ def _to_raster(original: Any, array: Any, raster_path: Any, *args: Any, **kwargs
         return _call(original, array, place, *args, **kwargs)
 
 
+@interrupts.guarded
 def _to_parquet(original: Any, *args: Any, **kwargs: Any) -> Any:
     """Before there is a graph, it empties the folder or numbers its files after those there."""
     bound = _bind(original, *args, **kwargs)
@@ -231,29 +241,33 @@ def _to_parquet(original: Any, *args: Any, **kwargs: Any) -> Any:
         return original(*bound.args, **bound.kwargs)
 
 
+@interrupts.guarded
 def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
     """Before there is a graph, it may empty the store, and it writes whatever is in memory."""
     given = _bind(original, *args, **kwargs).arguments
     data, store = next(iter(given.values())), _expanded(given["store"])
     if store is None or isinstance(store, dict):  # in memory
         return original(*args, **kwargs)
-    root = addresses.of(store if isinstance(store, str) else zarr_identity.store_address(store))
-    root = "/".join([root, *filter(None, (given["group"] or "").split("/"))])
+    top = addresses.of(store if isinstance(store, str) else zarr_identity.store_address(store))
+    root = "/".join([top, *filter(None, (given["group"] or "").split("/"))])
     is_tree = hasattr(type(data), "subtree")
-    in_memory = [
-        f"{root}{node.path.rstrip('/') if is_tree else ''}/{name}"
+    chunks = {
+        f"{root}{node.path.rstrip('/') if is_tree else ''}/{name}": values.chunks
         for node in (data.subtree if is_tree else [data])
         for name, values in node.variables.items()
-        if values.chunks is None
-    ]
-    is_whole = is_tree or given["mode"] == "w" or given.get("append_dim") is not None
-    if not is_whole:  # so that regions can be written at once
+    }
+    in_memory = [array for array in chunks if chunks[array] is None]
+    has_region = given.get("region") is not None
+    is_new = given["mode"] in ("w", "w-") or (given["mode"] is None and not has_region)
+    trees = [root]
+    if not (is_tree or is_new or given.get("append_dim") is not None):
+        # Regions can be written at once, and so can variables that share only their coordinates.
+        trees = [] if has_region else list(chunks.keys() - in_memory) or in_memory
         with holding(trees=in_memory):
             pass
     is_lazy, began = is_dask_collection(data) or _has_lazy_nodes(data), time.time()
     for_graph = given["compute"] and is_lazy
-    beside = [root] * (is_whole and for_graph and not given["group"])
-    with holding(beside, [root] * is_whole, for_graph=for_graph):
+    with holding(trees=trees, store=top, for_graph=for_graph):
         result = original(*args, **kwargs)
     if is_lazy and addresses.is_local(root):
         durability.sync_trees(in_memory, began)
@@ -261,20 +275,27 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
     return result
 
 
+@interrupts.guarded
 def _array_to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
     """Given a path, it makes the array, or empties it."""
     given = _bind(original, *args, **kwargs).arguments
     if not isinstance(url := given["url"], str | os.PathLike) or given["region"] is not None:
         return original(*args, **kwargs)
-    parts = addresses.of(os.fsdecode(url)), *filter(None, (given["component"] or "").split("/"))
-    with holding(trees=["/".join(parts)], for_graph=given["compute"]):
+    top = addresses.of(os.fsdecode(url))
+    root = "/".join([top, *filter(None, (given["component"] or "").split("/"))])
+    with holding(trees=[root], store=top, for_graph=given["compute"]):
         return original(*args, **kwargs)
 
 
+@interrupts.guarded
 def _to_npy_stack(original: Any, dirname: Any, *args: Any, **kwargs: Any) -> Any:
     """It writes a description of the files first."""
-    with holding(trees=[os.path.realpath(dirname)], for_graph=True):
-        return original(dirname, *args, **kwargs)
+    names = original.__globals__ | {"open": own_writes.open_new}
+    fenced = types.FunctionType(
+        original.__code__, names, None, original.__defaults__, original.__closure__
+    )
+    with holding(trees=[root := os.path.realpath(dirname)], store=root, for_graph=True):
+        return fenced(dirname, *args, **kwargs)
 
 
 def _reading(original: Any, *args: Any, **kwargs: Any) -> Any:
@@ -292,7 +313,7 @@ def _reading_table(original: Any, *args: Any, **kwargs: Any) -> Any:
 
 def _open_dataset(original: Any, *args: Any, **kwargs: Any) -> Any:
     """A Zarr store has its layout already, so only a graph that reads its chunks need wait."""
-    if kwargs.get("chunks") is not None and kwargs.get("engine") != "zarr":
+    if kwargs.get("chunks") is None or kwargs.get("engine") != "zarr":
         reads.await_writers_of(args[:1] or [kwargs.get("filename_or_obj")])
     return original(*args, **kwargs)
 
@@ -315,6 +336,7 @@ def _store_dask(original: Any, *, targets: Any, **kwargs: Any) -> Any:
     return merged
 
 
+@interrupts.guarded
 def _iris_netcdf_save(original: Any, cube: Any, filename: Any, *args: Any, **kwargs: Any) -> Any:
     compute = _bind(original, cube, filename, *args, **kwargs).arguments["compute"]
     # Any coordinate may be lazy too, so every save is taken to be.
@@ -339,6 +361,7 @@ def _iris_scheduler_type(original: Any) -> Any:
 
 _hooks: Final = Hooks(
     {
+        **own_writes.HOOKS,
         "xarray.backends.writers": {
             "to_netcdf": _to_netcdf,
             "_datatree_to_netcdf": _to_netcdf,

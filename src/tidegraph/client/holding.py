@@ -1,6 +1,7 @@
 """Libraries change a target before they build a graph for it, so their calls take turns too."""
 
 import contextlib
+import functools
 import os
 from collections.abc import Iterable, Iterator
 from typing import Any
@@ -10,25 +11,33 @@ import dask.config
 from tidegraph.client import current
 from tidegraph.client.connection import Connection, Patience
 from tidegraph.client.turns import SessionTurns
-from tidegraph.errors import ClusterError, SchedulerUnavailable
+from tidegraph.errors import ClusterError, GraphLost, SchedulerUnavailable
 from tidegraph.graph.recipes import listings
-from tidegraph.graph.writes import addresses
-from tidegraph.graph.writes.claims import Claims
+from tidegraph.graph.writes import addresses, interrupts, own_writes
+from tidegraph.graph.writes.claims import LOST, Claims
 
 
-@contextlib.contextmanager
+@interrupts.contextmanager
 def holding(
-    files: Iterable[str] = (), trees: Iterable[str] = (), *, for_graph: bool = False
+    files: Iterable[str] = (),
+    trees: Iterable[str] = (),
+    *,
+    store: str | None = None,
+    for_graph: bool = False,
 ) -> Iterator[None]:
     """Have a turn at these addresses while a library changes them, before there is any graph.
 
     Unless the block is going to wait for a graph too, it can do without the scheduler.
+    The trees may be in a ``store``. Its fence goes beside it, to last when it is emptied.
     """
     claims = Claims()
+    interrupts.on_failure(claims.close)
     for address in filter(addresses.is_local, files):
         claims.add(*os.path.split(address))
     for address in trees:
         claims.add_tree(address)
+        if store is not None and addresses.is_local(store):
+            claims.add(parent := os.path.dirname(store), os.path.relpath(address, parent))
     if not claims:
         yield
         return
@@ -43,7 +52,9 @@ def holding(
             claims.take(None)
         if not all(map(addresses.is_local, claims.addresses)):
             listings.forget()
-        with claims.enclosing():
+        roots = [store] if store else list(claims.addresses)
+        require = functools.partial(_require, claims)
+        with claims.enclosing(), own_writes.under(claims, require, roots):
             yield
         if not (for_graph and is_default):  # or else it was checked when the graph had its turn
             if isinstance(claims.scheduler, SessionTurns):
@@ -56,6 +67,15 @@ def holding(
         except KeyboardInterrupt:
             claims.close()
             raise
+
+
+def _require(claims: Claims, address: str) -> None:
+    """A quick check, before each of the library's own writes."""
+    fence = claims.fence_over(address)
+    if isinstance(claims.scheduler, SessionTurns):
+        claims.scheduler.require(claims.name, is_fenced=fence is not None)
+    if fence is not None and not os.path.exists(fence):
+        raise GraphLost(LOST)
 
 
 def _client() -> tuple[Any, bool]:

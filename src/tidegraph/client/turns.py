@@ -3,17 +3,20 @@
 import asyncio
 import logging
 import threading
+import time
 from typing import Any, Final
 
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.session import Session
-from tidegraph.errors import ClusterError, SchedulerUnavailable
+from tidegraph.errors import ClusterError, GraphLost, SchedulerUnavailable
+from tidegraph.graph.writes.claims import LOST
 from tidegraph.protocol.targets import Targets
 from tidegraph.protocol.wire import Answer, AskTurn, AskTurnHeld, EndTurn, Query, TurnView
 
 logger = logging.getLogger(__name__)
 
 _QUIET_SECONDS: Final = 10.0
+_SURE: Final = 0.6  # of a lease: how long an answer is relied on
 
 
 class SessionTurns:
@@ -25,16 +28,35 @@ class SessionTurns:
         self.lease = self.session.lease
         self.patience: Patience | None = None  # for ``is_held``
         self._asked: set[str] = set()
+        self._heard: dict[str, float] = {}  # when each was last asked about, and found to be held
+        self._ticked = self._woke = _now()  # when the loop last ran, and last ran after a pause
 
     def take(self, name: str, targets: Targets, unfenced: bool, within: list[str]) -> str:
         self._asked.add(name)
         self._connection.post(lambda: self.session.spawn(self._keep(name)))
         request = name, targets, unfenced, within
-        view = self._ask(AskTurn, *request, False, patience=Patience())
+        began, view = _now(), self._ask(AskTurn, *request, False, patience=Patience())
+        self._heard[name] = began
         return view.cluster if view.is_held else self._ask(AskTurn, *request, True).cluster
 
     def is_held(self, name: str) -> bool:
         return self._ask(AskTurnHeld, name, patience=self.patience).is_held
+
+    def require(self, name: str, *, is_fenced: bool) -> None:
+        """Raise if it has been lost. This seldom has to ask.
+
+        With no scheduler to say, a call goes on, unless it was paused and no fence can tell.
+        """
+        if (now := _now()) < self._heard[name] + _SURE * self.lease:
+            return
+        try:
+            is_held = self._ask(AskTurnHeld, name, patience=Patience()).is_held
+        except SchedulerUnavailable:
+            was_paused = now > self._ticked + _SURE * self.lease or self._woke > self._heard[name]
+            is_held, now = is_fenced or not was_paused, _now()
+        if not is_held:
+            raise GraphLost(LOST)
+        self._heard[name] = now
 
     def end(self, name: str) -> None:
         def tell(session: Session) -> None:
@@ -46,10 +68,21 @@ class SessionTurns:
 
     async def _keep(self, name: str) -> None:
         """Show that this process is not paused."""
+        self._tick()
         await asyncio.sleep(min(1.0, self.lease / 5))
         while name in self._asked:
-            await self.session.ask(AskTurnHeld, name)
+            began, view = _now(), (await self.session.ask(AskTurnHeld, name)).result
+            if isinstance(view, TurnView) and view.is_held:
+                self._heard[name] = began
             await asyncio.sleep(self.lease / 5)
+
+    def _tick(self) -> None:
+        """Notice a pause, even once the session has ended."""
+        if (now := _now()) > self._ticked + _SURE * self.lease:
+            self._woke = now
+        self._ticked = now
+        if self._asked:
+            asyncio.get_running_loop().call_later(min(1.0, self.lease / 5), self._tick)
 
     def _ask(self, kind: type[Query], *question: Any, patience: Patience | None = None) -> TurnView:
         """Without ``patience``, wait for as long as the session lasts."""
@@ -75,3 +108,8 @@ class SessionTurns:
         if not isinstance(view := answers[0].result, TurnView):
             raise ClusterError(f"nothing was submitted: {answers[0].error}")
         return view
+
+
+def _now() -> float:
+    """It goes on while a laptop sleeps."""
+    return time.clock_gettime(getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC))

@@ -45,10 +45,13 @@ class WritingJob(Job):
     def join(self) -> None:
         """For a graph that is ending: write no more, and wait for its files to be put in order."""
         self._files.stopping.set()
-        self._thread.join()
+        with contextlib.suppress(RuntimeError):  # Ctrl-C kept it from starting
+            self._thread.join()
 
     def _finish(self) -> None:
         remote, files = self._remote, self._files
+        if not files.pass_to_job():
+            return
         remote.settled.wait()
         try:
             with contextlib.closing(files):

@@ -4,7 +4,8 @@ A thread of its own does the sending. While it waits for the scheduler to accept
 next builds up, so a lone call goes at once and a loop of them needs few graphs.
 
 While the scheduler is away a new call is refused, like any submission. One that has waited for its
-inputs is part of work under way, so it goes on waiting, as the tasks of a graph do.
+inputs is part of work under way, so it goes on waiting, as the tasks of a graph do. So does one
+that has waited for an earlier graph to write what it reads.
 """
 
 import contextlib
@@ -29,13 +30,14 @@ from tidegraph.client.futures.batch import Batch
 from tidegraph.client.futures.chores import Chores
 from tidegraph.client.futures.freezing import Frozen, freeze
 from tidegraph.client.futures.future import Deadline, Future, Key, as_settled
-from tidegraph.client.job import Plan
+from tidegraph.client.job import Job, Plan
 from tidegraph.errors import FutureCancelled, GraphError, SchedulerUnavailable
 from tidegraph.graph import once
 from tidegraph.graph.compile.compiler import collector_paused, compile_graph
 from tidegraph.graph.dask.persisted import CHOSEN_KEYS, Persisted
 from tidegraph.graph.recipes import frozen
 from tidegraph.graph.recipes.environment import Environment
+from tidegraph.graph.writes import claims, reads
 from tidegraph.protocol.wire import Printed
 from tidegraph.values import classes
 
@@ -43,6 +45,7 @@ from tidegraph.values import classes
 # the longer it lets calls gather.
 _PAUSE_PER_BATCH, _LONGEST_PAUSE = 0.0002, 0.1
 _MOST_NOTICES: Final = 10_000
+_POLL_SECONDS: Final = 0.02  # for the end of a write
 
 # A key stands for its future in Dask's graphs, and in the names of whatever is made from it, which
 # may outlive the future. So no key is ever used again.
@@ -69,6 +72,14 @@ class Unsent:
         self.unfinished = len(frozen.inputs)
 
 
+class Postponed(NamedTuple):
+    writers: frozenset[claims.Claims]
+    calls: list[Unsent]
+
+
+_News = list[Unsent] | Postponed | Call | None
+
+
 class Dispatcher:
     def __init__(self, connection: Connection) -> None:
         self.chores = Chores()
@@ -77,7 +88,7 @@ class Dispatcher:
         self._notices: deque[Printed] = deque(maxlen=_MOST_NOTICES)
         self._versions: deque[dict[str, str]] = deque()
         self._prefix, self._numbers = secrets.token_hex(10), itertools.count()
-        self._news: queue.SimpleQueue[list[Unsent] | Call | None] = queue.SimpleQueue()
+        self._news: queue.SimpleQueue[_News] = queue.SimpleQueue()
         self._starting = threading.Lock()
         self._thread: threading.Thread | None = None
         self._closed = False
@@ -85,6 +96,7 @@ class Dispatcher:
         # For its own thread only.
         self._readers: dict[Call, list[Unsent]] = {}  # by unfinished input
         self._busy: list[Batch] = []
+        self._postponed: dict[frozenset[claims.Claims], list[Unsent]] = {}
 
     # For any thread.
 
@@ -138,10 +150,13 @@ class Dispatcher:
             marked = terms._replace(annotations=annotations | {"at_most_once": True})
             for index in once.find_marked([(function, row, keywords) for row in drawn]):
                 unsent[index].terms = marked
+        reader = None if function is frozen.same else (function, drawn, keywords)
+        writers = reads.earlier_writers(reader, None, (type(client), Future, Key, Job))
         for item in unsent:
-            if item.unfinished and any(key.call.status == "pending" for key in item.frozen.inputs):
+            inputs = item.frozen.inputs
+            if writers or (inputs and any(key.call.status == "pending" for key in inputs)):
                 item.terms = item.terms._replace(refusable=False)
-        self._news.put(unsent)
+        self._news.put(Postponed(frozenset(writers), unsent) if writers else unsent)
         with self._starting:
             if self._thread is None:
                 self._thread = threading.Thread(target=self._run, name="tidegraph-futures")
@@ -186,17 +201,20 @@ class Dispatcher:
     # On its own thread.
 
     def _run(self) -> None:
-        while not (self._closed and self._news.empty() and not self._readers):
+        while not (self._closed and self._news.empty() and not (self._readers or self._postponed)):
             self._take_turn()
 
     def _take_turn(self) -> None:
-        news = [self._news.get()]
+        news: list[_News] = []
+        with contextlib.suppress(queue.Empty):
+            news.append(self._news.get(timeout=_POLL_SECONDS if self._postponed else None))
         self._busy = [batch for batch in self._busy if batch.pending]
         if len(self._busy) > 1:
             time.sleep(min(_LONGEST_PAUSE, _PAUSE_PER_BATCH * len(self._busy)))
         news += [self._news.get() for _ in range(self._news.qsize())]
         groups: list[tuple[Terms, list[Unsent]]] = []
-        for terms, run in itertools.groupby(self._ready_after(news), lambda item: item.terms):
+        ready = self._ready_after(self._unpostponed(news))
+        for terms, run in itertools.groupby(ready, lambda item: item.terms):
             group = next((items for other, items in groups if other == terms), None)
             if group is None:
                 groups.append((terms, group := []))
@@ -213,6 +231,16 @@ class Dispatcher:
         for item in items:
             if item.key.call.status == "pending":
                 item.key.call.fail(cancelled if self._connection.closed else error)
+
+    def _unpostponed(self, news: list[_News]) -> Iterator[list[Unsent] | Call | None]:
+        """The news, without the calls that must wait for a write, and with those that have."""
+        for event in news:
+            if isinstance(event, Postponed):
+                self._postponed.setdefault(event.writers, []).extend(event.calls)
+        writing = claims.under_way() if self._postponed and not self._closed else []
+        for writers in [writers for writers in self._postponed if writers.isdisjoint(writing)]:
+            yield self._postponed.pop(writers)
+        yield from (event for event in news if not isinstance(event, Postponed))
 
     def _ready_after(self, news: Iterable[list[Unsent] | Call | None]) -> list[Unsent]:
         """Given new calls, and inputs that are no longer pending."""

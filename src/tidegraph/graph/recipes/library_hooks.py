@@ -2,6 +2,7 @@
 
 import functools
 import importlib.util
+import inspect
 import sys
 from collections.abc import Callable
 from importlib.machinery import ModuleSpec
@@ -72,4 +73,8 @@ class Hooks:
         def wrapper(*args: Any, **kwargs: Any) -> Any:
             return hook(original, *args, **kwargs) if self.active else original(*args, **kwargs)
 
-        return wrapper
+        @functools.wraps(original)
+        async def awaited(*args: Any, **kwargs: Any) -> Any:
+            return await wrapper(*args, **kwargs)
+
+        return awaited if inspect.iscoroutinefunction(original) else wrapper

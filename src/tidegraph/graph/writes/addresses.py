@@ -3,7 +3,7 @@
 import functools
 import os
 import posixpath
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import xxhash
@@ -44,6 +44,12 @@ def is_local(address: str) -> bool:
     return address.startswith("/")
 
 
+def above(address: str) -> Iterator[str]:
+    """The folders that hold it, nearest first."""
+    while (parent := posixpath.dirname(address)) != address:
+        yield (address := parent)
+
+
 def hashed(address: str) -> int:
     return xxhash.xxh3_64_intdigest(os.fsencode(address)) >> 1
 
@@ -51,14 +57,14 @@ def hashed(address: str) -> int:
 def as_targets(boxes: dict[str, Box], trees: Iterable[str]) -> Targets:
     """If there are too many, their folders stand for them."""
     trees = set(trees)
-    above: set[str] = set()
+    folders: set[str] = set()
     level = {*boxes, *trees}
-    while level := set(map(posixpath.dirname, level)) - above:
-        above |= level
-    if len(boxes) + len(trees) + len(above) > MOST_TARGETS:
+    while level := set(map(posixpath.dirname, level)) - folders:
+        folders |= level
+    if len(boxes) + len(trees) + len(folders) > MOST_TARGETS:
         return as_targets({}, map(posixpath.dirname, (*boxes, *trees)))
     named = {hashed(address): box for address, box in boxes.items()}
-    return Targets(named, set(map(hashed, trees)), set(map(hashed, above)))
+    return Targets(named, set(map(hashed, trees)), set(map(hashed, folders)))
 
 
 def _wrapped_by(file_system: Any) -> Any:

@@ -8,7 +8,6 @@ lists what will be written in its folder, and ``rivals`` waits for any that is i
 folder that we can write (a bucket, a table) is listed in this machine's temporary folder.
 """
 
-import contextlib
 import json
 import os
 import tempfile
@@ -22,11 +21,11 @@ from typing import Final, Protocol
 
 from tidegraph.errors import GraphLost
 from tidegraph.graph.recipes.fencing import Fences
-from tidegraph.graph.writes import addresses, cleanup, rivals, skeletons, staging
+from tidegraph.graph.writes import addresses, cleanup, interrupts, rivals, skeletons, staging
 from tidegraph.protocol.targets import Box, Targets
 
 _STOPPING_SECONDS: Final = 1.0  # for a worker that has heard of a graph's end to kill its runs
-_LOST: Final = "this call lost its turn to write to another writer: check its target"
+LOST: Final = "this call lost its turn to write to another writer: check its target"
 
 _held: Final[set["Claims"]] = set()
 _guard: Final = threading.RLock()  # taken itself: Ctrl-C can part a condition from its ``with``
@@ -58,6 +57,7 @@ class Claims:
         self.targets = addresses.as_targets({}, ())  # likewise
         self._boxes: dict[str, Box] = {}  # by address
         self._trees: set[str] = set()
+        self._data_sets: set[str] = set()
         self._wanted: dict[str, dict[str, Box]] = defaultdict(dict)  # by folder, then by name
         self._unfenced: dict[str, Box] = {}
         self._homes: dict[str, tuple[str, str | None]] = {}  # real paths, and where fences go
@@ -90,6 +90,20 @@ class Claims:
     def add_tree(self, address: str) -> None:
         """Claim all that is in or below a folder, or a URL."""
         self._trees.add(address)
+
+    def add_data_set(self, address: str) -> None:
+        """Claim a tree that is written in a folder for each partition, and show it to others."""
+        if address in self._data_sets:
+            return
+        if addresses.is_local(address) and _home_for(address) == address:
+            self._wanted[address][rivals.ALL] = []
+        self._data_sets.add(address)
+        self.add_tree(address)
+
+    def fence_over(self, path: str) -> str | None:
+        """The nearest above this real path."""
+        homes = (home for home in addresses.above(path) if home in self._wanted)
+        return next((os.path.join(home, self.name) for home in homes), None)
 
     @property
     def fences(self) -> list[str]:
@@ -139,9 +153,9 @@ class Claims:
         """Raise if another writer may have had a turn since, as when this process was paused."""
         is_held = self.scheduler is None or self.scheduler.is_held(self.name)
         if not (is_held and all(map(os.path.exists, self.fences))):
-            raise GraphLost(_LOST)
+            raise GraphLost(LOST)
 
-    @contextlib.contextmanager
+    @interrupts.contextmanager
     def enclosing(self) -> Iterator[None]:
         """The claims that this thread takes in the block do not wait for this one."""
         token = _enclosing.set((*_enclosing.get(), self.name))
@@ -183,7 +197,7 @@ class Claims:
 
     def _let_go(self) -> None:
         self._leave_turn()
-        if self._lingering is None:
+        if self._lingering is None or not self._lingering.is_alive():
             self._unlock()
         with _guard:
             _released.notify_all()
@@ -217,9 +231,12 @@ class Claims:
         wanted = dict(self._wanted)
         if self._unfenced:
             wanted[self._temporary] = wanted.get(self._temporary, {}) | self._unfenced
-        watched = defaultdict[str, dict[str, Box]](dict, {k: dict(v) for k, v in wanted.items()})
-        for tree in filter(addresses.is_local, self._trees):
-            watched[tree][rivals.ALL] = watched[os.path.dirname(tree)][os.path.basename(tree)] = []
+        trees, data_sets = (
+            list(filter(addresses.is_local, x)) for x in (self._trees, self._data_sets)
+        )
+        homes = {os.path.dirname(x) for x in self._boxes if addresses.is_local(x)}
+        homes.update(map(os.path.realpath, self._wanted))
+        watched = rivals.around(wanted, homes, trees, data_sets)
         watch = rivals.Watch(owner, is_held, self.scheduler.lease if self.scheduler else None)
         while True:
             for folder, boxes in wanted.items():

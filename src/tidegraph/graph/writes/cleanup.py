@@ -22,10 +22,16 @@ PREVIOUS: Final = "previous"
 COPY: Final = "copy-of-previous"
 """The same, for a file that a rename cannot replace."""
 SIDECARS: Final = "sidecars"
+FENCE: Final = "fence"
+"""A link to the fence of the call that is writing. Once it has gone, the path may be another's."""
 
 _lock = threading.RLock()
 _folders: Final[set[str]] = set()
 _child: "subprocess.Popen[bytes] | None" = None
+
+
+class Ousted(OSError):
+    pass
 
 
 def signature(path: str) -> Signature:
@@ -39,6 +45,8 @@ def signature(path: str) -> Signature:
 
 def restore(folder: str, path: str) -> None:
     """Put the displaced file back, and its sidecars. If there was none, leave none."""
+    if os.path.islink(fence := os.path.join(folder, FENCE)) and not os.path.exists(fence):
+        raise Ousted(f"{path} has had another writer since: what it held before is in {folder}")
     old, new = sidecars_in(folder)
     for sidecar in set(new).difference(old):
         with contextlib.suppress(OSError):
@@ -134,10 +142,9 @@ def _disown() -> None:
 
 def _serve() -> None:
     latest = dict(json.loads(line) for line in sys.stdin if line.endswith("\n"))
-    for folder, orders in latest.items():
-        if orders is None or not os.path.isdir(folder):
-            continue
-        path, skeleton = orders
+    left = {folder: orders for folder, orders in latest.items() if orders and os.path.isdir(folder)}
+    for folder in sorted(left, key=lambda folder: left[folder][0] is None):  # fences go last
+        path, skeleton = left[folder]
         with contextlib.suppress(OSError):
             if path is not None and (skeleton is None or signature(path) in (None, skeleton)):
                 restore(folder, path)

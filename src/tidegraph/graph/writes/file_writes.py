@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from tidegraph.graph.recipes import listings
-from tidegraph.graph.writes import cleanup, durability, file_targets, skeletons
+from tidegraph.graph.writes import cleanup, durability, file_targets, interrupts, skeletons
 from tidegraph.graph.writes.claims import Claims, Scheduler
 
 
@@ -22,7 +22,8 @@ class FileWrites:
         self.folders: list[str] = []  # staging folders that last as long as the graph
         self.claims = Claims()
         self.targets: dict[str, list[Any]] = {}  # by path
-        self._reserved: set[str] = set()
+        self._ender: dict[str, bool] = {}  # whether a job is to end it. The first to say decides
+        self._must_end = False
         # What the plan took for granted, which an earlier graph may since have made untrue.
         self.premises: list[Callable[[], bool]] = []
         self.on_launch: list[Callable[[], None]] = []
@@ -42,7 +43,21 @@ class FileWrites:
         with contextlib.closing(self):
             self.claims.release()
 
-    @contextlib.contextmanager
+    def pass_to_job(self) -> bool:
+        """Whether it was in time, and so must ``end`` and ``close`` this."""
+        return self._ender.setdefault("job", True)
+
+    def abandon(self) -> None:
+        """Do whatever is left, unless a job is going to. The caller may have been interrupted."""
+        if self._ender.setdefault("job", False):
+            return
+        with contextlib.closing(self):
+            if self._must_end:
+                self.end(succeeded=False)
+            elif not self.claims.is_sent:
+                self.claims.release()
+
+    @interrupts.contextmanager
     def beginning(self) -> Iterator[None]:
         try:
             self._begin()
@@ -57,8 +72,8 @@ class FileWrites:
             raise
 
     def _begin(self) -> None:
-        skeletons.reserve(set(self.targets))
-        self._reserved = set(self.targets)
+        self._must_end = True
+        skeletons.reserve(set(self.targets), self)
         for folder in self.folders:
             skeletons.open_folder(folder)
         for claim in self.withdrawn:
@@ -77,19 +92,20 @@ class FileWrites:
         self.claims.release(may_yet_write=not succeeded)
         for claim in (*self.withdrawn, *self.in_place):
             if claim.end(succeeded=succeeded, is_ousted=os.path.dirname(claim.path) in ousted):
-                for target in self.targets[claim.path]:
+                for target in self.targets.get(claim.path, ()):
                     file_targets.spoil(target, claim.path)
+        self._must_end = False
 
     def detach(self) -> None:
         """The graph is to outlive this process, so its folders must too."""
+        self._must_end = False
         for folder in self.folders + [claim.folder for claim in self.withdrawn]:
             cleanup.forget(folder)
         self.claims.detach()
 
     def close(self) -> None:
         """Let this process's other graphs write these files."""
-        reserved, self._reserved = self._reserved, set()
-        skeletons.release(reserved)
+        skeletons.release(self)
         self._forget_remote()
         self.claims.let_go()
         self.targets, self.premises, self.on_launch = {}, [], []

@@ -160,7 +160,7 @@ def _resolved(write: _Write) -> _Write:
 
 def _claim(write: _Write, duties: FileWrites) -> None:
     if write.is_scattered:
-        duties.claims.add_tree(addresses.of(write.call.function.path, write.file_system))
+        duties.claims.add_data_set(addresses.of(write.call.function.path, write.file_system))
     if write.file_system is None:
         duties.claims.add(*os.path.split(write.path))
     else:

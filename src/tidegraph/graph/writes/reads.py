@@ -30,8 +30,14 @@ def await_writers_of(places: Iterable[Any], file_system: Any = None) -> None:
 
 def await_earlier_writers(graph: Any, own: FileWrites | None, opaque: tuple[type, ...]) -> None:
     """What the graph writes itself is left to its turn, so that regions can be written at once."""
+    claims.await_end(earlier_writers(graph, own, opaque))
+
+
+def earlier_writers(
+    graph: Any, own: FileWrites | None, opaque: tuple[type, ...]
+) -> list[claims.Claims]:
     if not (earlier := claims.under_way()):
-        return
+        return []
     written = {x: _with_folders(x.addresses) for x in earlier}
     endings = {posixpath.basename(name) for names in written.values() for name in names}
     trees = {name for x in earlier for name in x.tree_names}
@@ -43,7 +49,7 @@ def await_earlier_writers(graph: Any, own: FileWrites | None, opaque: tuple[type
         elif zarr_identity.is_zarr(item):
             read.add(addresses.of(zarr_identity.local_folder(item) or zarr_identity.address(item)))
     read -= _with_folders(own.claims.addresses) if own else set()
-    claims.await_end([x for x in earlier if read & written[x] or any(map(x.covers, read))])
+    return [x for x in earlier if read & written[x] or any(map(x.covers, read))]
 
 
 def _may_name(text: str, endings: set[str], trees: set[str]) -> bool:

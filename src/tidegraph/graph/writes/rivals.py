@@ -13,10 +13,11 @@ import re
 import stat
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Final, NamedTuple
 
-from tidegraph.graph.writes import staging
+from tidegraph.graph.writes import addresses, staging
 from tidegraph.protocol.targets import Box, meet
 
 IsHeld = Callable[[str], bool]  # whether the scheduler has a turn of this name
@@ -123,6 +124,26 @@ class Watch:
         return False
 
 
+def around(
+    wanted: Mapping[str, dict[str, Box]],
+    homes: Iterable[str],
+    trees: list[str],
+    data_sets: list[str],
+) -> dict[str, dict[str, Box]]:
+    """What to ``find``, since a fence in a folder above or below may claim the same files."""
+    watched = defaultdict[str, dict[str, Box]](dict, {k: dict(v) for k, v in wanted.items()})
+    for folder in (*trees, *(x for root in data_sets for x in _partitions(root))):
+        watched[folder][ALL] = []
+    for inner in {x for own in (*homes, *trees) for x in (own, *addresses.above(own))}:
+        for folder in addresses.above(inner):
+            watched[folder][inner[len(folder) :].lstrip("/")] = []
+    for tree in trees:
+        for folder in addresses.above(tree):
+            watched[folder][f"{tree[len(folder) :].lstrip('/')}/"] = []
+    near = {*wanted, *trees, *map(os.path.dirname, trees)}
+    return {k: v for k, v in watched.items() if k in near or os.access(k, os.W_OK)}
+
+
 def find(wanted: Mapping[str, dict[str, Box]], own: set[str]) -> list[str]:
     """Others' fences that claim what is wanted in each folder."""
     found = []
@@ -130,9 +151,22 @@ def find(wanted: Mapping[str, dict[str, Box]], own: set[str]) -> list[str]:
         with contextlib.suppress(FileNotFoundError, NotADirectoryError, PermissionError):
             for name in set(filter(_FENCE.fullmatch, os.listdir(folder))) - own:
                 claim = claim_in(fence := os.path.join(folder, name)).items()
-                if any(ALL in boxes or (n in boxes and meet(box, boxes[n])) for n, box in claim):
+                if any(_is_wanted(claimed, box, boxes) for claimed, box in claim):
                     found.append(fence)
     return found
+
+
+def _is_wanted(name: str, box: Box, boxes: dict[str, Box]) -> bool:
+    """A wanted name that ends in a slash stands for all that is below it."""
+    if name == ALL or ALL in boxes or (name in boxes and meet(box, boxes[name])):
+        return True
+    return any(f"{folder}/" in boxes for folder in addresses.above(name))
+
+
+def _partitions(root: str) -> Iterator[str]:
+    for folder, below, _ in os.walk(root):
+        below[:] = [name for name in below if "=" in name]
+        yield folder
 
 
 def claim_in(fence: str) -> dict[str, Box]:

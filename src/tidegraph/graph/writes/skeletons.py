@@ -22,8 +22,8 @@ from collections.abc import Callable, Iterator
 from typing import Final, NamedTuple
 
 from tidegraph.errors import GraphError
-from tidegraph.graph.writes import cleanup, locks, sidecars, staging
-from tidegraph.graph.writes.cleanup import COPY, PREVIOUS, Signature, signature
+from tidegraph.graph.writes import cleanup, interrupts, locks, sidecars, staging
+from tidegraph.graph.writes.cleanup import COPY, FENCE, PREVIOUS, Signature, signature
 
 _HDF5: Final = b"\x89HDF"
 _COARSEST_TICK: Final = 2.0  # seconds
@@ -37,6 +37,8 @@ class Saving(NamedTuple):
     sidecars: Callable[[], list[str]] = list  # of what is at the path
     close: Callable[[], None] = lambda: None  # whatever the library still has open on the file
     is_unfilled: Callable[[], bool] = bool  # whether it has left anything for a graph to store
+    fence: str | None = None  # of its turn
+    into_fence: Callable[[str, str], str] = lambda file, _: file  # as in ``own_writes``
 
 
 class _Kept(NamedTuple):
@@ -57,8 +59,9 @@ class _Displaced(NamedTuple):
 # All by real path.
 _displaced: Final[dict[str, _Displaced]] = {}
 _restored: Final[dict[str, Signature]] = {}  # previous files, back after a failure
-_claimed: Final[set[str]] = set()
-_changed: Final = threading.Condition()
+_claimed: Final[dict[str, object]] = {}  # with whoever has each
+_guard: Final = threading.RLock()  # taken itself: Ctrl-C can part a condition from its ``with``
+_changed: Final = threading.Condition(_guard)
 
 
 def open_folder(folder: str) -> str:
@@ -75,8 +78,8 @@ def close_folder(folder: str) -> None:
 
 def await_writers(*paths: str) -> None:
     """Wait for this process's graphs that write these files, as a serial program would have."""
-    with _changed:
-        _changed.wait_for(lambda: _claimed.isdisjoint(paths))
+    with _guard:
+        _changed.wait_for(lambda: _claimed.keys().isdisjoint(paths))
 
 
 def can_swap(path: str) -> bool:
@@ -107,7 +110,7 @@ def part_from_links(named: str) -> None:
         close_folder(folder)
 
 
-@contextlib.contextmanager
+@interrupts.contextmanager
 def draft(named: str, saving: Saving) -> Iterator[str]:
     """A path to write instead. If the block succeeds, it replaces the file, with any sidecars."""
     path = os.path.realpath(named)
@@ -124,24 +127,28 @@ def draft(named: str, saving: Saving) -> Iterator[str]:
             raise OSError(f"{named} was changed by somebody else while it was being added to")
         old = saving.sidecars()
         if staging.has_other_names(path):
-            with displacing(path, Saving(), in_place=True):
-                cleanup.overwrite(drafted, path)
+            fenced = saving.into_fence(drafted, path)
+            with displacing(path, Saving(fence=saving.fence), in_place=True):
+                cleanup.overwrite(fenced, path)
         else:
             staging.finish(drafted, like=path)
-            staging.commit(drafted, path)
+            staging.commit(saving.into_fence(drafted, path), path)
         new = [e.path for e in os.scandir(folder) if e.path != drafted and e.is_file()]
         sidecars.replace(new, os.path.realpath(os.path.dirname(named)), old)
     finally:
         close_folder(folder)
 
 
-@contextlib.contextmanager
+@interrupts.contextmanager
 def displacing(path: str, saving: Saving, *, in_place: bool) -> Iterator[None]:
     """Keep the previous file while the block writes this real path, and until that is filled."""
     old = saving.sidecars()
     earlier = _take_displaced(path)  # several calls may add to one skeleton
     kept = earlier or _Kept(_keep_previous(path, in_place=in_place), saving)
     previous = os.path.join(kept.folder, PREVIOUS)
+    if saving.fence is not None:
+        with contextlib.suppress(OSError):  # not every file system has links
+            os.symlink(saving.fence, os.path.join(kept.folder, FENCE))
     cleanup.watch(kept.folder, path)
     try:
         if not earlier:
@@ -163,7 +170,8 @@ def displacing(path: str, saving: Saving, *, in_place: bool) -> Iterator[None]:
         if earlier:
             _record(path, kept)
         else:
-            _restore(path, kept)
+            with contextlib.suppress(cleanup.Ousted):
+                _restore(path, kept)
         raise
     if is_unfilled:
         _record(path, kept)
@@ -196,7 +204,7 @@ def _make_durable(path: str, kept: _Kept | None) -> None:
     staging.sync(*filter(os.path.exists, [path, *own]), os.path.dirname(path))
 
 
-@contextlib.contextmanager
+@interrupts.contextmanager
 def flushing(path: str) -> Iterator[None]:
     """For a block that only closes handles: a skeleton is still a skeleton afterwards."""
     kept = _take_displaced(path)
@@ -247,6 +255,10 @@ def _restore(path: str, kept: _Kept) -> None:
 
 
 def _record(path: str, kept: _Kept) -> None:
+    if os.path.islink(fence := os.path.join(kept.folder, FENCE)):
+        if not os.path.exists(fence):
+            return  # what is at the path may be another writer's, and no skeleton
+        os.unlink(fence)
     with contextlib.suppress(OSError):  # a write within one tick of the disk's clock must show too
         os.utime(path, (earlier := time.time() - _COARSEST_TICK, earlier))
     _displaced[path] = _Displaced(kept, signature(path), os.getpid())
@@ -331,14 +343,15 @@ class Claim:
         return unfilled
 
 
-def reserve(paths: set[str]) -> None:
+def reserve(paths: set[str], owner: object) -> None:
     """All at once, so that two graphs cannot each wait for the other."""
-    with _changed:
-        _changed.wait_for(lambda: _claimed.isdisjoint(paths))
-        _claimed.update(paths)
+    with _guard:
+        _changed.wait_for(lambda: _claimed.keys().isdisjoint(paths))
+        _claimed.update(dict.fromkeys(paths, owner))
 
 
-def release(paths: set[str]) -> None:
-    with _changed:
-        _claimed.difference_update(paths)
+def release(owner: object) -> None:
+    with _guard:
+        for path in [path for path in _claimed if _claimed[path] is owner]:
+            del _claimed[path]
         _changed.notify_all()

@@ -9,6 +9,7 @@ been given up never gets past the check. The last try is plain, for servers that
 import contextlib
 import shutil
 import tempfile
+from collections.abc import Callable
 from typing import IO, Any, Final
 
 from tidegraph.graph.dask.calls import class_names
@@ -82,7 +83,9 @@ class Upload:
             return not remote.read(1)
 
 
-async def change_object(s3: Any, path: str, data: bytes | None) -> bool:
+async def change_object(
+    s3: Any, path: str, data: bytes | None, check: Callable[[], None] = await_lease
+) -> bool:
     """Write it, or with no data delete it. If this gives False, a plain request may follow."""
     bucket, key, _ = s3.split_path(path)
     where = {"Bucket": bucket, "Key": key}
@@ -92,14 +95,14 @@ async def change_object(s3: Any, path: str, data: bytes | None) -> bool:
                 condition = _condition(await s3._call_s3("head_object", **where))
             except FileNotFoundError:
                 condition = _ABSENT
-            await_lease()
+            check()
             if data is not None:
                 await s3._pipe_file(path, data, **condition)
             elif condition is not _ABSENT:
                 await s3._call_s3("delete_object", **where, **condition)
                 s3.invalidate_cache(path)
             return True
-    await_lease()
+    check()
     return False
 
 

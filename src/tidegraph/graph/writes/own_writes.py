@@ -1,0 +1,201 @@
+"""Fence what a library writes from the client, so that a paused call cannot spoil a later write.
+
+A local file is changed by a rename out of the call's fence or into it, as a run does (``fences``).
+Whoever has the next turn removes that fence. Remote storage has none, so the turn is checked before
+each request, and on S3 the request has a condition, as in ``uploads``.
+"""
+
+import asyncio
+import contextlib
+import io
+import os
+import shutil
+from collections.abc import Callable, Iterator
+from contextvars import ContextVar
+from typing import IO, Any, Final, NamedTuple
+
+from tidegraph.graph.dask.calls import class_names
+from tidegraph.graph.recipes.library_hooks import Hook
+from tidegraph.graph.writes import addresses, interrupts, staging, uploads, zarr_identity
+from tidegraph.graph.writes.claims import Claims
+
+
+class _Turn(NamedTuple):
+    claims: Claims
+    require: Callable[[str], None]  # raises if it has been lost, at that address
+    roots: list[str]  # addresses, with all that is below them
+
+
+# Zarr and fsspec take it along to their own threads.
+_turns: Final = ContextVar[tuple[_Turn, ...]]("turns", default=())
+
+
+@interrupts.contextmanager
+def under(claims: Claims, require: Callable[[str], None], roots: list[str]) -> Iterator[None]:
+    token = _turns.set((*_turns.get(), _Turn(claims, require, own := list(roots))))
+    try:
+        yield
+    finally:
+        own.clear()  # a thread may have kept a copy of the context
+        _turns.reset(token)
+
+
+def fence_of(path: str) -> str | None:
+    """The running call's, over this real path. Raises if that call has lost its turn."""
+    if (turn := _turn_over(path)) is None:
+        return None
+    turn.require(path)
+    return turn.claims.fence_over(path)
+
+
+def into_fence(file: str, path: str) -> str:
+    """Move what is to replace this real path to where the next writer would take it away."""
+    if (fence := fence_of(path)) is not None:
+        try:
+            os.rename(file, fenced := staging.temporary(fence))
+            return fenced
+        except OSError:  # a folder below the fence may be on another disk
+            fence_of(path)
+    return file
+
+
+@contextlib.contextmanager
+def open_new(named: str, mode: str) -> Iterator[IO[bytes]]:
+    """Stands in for ``open``, for a small file."""
+    path = os.path.realpath(named)
+    is_plain = mode == "wb" and staging.is_replaceable(path) and not staging.has_other_names(path)
+    if fence_of(path) is None or not is_plain:
+        with open(named, mode) as file:
+            yield file
+        return
+    yield (data := io.BytesIO())
+    _put(path, data.getvalue(), like=path)
+
+
+def _turn_over(address: str) -> _Turn | None:
+    for turn in reversed(_turns.get()):
+        if any(f"{address}/".startswith(f"{root}/") for root in turn.roots):
+            return turn
+    return None
+
+
+def _put(path: str, data: Any, like: str | None = None) -> None:
+    """It is made in its own folder, from which it may inherit a group or an access list."""
+    fence_of(path)
+    folder = os.path.dirname(path)
+    made = staging.temporary(folder, ".partial")
+    try:
+        os.makedirs(folder, exist_ok=True)
+        with open(made, "wb") as file:
+            file.write(data)
+        if like is not None:
+            staging.copy_access(like, made)
+        os.replace(made := into_fence(made, path), path)
+    except BaseException:
+        with contextlib.suppress(OSError):
+            os.unlink(made)
+        fence_of(path)
+        raise
+
+
+def _remove(path: str) -> bool:
+    """Whether it has gone. If not, the library is left to do it, or to say why it cannot."""
+    if os.path.islink(path) or os.path.realpath(path) == os.path.realpath(os.curdir):
+        fence_of(path)
+        return False
+    if (taken := into_fence(path, path)) == path:
+        return not os.path.lexists(path)
+    try:
+        shutil.rmtree(taken) if os.path.isdir(taken) else os.unlink(taken)
+    except OSError:
+        fence_of(path)
+        os.rename(taken, path)
+        raise
+    return True
+
+
+def _address(store: Any, key: str) -> str | None:
+    """If the running call has a turn there."""
+    if not _turns.get() or store.read_only:
+        return None
+    address = f"{addresses.of(zarr_identity.store_address(store))}/{key}".rstrip("/")
+    return address if _turn_over(address) else None
+
+
+async def _change_remote(store: Any, address: str, key: str, data: Any) -> bool:
+    def require() -> None:
+        fence_of(address)
+
+    if "S3FileSystem" not in class_names(file_system := getattr(store, "fs", None)):
+        require()
+        return False
+    path, stored = f"{store.path.rstrip('/')}/{key}", None if data is None else data.to_bytes()
+    return await uploads.change_object(file_system, path, stored, require)
+
+
+async def _set(original: Any, store: Any, key: str, value: Any, *args: Any, **named: Any) -> None:
+    address = _address(store, key)
+    if address is None or args or named or "Buffer" not in class_names(value):
+        await original(store, key, value, *args, **named)
+    elif addresses.is_local(address):
+        await asyncio.to_thread(_put, address, value.as_buffer_like())
+    elif not await _change_remote(store, address, key, value):
+        await original(store, key, value)
+
+
+async def _delete(original: Any, store: Any, key: str) -> None:
+    if (address := _address(store, key)) is None:
+        await original(store, key)
+    elif addresses.is_local(address):
+        if not await asyncio.to_thread(_remove, address):
+            await original(store, key)
+    elif not await _change_remote(store, address, key, None):
+        await original(store, key)
+
+
+async def _delete_dir(original: Any, store: Any, prefix: str) -> None:
+    if (address := _address(store, prefix)) is not None:
+        fence_of(address)
+        if (root := zarr_identity.local_root(store)) is not None:
+            named = zarr_identity.absolute(root, prefix)
+            if not (os.path.islink(named) or os.path.isfile(named)) and _remove(address):
+                return
+    await original(store, prefix)
+
+
+def _remove_files(original: Any, own: Any, path: Any, *args: Any, **named: Any) -> Any:
+    """The ``rm`` of one of fsspec's file systems."""
+    if _turns.get() and isinstance(path, str) and _turn_over(address := addresses.of(path, own)):
+        fence_of(address)
+        is_folder = addresses.is_local(address) and os.path.isdir(address)
+        if is_folder and named.get("recursive") and not os.path.islink(path) and _remove(address):
+            return None
+    return original(own, path, *args, **named)
+
+
+def _checked(original: Any, *args: Any, **named: Any) -> Any:
+    for turn in _turns.get():
+        for root in turn.roots[:1]:
+            turn.require(root)
+    return original(*args, **named)
+
+
+async def _checked_later(original: Any, *args: Any, **named: Any) -> Any:
+    return await _checked(original, *args, **named)
+
+
+def _of_store(kind: str) -> dict[str, Hook]:
+    changes: dict[str, Hook] = {"set": _set, "delete": _delete, "delete_dir": _delete_dir}
+    changes |= dict.fromkeys(("clear", "set_if_not_exists"), _checked_later)
+    changes |= dict.fromkeys(("set_sync", "delete_sync"), _checked)
+    return {f"{kind}.{name}": hook for name, hook in changes.items()}
+
+
+HOOKS: Final[dict[str, dict[str, Hook]]] = {
+    "zarr.storage": _of_store("LocalStore") | _of_store("FsspecStore") | _of_store("ObjectStore"),
+    "fsspec.spec": {"AbstractFileSystem.rm": _checked},
+    "fsspec.asyn": {"AsyncFileSystem._rm": _checked_later},
+    "fsspec.implementations.local": {"LocalFileSystem.rm": _remove_files},
+    "fsspec.implementations.arrow": {"ArrowFSWrapper.rm": _remove_files},
+    "s3fs.core": {"S3FileSystem._bulk_delete": _checked_later},
+}

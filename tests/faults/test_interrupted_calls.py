@@ -1,0 +1,150 @@
+"""A call that saves is paused or interrupted at its own steps, in the client."""
+
+import contextlib
+import itertools
+import os
+import signal
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import cloudpickle
+import dask.array as da
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import psutil
+import pytest
+import xarray as xr
+
+from tests.faults.rig import AMPLE, BRIEF, PATIENCE
+from tests.faults.test_turns import elsewhere
+from tests.support.waiting import eventually
+from tidegraph import GraphLost
+from tidegraph.graph.writes import claims, skeletons
+
+pytestmark = pytest.mark.slow
+cloudpickle.register_pickle_by_value(sys.modules[__name__])
+
+
+def dataset(value, is_lazy=True):
+    values = da.full(4, value, chunks=2) if is_lazy else np.full(4, value)
+    return xr.Dataset({"n": ("t", values)}, {"t": np.full(4, value)}, {"value": value})
+
+
+def frame(value):
+    return dd.from_pandas(pd.DataFrame({"n": [value] * 4}), npartitions=2)
+
+
+SAVERS = {
+    "zarr": lambda to, n: dataset(n).to_zarr(to, mode="w"),
+    "zarr in memory": lambda to, n: dataset(n, is_lazy=False).to_zarr(to, mode="w"),
+    "zarr group": lambda to, n: dataset(n).to_zarr(to, mode="w", group="g" if n == 1 else None),
+    "zarr added to": lambda to, n: dataset(n).to_zarr(to, mode="a" if n == 1 else "w"),
+    "array": lambda to, n: da.full(4 + n, n, chunks=2).to_zarr(to, overwrite=True),
+    "parquet": lambda to, n: frame(n).to_parquet(to, overwrite=True),
+    "npy": lambda to, n: da.to_npy_stack(to, da.full(4 + n, n, chunks=2)),
+    "netcdf": lambda to, n: dataset(n).to_netcdf(to),
+}
+
+
+def files_in(folder):
+    names = (path for path in folder.rglob("*") if path.is_file())
+    return {
+        x: x.read_bytes() for x in names if ".tidegraph-" not in str(x) and x.suffix != ".partial"
+    }
+
+
+@pytest.mark.parametrize(
+    ("saver", "ending"),
+    [
+        ("zarr", "a"),
+        ("zarr", "a/t/c/0"),
+        ("zarr in memory", "a/n/c/0"),
+        ("zarr group", "a/zarr.json"),
+        ("zarr added to", "a/t/c/0"),
+        ("array", "a/zarr.json"),
+        ("parquet", "a"),
+        ("npy", "a/info"),
+        ("netcdf", "a"),
+    ],
+)
+def test_a_paused_call_changes_nothing_that_the_next_has_written(rig, saver, ending):
+    """It is paused just as it is about to replace or remove this file."""
+    (out := rig.folder / "out").mkdir()
+    save, marker, name = SAVERS[saver], rig.folder / "marker", str(out / ending)
+
+    def hook(event, arguments):
+        changes = event in ("os.rename", "shutil.rmtree") or (
+            event == "open" and arguments[1] == "w"
+        )
+        if changes and name in map(str, arguments[:2]) and not marker.exists():
+            marker.touch()
+            signal.raise_signal(signal.SIGSTOP)
+
+    def first(_):
+        sys.addaudithook(hook)
+        with contextlib.suppress(GraphLost, FileNotFoundError):
+            save(out / "a", 1)
+
+    rig.start(1, BRIEF)
+    save(out / "a", 3)
+    script = elsewhere(rig, first)
+    eventually(lambda: psutil.Process(script.process.pid).status() == "stopped", PATIENCE)
+    save(out / "a", 2)
+    written = files_in(out)
+    script.thaw()
+    assert script.process.wait(PATIENCE) == 0
+    assert files_in(out) == written and not list(out.rglob("*.partial"))
+
+
+def interrupt_at(step):
+    """Raise where Ctrl-C can: as a function begins, or as one of C's has returned."""
+    steps, sources = (
+        itertools.count(),
+        ("/writes/", "/holding", "/file_savers", "/writing", "/turns"),
+    )
+
+    def profile(frame, event, _):
+        if event in ("call", "c_return"):
+            while frame.f_code.co_filename.endswith("contextlib.py"):
+                frame = frame.f_back
+            name = frame.f_code.co_filename
+            is_ours = name.endswith("client/client.py") or any(map(name.__contains__, sources))
+            if is_ours and (place := (frame.f_code, frame.f_lasti, event)) not in seen:
+                seen.add(place)
+                if next(steps) == step:
+                    reached.append(place)
+                    raise KeyboardInterrupt
+
+    seen, reached = set(), []
+    sys.setprofile(profile)
+    return reached
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("saver", ["netcdf", "parquet"])
+def test_no_interrupt_keeps_a_later_write_waiting(rig, saver):
+    rig.start(1, AMPLE)
+    stride, kept = int(os.environ.get("INTERRUPT_STRIDE", 7)), []
+    threads = ThreadPoolExecutor(1)
+    for step in itertools.count(0, stride):
+        path = rig.folder / f"out-{step}"
+        try:
+            reached = interrupt_at(step)
+            SAVERS[saver](path, 1)
+        except KeyboardInterrupt as error:
+            kept.append(error)  # as a notebook does, so that nothing is left to the collector
+        finally:
+            sys.setprofile(None)
+        if not reached:
+            break
+        try:
+            threads.submit(SAVERS[saver], path, 2).result(PATIENCE)
+        except TimeoutError:
+            for held in list(claims._held):
+                held.close()
+            pytest.fail(f"it waits after an interrupt at {reached}")
+        read = xr.load_dataset(path) if saver == "netcdf" else pd.read_parquet(path)
+        assert set(read.n.to_numpy().tolist()) == {2}
+    threads.shutdown()
+    assert len(kept) > 20 and not claims._held and not skeletons._claimed
