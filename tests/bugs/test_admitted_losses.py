@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import sqlite3
 import sys
 
 import dask
@@ -10,10 +11,13 @@ import dask.array as da
 import numpy as np
 import pytest
 import zarr
+from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
+from zarr.storage import FsspecStore
 
 from tests.bugs.marks import expect, open_bug
 from tests.faults.rig import BRIEF, PATIENCE
-from tests.faults.test_two_writers import SIZE, elsewhere, filled, paused, wake
+from tests.faults.test_two_writers import SIZE, elsewhere, filled, frame, paused, wake
+from tests.support.stores import Bucket
 from tidegraph import ClusterError, GraphError, TaskError, wait
 
 pytestmark = pytest.mark.slow
@@ -24,18 +28,22 @@ pytestmark = pytest.mark.slow
     [
         "local",
         "computed",
-        pytest.param("remote", marks=open_bug("K5: a remote store other than S3 has no fence")),
+        "remote",
+        "remote, at its rename",
+        pytest.param("bucket", marks=open_bug("K5: a store with no rename or condition")),
     ],
 )
 def test_a_late_write_does_not_replace_a_newer_graphs(rig, target):
     """The first graph's worker freezes with its write under way, and wakes after the second."""
     (out := rig.folder / "out").mkdir()
     marker = rig.folder / "marker"
-    store = elsewhere(out) if target == "remote" else str(out)
+    store = str(out) if target in ("local", "computed") else elsewhere(out)
+    if target == "bucket":
+        store = FsspecStore(AsyncFileSystemWrapper(Bucket(str(out)), asynchronous=True), path="n")
     array = zarr.open_array(store, mode="a", shape=SIZE, chunks=SIZE, dtype=int)
 
     def hook(event, arguments):
-        opens = target == "remote" and event == "open" and "w" in str(arguments[1])
+        opens = target in ("remote", "bucket") and event == "open" and "w" in str(arguments[1])
         if (opens or event == "os.rename") and str(out) in str(arguments) and not marker.exists():
             marker.write_text(str(os.getpid()))
             signal.raise_signal(signal.SIGSTOP)  # in this thread, so that it goes no further
@@ -87,3 +95,48 @@ def test_a_call_reads_what_an_earlier_graph_writes(rig):
     rig.diary.open("write")
     writing.result(PATIENCE)
     expect(reading.result(PATIENCE) == 1, "it read the old value")
+
+
+def test_late_rows_do_not_reach_a_newer_graphs_table(rig):
+    """The first graph's worker freezes as it connects, just after a look at its lease."""
+    path, marker = rig.folder / "db", rig.folder / "marker"
+
+    def hook(event, _):
+        if event == "sqlite3.connect" and not marker.exists():
+            marker.write_text(str(os.getpid()))
+            signal.raise_signal(signal.SIGSTOP)
+
+    rig.start(2, BRIEF)
+    frame(0).to_sql("t", uri := f"sqlite:///{path}")
+    rows = frame(1, lambda: sys.addaudithook(hook))
+    job = rig.client.submit(rows.to_sql("t", uri, if_exists="append", compute=False))
+    executor = paused(marker)
+    with contextlib.suppress(TaskError, ClusterError):
+        job.result(PATIENCE)
+    frame(2).to_sql("t", uri, if_exists="replace")
+    wake(executor)
+    with contextlib.closing(sqlite3.connect(path)) as connection:
+        assert connection.execute("select distinct n from t").fetchall() == [(2,)]
+
+
+@open_bug("K6: a path that a task works out is not seen")
+def test_a_task_that_works_out_its_path_reads_what_an_earlier_graph_writes(rig):
+    rig.start(2)
+    array = zarr.create_array(rig.folder / "out", shape=1, dtype=int)
+    ones = da.from_delayed(dask.delayed(rig.diary.wait)("write", np.ones(1, int)), (1,), int)
+    writing = rig.client.submit(da.store(ones, array, lock=False, compute=False))
+    backwards = str(rig.folder / "out")[::-1]
+    reading = rig.client.submit(lambda: zarr.open_array(backwards[::-1])[0])
+    with contextlib.suppress(TimeoutError):
+        reading.result(10)
+    rig.diary.open("write")
+    writing.result(PATIENCE)
+    expect(reading.result(PATIENCE) == 1, "it read the old value")
+
+
+@open_bug("N19: a memory:// array is read-only outside the process that made it")
+def test_an_array_in_memory_can_be_filled_after_a_visit_to_the_client(rig):
+    rig.start(1)
+    made = rig.client.submit(lambda: zarr.create_array("memory://a", shape=3, dtype=int)).result()
+    filling = rig.client.submit(lambda array: array.__setitem__(0, 1), made)
+    expect(filling.exception(PATIENCE) is None, "it is read-only")

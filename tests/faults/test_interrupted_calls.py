@@ -101,7 +101,7 @@ def interrupt_at(step):
     """Raise where Ctrl-C can: as a function begins, or as one of C's has returned."""
     steps, sources = (
         itertools.count(),
-        ("/writes/", "/holding", "/file_savers", "/writing", "/turns"),
+        ("graph/writes/", "client/holding", "client/file_savers", "client/writing", "client/turns"),
     )
 
     def profile(frame, event, _):

@@ -423,12 +423,6 @@ READERS = {
         ),
         lambda to: xr.open_dataset(to / "a.nc", chunks={}).n.data.sum(),
     ),
-    "netcdf, chunked afterwards": (
-        lambda to, value: xr.Dataset({"n": ("t", filled(value, slowly))}).to_netcdf(
-            to / "a.nc", compute=False
-        ),
-        lambda to: xr.open_dataset(to / "a.nc").chunk().n.data.sum(),
-    ),
 }
 
 
@@ -476,3 +470,13 @@ def test_other_clusters_see_a_data_set_and_its_partitions_meet(out, first):
     is_fenced = not any(map(os.path.exists, earlier.fences))
     earlier.close()
     assert is_fenced
+
+
+def test_a_file_that_was_opened_too_early_is_not_taken_for_the_new_one(client, out, tmp_path):
+    variable("n").to_netcdf(path := out / "a.nc")
+    held = variable("n", waits_for(gate := tmp_path / "gate"))
+    client.submit(held.to_netcdf(path, compute=False))
+    early = xr.open_dataset(path).chunk()
+    gate.touch()
+    with pytest.raises(GraphError, match="open it again"):
+        early.n.sum().compute()

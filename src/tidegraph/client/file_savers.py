@@ -20,10 +20,13 @@ from dask.base import is_dask_collection
 from fsspec.utils import stringify_path
 
 from tidegraph.client.holding import holding
+from tidegraph.errors import GraphError
 from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.graph.writes import (
+    abandoned,
     addresses,
     appends,
+    caches,
     durability,
     file_targets,
     interrupts,
@@ -32,20 +35,27 @@ from tidegraph.graph.writes import (
     reads,
     sidecars,
     skeletons,
+    sources,
     staging,
     zarr_identity,
+    zarr_layouts,
 )
+from tidegraph.values import foreign
 
 _TABULAR: Final = ("csv", "table", "fwf", "json", "parquet", "orc", "hdf")
 _GDAL_TRUE: Final = ("true", "yes", "on", "1")
 
 _protected: Final = ContextVar("protected", default=False)  # one saver may call another
+_encoding: Final = ContextVar("encoding", default=False)  # xarray is saving to Zarr
 # The targets to which the running saver has left something for a graph to store.
 _awaited: Final = ContextVar[list[Any] | None]("awaited", default=None)
 
 
 def protect_files(wanted: bool) -> None:
     _hooks.activate(wanted)
+    foreign.by_name.update(sources.REDUCERS | caches.REDUCERS)
+    if wanted:
+        sources.note_open()
 
 
 @interrupts.contextmanager
@@ -66,11 +76,16 @@ def _protecting(
     wanted = [] if is_held else [path]
     with holding(wanted * lazy, wanted, for_graph=lazy and compute):
         skeletons.await_writers(path)
-        if not lazy:
+        other = abandoned.settle(path, replacing=mode == "w")
+        if other is not None and lazy and not compute:
+            raise PermissionError(f"{path} is the skeleton of another process's lazy save")
+        if lazy:
+            with _keeping_previous(named, path, compute, mode, beside) as place:
+                yield place
+        else:
             yield named
-            return
-        with _keeping_previous(named, path, compute, mode, beside) as place:
-            yield place
+        if compute or not lazy:
+            skeletons.note_saved(path, appended=mode != "w")
 
 
 @interrupts.contextmanager
@@ -86,6 +101,7 @@ def _keeping_previous(
             sidecars=beside,
             close=partial(file_targets.close_handles, path, for_good=True),
             is_unfilled=lambda: not compute and path in map(file_targets.skeleton_path, targets),
+            spoil=lambda: _spoil(targets, path),
             fence=own_writes.fence_of(path),
             into_fence=own_writes.into_fence,
         )
@@ -101,6 +117,13 @@ def _keeping_previous(
                     yield named
                 finally:
                     file_targets.close_handles(path)
+
+
+def _spoil(targets: list[Any], path: str) -> None:
+    for target in targets:
+        with contextlib.suppress(GraphError):  # it has been already
+            if file_targets.skeleton_path(target) == path:
+                file_targets.spoil(target, path)
 
 
 def _can_put_back(path: str, saving: skeletons.Saving) -> bool:
@@ -120,6 +143,9 @@ def _noting_stores() -> Iterator[list[Any]]:
 
 
 def _store(original: Any, sources: Any, targets: Any, *args: Any, **kwargs: Any) -> Any:
+    if _encoding.get() and isinstance(targets, list):
+        for target in targets:
+            zarr_layouts.note_encoded(target)
     if (awaited := _awaited.get()) is not None:
         pairs = (
             [(sources, targets)]
@@ -212,7 +238,8 @@ def _to_hdf5(original: Any, filename: Any, *args: Any, **kwargs: Any) -> Any:
 @interrupts.guarded
 def _to_raster(original: Any, array: Any, raster_path: Any, *args: Any, **kwargs: Any) -> Any:
     given = _bind(original, array, raster_path, *args, **kwargs).arguments
-    lazy = bool(given["lock"]) and is_dask_collection(array._obj)
+    lazy = is_dask_collection(array._obj)
+    compute = given["compute"] or not given["lock"]  # without one, the client writes each window
     options = [name for name, value in kwargs.items() if str(value).lower() in _GDAL_TRUE]
 
     def beside() -> list[str]:
@@ -220,7 +247,7 @@ def _to_raster(original: Any, array: Any, raster_path: Any, *args: Any, **kwargs
 
     if lazy and file_targets.local_path(raster_path) and sidecars.is_raster(raster_path):
         skeletons.part_from_links(os.fsdecode(raster_path))  # GDAL removes the name, not the file
-    with _protecting(raster_path, lazy=lazy, compute=given["compute"], beside=beside) as place:
+    with _protecting(raster_path, lazy=lazy, compute=compute, beside=beside) as place:
         return _call(original, array, place, *args, **kwargs)
 
 
@@ -232,7 +259,7 @@ def _to_parquet(original: Any, *args: Any, **kwargs: Any) -> Any:
     if not (given["append"] or given["overwrite"]):
         return original(*args, **kwargs)
     if given["append"] and callable(names := given["name_function"] or appends.usual_name):
-        given["name_function"] = appends.Names(names)
+        given["name_function"] = appends.Names(names, given["df"].npartitions)
     own = given.get("filesystem")
     path = stringify_path(given["path"])
     address = addresses.of(str(path), None if isinstance(own, str) else own)
@@ -251,27 +278,31 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
     top = addresses.of(store if isinstance(store, str) else zarr_identity.store_address(store))
     root = "/".join([top, *filter(None, (given["group"] or "").split("/"))])
     is_tree = hasattr(type(data), "subtree")
-    chunks = {
-        f"{root}{node.path.rstrip('/') if is_tree else ''}/{name}": values.chunks
+    arrays = {
+        f"{root}{node.path.rstrip('/') if is_tree else ''}/{name}": values
         for node in (data.subtree if is_tree else [data])
         for name, values in node.variables.items()
     }
-    in_memory = [array for array in chunks if chunks[array] is None]
+    in_memory = [array for array in arrays if arrays[array].chunks is None]
     has_region = given.get("region") is not None
     is_new = given["mode"] in ("w", "w-") or (given["mode"] is None and not has_region)
     trees = [root]
     if not (is_tree or is_new or given.get("append_dim") is not None):
         # Regions can be written at once, and so can variables that share only their coordinates.
-        trees = [] if has_region else list(chunks.keys() - in_memory) or in_memory
-        with holding(trees=in_memory):
+        trees = [] if has_region else list(arrays.keys() - in_memory) or in_memory
+        # It reads each array's metadata, so it waits for whoever may change that.
+        with holding(trees=[*in_memory, *(f"{array}/zarr.json" for array in arrays)]):
             pass
     is_lazy, began = is_dask_collection(data) or _has_lazy_nodes(data), time.time()
     for_graph = given["compute"] and is_lazy
+    _encoding.set(True)
     with holding(trees=trees, store=top, for_graph=for_graph):
         result = original(*args, **kwargs)
     if is_lazy and addresses.is_local(root):
-        durability.sync_trees(in_memory, began)
-        durability.sync_prepared([root])
+        # xarray computes a lazy variable of objects, and writes it from here.
+        own = [x for x in arrays if arrays[x].chunks is None or arrays[x].dtype.kind in "OT"]
+        durability.sync_trees(own, began)
+        durability.sync_prepared([root, *own])
     return result
 
 
@@ -313,8 +344,20 @@ def _reading_table(original: Any, *args: Any, **kwargs: Any) -> Any:
 
 def _open_dataset(original: Any, *args: Any, **kwargs: Any) -> Any:
     """A Zarr store has its layout already, so only a graph that reads its chunks need wait."""
-    if kwargs.get("chunks") is None or kwargs.get("engine") != "zarr":
+    if kwargs.get("chunks") is not None and kwargs.get("engine") != "zarr":
         reads.await_writers_of(args[:1] or [kwargs.get("filename_or_obj")])
+    return _opening(original, *args, **kwargs)
+
+
+def _reading_file(original: Any, *args: Any, **kwargs: Any) -> Any:
+    return _reading(partial(_opening, original), *args, **kwargs)
+
+
+def _opening(original: Any, *args: Any, **kwargs: Any) -> Any:
+    named = next(iter(args), kwargs.get("filename_or_obj") or kwargs.get("filename"))
+    with contextlib.suppress(GraphError, ValueError):
+        if path := file_targets.local_path(_expanded(named)):
+            abandoned.settle(path, replacing=False)
     return original(*args, **kwargs)
 
 
@@ -362,6 +405,10 @@ def _iris_scheduler_type(original: Any) -> Any:
 _hooks: Final = Hooks(
     {
         **own_writes.HOOKS,
+        "xarray.backends.file_manager": {
+            "CachingFileManager._acquire_with_cache_info": sources.acquire
+        },
+        "fsspec.implementations.cached": {"LocalTempFile.commit": caches.commit},
         "xarray.backends.writers": {
             "to_netcdf": _to_netcdf,
             "_datatree_to_netcdf": _to_netcdf,
@@ -391,7 +438,10 @@ _hooks: Final = Hooks(
             "from_npy_stack": _reading,
         },
         "rioxarray.raster_array": {"RasterArray.to_raster": _to_raster},
-        "rioxarray._io": {"open_rasterio": _reading},
+        "rioxarray._io": {
+            "open_rasterio": _reading_file,
+            "URIManager.acquire": sources.acquire_unlocked,
+        },
         "iris.loading": {"_generate_cubes": _reading},
         "icechunk.dask": {"store_dask": _store_dask},
         "iris.io": {"find_saver": _iris_find_saver},

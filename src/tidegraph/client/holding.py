@@ -45,11 +45,11 @@ def holding(
         client, is_default = _client()
         try:
             claims.take(client and SessionTurns(client._connection))
-        except ClusterError:
-            if for_graph and is_default:
+        except ClusterError as error:
+            if (for_graph and is_default) or isinstance(error, GraphLost):
                 raise
             claims.let_go()
-            claims.take(None)
+            claims.take(None, is_away=isinstance(error, SchedulerUnavailable))
         if not all(map(addresses.is_local, claims.addresses)):
             listings.forget()
         roots = [store] if store else list(claims.addresses)

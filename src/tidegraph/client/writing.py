@@ -1,11 +1,14 @@
 """A job that writes files, and so has work to do in the client once its graph has ended."""
 
 import contextlib
+import os
 import threading
+import time
 from typing import Any
 
 from tidegraph.client.job import Job
 from tidegraph.errors import ClusterError, GraphLost, JobCancelled
+from tidegraph.graph.writes import addresses, durability
 from tidegraph.graph.writes.file_writes import FileWrites
 
 
@@ -70,4 +73,9 @@ class WritingJob(Job):
         if self._files.ousted():
             self._error = GraphLost(f"job {self.id} lost its turn to write: nothing was written")
         with self._files.claims.enclosing():  # a task here may read what the graph has written
+            began = time.time()
             self._assemble()
+        if self._files.claims.has_zarr:
+            arrays = list(filter(addresses.is_local, self._files.claims.addresses))
+            durability.sync_trees(arrays, began)
+            durability.sync_prepared(filter(os.path.isdir, arrays))

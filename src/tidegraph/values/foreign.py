@@ -7,6 +7,7 @@ import operator
 import os
 import pkgutil
 import sys
+from collections.abc import Callable
 from typing import Any, Final
 
 from tidegraph.values import memory_stores
@@ -18,6 +19,9 @@ _SHARED_GENERATORS: Final = {
     "RandomState": ("numpy.random.mtrand", "_rand"),
 }
 _MOST_SENT: Final = 1 << 30  # bytes
+
+by_name: Final[dict[str, Callable[[Any], Any]]] = {}
+"""More reducers, by the name of a class, for what only a client knows how to send."""
 
 
 def reduce_foreign(obj: Any) -> Any:
@@ -37,7 +41,7 @@ def reduce_foreign(obj: Any) -> Any:
             return pkgutil.resolve_name, (f"{module}:{name}",)
     elif kind.__name__ == "FsspecStore" and kind.__module__.startswith("zarr."):
         if contents := memory_stores.contents(obj):
-            return memory_stores.rebuild, (contents,)
+            return memory_stores.rebuild, (contents, kind, vars(obj))
     elif kind.__module__ == "h5py._hl.dataset" and kind.__name__ == "Dataset":
         file = obj.file
         if file.mode == "r" and file.driver == "sec2":  # an ordinary file, which nobody changes
@@ -46,6 +50,8 @@ def reduce_foreign(obj: Any) -> Any:
             if obj.nbytes > _MOST_SENT:
                 raise OSError(f"{file.filename} was replaced or removed after it was opened")
             return operator.getitem, ([obj[...]], 0)  # which only this process can still read
+    elif kind.__name__ in by_name:
+        return by_name[kind.__name__](obj)
     elif kind.__name__ == "Quantity" and hasattr(kind, "_REGISTRY") and "pint" in sys.modules:
         make, arguments = obj.__reduce__()
         return _checked_quantity, (make, arguments, _in_base_units(obj))

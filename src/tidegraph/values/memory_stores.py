@@ -13,9 +13,13 @@ def contents(store: Any) -> dict[str, bytes]:
     return {path[len(root) :]: file.getvalue() for path, file in files if path.startswith(root)}
 
 
-def rebuild(stored: dict[str, bytes]) -> Any:
-    """Read-only, because nobody would see what was written to this copy."""
+def rebuild(stored: dict[str, bytes], kind: type, state: dict[str, Any]) -> Any:
+    """The store itself where it is. Elsewhere a read-only copy, whose changes nobody would see."""
     from zarr.core.buffer.cpu import Buffer
     from zarr.storage import MemoryStore
 
+    store: Any = object.__new__(kind)
+    vars(store).update(state)
+    if contents(store) == stored:
+        return store
     return MemoryStore({k: Buffer.from_bytes(data) for k, data in stored.items()}, read_only=True)

@@ -32,7 +32,7 @@ def duties_if_safe(calls: list[Call], scan: Scan, nodes: Indexes) -> FileWrites 
 
     edits, duties = editing.Edits(calls, scan, nodes), FileWrites()
     stores = [call for call in calls if call.name == STORE]
-    zarr_arrays.plan_stores(stores, scan, nodes, edits, duties.claims)
+    zarr_arrays.plan_stores(stores, scan, nodes, edits, duties)
     return duties if edits.is_empty() else None
 
 
@@ -54,5 +54,5 @@ def make_safe(
     to_tables = [call for call in calls if call.name in writers.TABLES]
     tables.plan_tables(to_tables, edits, planned.claims)
     stores = [call for call in calls if call.name == STORE]
-    zarr_arrays.plan_stores(stores, scan, nodes, edits, planned.claims)
+    zarr_arrays.plan_stores(stores, scan, nodes, edits, planned)
     return edits.applied_to(source), planned if planned.claims else duties

@@ -44,6 +44,10 @@ def is_local(address: str) -> bool:
     return address.startswith("/")
 
 
+def is_remote(address: str) -> bool:
+    return not address.startswith(("/", "memory:", "zip:"))
+
+
 def above(address: str) -> Iterator[str]:
     """The folders that hold it, nearest first."""
     while (parent := posixpath.dirname(address)) != address:

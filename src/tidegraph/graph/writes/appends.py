@@ -2,6 +2,7 @@
 
 It counts them when ``to_parquet`` is called. With ``compute=False``, another append may come
 between that and the graph's turn. So they are counted again then.
+A failed append leaves a gap in the numbers, after which the count leads to names that are in use.
 """
 
 import posixpath
@@ -21,13 +22,24 @@ def usual_name(number: int) -> str:
 class Names:
     """An append's ``name_function``, by which its tasks are known."""
 
-    def __init__(self, function: Callable[[int], str]) -> None:
-        self._function = function
+    def __init__(self, function: Callable[[int], str], count: int) -> None:
+        self._function, self._count = function, count
         self._token = uuid.uuid4().hex
         self.first: int | None = None  # once it has been sent: to compute it again adds no files
 
     def __call__(self, number: int) -> str:
         return self._function(number)
+
+    def first_free(self, least: int, taken: set[str]) -> int:
+        """From where it replaces no file. A function that ignores the number means to."""
+        first = number = least
+        for _ in range(self._count * (len(taken) + 1)):
+            number += 1
+            if posixpath.basename(str(self(number - 1))) in taken:
+                first = number
+            if number == first + self._count:
+                return first
+        return least
 
     def __dask_tokenize__(self) -> str:
         return self._token
@@ -44,14 +56,15 @@ def first_number(writer: Any) -> int:
     try:
         inner = file_system.fs if is_arrows else file_system
         found = pyarrow.dataset.dataset(path, pyarrow.schema([]), "parquet", inner)
-        count = len(found.files)
+        files = found.files
     except FileNotFoundError:
-        count = 0
-    if count <= writer.i_offset:
-        return int(writer.i_offset)
-    if writer.write_metadata_file or file_system.exists(posixpath.join(path, "_metadata")):
+        files = []
+    if len(files) > writer.i_offset and (
+        writer.write_metadata_file or file_system.exists(posixpath.join(path, "_metadata"))
+    ):
         raise GraphError(
             f"files have been added to {path} since to_parquet read its _metadata: "
             "nothing was written, so call to_parquet(append=True) again"
         )
-    return count
+    least, taken = max(len(files), writer.i_offset), set(map(posixpath.basename, files))
+    return int(writer.name_function.first_free(least, taken))

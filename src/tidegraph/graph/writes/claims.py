@@ -19,7 +19,7 @@ from collections.abc import Iterator
 from contextvars import ContextVar
 from typing import Final, Protocol
 
-from tidegraph.errors import GraphLost
+from tidegraph.errors import GraphLost, SchedulerUnavailable
 from tidegraph.graph.recipes.fencing import Fences
 from tidegraph.graph.writes import addresses, cleanup, interrupts, rivals, skeletons, staging
 from tidegraph.protocol.targets import Box, Targets
@@ -42,6 +42,7 @@ class Scheduler(Protocol):
         """Wait for the turn, and give the cluster's name."""
 
     def is_held(self, name: str) -> bool: ...
+    def require(self, name: str, *, is_fenced: bool) -> None: ...
     def end(self, name: str) -> None: ...
 
 
@@ -130,8 +131,11 @@ class Claims:
         kinds = self.has_zarr, self.has_unfenced, self.has_unknown
         return Fences(by_folder, *kinds, self.keeps_notes)
 
-    def take(self, scheduler: Scheduler | None) -> None:
-        """Wait for this graph's turn. With no scheduler, only other clusters' ways are used."""
+    def take(self, scheduler: Scheduler | None, *, is_away: bool = False) -> None:
+        """Wait for this graph's turn. With no scheduler, only other clusters' ways are used.
+
+        If it only ``is_away``, it may come back with a graph that those ways take for dead.
+        """
         within = list(_enclosing.get())
         self.targets = targets = addresses.as_targets(self._boxes, self._trees)
         with _guard:  # which may be on other clusters
@@ -140,12 +144,16 @@ class Claims:
             )
             outer = [x for x in _held if x.name in within]
         self.scheduler, cluster = scheduler, ""
+        if is_away:
+            self._require_unclaimed({x.name for x in (self, *outer)})
         if scheduler is not None:
             cluster = scheduler.take(self.name, targets, self.has_unfenced, within)
         is_held = scheduler.is_held if scheduler else lambda _: False
         self._outlast_rivals(rivals.Owner(cluster, time.time()), is_held, outer)
         with _guard:
             _held.add(self)
+        if scheduler is not None:  # it may have been granted, and lost, during a pause
+            scheduler.require(self.name, is_fenced=False)
         for claims in outer:  # what was done or seen under those may since have been undone
             claims.require_held()
 
@@ -231,12 +239,8 @@ class Claims:
         wanted = dict(self._wanted)
         if self._unfenced:
             wanted[self._temporary] = wanted.get(self._temporary, {}) | self._unfenced
-        trees, data_sets = (
-            list(filter(addresses.is_local, x)) for x in (self._trees, self._data_sets)
-        )
-        homes = {os.path.dirname(x) for x in self._boxes if addresses.is_local(x)}
-        homes.update(map(os.path.realpath, self._wanted))
-        watched = rivals.around(wanted, homes, trees, data_sets)
+        data_sets = filter(addresses.is_local, self._data_sets)
+        watched = self._around(wanted, [x for own in data_sets for x in rivals.partitions(own)])
         watch = rivals.Watch(owner, is_held, self.scheduler.lease if self.scheduler else None)
         while True:
             for folder, boxes in wanted.items():
@@ -249,6 +253,22 @@ class Claims:
                 watch.outlast(older)
             elif watch.outlast(found, self.name):
                 return
+
+    def _require_unclaimed(self, own: set[str]) -> None:
+        trees = filter(addresses.is_local, self._trees)
+        watched = self._around(self._wanted, [x for tree in trees for x in rivals.nodes(tree)])
+        is_claimed = any(map(rivals.is_a_clusters, rivals.find(watched, own)))
+        if is_claimed or any(map(addresses.is_remote, self.addresses)):
+            raise SchedulerUnavailable(
+                "nothing was written: the scheduler is away, and a job may be writing this target"
+            )
+
+    def _around(
+        self, wanted: dict[str, dict[str, Box]], below: list[str]
+    ) -> dict[str, dict[str, Box]]:
+        homes = {os.path.dirname(x) for x in self._boxes if addresses.is_local(x)}
+        homes.update(map(os.path.realpath, self._wanted))
+        return rivals.around(wanted, homes, list(filter(addresses.is_local, self._trees)), below)
 
     def _declare(self, folder: str, boxes: dict[str, Box], owner: rivals.Owner) -> None:
         fence = os.path.join(folder, self.name)

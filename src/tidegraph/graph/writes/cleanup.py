@@ -7,6 +7,7 @@ which therefore imports nothing of Tidegraph's.
 
 import contextlib
 import filecmp
+import hashlib
 import json
 import os
 import shutil
@@ -24,6 +25,8 @@ COPY: Final = "copy-of-previous"
 SIDECARS: Final = "sidecars"
 FENCE: Final = "fence"
 """A link to the fence of the call that is writing. Once it has gone, the path may be another's."""
+TAKEN: Final = "taken"
+"""The skeleton's notice, once another process has taken charge of the folder. See ``abandoned``."""
 
 _lock = threading.RLock()
 _folders: Final[set[str]] = set()
@@ -69,6 +72,21 @@ def restore(folder: str, path: str) -> None:
             os.fsync(descriptor)
         finally:
             os.close(descriptor)
+
+
+def notice_of(path: str) -> str:
+    folder, name = os.path.split(path)
+    return os.path.join(folder, f".tidegraph-{hashlib.sha256(os.fsencode(name)).hexdigest()[:24]}")
+
+
+def withdraw_notice(folder: str, path: str) -> bool:
+    """Whether that was in time, and nobody else has taken charge of the folder."""
+    with contextlib.suppress(OSError, ValueError, LookupError):
+        with open(notice_of(path)) as file:
+            is_own = json.load(file)[0] == folder
+        if is_own:
+            os.rename(notice_of(path), os.path.join(folder, "withdrawn"))
+    return not os.path.exists(os.path.join(folder, TAKEN)) and os.path.isdir(folder)
 
 
 def overwrite(source: str, path: str) -> None:
@@ -145,6 +163,8 @@ def _serve() -> None:
     left = {folder: orders for folder, orders in latest.items() if orders and os.path.isdir(folder)}
     for folder in sorted(left, key=lambda folder: left[folder][0] is None):  # fences go last
         path, skeleton = left[folder]
+        if path is not None and not withdraw_notice(folder, path):
+            continue
         with contextlib.suppress(OSError):
             if path is not None and (skeleton is None or signature(path) in (None, skeleton)):
                 restore(folder, path)

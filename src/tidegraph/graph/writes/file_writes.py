@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from tidegraph.graph.recipes import listings
-from tidegraph.graph.writes import cleanup, durability, file_targets, interrupts, skeletons
+from tidegraph.graph.writes import caches, cleanup, durability, file_targets, interrupts, skeletons
 from tidegraph.graph.writes.claims import Claims, Scheduler
 
 
@@ -114,7 +114,10 @@ class FileWrites:
         """What this process knows of remote files is from before the workers wrote them."""
         remote, self.remote = self.remote, []
         for file_system, path in remote:
-            if hasattr(type(file_system), "pop_from_cache"):  # it keeps copies of whole files
-                with contextlib.suppress(OSError):
-                    file_system.pop_from_cache(path)
-        listings.forget({id(own): own for own, _ in remote}.values())
+            caches.note(file_system, path)
+            with contextlib.suppress(OSError):
+                caches.drop(file_system, path)
+        used = {id(own): own for own, _ in remote}.values()
+        for file_system in used:
+            caches.refresh(file_system)
+        listings.forget(used)

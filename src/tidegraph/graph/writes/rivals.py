@@ -128,11 +128,11 @@ def around(
     wanted: Mapping[str, dict[str, Box]],
     homes: Iterable[str],
     trees: list[str],
-    data_sets: list[str],
+    below: list[str],
 ) -> dict[str, dict[str, Box]]:
     """What to ``find``, since a fence in a folder above or below may claim the same files."""
     watched = defaultdict[str, dict[str, Box]](dict, {k: dict(v) for k, v in wanted.items()})
-    for folder in (*trees, *(x for root in data_sets for x in _partitions(root))):
+    for folder in (*trees, *below):
         watched[folder][ALL] = []
     for inner in {x for own in (*homes, *trees) for x in (own, *addresses.above(own))}:
         for folder in addresses.above(inner):
@@ -163,7 +163,19 @@ def _is_wanted(name: str, box: Box, boxes: dict[str, Box]) -> bool:
     return any(f"{folder}/" in boxes for folder in addresses.above(name))
 
 
-def _partitions(root: str) -> Iterator[str]:
+def is_a_clusters(fence: str) -> bool:
+    return bool(_owner_of(fence).cluster)
+
+
+def nodes(root: str) -> Iterator[str]:
+    """The folders of a tree, without those of Zarr's chunks."""
+    for folder, below, files in os.walk(root):
+        if ".zarray" in files or ("c" in below and not os.path.exists(f"{folder}/c/zarr.json")):
+            below.clear()
+        yield folder
+
+
+def partitions(root: str) -> Iterator[str]:
     for folder, below, _ in os.walk(root):
         below[:] = [name for name in below if "=" in name]
         yield folder

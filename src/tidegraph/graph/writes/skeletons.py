@@ -22,12 +22,12 @@ from collections.abc import Callable, Iterator
 from typing import Final, NamedTuple
 
 from tidegraph.errors import GraphError
-from tidegraph.graph.writes import cleanup, interrupts, locks, sidecars, staging
+from tidegraph.graph.writes import abandoned, cleanup, interrupts, locks, sidecars, staging
 from tidegraph.graph.writes.cleanup import COPY, FENCE, PREVIOUS, Signature, signature
 
 _HDF5: Final = b"\x89HDF"
 _COARSEST_TICK: Final = 2.0  # seconds
-SPENT: Final = "was left as it was when an earlier attempt to write it failed: save it afresh"
+SPENT: Final = "has lost its skeleton, to a failed attempt or to another writer: save it afresh"
 
 
 class Saving(NamedTuple):
@@ -37,6 +37,7 @@ class Saving(NamedTuple):
     sidecars: Callable[[], list[str]] = list  # of what is at the path
     close: Callable[[], None] = lambda: None  # whatever the library still has open on the file
     is_unfilled: Callable[[], bool] = bool  # whether it has left anything for a graph to store
+    spoil: Callable[[], None] = lambda: None  # keep that from ever being stored
     fence: str | None = None  # of its turn
     into_fence: Callable[[str, str], str] = lambda file, _: file  # as in ``own_writes``
 
@@ -263,16 +264,36 @@ def _record(path: str, kept: _Kept) -> None:
         os.utime(path, (earlier := time.time() - _COARSEST_TICK, earlier))
     _displaced[path] = _Displaced(kept, signature(path), os.getpid())
     cleanup.watch(kept.folder, path, signature(path))
+    abandoned.post(path, kept.folder)
 
 
-def _take_displaced(path: str) -> _Kept | None:
+def note_saved(path: str, *, appended: bool) -> None:
+    """A call has saved it whole, perhaps over a skeleton that is yet to be filled."""
+    if not appended:
+        _take_displaced(path, is_replaced=True)
+    elif (notice := abandoned.read(path)) is not None:
+        with contextlib.suppress(OSError):
+            open(os.path.join(notice.folder, abandoned.ADDED), "w").close()
+
+
+def _take_displaced(path: str, *, is_replaced: bool = False) -> _Kept | None:
     """Where the previous file is, unless the skeleton has since been written to."""
     entry = _displaced.pop(path, None)
     if entry is None or entry.process != os.getpid():
         return None
-    if entry.skeleton == signature(path):
+    folder, now = entry.kept.folder, signature(path)
+    if not abandoned.withdraw(path, folder):
+        cleanup.forget(folder)
+        is_replaced = True
+    elif entry.skeleton == now and not is_replaced:
         return entry.kept
-    close_folder(entry.kept.folder)
+    else:
+        is_another = now and entry.skeleton and now[0] != entry.skeleton[0]
+        is_replaced |= bool(is_another) and not os.path.exists(f"{folder}/{abandoned.ADDED}")
+        close_folder(folder)
+    if is_replaced:
+        _restored[path] = now
+        entry.kept.saving.spoil()
     return None
 
 
@@ -294,9 +315,9 @@ class Claim:
     def begin(self, *, withdraw: bool) -> None:
         """With ``withdraw``, workers find it at ``self.skeleton``. Else it is filled in place."""
         path = self.path
-        if _restored.get(path, ()) == signature(path):
-            raise GraphError(f"{path} {SPENT}")
         self._kept = kept = _take_displaced(path)
+        if kept is None and _restored.get(path, ()) == signature(path):
+            raise GraphError(f"{path} {SPENT}")
         self._has_begun, self._is_disposable = True, kept is not None
         self._before = signature(path)
         if kept is not None:

@@ -4,10 +4,10 @@ import contextlib
 import functools
 import os
 from collections import defaultdict
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable, Iterator
 from typing import Any
 
-from tidegraph.graph.dask.calls import Call
+from tidegraph.graph.dask.calls import Call, name_of
 from tidegraph.graph.dask.editing import Edits, wrapped
 from tidegraph.graph.writes import addresses, durability, fences, writers
 from tidegraph.graph.writes.claims import Claims
@@ -33,13 +33,35 @@ def plan_tables(calls: list[Call], edits: Edits, claims: Claims) -> None:
 
 def _write(paths: list[str], cwd: str | None, function: Any, /, *args: Any, **named: Any) -> Any:
     """Relative paths start from the client's directory, and not the worker's."""
-    for path in paths or ["the table"]:
-        fences.require_turn(path)
-    with contextlib.chdir(cwd) if cwd else contextlib.nullcontext():
+
+    def check(*_: Any) -> None:
+        for path in paths or ["the table"]:
+            fences.require_turn(path)
+
+    check()
+    with contextlib.chdir(cwd) if cwd else contextlib.nullcontext(), _checking(function, check):
         result = function(*args, **named)
     for path in paths:
         durability.sync_in_place(path)
     return result
+
+
+@contextlib.contextmanager
+def _checking(function: Any, check: Callable[..., None]) -> Iterator[None]:
+    """Before each statement and each commit. By then the transaction's locks hold others off."""
+    if name_of(function) == writers.HDF:
+        yield
+        return
+    from sqlalchemy import Engine, event
+
+    moments = "before_cursor_execute", "commit"
+    for moment in moments:
+        event.listen(Engine, moment, check)
+    try:
+        yield
+    finally:
+        for moment in moments:
+            event.remove(Engine, moment, check)
 
 
 def _file_of(call: Call) -> str | None:

@@ -14,7 +14,7 @@ from typing import IO, Any, Final
 
 from tidegraph.graph.dask.calls import class_names
 from tidegraph.graph.recipes.fencing import await_lease, is_late
-from tidegraph.graph.writes import fences
+from tidegraph.graph.writes import caches, fences, renames
 
 _IN_MEMORY: Final = 64 << 20
 _BLOCK: Final = 1 << 20
@@ -45,12 +45,17 @@ class Upload:
         if is_late():
             raise fences.refusal(self._path)
         self._file_system.invalidate_cache()
+        caches.drop(self._file_system, self._path)
         await_lease()
 
     def commit(self) -> None:
         self.file.seek(0)
         if is_late() and self._is_stored():
             return
+        if renames.can_rename(self._file_system):
+            self.prepare()  # a file that exists is written in place, to keep its permissions
+            if renames.change(self._file_system, self._path, self.file, replaces=False):
+                return
         for _ in range(_TRIES * ("S3FileSystem" in class_names(self._file_system))):
             with contextlib.suppress(OSError):
                 return self._send(**self._condition())
@@ -74,6 +79,7 @@ class Upload:
 
     def _is_stored(self) -> bool:
         self._file_system.invalidate_cache()
+        caches.drop(self._file_system, self._path)
         if not self._file_system.exists(self._path):
             return False
         with self._file_system.open(self._path, "rb") as remote:

@@ -20,8 +20,9 @@ from tidegraph.graph.dask.editing import Edits, from_here, renamed, with_last_ca
 from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.dask.task_spec import Task, TaskRef
 from tidegraph.graph.edges import Indexes
-from tidegraph.graph.writes import zarr_cells, zarr_reads
+from tidegraph.graph.writes import caches, zarr_cells, zarr_layouts, zarr_reads
 from tidegraph.graph.writes.claims import Claims
+from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.graph.writes.writers import STORE
 from tidegraph.graph.writes.zarr_cells import Cell, Place
 from tidegraph.graph.writes.zarr_identity import (
@@ -99,10 +100,10 @@ class _Array:
 
 
 def plan_stores(
-    stores: list[Call], scan: Scan, nodes: Indexes, edits: Edits, claims: Claims
+    stores: list[Call], scan: Scan, nodes: Indexes, edits: Edits, duties: FileWrites
 ) -> None:
     """Plan the stores to Zarr arrays, to objects that hold one, and to what tasks compute."""
-    identities = Identities()
+    identities, claims = Identities(), duties.claims
     direct: dict[Identity, list[Call]] = defaultdict(list)
     hidden = []  # their targets are opaque, so they could write anywhere in an array
     held: dict[int, list[Any]] = {}  # arrays, by the id of a target
@@ -147,6 +148,13 @@ def plan_stores(
         _claim(array.handles, [] if identity in in_turn else array.box(), claims)
     for own in held.values():
         _claim(own, [], claims)
+    targets = [store.arguments["out"] for own in direct.values() for store in own]
+    handles = list({id(x): x for x in itertools.chain(targets, *held.values())}.values())
+    duties.premises.append(functools.partial(zarr_layouts.are_current, handles))
+    for handle in handles:
+        store = unwrapped(handle.store)
+        if caches.is_cached(file_system := getattr(store, "fs", None)):
+            duties.remote.append((file_system, f"{store.path}/{handle.path}".rstrip("/")))
 
 
 def claim_cached(target: Any, claims: Claims) -> None:

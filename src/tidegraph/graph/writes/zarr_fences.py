@@ -7,12 +7,13 @@ object holds, and costs nothing when a graph is compiled.
 import asyncio
 import contextlib
 import functools
+import io
 import os
 from typing import Any
 
 from tidegraph.graph.dask.calls import class_names
 from tidegraph.graph.recipes.fencing import await_lease, current, fence_over, is_late
-from tidegraph.graph.writes import durability, fences, uploads
+from tidegraph.graph.writes import durability, fences, renames, uploads
 from tidegraph.graph.writes.zarr_identity import absolute, local_root
 
 
@@ -33,7 +34,7 @@ def _fenced(original: Any) -> Any:
             await asyncio.to_thread(_change, path, *args, **named)
         elif is_late():
             _require_same(key, await store.get(key, _prototype()), *args, **named)
-        elif store.read_only or not await _change_on_s3(store, key, *args, **named):
+        elif store.read_only or not await _change_remote(store, key, *args, **named):
             await original(store, key, *args, **named)
             if current().has_zarr and local_root(store) is not None:
                 await asyncio.to_thread(_sync, store, key)
@@ -74,13 +75,18 @@ def _sync(store: Any, key: str) -> None:
         durability.sync_name(path, None)
 
 
-async def _change_on_s3(store: Any, key: str, value: Any = None, byte_range: Any = None) -> bool:
-    """Whether it was done, in the way that ``uploads`` describes."""
+async def _change_remote(store: Any, key: str, value: Any = None, byte_range: Any = None) -> bool:
+    """Whether it was done, in the way that ``uploads`` or ``renames`` describes."""
     file_system = getattr(store, "fs", None)
-    if "S3FileSystem" not in class_names(file_system) or byte_range or not current().has_zarr:
+    is_s3, plain = "S3FileSystem" in class_names(file_system), getattr(file_system, "sync_fs", None)
+    can_rename = local_root(store) is None and renames.can_rename(plain)
+    if not (is_s3 or can_rename) or byte_range or not current().has_zarr:
         return False
-    data = None if value is None else value.to_bytes()
-    return await uploads.change_object(file_system, f"{store.path.rstrip('/')}/{key}", data)
+    path, data = f"{store.path.rstrip('/')}/{key}", None if value is None else value.to_bytes()
+    if is_s3:
+        return await uploads.change_object(file_system, path, data)
+    file = None if data is None else io.BytesIO(data)
+    return await asyncio.to_thread(renames.change, plain, path, file)
 
 
 def _prototype() -> Any:

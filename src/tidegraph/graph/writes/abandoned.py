@@ -1,0 +1,135 @@
+"""Let other processes know a skeleton for what it is, and put back the file that it displaced.
+
+While a skeleton waits to be filled, a *notice* beside it says whose it is. Whoever is to deal with
+the previous file first renames that notice into the folder that holds it, so only one does.
+"""
+
+import contextlib
+import functools
+import json
+import os
+import socket
+import stat
+import threading
+import time
+from typing import Final, NamedTuple
+
+from tidegraph.graph.writes import cleanup, rivals, staging
+
+ADDED: Final = "added"
+"""A file in that folder: somebody has added to the skeleton, and it is now another inode."""
+
+_TOUCH_SECONDS: Final = 5.0
+_SILENCE: Final = 120.0  # after which a process on another machine is taken to have died
+
+_own: Final[set[str]] = set()
+_touching: Final = threading.Lock()
+
+
+class Notice(NamedTuple):
+    folder: str
+    skeleton: list[int]  # its size and time, since two machines need not agree on its inode
+    host: str
+    boot: str
+    namespace: str
+    process: int
+
+    @property
+    def is_ours(self) -> bool:
+        return self[2:] == (*_machine(), os.getpid())
+
+
+def post(path: str, folder: str) -> None:
+    with contextlib.suppress(OSError):  # its folder may be read-only
+        notice = Notice(folder, (cleanup.signature(path) or [])[1:], *_machine(), os.getpid())
+        with open(draft := staging.temporary(folder), "w") as file:
+            json.dump(notice, file)
+        staging.commit(rivals.show(draft), cleanup.notice_of(path))
+        _own.add(path)
+        if _touching.acquire(blocking=False):
+            threading.Thread(target=_touch, name="tidegraph-skeletons", daemon=True).start()
+
+
+def withdraw(path: str, folder: str) -> bool:
+    """Whether the folder is still this process's to deal with."""
+    _own.discard(path)
+    return cleanup.withdraw_notice(folder, path)
+
+
+def read(path: str) -> Notice | None:
+    """Only one that names a folder beside the file, of the same owner."""
+    with contextlib.suppress(OSError, ValueError, TypeError), open(cleanup.notice_of(path)) as file:
+        notice = Notice(*json.load(file))
+        folder = os.path.join(os.path.dirname(path), os.path.basename(notice.folder))
+        is_one_owner = os.lstat(folder).st_uid == os.fstat(file.fileno()).st_uid
+        if (
+            ".tidegraph-" in os.path.basename(folder)
+            and is_one_owner
+            and not os.path.islink(folder)
+        ):
+            return notice._replace(folder=folder)
+    return None
+
+
+def settle(path: str, *, replacing: bool) -> Notice | None:
+    """Undo another process's skeleton, if that has died or we are replacing it. Else give it."""
+    if (notice := read(path)) is None or notice.is_ours:
+        return None
+    is_unfilled = (cleanup.signature(path) or [])[1:] == notice.skeleton
+    with contextlib.suppress(OSError):
+        if replacing or _has_died(path, notice):
+            if is_unfilled and not _may_restore(notice.folder, path):
+                return notice
+            os.rename(cleanup.notice_of(path), os.path.join(notice.folder, cleanup.TAKEN))
+            if is_unfilled:
+                cleanup.restore(notice.folder, path)
+            staging.discard(notice.folder)
+            return None
+    return notice if is_unfilled else None
+
+
+def _may_restore(folder: str, path: str) -> bool:
+    """Anybody who can write beside the file could have made the folder, and listed any paths."""
+    if os.stat(folder).st_uid not in (os.stat(path).st_uid, os.geteuid()) and (
+        os.stat(os.path.dirname(path)).st_mode & stat.S_ISVTX
+    ):
+        return False
+    listed = [name for names in cleanup.sidecars_in(folder) for name in names]
+    is_beside = all(os.path.dirname(name) == os.path.dirname(path) for name in listed)
+    has_links = any(entry.is_symlink() for entry in os.scandir(folder))
+    return os.stat(folder).st_uid == os.geteuid() or (is_beside and not has_links)
+
+
+def _has_died(path: str, notice: Notice) -> bool:
+    if notice[2:5] != _machine():
+        has_restarted = notice.host == _machine()[0] and notice.boot != _machine()[1]
+        return has_restarted or time.time() > os.stat(cleanup.notice_of(path)).st_mtime + _SILENCE
+    try:
+        os.kill(notice.process, 0)
+    except OSError as error:
+        return isinstance(error, ProcessLookupError)
+    return False
+
+
+@functools.cache
+def _machine() -> tuple[str, str, str]:
+    with contextlib.suppress(OSError), open("/proc/sys/kernel/random/boot_id") as file:
+        return socket.gethostname(), file.read().strip(), os.readlink("/proc/self/ns/pid")
+    return socket.gethostname(), "", ""
+
+
+def _touch() -> None:
+    while True:
+        time.sleep(_TOUCH_SECONDS)
+        for path in list(_own):
+            with contextlib.suppress(OSError):
+                os.utime(cleanup.notice_of(path))
+
+
+def _disown() -> None:
+    _own.clear()
+    with contextlib.suppress(RuntimeError):
+        _touching.release()
+
+
+os.register_at_fork(after_in_child=_disown)

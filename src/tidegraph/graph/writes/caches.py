@@ -1,0 +1,89 @@
+"""fsspec's caches keep copies of remote files, and each process has a cache of its own.
+
+A serial run writes through the one that it reads. So a cache travels with a list of what this
+process's graphs have written through any, and drops the copies that are older than that.
+"""
+
+import contextlib
+import os
+import time
+from typing import Any, Final
+
+from tidegraph.graph.dask.calls import class_names
+
+_MOST_NAMED: Final = 10_000
+_INDEX: Final = "cache"  # the file in which some kinds list their copies
+
+_written: Final[dict[str, float]] = {}  # when, by path, oldest first
+_heard: Final[dict[str, float]] = {}  # the latest of those times, by a cache's folder
+
+
+def is_cached(file_system: Any) -> bool:
+    return "CachingFileSystem" in class_names(_bare(file_system))
+
+
+def note(file_system: Any, path: str) -> None:
+    """It has been written, by any process."""
+    if is_cached(file_system):
+        _written.pop(path := _bare(file_system)._strip_protocol(path), None)
+        _written[path] = time.time()
+        if len(_written) > _MOST_NAMED:
+            _written.pop(next(iter(_written)), None)
+
+
+def refresh(file_system: Any, written: dict[str, float] = _written) -> None:
+    if not (written and is_cached(file_system)):
+        return
+    cache, latest = _bare(file_system), max(list(written.values()))
+    if (heard := _heard.get(folder := cache.storage[-1], 0.0)) >= latest:
+        return
+    _heard[folder] = latest
+    if cache.storage_options.get("cache_storage", "TMP") == "TMP":
+        with contextlib.suppress(OSError):  # this process's own, and may have an array's chunks
+            for name in set(os.listdir(folder)) - {_INDEX}:
+                os.unlink(os.path.join(folder, name))
+        return
+    for path, when in list(written.items()):
+        with contextlib.suppress(OSError):
+            if when > heard and os.stat(copy := _copy_of(cache, path)).st_mtime < when:
+                os.unlink(copy)
+
+
+def drop(file_system: Any, path: str) -> None:
+    """An append would add to the copy, and send all of that."""
+    if is_cached(file_system):
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(_copy_of(_bare(file_system), path))
+
+
+def commit(original: Any, file: Any) -> Any:
+    """The client's own code has written through a cache."""
+    result = original(file)
+    if is_cached(file.fs):
+        note(file.fs, file.path)
+    return result
+
+
+def _copy_of(cache: Any, path: str) -> str:
+    return os.path.join(cache.storage[-1], str(cache._mapper(cache._strip_protocol(path))))
+
+
+def _bare(file_system: Any) -> Any:
+    is_wrapper = "AsyncFileSystemWrapper" in class_names(file_system)
+    return file_system.sync_fs if is_wrapper else file_system
+
+
+def _reduce(cache: Any) -> Any:
+    if not (_written and is_cached(cache)):
+        return NotImplemented
+    return _rebuild, (*cache.__reduce__(), dict(_written))
+
+
+def _rebuild(make: Any, arguments: tuple[Any, ...], written: dict[str, float]) -> Any:
+    refresh(cache := make(*arguments), written)
+    return cache
+
+
+REDUCERS: Final = dict.fromkeys(
+    ("CachingFileSystem", "WholeFileCacheFileSystem", "SimpleCacheFileSystem"), _reduce
+)

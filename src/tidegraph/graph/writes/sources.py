@@ -1,0 +1,146 @@
+"""Send a lazy array's open file as the file that is open, whatever has its name by now.
+
+xarray and rioxarray pickle a file as its path. A serial run goes on reading through its handle. So
+one that has been moved is sent by its new name, and one that has none is copied to where it was.
+"""
+
+import contextlib
+import os
+import sys
+import tempfile
+import threading
+from typing import Any, Final
+
+from tidegraph.graph.writes import claims, skeletons, staging
+
+_Inode = tuple[int, int]
+
+_MOST_NOTED: Final = 10_000
+_BLOCK: Final = 1 << 20
+_GONE: Final = " (deleted)"
+
+_opened: Final[dict[tuple[int, str], _Inode]] = {}  # by the id of a handle, and its name
+_early: Final[set[tuple[int, str]]] = set()  # those opened while a graph was to replace the file
+_copies: Final[dict[tuple[int, ...], str]] = {}
+_copying: Final = threading.Lock()
+
+
+def acquire(original: Any, manager: Any, *args: Any, **named: Any) -> Any:
+    file, was_open = found = original(manager, *args, **named)
+    if not was_open:
+        _note(file, manager._args)
+    return found
+
+
+def acquire_unlocked(original: Any, manager: Any, *args: Any, **named: Any) -> Any:
+    was_open = manager._local.thread_manager is not None
+    file = original(manager, *args, **named)
+    if not was_open:
+        _note(file, manager._args)
+    return file
+
+
+def note_open() -> None:
+    """For the files that were opened before there was a client."""
+    cache = getattr(sys.modules.get("xarray.backends.file_manager"), "FILE_CACHE", {})
+    held = _descriptors() if cache else {}
+    for key in list(cache):
+        with contextlib.suppress(Exception):
+            file, name = cache[key], _name(key[1])
+            if name and (id(file), name) not in _opened and _inode(name) in held:
+                _note(file, key[1])
+
+
+def _reduce(manager: Any) -> Any:
+    with contextlib.suppress(AttributeError):  # another library's class of the same name
+        name, file = _name(manager._args), _open_file(manager)
+        is_read = manager._mode == "r" or not isinstance(manager._mode, str)
+        if name and is_read and file is not None and (place := _elsewhere(file, name)):
+            opener, arguments, *rest = manager.__getstate__()
+            state = opener, (place, *arguments[1:]), *rest
+            return _blank, (type(manager),), state
+    return NotImplemented
+
+
+def _blank(kind: type) -> Any:
+    return object.__new__(kind)
+
+
+def _open_file(manager: Any) -> Any:
+    if hasattr(manager, "_local"):
+        return getattr(manager._local.thread_manager, "_file_handle", None)
+    return manager._cache.get(manager._key)
+
+
+def _elsewhere(file: Any, name: str) -> str | None:
+    inode, now = _opened.get((id(file), name)), _inode(name)
+    if inode == now and now is not None:
+        return None
+    if inode is not None and (id(file), name) in _early:
+        raise OSError(f"{name} was opened before an earlier graph had written it: open it again")
+    held = _descriptors()
+    if inode is None and now not in held:
+        gone = f"{os.path.realpath(name)}{_GONE}"
+        former = [own for own, descriptor in held.items() if _path_of(descriptor) == gone]
+        if len(former) > 1:
+            raise OSError(f"{name} was replaced after it was opened: open it again")
+        inode = next(iter(former), None)
+    if inode is None or (descriptor := held.get(inode)) is None:
+        return None
+    if _inode(path := _path_of(descriptor)) == inode:
+        return path
+    return _copy(descriptor, os.path.realpath(name))
+
+
+def _copy(descriptor: int, path: str) -> str:
+    """It lasts as long as this process, since a persisted graph may have to read it again."""
+    status = os.fstat(descriptor)
+    with _copying:
+        key = status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns
+        if key not in _copies or not os.path.exists(_copies[key]):
+            name = os.path.basename(path)
+            if not os.access(os.path.dirname(path), os.W_OK | os.X_OK):
+                path = os.path.join(tempfile.gettempdir(), name)
+            folder = skeletons.open_folder(staging.folder_beside(path))
+            with open(copy := os.path.join(folder, name), "wb") as writing:
+                while data := os.pread(descriptor, _BLOCK, writing.tell()):
+                    writing.write(data)
+            staging.copy_access(f"/proc/self/fd/{descriptor}", copy)
+            _copies[key] = copy
+        return _copies[key]
+
+
+def _note(file: Any, arguments: tuple[Any, ...]) -> None:
+    if (name := _name(arguments)) and (inode := _inode(name)):
+        _opened[key := (id(file), name)] = inode
+        is_early = any(os.path.realpath(name) in x.addresses for x in claims.under_way())
+        _early.add(key) if is_early else _early.discard(key)
+        if len(_opened) > _MOST_NOTED:
+            _opened.pop(next(iter(_opened)), None)
+
+
+def _name(arguments: tuple[Any, ...]) -> str | None:
+    is_path = arguments and isinstance(arguments[0], str | os.PathLike)
+    return os.fsdecode(arguments[0]) if is_path and "://" not in str(arguments[0]) else None
+
+
+def _inode(path: str | int) -> _Inode | None:
+    try:
+        status = os.stat(path)
+    except (OSError, ValueError):
+        return None
+    return status.st_dev, status.st_ino
+
+
+def _descriptors() -> dict[_Inode, int]:
+    return {own: x for x in map(int, os.listdir("/dev/fd")) if (own := _inode(x))}
+
+
+def _path_of(descriptor: int) -> str:
+    try:
+        return os.readlink(f"/proc/self/fd/{descriptor}")
+    except OSError:
+        return ""
+
+
+REDUCERS: Final = dict.fromkeys(("CachingFileManager", "URIManager"), _reduce)

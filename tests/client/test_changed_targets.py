@@ -1,0 +1,204 @@
+"""A source or a target changes between the call that opens it and the graph that uses it."""
+
+import os
+import subprocess
+import sys
+import uuid
+
+import dask
+import dask.array as da
+import dask.dataframe as dd
+import numpy as np
+import pandas as pd
+import pytest
+import rioxarray
+import xarray as xr
+import zarr
+
+from tests.faults.rig import PATIENCE
+from tests.support.s3 import Bucket, s3_server
+from tidegraph import Client, GraphError, LocalCluster, SchedulerUnavailable
+from tidegraph.graph.writes import rivals
+from tidegraph.graph.writes.claims import Claims
+
+
+def days(count, value):
+    return xr.Dataset({"v": ("t", da.full(count, float(value), chunks=10))}, attrs={"n": value})
+
+
+def grid(value):
+    axes = {"band": [1], "y": np.arange(4.0)[::-1], "x": np.arange(4.0)}
+    return xr.DataArray(np.full((1, 4, 4), float(value)), axes, name="v").rio.write_crs(4326)
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated")
+def test_a_region_spares_what_was_appended_after_it_was_opened(client, tmp_path):
+    days(15, 9).to_zarr(tmp_path / "a")
+    region = days(5, 3).to_zarr(tmp_path / "a", region={"t": slice(10, 15)}, compute=False)
+    days(5, 2).to_zarr(tmp_path / "a", append_dim="t")
+    region.compute()
+    assert xr.open_zarr(tmp_path / "a").v.values.tolist() == [9] * 10 + [3] * 5 + [2] * 5
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated")
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("change", [{"scale_factor": 0.5}, {"dtype": "i2"}, {"chunks": 5}])
+def test_a_region_is_refused_if_its_array_has_been_made_anew(client, tmp_path, change, version):
+    def make(**change):
+        encoding = {"v": {"dtype": "i4", "scale_factor": 0.25, "_FillValue": -1} | change}
+        days(20, 9).to_zarr(tmp_path / "a", mode="w", encoding=encoding, zarr_format=version)
+
+    make()
+    region = days(10, 3).to_zarr(tmp_path / "a", region={"t": slice(10, 20)}, compute=False)
+    make(**change)
+    with pytest.raises(GraphError, match="changed since it was opened"):
+        region.compute()
+    assert xr.open_zarr(tmp_path / "a").v.values.tolist() == [9] * 20
+
+
+def test_attributes_that_were_set_through_another_handle_refuse_nothing(client, tmp_path):
+    array = zarr.create_array(tmp_path, shape=4, dtype=int)
+    zarr.open_array(tmp_path).attrs["scale_factor"] = 2
+    da.store(da.ones(4, dtype=int), array)
+    assert array[:].sum() == 4
+
+
+@pytest.mark.parametrize("fate", ["replaced", "moved", "removed"])
+@pytest.mark.parametrize("kind", ["netcdf4", "h5netcdf", "scipy", "raster", "unlocked raster"])
+def test_an_open_file_is_read_whatever_has_its_name(client, tmp_path, kind, fate):
+    def opened(value):
+        if "raster" in kind:
+            grid(value).rio.to_raster(new := tmp_path / "new.tif")
+            new.replace(path)
+            return rioxarray.open_rasterio(path, chunks=2, lock=None if kind == "raster" else False)
+        grid(value).to_netcdf(new := tmp_path / "new", engine=kind)
+        new.replace(path)
+        return xr.open_dataset(path, chunks={}, engine=kind).v
+
+    path = tmp_path / "a"
+    first = opened(1)
+    if fate != "replaced":
+        path.unlink() if fate == "removed" else path.rename(tmp_path / "aside")
+        assert first.mean().compute() == 1
+    second, third = opened(2), opened(3)
+    assert dask.compute(*(x.data.mean() for x in (first, second, third))) == (1, 2, 3)
+
+
+@pytest.mark.parametrize("options", [{}, {"windowed": True}, {"lock": True, "compute": False}])
+def test_a_raster_can_be_saved_over_its_source(client, tmp_path, options):
+    grid(1).rio.to_raster(path := tmp_path / "a.tif")
+    dask.compute((rioxarray.open_rasterio(path, chunks=2) * 2).rio.to_raster(path, **options))
+    assert (rioxarray.open_rasterio(path) == 2).all()
+
+
+def test_a_raster_with_no_lock_replaces_nothing_if_it_fails(client, tmp_path):
+    grid(1).rio.to_raster(path := tmp_path / "a.tif")
+    failing = grid(2).chunk().data.map_blocks(lambda _: 1 // 0, meta=np.empty((0, 0, 0)))
+    with pytest.raises(ZeroDivisionError):
+        grid(2).copy(data=failing).rio.to_raster(path)
+    assert (rioxarray.open_rasterio(path) == 1).all()
+
+
+def saving_elsewhere(cluster, path, ending):
+    """A process that has built a lazy save, and does the rest once it is given a line."""
+    script = f"""if True:
+        import os, tidegraph
+        from tests.client.test_changed_targets import days
+        from tidegraph.graph.writes import cleanup
+        client = tidegraph.Client({str(cluster.cluster_file)!r})
+        write = days(20, 1).to_netcdf({str(path)!r}, compute=False)
+        print(flush=True), input()
+        {ending}
+    """
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    process = subprocess.Popen([sys.executable, "-c", script], text=True, **pipes)
+    process.stdout.readline()
+    return process
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_lazy", [True, False])
+def test_a_lazy_save_does_not_fill_anothers_file(cluster, client, tmp_path, is_lazy):
+    first = saving_elsewhere(cluster, path := tmp_path / "a.nc", "write.compute()")
+    (days(20, 2) if is_lazy else days(20, 2).compute()).to_netcdf(path)
+    assert "save it afresh" in first.communicate("\n", PATIENCE)[1]
+    assert xr.load_dataset(path).identical(days(20, 2)) and os.listdir(tmp_path) == ["a.nc"]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_lazy", [True, False])
+def test_a_skeleton_that_another_has_added_to_is_filled(cluster, client, tmp_path, is_lazy):
+    first = saving_elsewhere(cluster, path := tmp_path / "a.nc", "write.compute()")
+    more = days(20, 1).rename(v="w")
+    (more if is_lazy else more.compute()).to_netcdf(path, mode="a")
+    first.communicate("\n", PATIENCE)
+    assert xr.load_dataset(path).identical(days(20, 1).assign(w=more.w))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("use", ["read", "added to"])
+def test_the_next_client_puts_back_what_a_dead_machine_displaced(cluster, client, tmp_path, use):
+    days(20, 9).to_netcdf(path := tmp_path / "a.nc")
+    first = saving_elsewhere(cluster, path, "cleanup._child.kill(), os._exit(0)")
+    assert xr.load_dataset(path).v.isnull().all()  # it is left alone while its maker lives
+    first.communicate("\n", PATIENCE)
+    if use == "added to":
+        days(20, 2).rename(v="w").to_netcdf(path, mode="a")
+    assert (xr.load_dataset(path).v == 9).all() and os.listdir(tmp_path) == ["a.nc"]
+
+
+@pytest.mark.parametrize("names", [None, lambda number: f"rows-{number + 100}.parquet"])
+def test_appends_after_a_gap_in_the_numbers_replace_nothing(client, tmp_path, names):
+    def append(day):
+        rows = dd.from_pandas(pd.DataFrame({"day": [day] * 4}), npartitions=4)
+        rows.to_parquet(tmp_path, append=True, write_index=False, name_function=names)
+
+    append(0)
+    min(tmp_path.iterdir()).unlink()
+    append(1), append(2)
+    assert pd.read_parquet(tmp_path).day.value_counts().to_dict() == {0: 3, 1: 4, 2: 4}
+
+
+def test_with_the_scheduler_away_a_target_that_a_job_has_fenced_is_refused(tmp_path):
+    (array := tmp_path / "store" / "group" / "v").mkdir(parents=True)
+    job, other = Claims(), Claims()
+    job.add(str(array), "")
+    job._outlast_rivals(rivals.Owner("a cluster", 1.0), bool, [])
+    job._lock.close()  # as when it is detached
+    other.add_tree(str(tmp_path / "store"))
+    try:
+        with pytest.raises(SchedulerUnavailable, match="nothing was written"):
+            other.take(None, is_away=True)
+    finally:
+        job.close()
+    other.take(None, is_away=True)
+    other.close()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("kind", ["simplecache", "filecache"])
+@pytest.mark.parametrize("is_named", [False, True])
+def test_a_cache_has_no_old_copy_after_a_write_through_it(client, tmp_path, kind, is_named):
+    with s3_server() as server:
+        bucket = Bucket(server)
+        options = {"s3": bucket.options["storage_options"]}
+        options |= {kind: {"cache_storage": str(tmp_path)}} if is_named else {}
+        url = f"{kind}::{bucket.url}/t"
+        for value in (1, 2, 3):
+            rows = dd.from_pandas(pd.DataFrame({"v": [value] * 12}), npartitions=6)
+            rows.to_csv(f"{url}/*.csv", storage_options=options)
+            assert (
+                dd.read_csv(f"{url}/*.csv", storage_options=options).v.sum().compute() == 12 * value
+            )
+
+
+@pytest.mark.slow
+def test_an_array_in_memory_that_one_task_makes_is_filled_by_the_next():
+    def fill(array):
+        array[:] = 1
+        return zarr.open_array(url)[:].sum()
+
+    url = f"memory://{uuid.uuid4().hex}"
+    made = dask.delayed(lambda: zarr.create_array(url, shape=3, dtype=int))()
+    with LocalCluster(workers=1) as cluster, Client(cluster):
+        assert dask.delayed(fill)(made).compute() == 3
