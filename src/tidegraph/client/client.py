@@ -24,7 +24,7 @@ from tidegraph.client.local import LocalCluster
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.turns import SessionTurns
 from tidegraph.client.writing import WritingJob
-from tidegraph.errors import GraphError
+from tidegraph.errors import ClusterError, GraphError
 from tidegraph.graph.compile.compiler import (
     CompiledGraph,
     Timeout,
@@ -177,6 +177,12 @@ class Client:
         notices.check_keywords(ignored)
         options = self._options(retries, timeout, speculate, priority, modules, name)
         return self._start(dsk, keys, options).result()
+
+    def _get_unnoticed(self, dsk: Any, keys: Any) -> Any:
+        """For a graph that the user did not ask for, and is not waiting for."""
+        options = self._options(None, None, None, 0, (), None, is_asked_for=False)
+        (job := self._start(dsk, keys, options))._done.wait()
+        return job.result()
 
     def compute(
         self,
@@ -389,7 +395,7 @@ class Client:
                 job.wait()
             return outputs.handles()
 
-        persisted = _collections_in(arguments, optimize_graph).persist(keep, wait)
+        persisted = _collections_in(arguments, optimize_graph).persist(keep)
         return persisted[0] if len(arguments) == 1 else persisted
 
     def job(self, job_id: str | int) -> Job:
@@ -486,9 +492,15 @@ class Client:
     def _launch(
         self, compiled: CompiledGraph, plan: Plan, options: submission.Options
     ) -> RemoteGraph:
-        if compiled.tasks:
-            return submission.launch(self._connection, compiled, plan, options)
-        return RemoteGraph.empty(self._connection.session(Patience()))
+        connection = self._connection
+        if not compiled.tasks:
+            return RemoteGraph.empty(connection.session(Patience()))
+        remote = submission.launch(connection, compiled, plan, options)
+        if remote.detached and remote.tentative:  # it has failed, and nobody could collect that
+            error = Job(self, connection, remote, plan, compiled)._failure()
+            connection.post(remote.cancel)
+            raise error or ClusterError("a detached job cannot be kept: it ended before it began")
+        return remote
 
 
 def _compile(dsk: Any, keys: Any, persist: bool) -> CompiledGraph:

@@ -26,6 +26,7 @@ from tidegraph.net.stream.sessions import Sessions
 from tidegraph.protocol.names import Record, split_graph_id
 from tidegraph.protocol.scheduler_io import (
     CancelRequested,
+    DeleteFiles,
     DeletePacks,
     Dismiss,
     Expel,
@@ -57,6 +58,7 @@ from tidegraph.runtime.scheduler.stalls import StallMeter
 from tidegraph.runtime.scheduler.state import stakes
 from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder
 from tidegraph.runtime.scheduler.state.ledger import Note
+from tidegraph.runtime.scheduler.state.mirror import NoMirror
 from tidegraph.runtime.scheduler.state.recovery import Recovered, keeping_it_on_error
 from tidegraph.runtime.scheduler.state.writer import NoState, StateWriter
 from tidegraph.runtime.scheduler.storage.disk import Disk
@@ -83,7 +85,9 @@ class Driver:
         folders: Folders | None = None,
         state_folder: StateFolder | None = None,
         recovered: Recovered | None = None,
+        mirror: NoMirror | None = None,
     ) -> None:
+        self._mirror = mirror = mirror or NoMirror()
         self._loop = asyncio.get_running_loop()
         self.disk = Disk(config.spool_dir, config.spool_memory)
         self.config = config
@@ -109,6 +113,7 @@ class Driver:
         if state_folder is not None:
             self.state = StateWriter(
                 state_folder,
+                mirror,
                 config.cluster_file,
                 cluster,
                 self.core,
@@ -133,6 +138,7 @@ class Driver:
             folders,
             config.checkpoint_dir,
             kept_in,
+            mirror,
         )
         self.jobs = Jobs(
             config, self.origin, self.core, self._tell_worker, self.state.is_superseded
@@ -333,7 +339,7 @@ class Driver:
     def _state_error(self) -> str:
         if (state := self.state).stands_still():
             return f"{state.lapse}; all work waits for that, so that no detached job is lost"
-        return state.lapse or state.problem or state.shortage()
+        return state.lapse or state.problem or state.shortage() or self._mirror.problem
 
     def _tell_worker(self, worker: int, message: Record) -> None:
         if (session := self.members.workers.get(worker)) is not None:
@@ -413,6 +419,8 @@ class Driver:
                     clients[instruction.client].forward(instruction.messages)
                 case ForgetGraph():
                     self._forget(instruction.graph)
+                case DeleteFiles():
+                    self._delete_files(instruction.graph)
                 case DeletePacks() if self._folders is not None:
                     delete = self._folders.delete_packs
                     self.state.once_synced(partial(delete, instruction.graph, instruction.packs))
@@ -428,12 +436,15 @@ class Driver:
     def _forget(self, graph: int) -> None:
         self.jobs.forget(graph)
         self.graphs.forget(graph)
-        self.state.once_synced(partial(self._shelves.remove, graph))
-        if self._folders is not None:
-            self.state.once_synced(partial(self._folders.remove, graph))
+        self._delete_files(graph)
         self.outbox.deliveries.pop(graph, None)
         self.logged.release_names(graph)
         self._announce_if_ended(split_graph_id(graph)[0])
+
+    def _delete_files(self, graph: int) -> None:
+        self.state.once_synced(partial(self._shelves.remove, graph))
+        if self._folders is not None:
+            self.state.once_synced(partial(self._folders.remove, graph))
 
     def _announce_if_ended(self, client: int) -> None:
         if client not in self.members.clients and not self.graphs.has_any_of(client):
