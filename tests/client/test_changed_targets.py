@@ -4,6 +4,8 @@ import os
 import subprocess
 import sys
 import uuid
+import warnings
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import dask
 import dask.array as da
@@ -11,13 +13,16 @@ import dask.dataframe as dd
 import numpy as np
 import pandas as pd
 import pytest
+import rasterio
 import rioxarray
 import xarray as xr
 import zarr
 
 from tests.faults.rig import PATIENCE
 from tests.support.s3 import Bucket, s3_server
+from tests.support.waiting import eventually
 from tidegraph import Client, GraphError, LocalCluster, SchedulerUnavailable
+from tidegraph.client.holding import holding
 from tidegraph.graph.writes import rivals
 from tidegraph.graph.writes.claims import Claims
 
@@ -202,3 +207,43 @@ def test_an_array_in_memory_that_one_task_makes_is_filled_by_the_next():
     made = dask.delayed(lambda: zarr.create_array(url, shape=3, dtype=int))()
     with LocalCluster(workers=1) as cluster, Client(cluster):
         assert dask.delayed(fill)(made).compute() == 3
+
+
+@pytest.mark.parametrize("compute", [True, False])
+@pytest.mark.parametrize("name", ["a.gpkg", "a.tif"])
+def test_a_raster_that_is_added_to_a_file_leaves_what_that_had(client, tmp_path, name, compute):
+    options = {"RASTER_TABLE": "first"} if name == "a.gpkg" else {}
+    grid(1).astype("f4").rio.to_raster(path := tmp_path / name, **options)
+    more = dict.fromkeys(options, "second") | {"APPEND_SUBDATASET": "YES"}
+    dask.compute(grid(1).astype("f4").chunk().rio.to_raster(path, compute=compute, **more))
+    with warnings.catch_warnings(action="ignore"), rasterio.open(path) as raster:
+        assert len(raster.subdatasets) == 2
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated")
+def test_consolidating_a_store_waits_for_another_call_that_is(client, tmp_path):
+    days(5, 1).to_zarr(store := tmp_path / "a")
+    with ThreadPoolExecutor() as threads:
+        with holding(trees=[f"{store}/zarr.json"]):
+            adding = threads.submit(days(5, 2).rename(v="w").to_zarr, store, mode="a")
+            eventually((store / "w" / "zarr.json").exists, PATIENCE)
+            assert not wait([adding], timeout=1).done
+        adding.result(PATIENCE)
+    assert set(xr.open_zarr(store)) == {"v", "w"}
+
+
+def test_a_folder_that_a_task_renames_keeps_no_fence(client, tmp_path):
+    two = days(5, 1).assign(w=days(5, 2).v)
+    write = two.to_zarr(tmp_path / "a", compute=False, consolidated=False)
+    dask.delayed(lambda _: os.rename(tmp_path / "a", tmp_path / "b"))(write).compute()
+    assert not list(tmp_path.rglob(".tidegraph-*"))
+
+
+def test_a_file_that_is_open_here_can_be_read_by_a_task_but_not_written(client, tmp_path):
+    with open(tmp_path / "a", "w+") as file:
+        file.write("text")
+        file.seek(1)
+        assert client.submit(lambda: file.read()).result() == "ext"
+        for write in lambda: print("more", file=file), lambda: file.writelines(["more"]):
+            with pytest.raises(OSError, match="pass its path"):
+                client.submit(write).result()

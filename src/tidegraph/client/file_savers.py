@@ -46,7 +46,8 @@ _TABULAR: Final = ("csv", "table", "fwf", "json", "parquet", "orc", "hdf")
 _GDAL_TRUE: Final = ("true", "yes", "on", "1")
 
 _protected: Final = ContextVar("protected", default=False)  # one saver may call another
-_encoding: Final = ContextVar("encoding", default=False)  # xarray is saving to Zarr
+# The store that xarray is saving to, and whether the call has a turn at all of it.
+_saving_zarr: Final = ContextVar[tuple[str, bool] | None]("saving_zarr", default=None)
 # The targets to which the running saver has left something for a graph to store.
 _awaited: Final = ContextVar[list[Any] | None]("awaited", default=None)
 
@@ -143,7 +144,7 @@ def _noting_stores() -> Iterator[list[Any]]:
 
 
 def _store(original: Any, sources: Any, targets: Any, *args: Any, **kwargs: Any) -> Any:
-    if _encoding.get() and isinstance(targets, list):
+    if _saving_zarr.get() and isinstance(targets, list):
         for target in targets:
             zarr_layouts.note_encoded(target)
     if (awaited := _awaited.get()) is not None:
@@ -245,9 +246,11 @@ def _to_raster(original: Any, array: Any, raster_path: Any, *args: Any, **kwargs
     def beside() -> list[str]:
         return sidecars.of_raster(os.fsdecode(raster_path), options)
 
-    if lazy and file_targets.local_path(raster_path) and sidecars.is_raster(raster_path):
+    mode = "a" if "append_subdataset" in map(str.lower, options) else "w"
+    is_local = file_targets.local_path(raster_path) is not None
+    if lazy and mode == "w" and is_local and sidecars.is_raster(raster_path):
         skeletons.part_from_links(os.fsdecode(raster_path))  # GDAL removes the name, not the file
-    with _protecting(raster_path, lazy=lazy, compute=compute, beside=beside) as place:
+    with _protecting(raster_path, lazy=lazy, compute=compute, mode=mode, beside=beside) as place:
         return _call(original, array, place, *args, **kwargs)
 
 
@@ -295,7 +298,7 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
             pass
     is_lazy, began = is_dask_collection(data) or _has_lazy_nodes(data), time.time()
     for_graph = given["compute"] and is_lazy
-    _encoding.set(True)
+    _saving_zarr.set((top, trees == [top]))
     with holding(trees=trees, store=top, for_graph=for_graph):
         result = original(*args, **kwargs)
     if is_lazy and addresses.is_local(root):
@@ -304,6 +307,13 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
         durability.sync_trees(own, began)
         durability.sync_prepared([root, *own])
     return result
+
+
+def _consolidate(original: Any, *args: Any, **kwargs: Any) -> Any:
+    """Calls that add to one store at once each list all of it, and the last must have seen all."""
+    top, is_held = _saving_zarr.get() or ("", True)
+    with holding(trees=[] if is_held else [f"{top}/zarr.json"], store=top):
+        return original(*args, **kwargs)
 
 
 @interrupts.guarded
@@ -443,6 +453,7 @@ _hooks: Final = Hooks(
             "URIManager.acquire": sources.acquire_unlocked,
         },
         "iris.loading": {"_generate_cubes": _reading},
+        "zarr.api.synchronous": {"consolidate_metadata": _consolidate},
         "icechunk.dask": {"store_dask": _store_dask},
         "iris.io": {"find_saver": _iris_find_saver},
         "iris.fileformats.netcdf.saver": {"save": _iris_netcdf_save},

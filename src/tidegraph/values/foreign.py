@@ -3,12 +3,13 @@
 import contextlib
 import functools
 import gc
+import io
 import operator
 import os
 import pkgutil
 import sys
 from collections.abc import Callable
-from typing import Any, Final
+from typing import Any, Final, NoReturn
 
 from tidegraph.values import memory_stores
 
@@ -50,12 +51,36 @@ def reduce_foreign(obj: Any) -> Any:
             if obj.nbytes > _MOST_SENT:
                 raise OSError(f"{file.filename} was replaced or removed after it was opened")
             return operator.getitem, ([obj[...]], 0)  # which only this process can still read
+    elif kind is io.TextIOWrapper:
+        if not obj.closed and obj.readable() and obj.writable() and obj.seekable():
+            position, _, text = obj.tell(), obj.seek(0), obj.read()
+            obj.seek(position)
+            return _FileCopy, (text, position, getattr(obj, "name", None))
     elif kind.__name__ in by_name:
         return by_name[kind.__name__](obj)
     elif kind.__name__ == "Quantity" and hasattr(kind, "_REGISTRY") and "pint" in sys.modules:
         make, arguments = obj.__reduce__()
         return _checked_quantity, (make, arguments, _in_base_units(obj))
     return NotImplemented
+
+
+class _FileCopy(io.StringIO):
+    """The text of an open file. cloudpickle's copy would take writes, which nobody would see."""
+
+    def __init__(self, text: str, position: int, name: Any) -> None:
+        super().__init__(text)
+        self.seek(position)
+        self.name = name
+
+    def __reduce__(self) -> Any:
+        return _FileCopy, (self.getvalue(), self.tell(), self.name)
+
+    def write(self, *_: Any) -> NoReturn:
+        raise io.UnsupportedOperation(
+            f"this is a copy of {self.name}, which is open in another process: pass its path"
+        )
+
+    truncate = write
 
 
 def _path_of(file: Any) -> str:

@@ -180,6 +180,10 @@ class Claims:
 
     def release(self, *, may_yet_write: bool = False) -> None:
         """Stop the graph's runs from writing. Any that cannot be stopped get a lease."""
+        for old, new in self._lock.moves():  # a task has published the folder by a rename
+            for fence in map(os.path.realpath, self.fences):
+                if fence.startswith(old) and os.path.isdir(moved := new + fence[len(old) :]):
+                    staging.discard(moved)
         for fence in self.fences:
             skeletons.close_folder(fence)
         if may_yet_write and self.is_sent and self._unfenced and self.scheduler is not None:

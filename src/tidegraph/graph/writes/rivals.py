@@ -69,6 +69,18 @@ class Lock:
             oldest = Owner(*json.loads(text))._replace(since=0.0)
             os.pwrite(descriptor, json.dumps(oldest).encode().ljust(len(text)), 0)
 
+    def moves(self) -> list[tuple[str, str]]:
+        """The old path and the new of each folder that has been renamed with one of the fences."""
+        found = []
+        for path, descriptor in list(self._descriptors.items()):
+            with contextlib.suppress(OSError):
+                if not os.path.exists(path):
+                    old, new = os.path.realpath(path), os.readlink(f"/proc/self/fd/{descriptor}")
+                    while os.path.basename(old) == os.path.basename(new) != "":
+                        old, new = os.path.dirname(old), os.path.dirname(new)
+                    found.append((f"{old}/", f"{new}/"))
+        return found
+
     def close(self) -> None:
         with contextlib.suppress(RuntimeError):
             self._closed.release()

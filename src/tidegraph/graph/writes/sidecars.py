@@ -60,7 +60,7 @@ def replace(new: Iterable[str], folder: str, old: Iterable[str]) -> None:
         staging.sync(folder)
 
 
-def set_aside(folder: str, old: list[str]) -> None:
+def set_aside(folder: str, old: list[str], *, leave_copies: bool = False) -> None:
     """Keep them in a staging folder, from which ``cleanup.restore`` can put them back."""
     existing = list(filter(os.path.exists, old))
     if existing:
@@ -75,6 +75,8 @@ def set_aside(folder: str, old: list[str]) -> None:
             os.rename(partial, kept)
             with contextlib.suppress(OSError):
                 os.unlink(path)
+        if leave_copies and not os.path.exists(path):
+            shutil.copy2(kept, path)
 
 
 def note_new(folder: str, new: list[str]) -> None:

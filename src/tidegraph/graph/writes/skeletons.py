@@ -121,6 +121,8 @@ def draft(named: str, saving: Saving) -> Iterator[str]:
         before = signature(path)
         if saving.appending and before:
             shutil.copyfile(path, drafted)
+            for sidecar in filter(os.path.isfile, saving.sidecars()):
+                shutil.copy(sidecar, folder)
         yield drafted
         staging.require_room(folder)
         locks.require_free(path)
@@ -157,7 +159,7 @@ def displacing(path: str, saving: Saving, *, in_place: bool) -> Iterator[None]:
                 staging.sync(kept.folder)
                 if saving.appending:
                     shutil.copyfile(previous, path)
-            sidecars.set_aside(kept.folder, old)
+            sidecars.set_aside(kept.folder, old, leave_copies=saving.appending)
         try:
             yield
         finally:
