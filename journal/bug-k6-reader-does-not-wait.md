@@ -6,7 +6,7 @@
 
 **Cause.** Only writers were ordered.
 
-**Fix.** While a process has writing graphs under way, each new graph is searched for Zarr arrays and for text that names their targets, and waits if it finds one. Dask's and xarray's lazy readers wait before they list or open anything. A path that a task works out, a future's call, and a target that the same graph writes are not covered.
+**Fix.** While a process has writing graphs under way, each new graph is searched for Zarr arrays and for text that names their targets, and waits if it finds one. Dask's and xarray's lazy readers wait before they list or open anything. A target that the same graph writes is not covered.
 
 **Test.** In `tests/faults/test_turns.py`: `test_a_graph_that_reads_waits_for_its_clients_write_to_zarr` and the two after it.
 
@@ -16,7 +16,17 @@
 
 An independent tester found both, with no fault.
 
-- **A write with `partition_on` claimed only made-up names at the top of its data set.** So a read of one partition's folder gave old rows, and an overwrite of that folder was undone by the earlier write. It now claims the whole data set, and a reader waits for a claim above what it reads. Such writes to one data set no longer run at once. Another cluster's write to one partition's folder still does not see the claim.
+- **A write with `partition_on` claimed only made-up names at the top of its data set.** So a read of one partition's folder gave old rows, and an overwrite of that folder was undone by the earlier write. It now claims the whole data set, and a reader waits for a claim above what it reads. Such writes to one data set no longer run at once.
 - **`open_datatree` and `open_rasterio` did not wait, though their graphs did.** That gave the old coordinates with the new values. They wait now, as do `open_groups` and Iris's loaders. `read_parquet` no longer takes a path on its `filesystem=` for a local one.
 
 **Tests.** `partition_folders_take_no_turns.py` and `lazy_readers_mix_old_coordinates_with_new_data.py` in `tests/bugs/writers/`.
+
+## Calls, other clusters, and what is left
+
+- **A future's call** is searched as a graph is. It is held back like one that waits for an input, so `submit` returns at once.
+- **Other clusters** look for fences in the folders above what they write, and a write with `partition_on` looks in its partitions' folders.
+- **A netCDF file that is opened without `chunks`** during the write is the previous one. A graph that reads it afterwards is refused.
+
+**Still open.** We tried making that opening wait. It hung `test_a_file_does_not_wait_for_another`, which rightly reads the previous file while a write is held up. A path that a task works out cannot be seen. We tried making every graph wait for every write, and a write that waited for a later graph's work then never ended.
+
+**Tests.** The last three in `tests/faults/test_turns.py`. In `tests/bugs/test_admitted_losses.py`, `test_a_task_that_works_out_its_path_reads_what_an_earlier_graph_writes` is expected to fail.

@@ -18,6 +18,14 @@ An independent tester then found that Ctrl-C, as a saver let go of [its turn](tu
 
 **Cause.** The rest of letting go was skipped.
 
-**Fix.** Each step can be repeated, and an interrupted attempt is made again. An interrupt just as a `with` block is entered or left, or between sending a graph and starting its job's thread, is not covered.
+**Fix.** Each step can be repeated, and an interrupted attempt is made again.
 
 **Test.** `test_an_interrupt_while_a_call_lets_go_keeps_no_later_write_waiting` in `tests/faults/test_turns.py`. The tester's script sends thousands of real interrupts, and is not kept: they also leave locks held in Python's imports and in Zarr.
+
+## The instants that were left
+
+An interrupt just as a `with` block was entered or left, or between sending a graph and starting its job's thread, ran no `finally` at all.
+
+**Fix.** Each saver, and each submission, notes what must be undone before it does it. A handler further out does whatever is left (`graph/writes/interrupts.py`). One interrupt cannot hit both. A lock that a library leaves held, such as xarray's on HDF5, is beyond it, as it is in a serial run.
+
+**Test.** `test_no_interrupt_keeps_a_later_write_waiting` in `tests/faults/test_interrupted_calls.py` interrupts a save at every seventh place, or with `INTERRUPT_STRIDE=1` at each.

@@ -6,8 +6,10 @@
 
 **Cause.** The check for T1 knew consolidated metadata only for format 2 on remote storage. T18 sends a `memory://` store as a read-only copy.
 
-**Fix.** The first is fixed. The second is **open**, and fails loudly: it worked only when both tasks ran in one process, and a writable copy would lose the writes for whoever opens the URL again, which is T18. A `MemoryStore` works.
+**Fix.** The first is fixed. The second is fixed in the process that has the store, while its contents are those that were sent: the task gets the store itself.
 
-**Test.** `tests/bugs/writers/zarr_uses_that_are_now_refused.py`, expected to fail.
+**Still open.** Elsewhere it is read-only, and fails loudly. We tried a writable copy. One task made the array, the next filled it, and a third opened the URL again and silently read zeros, which is T18. A `MemoryStore` works.
+
+**Test.** `tests/bugs/writers/zarr_uses_that_are_now_refused.py`. In `tests/bugs/test_admitted_losses.py`, `test_an_array_in_memory_can_be_filled_after_a_visit_to_the_client` is expected to fail.
 
 **Cost.** None that we know of.

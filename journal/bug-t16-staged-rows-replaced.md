@@ -11,3 +11,7 @@
 **Test.** In `tests/faults/test_lasting_writes.py`: `test_a_run_that_was_given_up_cannot_replace_a_listing`.
 
 **Cost.** A `mkdir` and an `rmdir` for each partition.
+
+## Its script failed on a loaded machine
+
+With twelve busy processes for one core, it could not tell, in 12 runs of 12. Its write paused for one second, and the freeze came later: in the run that we timed, after 1.7 s, when the listing was already there. So no replacement ever ran. The write now waits for the freeze. Under the same load, six runs of ten thaws each then passed.

@@ -18,8 +18,20 @@ An independent tester then paused a client after `to_zarr(mode="w")` or `to_parq
 
 **Cause.** The call's turn had expired, but its graph was simply given a new one.
 
-**Fix.** Once a turn is granted, each turn that encloses it must still be held, with its fences, or the call raises `GraphLost`. A call that sends no graph checks as it ends. What a resumed library writes from the client before that check cannot be fenced, so the error says to check the target.
+**Fix.** Once a turn is granted, each turn that encloses it must still be held, with its fences, or the call raises `GraphLost`. A call that sends no graph checks as it ends.
 
 **Test.** `test_a_call_that_was_paused_while_another_wrote_its_target_raises`, and `tests/bugs/writers/paused_overwrite_mixes_two_data_sets.py`.
 
 **Cost.** One more round trip for each such call. One whose session ends before its graph is sent now raises.
+
+## The library's own writes
+
+Before that check, a resumed call could write coordinates or metadata over the newer write's, or delete it.
+
+**Fix.** The call has a fence beside its store, which any later writer in, above or below it removes. While it runs, Zarr's stores, fsspec's `rm` and `to_npy_stack` change local files only by renames through that fence (`graph/writes/own_writes.py`). For remote storage the turn is checked before each request, by the clock if it was confirmed lately, and on S3 each object has a condition. `to_zarr` now holds a turn in every mode, except for a region.
+
+**Still open.** A remote request that had passed its check goes on, as in [K5](bug-k5-late-writes-without-a-fence.md): a store that has no conditions cannot refuse it, and s3fs sends none with a deletion of many objects.
+
+**Test.** `test_a_paused_call_changes_nothing_that_the_next_has_written` in `tests/faults/test_interrupted_calls.py`, whose `bucket` case is expected to fail.
+
+**Cost.** A fence for each call, one more rename for each file, and a `HEAD` for each object on S3. A call to remote storage that was paused until its session ended raises, even if nobody else wrote.

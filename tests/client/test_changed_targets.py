@@ -245,5 +245,5 @@ def test_a_file_that_is_open_here_can_be_read_by_a_task_but_not_written(client, 
         file.seek(1)
         assert client.submit(lambda: file.read()).result() == "ext"
         for write in lambda: print("more", file=file), lambda: file.writelines(["more"]):
-            with pytest.raises(OSError, match="pass its path"):
+            with pytest.raises(GraphError, match="pass its path"):
                 client.submit(write).result()

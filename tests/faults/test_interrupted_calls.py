@@ -15,9 +15,13 @@ import pandas as pd
 import psutil
 import pytest
 import xarray as xr
+from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
+from zarr.storage import FsspecStore
 
+from tests.bugs.marks import expect, open_bug
 from tests.faults.rig import AMPLE, BRIEF, PATIENCE
 from tests.faults.test_turns import elsewhere
+from tests.support.stores import Bucket
 from tests.support.waiting import eventually
 from tidegraph import GraphLost
 from tidegraph.graph.writes import claims, skeletons
@@ -35,11 +39,17 @@ def frame(value):
     return dd.from_pandas(pd.DataFrame({"n": [value] * 4}), npartitions=2)
 
 
+def in_bucket(folder):
+    wrapped = AsyncFileSystemWrapper(Bucket(str(folder.parent)), asynchronous=True)
+    return FsspecStore(wrapped, path=folder.name)
+
+
 SAVERS = {
     "zarr": lambda to, n: dataset(n).to_zarr(to, mode="w"),
     "zarr in memory": lambda to, n: dataset(n, is_lazy=False).to_zarr(to, mode="w"),
     "zarr group": lambda to, n: dataset(n).to_zarr(to, mode="w", group="g" if n == 1 else None),
     "zarr added to": lambda to, n: dataset(n).to_zarr(to, mode="a" if n == 1 else "w"),
+    "bucket": lambda to, n: dataset(n, is_lazy=False).to_zarr(in_bucket(to), mode="w"),
     "array": lambda to, n: da.full(4 + n, n, chunks=2).to_zarr(to, overwrite=True),
     "parquet": lambda to, n: frame(n).to_parquet(to, overwrite=True),
     "npy": lambda to, n: da.to_npy_stack(to, da.full(4 + n, n, chunks=2)),
@@ -66,6 +76,7 @@ def files_in(folder):
         ("parquet", "a"),
         ("npy", "a/info"),
         ("netcdf", "a"),
+        pytest.param("bucket", "a/t/c/0", marks=open_bug("T25: a remote request goes on")),
     ],
 )
 def test_a_paused_call_changes_nothing_that_the_next_has_written(rig, saver, ending):
@@ -94,7 +105,8 @@ def test_a_paused_call_changes_nothing_that_the_next_has_written(rig, saver, end
     written = files_in(out)
     script.thaw()
     assert script.process.wait(PATIENCE) == 0
-    assert files_in(out) == written and not list(out.rglob("*.partial"))
+    expect(files_in(out) == written, "it has changed the newer files")
+    assert not list(out.rglob("*.partial"))
 
 
 def interrupt_at(step):

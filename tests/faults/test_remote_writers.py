@@ -14,15 +14,18 @@ import dask.dataframe as dd
 import fsspec
 import numpy as np
 import pandas as pd
+import psutil
 import pytest
 import xarray as xr
 import zarr
 
 from tests.faults.rig import AMPLE, BRIEF, PATIENCE
+from tests.faults.test_turns import elsewhere
 from tests.faults.test_two_writers import SIZE, filled, frame, paused, slowly, wake
 from tests.faults.test_writers import PARTS, ROWS, SCHEMA, Sources, _count_down, fused
 from tests.support.s3 import Bucket, s3_server
-from tidegraph import Client, LocalCluster, TaskError
+from tests.support.waiting import eventually
+from tidegraph import Client, GraphLost, LocalCluster, TaskError
 
 pytestmark = pytest.mark.slow
 
@@ -301,3 +304,31 @@ def test_appends_take_turns_however_the_url_is_spelt(client, bucket, scheme):
     frame(2).to_parquet(f"{scheme}://{bucket.name}/t/", **options)
     job.result(PATIENCE)
     assert rows(bucket) == sorted([0, 1, 2] * SIZE)
+
+
+def test_a_paused_clients_request_cannot_replace_a_newer_calls(rig, bucket):
+    def save(value, url=f"{bucket.url}/z", options=bucket.options):
+        import xarray
+
+        xarray.Dataset({"n": ("t", [value] * 4)}).to_zarr(url, mode="w", **options)
+
+    def first(_, marker=rig.folder / "marker"):
+        from aiobotocore.client import AioBaseClient
+
+        async def call(self, method, given, original=AioBaseClient._make_api_call):
+            if method == "PutObject" and given["Key"].endswith("c/0") and not marker.exists():
+                marker.touch()
+                signal.raise_signal(signal.SIGSTOP)
+            return await original(self, method, given)
+
+        AioBaseClient._make_api_call = call
+        with pytest.raises(GraphLost):
+            save(1)
+
+    rig.start(1, BRIEF)
+    script = elsewhere(rig, first)
+    eventually(lambda: psutil.Process(script.process.pid).status() == "stopped", PATIENCE)
+    save(2)
+    written = bucket.contents()
+    script.thaw()
+    assert script.process.wait(PATIENCE) == 0 and bucket.contents() == written

@@ -11,6 +11,7 @@ import sys
 from collections.abc import Callable
 from typing import Any, Final, NoReturn
 
+from tidegraph.errors import GraphError
 from tidegraph.values import memory_stores
 
 # ``random.random`` and ``numpy.random.normal`` are methods of one generator in each process. Given
@@ -76,7 +77,7 @@ class _FileCopy(io.StringIO):
         return _FileCopy, (self.getvalue(), self.tell(), self.name)
 
     def write(self, *_: Any) -> NoReturn:
-        raise io.UnsupportedOperation(
+        raise GraphError(
             f"this is a copy of {self.name}, which is open in another process: pass its path"
         )
 

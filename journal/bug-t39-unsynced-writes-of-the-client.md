@@ -1,0 +1,13 @@
+# T39: a power cut lost what the client had written of a lazy Zarr save
+
+**Found by:** An independent tester.
+
+**How it showed.** A lazy variable of objects was empty afterwards, and an array behind a `CacheStore` read as zeros.
+
+**Cause.** The client writes both itself, and synced only variables that had no chunks.
+
+**Fix.** It syncs those too, and any local array that its own tasks have stored to. Icechunk's commit and the closing of a `ZipStore` are the libraries' own, and so is a save that has no lazy data.
+
+**Test.** `tests/bugs/writers/power_cut_loses_text_variable_of_a_zarr_save.py`.
+
+**Cost.** Those syncs.
