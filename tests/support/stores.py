@@ -12,3 +12,4 @@ class Bucket(fsspec.AbstractFileSystem):
         super().__init__(folder)
         inner = fsspec.filesystem("dir", path=folder, target_options={"auto_mkdir": True})
         self.ls, self.info, self._open, self._rm = inner.ls, inner.info, inner.open, inner.rm
+        self.rm = inner.rm

@@ -137,7 +137,7 @@ async def _set(original: Any, store: Any, key: str, value: Any, *args: Any, **na
     address = _address(store, key)
     if address is None or args or named or "Buffer" not in class_names(value):
         await original(store, key, value, *args, **named)
-    elif addresses.is_local(address):
+    elif zarr_identity.local_root(store) is not None:
         await asyncio.to_thread(_put, address, value.as_buffer_like())
     elif not await _change_remote(store, address, key, value):
         await original(store, key, value)
@@ -146,7 +146,7 @@ async def _set(original: Any, store: Any, key: str, value: Any, *args: Any, **na
 async def _delete(original: Any, store: Any, key: str) -> None:
     if (address := _address(store, key)) is None:
         await original(store, key)
-    elif addresses.is_local(address):
+    elif zarr_identity.local_root(store) is not None:
         if not await asyncio.to_thread(_remove, address):
             await original(store, key)
     elif not await _change_remote(store, address, key, None):

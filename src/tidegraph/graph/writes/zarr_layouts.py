@@ -9,7 +9,7 @@ import weakref
 from typing import Any, Final
 
 from tidegraph.errors import GraphError
-from tidegraph.graph.writes import zarr_cells, zarr_identity
+from tidegraph.graph.writes import caches, zarr_cells, zarr_identity
 
 _LAYOUT: Final = (
     *("data_type", "chunk_grid", "chunk_key_encoding", "codecs", "fill_value"),
@@ -44,7 +44,10 @@ def are_current(handles: list[Any]) -> bool:
 
 
 def _is_shared(handle: Any) -> bool:
-    return zarr_identity.location(zarr_identity.unwrapped(handle.store)) is not None
+    """And is read afresh, which a cache's copy of its metadata would not be."""
+    store = zarr_identity.unwrapped(handle.store)
+    is_cached = caches.is_cached(getattr(store, "fs", None))
+    return zarr_identity.location(store) is not None and not is_cached
 
 
 async def _read_all(handles: list[Any]) -> list[Any]:
