@@ -87,7 +87,14 @@ NEEDS = [
     (
         "root and a mount namespace",
         lambda: not os.geteuid() and may_unshare("--mount"),
-        ("one_upload_", "submit_confirms_", "cancel_and_revoke_"),
+        (
+            "one_upload_",
+            "submit_confirms_",
+            "cancel_and_revoke_",
+            "storage_mounted_",
+            "small_results_fill_",
+            "spool_on_the_",
+        ),
     ),
     (
         "FUSE",
