@@ -3,12 +3,15 @@
 import contextlib
 import functools
 import gc
+import io
 import operator
 import os
 import pkgutil
 import sys
-from typing import Any, Final
+from collections.abc import Callable
+from typing import Any, Final, NoReturn
 
+from tidegraph.errors import GraphError
 from tidegraph.values import memory_stores, units
 
 # ``random.random`` and ``numpy.random.normal`` are methods of one generator in each process. Given
@@ -18,6 +21,9 @@ _SHARED_GENERATORS: Final = {
     "RandomState": ("numpy.random.mtrand", "_rand"),
 }
 _MOST_SENT: Final = 1 << 30  # bytes
+
+by_name: Final[dict[str, Callable[[Any], Any]]] = {}
+"""More reducers, by the name of a class, for what only a client knows how to send."""
 
 
 def reduce_foreign(obj: Any) -> Any:
@@ -37,7 +43,7 @@ def reduce_foreign(obj: Any) -> Any:
             return pkgutil.resolve_name, (f"{module}:{name}",)
     elif kind.__name__ == "FsspecStore" and kind.__module__.startswith("zarr."):
         if contents := memory_stores.contents(obj):
-            return memory_stores.rebuild, (contents,)
+            return memory_stores.rebuild, (contents, kind, vars(obj))
     elif kind.__module__ == "h5py._hl.dataset" and kind.__name__ == "Dataset":
         file = obj.file
         if file.mode == "r" and file.driver == "sec2":  # an ordinary file, which nobody changes
@@ -46,12 +52,38 @@ def reduce_foreign(obj: Any) -> Any:
             if obj.nbytes > _MOST_SENT:
                 raise OSError(f"{file.filename} was replaced or removed after it was opened")
             return operator.getitem, ([obj[...]], 0)  # which only this process can still read
+    elif kind is io.TextIOWrapper:
+        if not obj.closed and obj.readable() and obj.writable() and obj.seekable():
+            position, _, text = obj.tell(), obj.seek(0), obj.read()
+            obj.seek(position)
+            return _FileCopy, (text, position, getattr(obj, "name", None))
+    elif kind.__name__ in by_name:
+        return by_name[kind.__name__](obj)
     elif kind.__name__ == "Quantity" and hasattr(kind, "_REGISTRY") and "pint" in sys.modules:
         make, arguments = obj.__reduce__()
         travels = obj._REGISTRY is sys.modules["pint"].get_application_registry().get()
         redefined = {} if travels else units.redefined(obj._REGISTRY)
         return _checked_quantity, (make, arguments, _in_base_units(obj), redefined)
     return NotImplemented
+
+
+class _FileCopy(io.StringIO):
+    """The text of an open file. cloudpickle's copy would take writes, which nobody would see."""
+
+    def __init__(self, text: str, position: int, name: Any) -> None:
+        super().__init__(text)
+        self.seek(position)
+        self.name = name
+
+    def __reduce__(self) -> Any:
+        return _FileCopy, (self.getvalue(), self.tell(), self.name)
+
+    def write(self, *_: Any) -> NoReturn:
+        raise GraphError(
+            f"this is a copy of {self.name}, which is open in another process: pass its path"
+        )
+
+    truncate = write
 
 
 def _path_of(file: Any) -> str:

@@ -8,7 +8,6 @@ lists what will be written in its folder, and ``rivals`` waits for any that is i
 folder that we can write (a bucket, a table) is listed in this machine's temporary folder.
 """
 
-import contextlib
 import json
 import os
 import tempfile
@@ -20,13 +19,13 @@ from collections.abc import Iterator
 from contextvars import ContextVar
 from typing import Final, Protocol
 
-from tidegraph.errors import GraphLost
+from tidegraph.errors import GraphLost, SchedulerUnavailable
 from tidegraph.graph.recipes.fencing import Fences
-from tidegraph.graph.writes import addresses, cleanup, rivals, skeletons, staging
+from tidegraph.graph.writes import addresses, cleanup, interrupts, rivals, skeletons, staging
 from tidegraph.protocol.targets import Box, Targets
 
 _STOPPING_SECONDS: Final = 1.0  # for a worker that has heard of a graph's end to kill its runs
-_LOST: Final = "this call lost its turn to write to another writer: check its target"
+LOST: Final = "this call lost its turn to write to another writer: check its target"
 
 _held: Final[set["Claims"]] = set()
 _guard: Final = threading.RLock()  # taken itself: Ctrl-C can part a condition from its ``with``
@@ -43,6 +42,7 @@ class Scheduler(Protocol):
         """Wait for the turn, and give the cluster's name."""
 
     def is_held(self, name: str) -> bool: ...
+    def require(self, name: str, *, is_fenced: bool) -> None: ...
     def end(self, name: str) -> None: ...
 
 
@@ -58,6 +58,7 @@ class Claims:
         self.targets = addresses.as_targets({}, ())  # likewise
         self._boxes: dict[str, Box] = {}  # by address
         self._trees: set[str] = set()
+        self._data_sets: set[str] = set()
         self._wanted: dict[str, dict[str, Box]] = defaultdict(dict)  # by folder, then by name
         self._unfenced: dict[str, Box] = {}
         self._homes: dict[str, tuple[str, str | None]] = {}  # real paths, and where fences go
@@ -91,6 +92,20 @@ class Claims:
         """Claim all that is in or below a folder, or a URL."""
         self._trees.add(address)
 
+    def add_data_set(self, address: str) -> None:
+        """Claim a tree that is written in a folder for each partition, and show it to others."""
+        if address in self._data_sets:
+            return
+        if addresses.is_local(address) and _home_for(address) == address:
+            self._wanted[address][rivals.ALL] = []
+        self._data_sets.add(address)
+        self.add_tree(address)
+
+    def fence_over(self, path: str) -> str | None:
+        """The nearest above this real path."""
+        homes = (home for home in addresses.above(path) if home in self._wanted)
+        return next((os.path.join(home, self.name) for home in homes), None)
+
     @property
     def fences(self) -> list[str]:
         return [os.path.join(folder, self.name) for folder in self._wanted]
@@ -116,8 +131,11 @@ class Claims:
         kinds = self.has_zarr, self.has_unfenced, self.has_unknown
         return Fences(by_folder, *kinds, self.keeps_notes)
 
-    def take(self, scheduler: Scheduler | None) -> None:
-        """Wait for this graph's turn. With no scheduler, only other clusters' ways are used."""
+    def take(self, scheduler: Scheduler | None, *, is_away: bool = False) -> None:
+        """Wait for this graph's turn. With no scheduler, only other clusters' ways are used.
+
+        If it only ``is_away``, it may come back with a graph that those ways take for dead.
+        """
         within = list(_enclosing.get())
         self.targets = targets = addresses.as_targets(self._boxes, self._trees)
         with _guard:  # which may be on other clusters
@@ -126,12 +144,16 @@ class Claims:
             )
             outer = [x for x in _held if x.name in within]
         self.scheduler, cluster = scheduler, ""
+        if is_away:
+            self._require_unclaimed({x.name for x in (self, *outer)})
         if scheduler is not None:
             cluster = scheduler.take(self.name, targets, self.has_unfenced, within)
         is_held = scheduler.is_held if scheduler else lambda _: False
         self._outlast_rivals(rivals.Owner(cluster, time.time()), is_held, outer)
         with _guard:
             _held.add(self)
+        if scheduler is not None:  # it may have been granted, and lost, during a pause
+            scheduler.require(self.name, is_fenced=False)
         for claims in outer:  # what was done or seen under those may since have been undone
             claims.require_held()
 
@@ -139,9 +161,9 @@ class Claims:
         """Raise if another writer may have had a turn since, as when this process was paused."""
         is_held = self.scheduler is None or self.scheduler.is_held(self.name)
         if not (is_held and all(map(os.path.exists, self.fences))):
-            raise GraphLost(_LOST)
+            raise GraphLost(LOST)
 
-    @contextlib.contextmanager
+    @interrupts.contextmanager
     def enclosing(self) -> Iterator[None]:
         """The claims that this thread takes in the block do not wait for this one."""
         token = _enclosing.set((*_enclosing.get(), self.name))
@@ -158,6 +180,10 @@ class Claims:
 
     def release(self, *, may_yet_write: bool = False) -> None:
         """Stop the graph's runs from writing. Any that cannot be stopped get a lease."""
+        for old, new in self._lock.moves():  # a task has published the folder by a rename
+            for fence in map(os.path.realpath, self.fences):
+                if fence.startswith(old) and os.path.isdir(moved := new + fence[len(old) :]):
+                    staging.discard(moved)
         for fence in self.fences:
             skeletons.close_folder(fence)
         if may_yet_write and self.is_sent and self._unfenced and self.scheduler is not None:
@@ -183,7 +209,7 @@ class Claims:
 
     def _let_go(self) -> None:
         self._leave_turn()
-        if self._lingering is None:
+        if self._lingering is None or not self._lingering.is_alive():
             self._unlock()
         with _guard:
             _released.notify_all()
@@ -217,9 +243,8 @@ class Claims:
         wanted = dict(self._wanted)
         if self._unfenced:
             wanted[self._temporary] = wanted.get(self._temporary, {}) | self._unfenced
-        watched = defaultdict[str, dict[str, Box]](dict, {k: dict(v) for k, v in wanted.items()})
-        for tree in filter(addresses.is_local, self._trees):
-            watched[tree][rivals.ALL] = watched[os.path.dirname(tree)][os.path.basename(tree)] = []
+        data_sets = filter(addresses.is_local, self._data_sets)
+        watched = self._around(wanted, [x for own in data_sets for x in rivals.partitions(own)])
         watch = rivals.Watch(owner, is_held, self.scheduler.lease if self.scheduler else None)
         while True:
             for folder, boxes in wanted.items():
@@ -232,6 +257,22 @@ class Claims:
                 watch.outlast(older)
             elif watch.outlast(found, self.name):
                 return
+
+    def _require_unclaimed(self, own: set[str]) -> None:
+        trees = filter(addresses.is_local, self._trees)
+        watched = self._around(self._wanted, [x for tree in trees for x in rivals.nodes(tree)])
+        is_claimed = any(map(rivals.is_a_clusters, rivals.find(watched, own)))
+        if is_claimed or any(map(addresses.is_remote, self.addresses)):
+            raise SchedulerUnavailable(
+                "nothing was written: the scheduler is away, and a job may be writing this target"
+            )
+
+    def _around(
+        self, wanted: dict[str, dict[str, Box]], below: list[str]
+    ) -> dict[str, dict[str, Box]]:
+        homes = {os.path.dirname(x) for x in self._boxes if addresses.is_local(x)}
+        homes.update(map(os.path.realpath, self._wanted))
+        return rivals.around(wanted, homes, list(filter(addresses.is_local, self._trees)), below)
 
     def _declare(self, folder: str, boxes: dict[str, Box], owner: rivals.Owner) -> None:
         fence = os.path.join(folder, self.name)

@@ -7,6 +7,7 @@ which therefore imports nothing of Tidegraph's.
 
 import contextlib
 import filecmp
+import hashlib
 import json
 import os
 import shutil
@@ -22,10 +23,18 @@ PREVIOUS: Final = "previous"
 COPY: Final = "copy-of-previous"
 """The same, for a file that a rename cannot replace."""
 SIDECARS: Final = "sidecars"
+FENCE: Final = "fence"
+"""A link to the fence of the call that is writing. Once it has gone, the path may be another's."""
+TAKEN: Final = "taken"
+"""The skeleton's notice, once another process has taken charge of the folder. See ``abandoned``."""
 
 _lock = threading.RLock()
 _folders: Final[set[str]] = set()
 _child: "subprocess.Popen[bytes] | None" = None
+
+
+class Ousted(OSError):
+    pass
 
 
 def signature(path: str) -> Signature:
@@ -39,6 +48,8 @@ def signature(path: str) -> Signature:
 
 def restore(folder: str, path: str) -> None:
     """Put the displaced file back, and its sidecars. If there was none, leave none."""
+    if os.path.islink(fence := os.path.join(folder, FENCE)) and not os.path.exists(fence):
+        raise Ousted(f"{path} has had another writer since: what it held before is in {folder}")
     old, new = sidecars_in(folder)
     for sidecar in set(new).difference(old):
         with contextlib.suppress(OSError):
@@ -61,6 +72,21 @@ def restore(folder: str, path: str) -> None:
             os.fsync(descriptor)
         finally:
             os.close(descriptor)
+
+
+def notice_of(path: str) -> str:
+    folder, name = os.path.split(path)
+    return os.path.join(folder, f".tidegraph-{hashlib.sha256(os.fsencode(name)).hexdigest()[:24]}")
+
+
+def withdraw_notice(folder: str, path: str) -> bool:
+    """Whether that was in time, and nobody else has taken charge of the folder."""
+    with contextlib.suppress(OSError, ValueError, LookupError):
+        with open(notice_of(path)) as file:
+            is_own = json.load(file)[0] == folder
+        if is_own:
+            os.rename(notice_of(path), os.path.join(folder, "withdrawn"))
+    return not os.path.exists(os.path.join(folder, TAKEN)) and os.path.isdir(folder)
 
 
 def overwrite(source: str, path: str) -> None:
@@ -134,10 +160,11 @@ def _disown() -> None:
 
 def _serve() -> None:
     latest = dict(json.loads(line) for line in sys.stdin if line.endswith("\n"))
-    for folder, orders in latest.items():
-        if orders is None or not os.path.isdir(folder):
+    left = {folder: orders for folder, orders in latest.items() if orders and os.path.isdir(folder)}
+    for folder in sorted(left, key=lambda folder: left[folder][0] is None):  # fences go last
+        path, skeleton = left[folder]
+        if path is not None and not withdraw_notice(folder, path):
             continue
-        path, skeleton = orders
         with contextlib.suppress(OSError):
             if path is not None and (skeleton is None or signature(path) in (None, skeleton)):
                 restore(folder, path)

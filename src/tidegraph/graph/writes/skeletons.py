@@ -22,12 +22,12 @@ from collections.abc import Callable, Iterator
 from typing import Final, NamedTuple
 
 from tidegraph.errors import GraphError
-from tidegraph.graph.writes import cleanup, locks, sidecars, staging
-from tidegraph.graph.writes.cleanup import COPY, PREVIOUS, Signature, signature
+from tidegraph.graph.writes import abandoned, cleanup, interrupts, locks, sidecars, staging
+from tidegraph.graph.writes.cleanup import COPY, FENCE, PREVIOUS, Signature, signature
 
 _HDF5: Final = b"\x89HDF"
 _COARSEST_TICK: Final = 2.0  # seconds
-SPENT: Final = "was left as it was when an earlier attempt to write it failed: save it afresh"
+SPENT: Final = "has lost its skeleton, to a failed attempt or to another writer: save it afresh"
 
 
 class Saving(NamedTuple):
@@ -37,6 +37,9 @@ class Saving(NamedTuple):
     sidecars: Callable[[], list[str]] = list  # of what is at the path
     close: Callable[[], None] = lambda: None  # whatever the library still has open on the file
     is_unfilled: Callable[[], bool] = bool  # whether it has left anything for a graph to store
+    spoil: Callable[[], None] = lambda: None  # keep that from ever being stored
+    fence: str | None = None  # of its turn
+    into_fence: Callable[[str, str], str] = lambda file, _: file  # as in ``own_writes``
 
 
 class _Kept(NamedTuple):
@@ -57,8 +60,9 @@ class _Displaced(NamedTuple):
 # All by real path.
 _displaced: Final[dict[str, _Displaced]] = {}
 _restored: Final[dict[str, Signature]] = {}  # previous files, back after a failure
-_claimed: Final[set[str]] = set()
-_changed: Final = threading.Condition()
+_claimed: Final[dict[str, object]] = {}  # with whoever has each
+_guard: Final = threading.RLock()  # taken itself: Ctrl-C can part a condition from its ``with``
+_changed: Final = threading.Condition(_guard)
 
 
 def open_folder(folder: str) -> str:
@@ -75,8 +79,8 @@ def close_folder(folder: str) -> None:
 
 def await_writers(*paths: str) -> None:
     """Wait for this process's graphs that write these files, as a serial program would have."""
-    with _changed:
-        _changed.wait_for(lambda: _claimed.isdisjoint(paths))
+    with _guard:
+        _changed.wait_for(lambda: _claimed.keys().isdisjoint(paths))
 
 
 def can_swap(path: str) -> bool:
@@ -107,7 +111,7 @@ def part_from_links(named: str) -> None:
         close_folder(folder)
 
 
-@contextlib.contextmanager
+@interrupts.contextmanager
 def draft(named: str, saving: Saving) -> Iterator[str]:
     """A path to write instead. If the block succeeds, it replaces the file, with any sidecars."""
     path = os.path.realpath(named)
@@ -117,6 +121,8 @@ def draft(named: str, saving: Saving) -> Iterator[str]:
         before = signature(path)
         if saving.appending and before:
             shutil.copyfile(path, drafted)
+            for sidecar in filter(os.path.isfile, saving.sidecars()):
+                shutil.copy(sidecar, folder)
         yield drafted
         staging.require_room(folder)
         locks.require_free(path)
@@ -124,24 +130,28 @@ def draft(named: str, saving: Saving) -> Iterator[str]:
             raise OSError(f"{named} was changed by somebody else while it was being added to")
         old = saving.sidecars()
         if staging.has_other_names(path):
-            with displacing(path, Saving(), in_place=True):
-                cleanup.overwrite(drafted, path)
+            fenced = saving.into_fence(drafted, path)
+            with displacing(path, Saving(fence=saving.fence), in_place=True):
+                cleanup.overwrite(fenced, path)
         else:
             staging.finish(drafted, like=path)
-            staging.commit(drafted, path)
+            staging.commit(saving.into_fence(drafted, path), path)
         new = [e.path for e in os.scandir(folder) if e.path != drafted and e.is_file()]
         sidecars.replace(new, os.path.realpath(os.path.dirname(named)), old)
     finally:
         close_folder(folder)
 
 
-@contextlib.contextmanager
+@interrupts.contextmanager
 def displacing(path: str, saving: Saving, *, in_place: bool) -> Iterator[None]:
     """Keep the previous file while the block writes this real path, and until that is filled."""
     old = saving.sidecars()
     earlier = _take_displaced(path)  # several calls may add to one skeleton
     kept = earlier or _Kept(_keep_previous(path, in_place=in_place), saving)
     previous = os.path.join(kept.folder, PREVIOUS)
+    if saving.fence is not None:
+        with contextlib.suppress(OSError):  # not every file system has links
+            os.symlink(saving.fence, os.path.join(kept.folder, FENCE))
     cleanup.watch(kept.folder, path)
     try:
         if not earlier:
@@ -149,7 +159,7 @@ def displacing(path: str, saving: Saving, *, in_place: bool) -> Iterator[None]:
                 staging.sync(kept.folder)
                 if saving.appending:
                     shutil.copyfile(previous, path)
-            sidecars.set_aside(kept.folder, old)
+            sidecars.set_aside(kept.folder, old, leave_copies=saving.appending)
         try:
             yield
         finally:
@@ -163,7 +173,8 @@ def displacing(path: str, saving: Saving, *, in_place: bool) -> Iterator[None]:
         if earlier:
             _record(path, kept)
         else:
-            _restore(path, kept)
+            with contextlib.suppress(cleanup.Ousted):
+                _restore(path, kept)
         raise
     if is_unfilled:
         _record(path, kept)
@@ -196,7 +207,7 @@ def _make_durable(path: str, kept: _Kept | None) -> None:
     staging.sync(*filter(os.path.exists, [path, *own]), os.path.dirname(path))
 
 
-@contextlib.contextmanager
+@interrupts.contextmanager
 def flushing(path: str) -> Iterator[None]:
     """For a block that only closes handles: a skeleton is still a skeleton afterwards."""
     kept = _take_displaced(path)
@@ -247,20 +258,44 @@ def _restore(path: str, kept: _Kept) -> None:
 
 
 def _record(path: str, kept: _Kept) -> None:
+    if os.path.islink(fence := os.path.join(kept.folder, FENCE)):
+        if not os.path.exists(fence):
+            return  # what is at the path may be another writer's, and no skeleton
+        os.unlink(fence)
     with contextlib.suppress(OSError):  # a write within one tick of the disk's clock must show too
         os.utime(path, (earlier := time.time() - _COARSEST_TICK, earlier))
     _displaced[path] = _Displaced(kept, signature(path), os.getpid())
     cleanup.watch(kept.folder, path, signature(path))
+    abandoned.post(path, kept.folder)
 
 
-def _take_displaced(path: str) -> _Kept | None:
+def note_saved(path: str, *, appended: bool) -> None:
+    """A call has saved it whole, perhaps over a skeleton that is yet to be filled."""
+    if not appended:
+        _take_displaced(path, is_replaced=True)
+    elif (notice := abandoned.read(path)) is not None:
+        with contextlib.suppress(OSError):
+            open(os.path.join(notice.folder, abandoned.ADDED), "w").close()
+
+
+def _take_displaced(path: str, *, is_replaced: bool = False) -> _Kept | None:
     """Where the previous file is, unless the skeleton has since been written to."""
     entry = _displaced.pop(path, None)
     if entry is None or entry.process != os.getpid():
         return None
-    if entry.skeleton == signature(path):
+    folder, now = entry.kept.folder, signature(path)
+    if not abandoned.withdraw(path, folder):
+        cleanup.forget(folder)
+        is_replaced = True
+    elif entry.skeleton == now and not is_replaced:
         return entry.kept
-    close_folder(entry.kept.folder)
+    else:
+        is_another = now and entry.skeleton and now[0] != entry.skeleton[0]
+        is_replaced |= bool(is_another) and not os.path.exists(f"{folder}/{abandoned.ADDED}")
+        close_folder(folder)
+    if is_replaced:
+        _restored[path] = now
+        entry.kept.saving.spoil()
     return None
 
 
@@ -282,9 +317,9 @@ class Claim:
     def begin(self, *, withdraw: bool) -> None:
         """With ``withdraw``, workers find it at ``self.skeleton``. Else it is filled in place."""
         path = self.path
-        if _restored.get(path, ()) == signature(path):
-            raise GraphError(f"{path} {SPENT}")
         self._kept = kept = _take_displaced(path)
+        if kept is None and _restored.get(path, ()) == signature(path):
+            raise GraphError(f"{path} {SPENT}")
         self._has_begun, self._is_disposable = True, kept is not None
         self._before = signature(path)
         if kept is not None:
@@ -331,14 +366,15 @@ class Claim:
         return unfilled
 
 
-def reserve(paths: set[str]) -> None:
+def reserve(paths: set[str], owner: object) -> None:
     """All at once, so that two graphs cannot each wait for the other."""
-    with _changed:
-        _changed.wait_for(lambda: _claimed.isdisjoint(paths))
-        _claimed.update(paths)
+    with _guard:
+        _changed.wait_for(lambda: _claimed.keys().isdisjoint(paths))
+        _claimed.update(dict.fromkeys(paths, owner))
 
 
-def release(paths: set[str]) -> None:
-    with _changed:
-        _claimed.difference_update(paths)
+def release(owner: object) -> None:
+    with _guard:
+        for path in [path for path in _claimed if _claimed[path] is owner]:
+            del _claimed[path]
         _changed.notify_all()

@@ -9,11 +9,12 @@ been given up never gets past the check. The last try is plain, for servers that
 import contextlib
 import shutil
 import tempfile
+from collections.abc import Callable
 from typing import IO, Any, Final
 
 from tidegraph.graph.dask.calls import class_names
 from tidegraph.graph.recipes.fencing import await_lease, is_late
-from tidegraph.graph.writes import fences
+from tidegraph.graph.writes import caches, fences, renames
 
 _IN_MEMORY: Final = 64 << 20
 _BLOCK: Final = 1 << 20
@@ -44,12 +45,17 @@ class Upload:
         if is_late():
             raise fences.refusal(self._path)
         self._file_system.invalidate_cache()
+        caches.drop(self._file_system, self._path)
         await_lease()
 
     def commit(self) -> None:
         self.file.seek(0)
         if is_late() and self._is_stored():
             return
+        if renames.can_rename(self._file_system):
+            self.prepare()  # a file that exists is written in place, to keep its permissions
+            if renames.change(self._file_system, self._path, self.file, replaces=False):
+                return
         for _ in range(_TRIES * ("S3FileSystem" in class_names(self._file_system))):
             with contextlib.suppress(OSError):
                 return self._send(**self._condition())
@@ -73,6 +79,7 @@ class Upload:
 
     def _is_stored(self) -> bool:
         self._file_system.invalidate_cache()
+        caches.drop(self._file_system, self._path)
         if not self._file_system.exists(self._path):
             return False
         with self._file_system.open(self._path, "rb") as remote:
@@ -82,7 +89,9 @@ class Upload:
             return not remote.read(1)
 
 
-async def change_object(s3: Any, path: str, data: bytes | None) -> bool:
+async def change_object(
+    s3: Any, path: str, data: bytes | None, check: Callable[[], None] = await_lease
+) -> bool:
     """Write it, or with no data delete it. If this gives False, a plain request may follow."""
     bucket, key, _ = s3.split_path(path)
     where = {"Bucket": bucket, "Key": key}
@@ -92,14 +101,14 @@ async def change_object(s3: Any, path: str, data: bytes | None) -> bool:
                 condition = _condition(await s3._call_s3("head_object", **where))
             except FileNotFoundError:
                 condition = _ABSENT
-            await_lease()
+            check()
             if data is not None:
                 await s3._pipe_file(path, data, **condition)
             elif condition is not _ABSENT:
                 await s3._call_s3("delete_object", **where, **condition)
                 s3.invalidate_cache(path)
             return True
-    await_lease()
+    check()
     return False
 
 
