@@ -10,6 +10,6 @@
 
 **Still open** where workers cannot write to the client's temporary folder, and for modules that they import by themselves, as through `PYTHONPATH`. Those count as installed, and workers on different machines have no folder in common.
 
-**Test.** `test_a_graph_runs_one_version_of_a_module` and `test_a_graph_runs_one_version_of_a_library`.
+**Test.** `test_a_graph_runs_one_version_of_a_module`, which is expected to fail for an installed one, and `test_a_graph_runs_one_version_of_a_library`.
 
 **Cost.** Each submission looks at the files that tasks have imported. The copies of a client that was killed or submitted a detached job stay in the temporary folder for 30 days.

@@ -146,10 +146,16 @@ def test_a_delayed_future_is_not_taken_for_a_delayed_of_its_name(client):
         expect(both == (1, 2), f"they gave {both}")
 
 
-def test_a_graph_runs_one_version_of_a_module(rig, tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "is_installed",
+    [False, pytest.param(True, marks=open_bug("K10: workers import this module by themselves"))],
+)
+def test_a_graph_runs_one_version_of_a_module(rig, tmp_path, monkeypatch, is_installed):
     (module := tmp_path / "code" / "edited_meanwhile.py").parent.mkdir()
     module.write_text("VERSION = 'old'")
     monkeypatch.syspath_prepend(module.parent)
+    if is_installed:
+        monkeypatch.setenv("PYTHONPATH", str(module.parent), prepend=os.pathsep)
     crash = crashing_once(tmp_path / "crashed")
 
     def first():

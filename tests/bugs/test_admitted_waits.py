@@ -1,6 +1,7 @@
 """Needless waits, needless failures and wrong reports that the documents admit."""
 
 import contextlib
+import gc
 import json
 import os
 import subprocess
@@ -16,7 +17,7 @@ from tests.cli.test_cli_confinement import skip_unless_confinable
 from tests.faults.rig import AMPLE, PATIENCE
 from tests.scheduler.stepping import Stepper
 from tests.support.waiting import eventually
-from tidegraph import ClusterError
+from tidegraph import ClusterError, TaskError, wait
 from tidegraph.net.sockets import split_address
 from tidegraph.protocol import control
 from tidegraph.protocol import scheduler_io as io
@@ -60,6 +61,27 @@ def test_ending_a_batch_spares_calls_that_do_not_read_it(rig):
     rig.command("cancel", ended["job"])
     diary.open("open")
     expect(not other.exception(PATIENCE), "a call that read nothing of the batch failed")
+
+
+@open_bug("K13: the exception of a dropped future does not reach its readers")
+def test_a_reader_is_told_what_a_dropped_future_raised_when_it_ran_again(rig):
+    diary = rig.diary
+
+    def once():
+        if diary.runs():
+            raise KeyError("only once")
+        return diary.note(bytes(100_000))
+
+    rig.start(1, AMPLE, "--checkpoint-seconds=0")
+    wait(reader := rig.client.submit(bytearray, rig.client.submit(once)))
+    gc.collect()
+    rig.client.submit(abs, -1).result(PATIENCE)
+    (holder := rig.host_of(diary.runs()[0])).kill()
+    rig.await_state(holder, "gone")
+    rig.add_worker()
+    with pytest.raises(TaskError) as raised:
+        reader.result(PATIENCE)
+    expect("only once" in str(raised.value), str(raised.value))
 
 
 def test_any_client_is_told_which_future_a_detached_job_lost(rig):

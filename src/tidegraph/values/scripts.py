@@ -6,6 +6,7 @@ That is so only while its copies are known to be as they were sent. A task may h
 model, say, and then the copy is the one that a serial run would have.
 """
 
+import builtins
 import copy
 import secrets
 import sys
@@ -87,9 +88,8 @@ def _fill(function: Any, definition: tuple[str, bool, Any, Any]) -> None:
     if function in _originals:
         return
     if named is vars(sys.modules["__main__"]):
-        before = named.get("__builtins__")
         set_state(function, (attributes, slots | {"__globals__": {}}))
-        named["__builtins__"] = before or named["__builtins__"]
+        named["__builtins__"] = builtins  # in place of its dictionary
         return
     if is_value:
         now = classes.Namespace.current.globals
