@@ -37,7 +37,8 @@ from tidegraph.graph.dask.adapter import HONOURED
 from tidegraph.graph.dask.collections import Arguments
 from tidegraph.graph.dask.scan import Unfinished
 from tidegraph.graph.recipes import frozen
-from tidegraph.graph.writes import reads
+from tidegraph.graph.recipes.sources import Editions
+from tidegraph.graph.writes import interrupts, reads
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.net.stream.dialer import OUTAGE_TIMEOUT
 from tidegraph.protocol.names import LONGEST_TIMEOUT, SMALL_GRAPH
@@ -116,6 +117,8 @@ class Client:
         self.cluster = cluster if isinstance(cluster, LocalCluster) else None
         path = cluster.cluster_file if isinstance(cluster, LocalCluster) else cluster
         self._connection = Connection(os.path.expanduser(path), user, float(outage_timeout))
+        if self.cluster is not None:  # whose folder goes even if this process is killed
+            self._connection.editions = Editions(os.path.dirname(path))
         self._writing: set[WritingJob] = set()
         self._dispatcher = Dispatcher(self._connection)
         parts = self._connection, own, self._writing, self._dispatcher
@@ -454,6 +457,7 @@ class Client:
         rank = whole_priority(priority)
         return submission.Options(rank, retries, seconds, archive, speculate, **kind)
 
+    @interrupts.guarded
     def _start(
         self,
         dsk: Any,
@@ -471,6 +475,7 @@ class Client:
         plan = Plan.of(compiled, restore)
         if (files := compiled.files) is None:
             return Job(self, connection, self._launch(compiled, plan, options), plan, compiled)
+        interrupts.on_failure(files.abandon)
         if files.client_tasks is not None:
             options = dataclasses.replace(options, persist=False)
         if not files.take_turn(SessionTurns(connection)):
@@ -483,6 +488,8 @@ class Client:
             remote = self._launch(compiled, plan, options)
         if remote.detached:
             files.detach()
+        else:
+            interrupts.on_failure(lambda: connection.post(remote.cancel))
         return WritingJob(files, self._writing, self, connection, remote, plan, compiled)
 
     def _launch(
@@ -541,5 +548,6 @@ def _close(
         dispatcher.close()
     for job in list(writing):
         job.join()
+    connection.editions.close()
     if own is not None:
         own.close()

@@ -9,6 +9,7 @@ import contextlib
 import inspect
 import os
 import time
+import types
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from functools import partial
@@ -19,33 +20,46 @@ from dask.base import is_dask_collection
 from fsspec.utils import stringify_path
 
 from tidegraph.client.holding import holding
+from tidegraph.errors import GraphError
 from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.graph.writes import (
+    abandoned,
     addresses,
     appends,
+    caches,
     durability,
     file_targets,
+    interrupts,
     locks,
+    own_writes,
     reads,
     sidecars,
     skeletons,
+    sources,
     staging,
     zarr_identity,
+    zarr_layouts,
 )
+from tidegraph.values import foreign
 
 _TABULAR: Final = ("csv", "table", "fwf", "json", "parquet", "orc", "hdf")
 _GDAL_TRUE: Final = ("true", "yes", "on", "1")
 
 _protected: Final = ContextVar("protected", default=False)  # one saver may call another
+# The store that xarray is saving to, and whether the call has a turn at all of it.
+_saving_zarr: Final = ContextVar[tuple[str, bool] | None]("saving_zarr", default=None)
 # The targets to which the running saver has left something for a graph to store.
 _awaited: Final = ContextVar[list[Any] | None]("awaited", default=None)
 
 
 def protect_files(wanted: bool) -> None:
     _hooks.activate(wanted)
+    foreign.by_name.update(sources.REDUCERS | caches.REDUCERS)
+    if wanted:
+        sources.note_open()
 
 
-@contextlib.contextmanager
+@interrupts.contextmanager
 def _protecting(
     named: Any,
     *,
@@ -63,14 +77,19 @@ def _protecting(
     wanted = [] if is_held else [path]
     with holding(wanted * lazy, wanted, for_graph=lazy and compute):
         skeletons.await_writers(path)
-        if not lazy:
+        other = abandoned.settle(path, replacing=mode == "w")
+        if other is not None and lazy and not compute:
+            raise PermissionError(f"{path} is the skeleton of another process's lazy save")
+        if lazy:
+            with _keeping_previous(named, path, compute, mode, beside) as place:
+                yield place
+        else:
             yield named
-            return
-        with _keeping_previous(named, path, compute, mode, beside) as place:
-            yield place
+        if compute or not lazy:
+            skeletons.note_saved(path, appended=mode != "w")
 
 
-@contextlib.contextmanager
+@interrupts.contextmanager
 def _keeping_previous(
     named: Any, path: str, compute: bool, mode: str, beside: Callable[[], list[str]]
 ) -> Iterator[Any]:
@@ -83,6 +102,9 @@ def _keeping_previous(
             sidecars=beside,
             close=partial(file_targets.close_handles, path, for_good=True),
             is_unfilled=lambda: not compute and path in map(file_targets.skeleton_path, targets),
+            spoil=lambda: _spoil(targets, path),
+            fence=own_writes.fence_of(path),
+            into_fence=own_writes.into_fence,
         )
         in_place = not skeletons.can_swap(path) or (not compute and staging.has_other_names(path))
         if in_place and not _can_put_back(path, saving):
@@ -98,13 +120,20 @@ def _keeping_previous(
                     file_targets.close_handles(path)
 
 
+def _spoil(targets: list[Any], path: str) -> None:
+    for target in targets:
+        with contextlib.suppress(GraphError):  # it has been already
+            if file_targets.skeleton_path(target) == path:
+                file_targets.spoil(target, path)
+
+
 def _can_put_back(path: str, saving: skeletons.Saving) -> bool:
     """Not behind a handle that the library may add through: that would go on from what it knew."""
     is_shared = saving.appending and staging.is_open_to_write(path)
     return os.path.isfile(path) and os.access(path, os.R_OK | os.W_OK) and not is_shared
 
 
-@contextlib.contextmanager
+@interrupts.contextmanager
 def _noting_stores() -> Iterator[list[Any]]:
     targets = _awaited.get()  # one call may save several files
     token = _awaited.set(targets := [] if targets is None else targets)
@@ -115,6 +144,9 @@ def _noting_stores() -> Iterator[list[Any]]:
 
 
 def _store(original: Any, sources: Any, targets: Any, *args: Any, **kwargs: Any) -> Any:
+    if _saving_zarr.get() and isinstance(targets, list):
+        for target in targets:
+            zarr_layouts.note_encoded(target)
     if (awaited := _awaited.get()) is not None:
         pairs = (
             [(sources, targets)]
@@ -151,6 +183,7 @@ def _as_text(path: Any) -> Any:
     return path if file_targets.local_path(path) is None else os.path.abspath(path)
 
 
+@interrupts.guarded
 def _to_netcdf(original: Any, *args: Any, **kwargs: Any) -> Any:
     bound = _bind(original, *args, **kwargs)
     given = bound.arguments
@@ -167,6 +200,7 @@ def _has_lazy_nodes(tree: Any) -> bool:
     return any(is_dask_collection(node.to_dataset()) for node in nodes)
 
 
+@interrupts.guarded
 def _save_mfdataset(original: Any, *args: Any, **kwargs: Any) -> Any:
     """xarray would fill the files one after another. Here they are one graph."""
     bound = _bind(original, *args, **kwargs)
@@ -196,25 +230,31 @@ def _save_mfdataset(original: Any, *args: Any, **kwargs: Any) -> Any:
     return None
 
 
+@interrupts.guarded
 def _to_hdf5(original: Any, filename: Any, *args: Any, **kwargs: Any) -> Any:
     with _protecting(filename, lazy=True, compute=True, mode="a") as place:
         return _call(original, place, *args, **kwargs)
 
 
+@interrupts.guarded
 def _to_raster(original: Any, array: Any, raster_path: Any, *args: Any, **kwargs: Any) -> Any:
     given = _bind(original, array, raster_path, *args, **kwargs).arguments
-    lazy = bool(given["lock"]) and is_dask_collection(array._obj)
+    lazy = is_dask_collection(array._obj)
+    compute = given["compute"] or not given["lock"]  # without one, the client writes each window
     options = [name for name, value in kwargs.items() if str(value).lower() in _GDAL_TRUE]
 
     def beside() -> list[str]:
         return sidecars.of_raster(os.fsdecode(raster_path), options)
 
-    if lazy and file_targets.local_path(raster_path) and sidecars.is_raster(raster_path):
+    mode = "a" if "append_subdataset" in map(str.lower, options) else "w"
+    is_local = file_targets.local_path(raster_path) is not None
+    if lazy and mode == "w" and is_local and sidecars.is_raster(raster_path):
         skeletons.part_from_links(os.fsdecode(raster_path))  # GDAL removes the name, not the file
-    with _protecting(raster_path, lazy=lazy, compute=given["compute"], beside=beside) as place:
+    with _protecting(raster_path, lazy=lazy, compute=compute, mode=mode, beside=beside) as place:
         return _call(original, array, place, *args, **kwargs)
 
 
+@interrupts.guarded
 def _to_parquet(original: Any, *args: Any, **kwargs: Any) -> Any:
     """Before there is a graph, it empties the folder or numbers its files after those there."""
     bound = _bind(original, *args, **kwargs)
@@ -222,7 +262,7 @@ def _to_parquet(original: Any, *args: Any, **kwargs: Any) -> Any:
     if not (given["append"] or given["overwrite"]):
         return original(*args, **kwargs)
     if given["append"] and callable(names := given["name_function"] or appends.usual_name):
-        given["name_function"] = appends.Names(names)
+        given["name_function"] = appends.Names(names, given["df"].npartitions)
     own = given.get("filesystem")
     path = stringify_path(given["path"])
     address = addresses.of(str(path), None if isinstance(own, str) else own)
@@ -231,50 +271,72 @@ def _to_parquet(original: Any, *args: Any, **kwargs: Any) -> Any:
         return original(*bound.args, **bound.kwargs)
 
 
+@interrupts.guarded
 def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
     """Before there is a graph, it may empty the store, and it writes whatever is in memory."""
     given = _bind(original, *args, **kwargs).arguments
     data, store = next(iter(given.values())), _expanded(given["store"])
     if store is None or isinstance(store, dict):  # in memory
         return original(*args, **kwargs)
-    root = addresses.of(store if isinstance(store, str) else zarr_identity.store_address(store))
-    root = "/".join([root, *filter(None, (given["group"] or "").split("/"))])
+    top = addresses.of(store if isinstance(store, str) else zarr_identity.store_address(store))
+    root = "/".join([top, *filter(None, (given["group"] or "").split("/"))])
     is_tree = hasattr(type(data), "subtree")
-    in_memory = [
-        f"{root}{node.path.rstrip('/') if is_tree else ''}/{name}"
+    arrays = {
+        f"{root}{node.path.rstrip('/') if is_tree else ''}/{name}": values
         for node in (data.subtree if is_tree else [data])
         for name, values in node.variables.items()
-        if values.chunks is None
-    ]
-    is_whole = is_tree or given["mode"] == "w" or given.get("append_dim") is not None
-    if not is_whole:  # so that regions can be written at once
-        with holding(trees=in_memory):
+    }
+    in_memory = [array for array in arrays if arrays[array].chunks is None]
+    has_region = given.get("region") is not None
+    is_new = given["mode"] in ("w", "w-") or (given["mode"] is None and not has_region)
+    trees = [root]
+    if not (is_tree or is_new or given.get("append_dim") is not None):
+        # Regions can be written at once, and so can variables that share only their coordinates.
+        trees = [] if has_region else list(arrays.keys() - in_memory) or in_memory
+        # It reads each array's metadata, so it waits for whoever may change that.
+        with holding(trees=[*in_memory, *(f"{array}/zarr.json" for array in arrays)]):
             pass
     is_lazy, began = is_dask_collection(data) or _has_lazy_nodes(data), time.time()
     for_graph = given["compute"] and is_lazy
-    beside = [root] * (is_whole and for_graph and not given["group"])
-    with holding(beside, [root] * is_whole, for_graph=for_graph):
+    _saving_zarr.set((top, trees == [top]))
+    with holding(trees=trees, store=top, for_graph=for_graph):
         result = original(*args, **kwargs)
     if is_lazy and addresses.is_local(root):
-        durability.sync_trees(in_memory, began)
-        durability.sync_prepared([root])
+        # xarray computes a lazy variable of objects, and writes it from here.
+        own = [x for x in arrays if arrays[x].chunks is None or arrays[x].dtype.kind in "OT"]
+        durability.sync_trees(own, began)
+        durability.sync_prepared([root, *own])
     return result
 
 
+def _consolidate(original: Any, *args: Any, **kwargs: Any) -> Any:
+    """Calls that add to one store at once each list all of it, and the last must have seen all."""
+    top, is_held = _saving_zarr.get() or ("", True)
+    with holding(trees=[] if is_held else [f"{top}/zarr.json"], store=top):
+        return original(*args, **kwargs)
+
+
+@interrupts.guarded
 def _array_to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
     """Given a path, it makes the array, or empties it."""
     given = _bind(original, *args, **kwargs).arguments
     if not isinstance(url := given["url"], str | os.PathLike) or given["region"] is not None:
         return original(*args, **kwargs)
-    parts = addresses.of(os.fsdecode(url)), *filter(None, (given["component"] or "").split("/"))
-    with holding(trees=["/".join(parts)], for_graph=given["compute"]):
+    top = addresses.of(os.fsdecode(url))
+    root = "/".join([top, *filter(None, (given["component"] or "").split("/"))])
+    with holding(trees=[root], store=top, for_graph=given["compute"]):
         return original(*args, **kwargs)
 
 
+@interrupts.guarded
 def _to_npy_stack(original: Any, dirname: Any, *args: Any, **kwargs: Any) -> Any:
     """It writes a description of the files first."""
-    with holding(trees=[os.path.realpath(dirname)], for_graph=True):
-        return original(dirname, *args, **kwargs)
+    names = original.__globals__ | {"open": own_writes.open_new}
+    fenced = types.FunctionType(
+        original.__code__, names, None, original.__defaults__, original.__closure__
+    )
+    with holding(trees=[root := os.path.realpath(dirname)], store=root, for_graph=True):
+        return fenced(dirname, *args, **kwargs)
 
 
 def _reading(original: Any, *args: Any, **kwargs: Any) -> Any:
@@ -294,6 +356,18 @@ def _open_dataset(original: Any, *args: Any, **kwargs: Any) -> Any:
     """A Zarr store has its layout already, so only a graph that reads its chunks need wait."""
     if kwargs.get("chunks") is not None and kwargs.get("engine") != "zarr":
         reads.await_writers_of(args[:1] or [kwargs.get("filename_or_obj")])
+    return _opening(original, *args, **kwargs)
+
+
+def _reading_file(original: Any, *args: Any, **kwargs: Any) -> Any:
+    return _reading(partial(_opening, original), *args, **kwargs)
+
+
+def _opening(original: Any, *args: Any, **kwargs: Any) -> Any:
+    named = next(iter(args), kwargs.get("filename_or_obj") or kwargs.get("filename"))
+    with contextlib.suppress(GraphError, ValueError):
+        if path := file_targets.local_path(_expanded(named)):
+            abandoned.settle(path, replacing=False)
     return original(*args, **kwargs)
 
 
@@ -315,6 +389,7 @@ def _store_dask(original: Any, *, targets: Any, **kwargs: Any) -> Any:
     return merged
 
 
+@interrupts.guarded
 def _iris_netcdf_save(original: Any, cube: Any, filename: Any, *args: Any, **kwargs: Any) -> Any:
     compute = _bind(original, cube, filename, *args, **kwargs).arguments["compute"]
     # Any coordinate may be lazy too, so every save is taken to be.
@@ -339,6 +414,11 @@ def _iris_scheduler_type(original: Any) -> Any:
 
 _hooks: Final = Hooks(
     {
+        **own_writes.HOOKS,
+        "xarray.backends.file_manager": {
+            "CachingFileManager._acquire_with_cache_info": sources.acquire
+        },
+        "fsspec.implementations.cached": {"LocalTempFile.commit": caches.commit},
         "xarray.backends.writers": {
             "to_netcdf": _to_netcdf,
             "_datatree_to_netcdf": _to_netcdf,
@@ -368,8 +448,12 @@ _hooks: Final = Hooks(
             "from_npy_stack": _reading,
         },
         "rioxarray.raster_array": {"RasterArray.to_raster": _to_raster},
-        "rioxarray._io": {"open_rasterio": _reading},
+        "rioxarray._io": {
+            "open_rasterio": _reading_file,
+            "URIManager.acquire": sources.acquire_unlocked,
+        },
         "iris.loading": {"_generate_cubes": _reading},
+        "zarr.api.synchronous": {"consolidate_metadata": _consolidate},
         "icechunk.dask": {"store_dask": _store_dask},
         "iris.io": {"find_saver": _iris_find_saver},
         "iris.fileformats.netcdf.saver": {"save": _iris_netcdf_save},

@@ -1,11 +1,14 @@
 """A job that writes files, and so has work to do in the client once its graph has ended."""
 
 import contextlib
+import os
 import threading
+import time
 from typing import Any
 
 from tidegraph.client.job import Job
 from tidegraph.errors import ClusterError, GraphLost, JobCancelled
+from tidegraph.graph.writes import addresses, durability
 from tidegraph.graph.writes.file_writes import FileWrites
 
 
@@ -45,10 +48,13 @@ class WritingJob(Job):
     def join(self) -> None:
         """For a graph that is ending: write no more, and wait for its files to be put in order."""
         self._files.stopping.set()
-        self._thread.join()
+        with contextlib.suppress(RuntimeError):  # Ctrl-C kept it from starting
+            self._thread.join()
 
     def _finish(self) -> None:
         remote, files = self._remote, self._files
+        if not files.pass_to_job():
+            return
         remote.settled.wait()
         try:
             with contextlib.closing(files):
@@ -67,4 +73,9 @@ class WritingJob(Job):
         if self._files.ousted():
             self._error = GraphLost(f"job {self.id} lost its turn to write: nothing was written")
         with self._files.claims.enclosing():  # a task here may read what the graph has written
+            began = time.time()
             self._assemble()
+        if self._files.claims.has_zarr:
+            arrays = list(filter(addresses.is_local, self._files.claims.addresses))
+            durability.sync_trees(arrays, began)
+            durability.sync_prepared(filter(os.path.isdir, arrays))

@@ -185,6 +185,17 @@ class PullBlob(Record):
     window: int = 0  # bytes that the link carries so fast that they may all be on their way
 
 
+class Draw(Record):
+    """A task would draw from the state of a random generator that has this name.
+
+    The answer is the first ``Draw`` that had that name. See ``values.randomness``.
+    """
+
+    graph: int
+    name: int
+    task: int
+
+
 class Uploaded(Record):
     """Tiny outputs and exceptions, from a worker to the scheduler and on to the graph's client.
 
@@ -469,6 +480,7 @@ WorkerToScheduler = (
     | Activity
     | IfKilled
     | Profiled
+    | Draw
     | PullBlob
     | RelayPull
     | RelayPiece
@@ -484,6 +496,7 @@ SchedulerToWorker = (
     | ProfileWanted
     | Preamble
     | Recipes
+    | Draw
     | BlobPiece
     | RelayPull
     | RelayPiece

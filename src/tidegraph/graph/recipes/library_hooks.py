@@ -2,6 +2,7 @@
 
 import functools
 import importlib.util
+import inspect
 import sys
 from collections.abc import Callable
 from importlib.machinery import ModuleSpec
@@ -41,6 +42,12 @@ class Hooks:
             for name in self._hooks:
                 if (module := sys.modules.get(name)) is not None:
                     self._install(name, module)
+
+    @classmethod
+    def withdraw_all(cls) -> None:
+        for hooks in [finder for finder in sys.meta_path if isinstance(finder, cls)]:
+            hooks.active = False
+            sys.meta_path.remove(hooks)
 
     def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
         """The import system's question. The answer is the usual one, with a last step added."""
@@ -82,4 +89,8 @@ class Hooks:
         def wrapper(*args: Any, **kwargs: Any) -> Any:
             return hook(original, *args, **kwargs) if self.active else original(*args, **kwargs)
 
-        return wrapper
+        @functools.wraps(original)
+        async def awaited(*args: Any, **kwargs: Any) -> Any:
+            return await wrapper(*args, **kwargs)
+
+        return awaited if inspect.iscoroutinefunction(original) else wrapper

@@ -1,0 +1,103 @@
+"""What a task makes keeps its identity, and the analyst's units and modules their meaning."""
+
+import dataclasses
+import importlib
+import subprocess
+import sys
+
+import dask
+import pytest
+
+from tidegraph.values import encode, makers
+
+
+def test_sentinels_that_tasks_make_are_each_one_object(client):
+    one, other = (dask.delayed(lambda: [object(), object()])() for _ in range(2))
+    first, boxed, second = client.compute(one, dask.delayed(tuple)(one), other)
+    assert first == list(boxed)
+    assert len({*first, *second}) == 4
+
+
+def test_each_run_of_a_task_gives_its_classes_the_same_ids(monkeypatch):
+    def make():
+        @dataclasses.dataclass
+        class Local:
+            number: int
+
+        return Local(1), object()
+
+    def run(number):
+        monkeypatch.setattr(makers, "running", lambda: ("task", number))
+        return bytes(encode(make()))
+
+    assert run(1) == run(2)
+
+
+def test_a_task_may_write_a_module_and_import_it_again(client, tmp_path, monkeypatch):
+    monkeypatch.syspath_prepend(tmp_path)
+
+    def generate():
+        for text in ("1", "20"):
+            (tmp_path / "generated.py").write_text(f"VALUE = {text}")
+            importlib.invalidate_caches()
+            sys.modules.pop("generated", None)
+            yield importlib.import_module("generated").VALUE
+
+    assert client.submit(lambda: list(generate())).result() == [1, 20]
+
+
+@pytest.mark.slow
+def test_tasks_have_the_application_registry_of_their_graph(client):
+    pint = pytest.importorskip("pint")
+    before = pint.get_application_registry().get()
+    own = pint.UnitRegistry(on_redefinition="ignore", system="cgs")
+    own.define("year = 365 * day = a = yr")
+    own.define("dog_year = 52 * day")
+
+    def convert(days):
+        return days.to("year").m, pint.Quantity(1, "km").to_base_units().m
+
+    try:
+        for registry in (own, before, own):
+            pint.set_application_registry(registry)
+            days = registry.Quantity(365, "day")
+            assert client.submit(convert, days).result() == convert(days)
+        assert client.submit(lambda: pint.Quantity(52, "day").to("dog_year")).result().m == 1
+    finally:
+        pint.set_application_registry(before)
+
+
+SCRIPT = """
+import sys, types, dask, tidegraph
+SCALE, SETTINGS, MODEL = 1, {"shift": 0}, types.SimpleNamespace(weight=0)
+
+def scaled(x):
+    return x * SCALE + SETTINGS["shift"]
+
+def fit():
+    MODEL.weight = 7
+    return lambda: MODEL.weight
+
+def rebind():
+    global SCALE
+    SCALE = 9
+    return lambda: SCALE
+
+with tidegraph.Client(sys.argv[1]) as client:
+    held = [scaled, lambda x: x * SCALE]
+    back = client.submit(list, held).result()
+    persisted = dask.delayed(list)(held).persist()
+    kept = [persisted, *client.scatter([held]), client.submit(list, held)]
+    assert back[0] is scaled
+    SCALE, SETTINGS["shift"] = 2, 10
+    use = lambda functions: [function(1) for function in functions]
+    assert use(back) == [12, 2]
+    assert [dask.delayed(use)(each).compute() for each in kept] == [[12, 2]] * 3
+    assert client.gather(client.map(use, kept[1:])) == [[12, 2]] * 2
+    assert client.submit(fit).result()() == 7
+    assert client.submit(rebind).result()() == 9
+"""
+
+
+def test_a_scripts_function_in_a_value_has_its_globals_as_they_are(cluster):
+    subprocess.run([sys.executable, "-c", SCRIPT, cluster.cluster_file], check=True, timeout=240)
