@@ -225,9 +225,7 @@ class Cluster:
             send(session, messages)
 
         def joining(rotation, party):
-            asked = party._pulls[0].window if party._pulls else 0  # by one whose link proved fast
-            window = max(outbox.WINDOW, min(asked, 32 << 20))
-            witness.expect(party.stream.backlog < window, "bulk data did not wait")
+            witness.expect(party.stream.backlog < outbox.WINDOW, "bulk data did not wait")
             join(rotation, party)
 
         def uploading(session, *messages):

@@ -1,4 +1,4 @@
-"""Caps and reserves keep slots for others, and do not leave them idle for nothing."""
+"""A cap keeps slots for others, and does not leave its own idle for nothing."""
 
 import pytest
 
@@ -36,28 +36,3 @@ def test_a_capped_users_queue_keeps_nobody_else_waiting():
     job = world.add_client("bob").submit(flat("other", 3, 0.1))
     world.run_for(3.0)
     assert job.outcome == "answered"
-
-
-def beside_unstoppable_tasks():
-    world = cluster(4)
-    ada, bob, cy = map(world.add_client, ["ada", "bob", "cy"])
-    world.run_for(0.1)
-    ada.submit(flat("training", 3, 1e3, at_most_once={0, 1, 2}))
-    world.run_for(1.0)
-    return world, bob, cy
-
-
-def test_a_write_has_the_slot_that_is_kept_from_unstoppable_tasks():
-    world, bob, _ = beside_unstoppable_tasks()
-    job = bob.submit(flat("write", 4, 0.1, writes={0, 1, 2, 3}))
-    world.run_for(2.0)
-    assert job.outcome == "answered" and job.starts == [1] * 4
-
-
-def test_a_long_write_gives_that_slot_up_to_whoever_needs_it():
-    world, bob, cy = beside_unstoppable_tasks()
-    write = bob.submit(flat("write", 1, 1e3, writes={0}))
-    world.run_for(1.0)
-    job = cy.submit(flat("small", 1, 0.1))
-    world.run_for(30.0)
-    assert job.outcome == "answered" and write.starts == [1]

@@ -72,7 +72,7 @@ OUTPUT: Final = 1
 AT_MOST_ONCE: Final = 2
 WRITES: Final = 4  # known to write outside the cluster
 CLIENT_FLAGS: Final = OUTPUT | AT_MOST_ONCE | WRITES
-SIDE_EFFECTS: Final = AT_MOST_ONCE | WRITES  # never duplicated; seldom interrupted, if a write
+SIDE_EFFECTS: Final = AT_MOST_ONCE | WRITES  # such a task is never interrupted or duplicated
 # Task flags that the scheduler adds.
 INLINE: Final = 8  # an output to upload if it turns out tiny
 ALONE: Final = 16  # suspected of crashing its executor, so it gets a batch of its own

@@ -182,7 +182,6 @@ class PullBlob(Record):
     graph: int
     blob: int
     offset: int
-    window: int = 0  # bytes that the link carries so fast that they may all be on their way
 
 
 class Uploaded(Record):

@@ -437,8 +437,7 @@ def on_overran(w: WorkerState, overran: Overran) -> None:
 def on_preempt(w: WorkerState, preempt: Preempt) -> None:
     for slot in w.slots:
         # The executor may have gone on to a later run, which must not be a write.
-        later = islice(slot.batch.values(), 1, None)
-        harmless = not any(run.flags & SIDE_EFFECTS for run in later)
+        harmless = not any(run.flags & SIDE_EFFECTS for run in slot.batch.values())
         if harmless and preempt.assignment == next(iter(slot.batch), 0):
             w.counters["runs preempted"] += 1
             memory.kill(w, slot)

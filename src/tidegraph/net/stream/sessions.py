@@ -217,6 +217,7 @@ class Pacer:
         self.behind: Callable[[], bool] = lambda: False
         self.backlog: Callable[[], int] = lambda: 0  # of the core's work
         self.in_turn: Callable[[Callable[[], None]], None] = lambda _: None  # after that backlog
+        self.pieces = 0  # large reads that gave the core nothing to do
         self._spent = 0
         self._paused: deque[Link] = deque()  # until the core has caught up
         self._owed: deque[Link] = deque()  # until a later turn
@@ -226,6 +227,7 @@ class Pacer:
     def spend(self, link: Link, size: int, cost: int) -> None:
         self._spent += size
         is_work = cost * _BYTES_PER_COST > size
+        self.pieces += not is_work
         if self._spent >= _BULK_PER_TURN or (is_work and self.behind()):
             link.hold()
             (self._paused if is_work else self._owed).append(link)

@@ -64,6 +64,7 @@ from tidegraph.runtime.scheduler.state.room import kept_free
 from tidegraph.runtime.scheduler.state.writer import NoState, StateWriter
 from tidegraph.runtime.scheduler.storage.disk import Disk
 from tidegraph.runtime.scheduler.storage.graphs import Graphs
+from tidegraph.runtime.scheduler.turn_sharing import TurnSharing
 
 logger = logging.getLogger(__name__)
 
@@ -171,6 +172,7 @@ class Driver:
         self._sock = sock
         self._listener: Listener | None = None
         self._sessions = Sessions(cluster.epoch, self.members.begin)
+        self._sharing = TurnSharing(lambda: self._sessions.pacer.pieces + self.outbox.pieces)
         self._sessions.pacer.behind = self.inbox.is_behind
         self._sessions.pacer.backlog = self.inbox.backlog
         self._sessions.pacer.in_turn = self.inbox.post
@@ -376,11 +378,16 @@ class Driver:
             # A fork is slow, and so is the step after it. Look at the sockets in between.
             self._turn_soon()
             return
+        if self._sharing.must_wait(self._now()):
+            self._turn_due = True
+            self._loop.call_later(_TIMER_GRAIN, self._turn)
+            return
         try:
             stimuli, self._notes, actions = self.inbox.take()
             now = self._now()
             if stimuli or self._notes or now >= self._wake_at:
                 self._step(now, stimuli)
+                self._sharing.stepped(now, self._now())
         except Exception as error:
             # Half a step may have happened. Carrying on could give a wrong answer.
             logger.critical("the scheduler's core failed; its event log can reproduce this")

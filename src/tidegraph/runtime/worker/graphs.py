@@ -12,8 +12,6 @@ from tidegraph.runtime.executor.messages import BLOB_STAMP
 from tidegraph.values.segments import Segment, SegmentPool, Stored
 
 _PULLS_AHEAD: Final = 2  # more would only delay the control messages behind them
-_MOST_AHEAD: Final = 32  # on a fast link. A busy scheduler may take a second to hear each pull
-_FAST_SECONDS: Final = 0.025  # between two pieces, on such a link
 _OVERSIZE_SECONDS: Final = 30.0
 
 Waiter = Callable[[Stored | str], None]
@@ -69,7 +67,6 @@ class Blobs:
         # Whether they are cached, being pulled, or pinned for an executor.
         self._segments = weakref.WeakValueDictionary[tuple[int, int], Segment]()
         self._pulls: dict[tuple[int, int], _Pull] = {}
-        self._ahead, self._piece_at = 0, 0.0
 
     def get(self, graph: int, blob: int, waiter: Waiter) -> None:
         name = graph, blob
@@ -103,18 +100,9 @@ class Blobs:
             self._pool.seal(BLOB_STAMP, stored)
             self._cache(name, stored)
             self._finish(name, stored)
-        self._time_link(piece)
-        ahead = max(_PULLS_AHEAD, self._ahead) * PIECE_BYTES
-        while pull.asked < min(piece.size, pull.received + ahead):
-            self._send(PullBlob(*name, pull.asked, ahead * (self._ahead > _PULLS_AHEAD)))
+        while pull.asked < min(piece.size, pull.received + _PULLS_AHEAD * PIECE_BYTES):
+            self._send(PullBlob(*name, pull.asked))
             pull.asked += PIECE_BYTES
-
-    def _time_link(self, piece: BlobPiece) -> None:
-        """Pieces that were sent together arrive as fast as the link can carry them."""
-        if len(piece.data) == PIECE_BYTES:
-            gap, self._piece_at = clock() - self._piece_at, clock()
-            step = 4 if gap < _FAST_SECONDS else -1
-            self._ahead = min(max(0, self._ahead + step), _MOST_AHEAD)
 
     def ask_again(self) -> None:
         """The stream is a new one."""

@@ -187,6 +187,9 @@ def _audit_claims(g: Graph) -> None:
     for task in lending.claiming:
         wanted = g.needed[task] if task in lending.links else g.state[task] < DONE
         check(wanted, "an import is claimed, but nothing reads it:", task)
+    safe = g.reported and not (g.tally.outputs_left or g.announce)
+    done = safe and (g.submit.persist or g.submit.keep_seconds)
+    check(not (done and lending.holding), "a graph whose results are safe holds its inputs")
     held = [tie.imports[task] for tie in ties for task in tie.holding]
     holds = Counter([output for source, output in held if source is g])
     check(holds == Counter(lending.holds), "holds on outputs:", lending.holds, holds)

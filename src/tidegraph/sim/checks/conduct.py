@@ -296,8 +296,7 @@ class Conduct:
             slot = self._killed.pop()
             batch = self._batches.get(slot, ())
             wanted = all(name in runs for name in batch) and self._overran.isdisjoint(batch)
-            writing = not self._fragile.isdisjoint(set(batch) - self._preempted)
-            wanted &= self._preempted.isdisjoint(batch) or writing
+            wanted &= self._preempted.isdisjoint(batch) or not self._fragile.isdisjoint(batch)
             wanted &= not self._may_make_way(slot)
             check(not wanted or slot in self._swollen, "an executor is killed for nothing:", slot)
         if self._confirming:

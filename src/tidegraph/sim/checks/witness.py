@@ -170,7 +170,6 @@ class Witness:
         self._written_off: set[int] = set()
         self._allotted: dict[tuple[str, int], int] = {}  # slots, by user and worker
         self._adrift: list[History] = []  # the last worker of whose environment has gone
-        self._crowding: set[int] = set()  # runs with side effects that left few slots for others
         self._occupied: dict[tuple[str, int], int] = {}  # by user and worker, before this step
         self._packs: dict[int, tuple[list[int], bool]] = {}  # their values, and if they are saved
         self._unanswered: Counter[int] = Counter()  # pings to each worker since its last pong
@@ -447,9 +446,7 @@ class Witness:
         """It is for another user, or else it is a straggler's one further chance."""
         history, task, _ = self.runs[order.assignment]
         plan = history.job.plan
-        check(task not in plan.at_most_once, "a side effect is cut off:", order)
-        on_trial = order.assignment in self._crowding and task not in history.preempted
-        check(on_trial or task not in plan.writes, "a side effect is cut off:", order)
+        check(task not in plan.writes | plan.at_most_once, "a side effect is cut off:", order)
         users = {self.user(other) for other in self.histories.values() if not other.job.removed}
         straggler = self._may_speculate(order.assignment) and task not in history.preempted
         check(straggler or len(users) > 1, "a run is preempted for nobody:", order)
@@ -481,8 +478,8 @@ class Witness:
         self._judge_choice_of_worker(worker, history)
         self._allotted[self.user(history), worker] = assign.slots
         check(assign.user == self.user(history), "a graph is given as another user's:", assign)
-        if not plan.writes.isdisjoint(assign.tasks):
-            self._note_crowding(assign)
+        capped = self._scheduler.world.conditions.slot_cap
+        check(capped or not assign.slots, "slots are kept from a user with no cap:", assign)
         history.directories.update(((worker, d.barrier), d) for d in assign.directories)
         check(plan.exchanges.keys().isdisjoint(assign.tasks), "a barrier is assigned:", assign)
         parts = iter(assign.parts)
@@ -510,17 +507,6 @@ class Witness:
                     self._judge_input(worker, owner, x, *next(edges), lent=owner is not history)
             earlier.append(name)
             self.runs[name] = history, task, worker
-
-    def _note_crowding(self, assign: control.Assign) -> None:
-        """A write may be cut off only if it was given a slot that such tasks must leave."""
-        ledgers, workers = self._scheduler.ledgers, self._scheduler.workers
-        sure = [x for x in ledgers if self.is_accepting(x) and self.is_answering(x)]
-        slots = sum([workers[x].machine.slots for x in filterfalse(self.may_be_isolated, sure)])
-        runs = [self.runs[name][:2] for ledger in ledgers.values() for name in ledger.runs]
-        runs += [(self.histories[assign.graph], task) for task in assign.tasks]
-        count = sum([x in h.job.plan.writes or x in h.job.plan.at_most_once for h, x in runs])
-        if count > slots - max(1, slots // 10):
-            self._crowding.update(range(assign.first, assign.first + len(assign.tasks)))
 
     def _judge_choice_of_worker(self, worker: int, history: History) -> None:
         machine, plan = self._scheduler.workers[worker].machine, history.job.plan

@@ -38,7 +38,6 @@ class Queues:
     equipped: dict[int, set[int]] = field(default_factory=dict)  # needy tasks given to each worker
     following: dict[int, list[int]] = field(default_factory=dict)  # wait only for that worker
     unstoppable: dict[int, int] = field(default_factory=dict)  # assignments; see ``policy.limits``
-    trial: tuple[int, int] = (-1, 0)  # a write beyond those, and its assignment
     served: set[int] = field(default_factory=set)  # workers that have been given some
     deserted: set[int] = field(default_factory=set)  # silent workers whose runs were taken back
     emptied: set[int] = field(default_factory=set)  # isolated workers whose values were given up

@@ -52,7 +52,6 @@ class Block:
             s.silent or g.repairs.pending or g.lending.imports or g.copies.spreading or g.barriers
         )
         self._unstoppable: list[int] = []
-        self._trial = -1
 
     def _has_room(self) -> bool:
         count = len(self.tasks)
@@ -219,10 +218,6 @@ class Block:
     def _is_over_cap(self, task: int) -> bool:
         if limits.is_unstoppable(self.g, task):
             if len(self._unstoppable) >= limits.unstoppable_allowed(self.s, self.g.user):
-                first = self._trial < 0 and not self._unstoppable
-                if first and limits.may_go_on_trial(self.s, self.g, task):
-                    self._trial = task
-                    return False
                 self.s.counters["unstoppable tasks held back"] += 1
                 self.s.pool.held_back = True
                 return True
@@ -253,8 +248,6 @@ class Block:
         g.queues.served.add(self.w.id)
         g.crew.members.add(self.w.id)
         g.queues.unstoppable.update((x, g.assignment[x]) for x in self._unstoppable)
-        if self._trial in self.tasks:
-            g.queues.trial = self._trial, g.assignment[self._trial]
         edges = count * len(g.inputs) // len(g.state)
         if g.wide:
             starts = g.input_start

@@ -1,7 +1,6 @@
 """Ending runs early: for a user who has no slot, and for workers that are slow or silent.
 
-A task that is known or likely to have side effects is left alone, unless it is a write that was
-given a slot on that condition: see ``limits.may_go_on_trial``.
+A task that is known or likely to have side effects is left alone.
 """
 
 from collections import Counter, defaultdict
@@ -51,12 +50,7 @@ def preempt(s: Cluster) -> None:
         if not (g.flags[run.task] & SIDE_EFFECTS or g.failure)
     ]
     if waiting := _find_waiting(s, slots, running):
-        trials = [
-            (w, g, run)
-            for w, g, run in running
-            if limits.is_on_trial(g, run.task) and w.id in s.accepting and not g.failure
-        ]
-        _free_slots(s, waiting, slots, stoppable, trials)
+        _free_slots(s, waiting, slots, stoppable)
     _even_shares(s, slots, stoppable)
     if pool.idle and all(map(suiting.has_only_particular, waiting)):
         _restart_stragglers(s, [run for run in stoppable if run[0].id not in pool.vacating])
@@ -114,9 +108,7 @@ def _would_help(s: Cluster, needy: Graph, victim: _Run) -> bool:
     return False
 
 
-def _free_slots(
-    s: Cluster, waiting: list[Graph], slots: Counter[User], runs: list[_Run], trials: list[_Run]
-) -> None:
+def _free_slots(s: Cluster, waiting: list[Graph], slots: Counter[User], runs: list[_Run]) -> None:
     """Take the youngest runs of users who are over their shares. So their oldest still finish."""
     users = dict.fromkeys([*slots, *(g.user for g in waiting)])  # a set's order would sway the sum
     weights = sum([user.weight for user in users])
@@ -136,9 +128,6 @@ def _free_slots(
             spare = [run for run in runs if run[2].task not in run[1].attempts.interrupted]
             spare = [run for run in spare if run[2].seconds > STARVED_SECONDS]
             victim = next((run for run in spare if _would_help(s, needy, run)), None)
-        if victim is None:
-            long = [run for run in trials if run[2].seconds > STARVED_SECONDS]
-            victim = next((run for run in long if _would_help(s, needy, run)), None)
         if victim is not None:
             _take(s, needy.user, slots, victim)
 
@@ -149,8 +138,7 @@ def _is_held_by_limit(s: Cluster, g: Graph) -> bool:
         return False
     state = view(g.state)
     ready = ((state == READY) | (state == ROOT)).nonzero()[0][: s.settings.slice_size]
-    held = (task for task in ready.tolist() if limits.is_unstoppable(g, task))
-    return (task := next(held, None)) is not None and not limits.may_go_on_trial(s, g, task)
+    return any(limits.is_unstoppable(g, task) for task in ready.tolist())
 
 
 def _take(s: Cluster, user: User, slots: Counter[User], victim: _Run) -> None:

@@ -18,7 +18,7 @@ from tidegraph.core.scheduler.tuning import (
 )
 from tidegraph.protocol.control import Status
 from tidegraph.protocol.jobs import Ending
-from tidegraph.protocol.names import AT_MOST_ONCE, SIDE_EFFECTS
+from tidegraph.protocol.names import SIDE_EFFECTS
 
 _FLOWING_SECONDS: Final = 0.5
 _LEAST_COPY_PAUSE: Final = 5.0
@@ -101,22 +101,6 @@ def unstoppable_allowed(s: Cluster, user: User) -> int:
     allowed = s.slots - max(1, int(RESERVED_SHARE * s.slots)) - count
     # The others' leave a user room for a first one, but not the last slot.
     return allowed if own else max(allowed, min(1, s.slots - 1 - count))
-
-
-def may_go_on_trial(s: Cluster, g: Graph, task: int) -> bool:
-    """Whether a write may have a slot that is kept from such tasks, until somebody else needs it.
-
-    Only one of each user's, and each only once, so that it is not begun again and again.
-    """
-    if g.flags[task] & AT_MOST_ONCE or task in g.attempts.interrupted:
-        return False
-    own = [x for x in s.graphs.values() if x.user is g.user]
-    return not any(x.queues.unstoppable or is_on_trial(x, x.queues.trial[0]) for x in own)
-
-
-def is_on_trial(g: Graph, task: int) -> bool:
-    current = task >= 0 and g.queues.trial == (task, g.assignment[task])
-    return current and AHEAD <= g.state[task] <= ASSIGNED
 
 
 def enforce(s: Cluster) -> None:

@@ -40,7 +40,7 @@ from tidegraph.core.scheduler.safety.rollback import begin_again
 from tidegraph.core.scheduler.safety.shelving import free_workers
 from tidegraph.core.scheduler.safety.storage import await_larger_worker, delete_packs
 from tidegraph.protocol.control import Cancel, PeersSilent, Preempt, Retract, Running, TryLink
-from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, SIDE_EFFECTS
+from tidegraph.protocol.names import NO_WORKER, SIDE_EFFECTS
 
 __all__ = [
     "assign",
@@ -173,7 +173,7 @@ def restore(s: Cluster, g: Graph, target: Worker, tasks: Ints) -> None:
 
 def preempt(s: Cluster, w: Worker, g: Graph, run: Running) -> None:
     """Have a run killed. It is handed back once its process has exited, with the worker's queue."""
-    assert not g.flags[run.task] & AT_MOST_ONCE
+    assert not g.flags[run.task] & SIDE_EFFECTS
     g.attempts.interrupted.add(run.task)
     finishing.bill(g, int(1e6 * min(max(0.0, run.seconds), s.now - g.submitted_at)))
     s.stirred[g.id] = g

@@ -29,7 +29,6 @@ _TURN_SECONDS = 0.005
 _AT_ONCE_BYTES = 32 << 10  # uploads this small skip the rotation
 _UPLOAD_BYTES = 256 << 10
 _MOST_PULLS = 1 << 16
-_WIDE_BYTES = 64 << 20  # what the windows that pulls ask for may come to, in all
 
 
 class Party(Session):
@@ -78,26 +77,14 @@ class Party(Session):
     def room_made(self) -> None:
         if self.over:
             self._pulls.clear()
-            self._outbox.pulling.discard(self)
             self._deliveries.clear()
             for errand in self.errands:
                 errand.cancel()
         elif self._pulls or self._deliveries:
-            if self.stream.backlog < self._window():
+            if self.stream.backlog < WINDOW:
                 self._outbox.join(self)
             else:
                 self.wants_room = True
-        elif self in self._outbox.pulling:
-            if self.stream.backlog < WINDOW:
-                self._outbox.pulling.remove(self)
-            else:
-                self.wants_room = True
-
-    def _window(self) -> int:
-        if not self._pulls:
-            return WINDOW
-        self._outbox.pulling.add(self)
-        return max(WINDOW, min(self._pulls[0].window, _WIDE_BYTES // len(self._outbox.pulling)))
 
     def unreadable(self, pull: PullBlob, error: OSError) -> None:
         """The disk has kept failing. That must not cost a client's graph, which may be done."""
@@ -181,9 +168,9 @@ class Outbox:
         self.graphs = graphs
         self.deliveries: dict[int, Delivery] = {}  # by graph, to the client that hears of it now
         self.sent: defaultdict[type, int] = defaultdict(int)
-        self.pulling: set[Party] = set()  # whose pulls have yet to be answered, or acknowledged
         self._waiting: dict[Party, None] = {}
         self.behind: Callable[[], bool] = lambda: False  # while true, nobody is served
+        self.pieces = 0  # large frames that have been sent
         self._due = False
         self._loop = asyncio.get_running_loop()
 
@@ -205,7 +192,9 @@ class Outbox:
             while self._waiting and time.monotonic() < deadline:
                 party = next(iter(self._waiting))
                 del self._waiting[party]
+                before = party.stream.backlog
                 party.send_some()
+                self.pieces += party.stream.backlog > before + _AT_ONCE_BYTES
         finally:
             self._due = False
             self._schedule()

@@ -1,0 +1,23 @@
+"""Bulk data gets as much of a saturated scheduler's time as the core does, and no more."""
+
+from itertools import count
+
+import pytest
+
+from tidegraph.runtime.scheduler.turn_sharing import TurnSharing
+
+
+def wait_after(seconds, pieces):
+    sharing = TurnSharing(pieces)
+    sharing.stepped(-seconds, 0.0)
+    return next(n / 1000 for n in count() if not sharing.must_wait(n / 1000))
+
+
+@pytest.mark.parametrize(("step", "wait"), [(0.01, 0.0), (0.2, 0.2), (5.0, 0.3)])
+def test_the_core_waits_for_moving_data_as_long_as_its_step_took(step, wait):
+    assert wait_after(step, count(1).__next__) == wait
+
+
+def test_it_does_not_wait_for_data_that_is_not_moving():
+    assert wait_after(0.2, lambda: 0) == 0.0
+    assert wait_after(0.2, lambda: 1) == 0.05
