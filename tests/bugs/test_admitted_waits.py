@@ -1,6 +1,7 @@
 """Needless waits, needless failures and wrong reports that the documents admit."""
 
 import contextlib
+import gc
 import json
 import os
 import subprocess
@@ -16,7 +17,7 @@ from tests.cli.test_cli_confinement import skip_unless_confinable
 from tests.faults.rig import AMPLE, PATIENCE
 from tests.scheduler.stepping import Stepper
 from tests.support.waiting import eventually
-from tidegraph import ClusterError
+from tidegraph import ClusterError, TaskError, wait
 from tidegraph.net.sockets import split_address
 from tidegraph.protocol import control
 from tidegraph.protocol import scheduler_io as io
@@ -29,7 +30,6 @@ def ask(rig, command):
     return json.loads(subprocess.check_output([*words, f"--cluster-file={rig.cluster_file}"]))
 
 
-@open_bug("K13: a job of futures shows as done though its call raised")
 def test_the_history_shows_that_a_call_raised(rig):
     rig.start(1)
     assert rig.client.submit(lambda: time.sleep(2) or 1 / 0).exception(PATIENCE)
@@ -37,7 +37,6 @@ def test_the_history_shows_that_a_call_raised(rig):
     expect(job["state"] != "done", "it shows as done")
 
 
-@open_bug("K13: usage misses detached jobs that are still kept")
 def test_usage_counts_a_detached_job_that_is_done(rig):
     rig.start(1)
     rig.client.submit({"x": (abs, -1)}, "x", detach=True).result(PATIENCE)
@@ -64,7 +63,27 @@ def test_ending_a_batch_spares_calls_that_do_not_read_it(rig):
     expect(not other.exception(PATIENCE), "a call that read nothing of the batch failed")
 
 
-@open_bug("K13: another client is not told which future a detached job lost")
+@open_bug("K13: the exception of a dropped future does not reach its readers")
+def test_a_reader_is_told_what_a_dropped_future_raised_when_it_ran_again(rig):
+    diary = rig.diary
+
+    def once():
+        if diary.runs():
+            raise KeyError("only once")
+        return diary.note(bytes(100_000))
+
+    rig.start(1, AMPLE, "--checkpoint-seconds=0")
+    wait(reader := rig.client.submit(bytearray, rig.client.submit(once)))
+    gc.collect()
+    rig.client.submit(abs, -1).result(PATIENCE)
+    (holder := rig.host_of(diary.runs()[0])).kill()
+    rig.await_state(holder, "gone")
+    rig.add_worker()
+    with pytest.raises(TaskError) as raised:
+        reader.result(PATIENCE)
+    expect("only once" in str(raised.value), str(raised.value))
+
+
 def test_any_client_is_told_which_future_a_detached_job_lost(rig):
     rig.start(1, AMPLE, "--checkpoint-seconds=0")
     drawn = rig.client.submit(os.urandom, 100_000, key="the-draw")
