@@ -34,4 +34,4 @@ Before that check, a resumed call could write coordinates or metadata over the n
 
 **Test.** `test_a_paused_call_changes_nothing_that_the_next_has_written` in `tests/faults/test_interrupted_calls.py`, whose `bucket` case is expected to fail.
 
-**Cost.** A fence for each call, one more rename for each file, and a `HEAD` for each object on S3. A call to remote storage that was paused until its session ended raises, even if nobody else wrote.
+**Cost.** A fence for each call, one more rename for each file (2,000 tiny chunks from memory took 6.6 s and not 3.3 s, on a busy machine), and a `HEAD` for each object on S3. A call to remote storage that was paused until its session ended raises, even if nobody else wrote.

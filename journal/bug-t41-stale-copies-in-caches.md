@@ -8,6 +8,6 @@
 
 **Fix.** A run drops its copy before it writes. A cache travels with the paths that its client has written through any, and drops older copies of them. A temporary cache drops all its copies then. A named one knows files only, and not the chunks of a Zarr array.
 
-**Test.** In `tests/client/test_changed_targets.py`: `test_a_cache_has_no_old_copy_after_a_write_through_it`.
+**Test.** In `tests/client/test_changed_targets.py`: `test_a_cache_has_no_old_copy_after_a_write_through_it`, and `tests/bugs/client/simplecache_loses_rows_and_reads_old_files.py`.
 
 **Cost.** Files are fetched again after a write through a cache.

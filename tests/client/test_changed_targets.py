@@ -214,7 +214,7 @@ def test_an_array_in_memory_that_one_task_makes_is_filled_by_the_next():
 def test_a_raster_that_is_added_to_a_file_leaves_what_that_had(client, tmp_path, name, compute):
     options = {"RASTER_TABLE": "first"} if name == "a.gpkg" else {}
     grid(1).astype("f4").rio.to_raster(path := tmp_path / name, **options)
-    more = dict.fromkeys(options, "second") | {"APPEND_SUBDATASET": "YES"}
+    more = dict.fromkeys(options, "second") | {"APPEND_SUBDATASET": "YES", "lock": name == "a.tif"}
     dask.compute(grid(1).astype("f4").chunk().rio.to_raster(path, compute=compute, **more))
     with warnings.catch_warnings(action="ignore"), rasterio.open(path) as raster:
         assert len(raster.subdatasets) == 2

@@ -69,10 +69,10 @@ def files_in(folder):
     [
         ("zarr", "a"),
         ("zarr", "a/t/c/0"),
-        ("zarr in memory", "a/n/c/0"),
-        ("zarr group", "a/zarr.json"),
-        ("zarr added to", "a/t/c/0"),
-        ("array", "a/zarr.json"),
+        ("zarr in memory", "a/n/c/*"),
+        ("zarr group", "a/*"),
+        ("zarr added to", "a/t/c/*"),
+        ("array", "a/*"),
         ("parquet", "a"),
         ("npy", "a/info"),
         ("netcdf", "a"),
@@ -80,7 +80,7 @@ def files_in(folder):
     ],
 )
 def test_a_paused_call_changes_nothing_that_the_next_has_written(rig, saver, ending):
-    """It is paused just as it is about to replace or remove this file."""
+    """It is paused just as it is about to replace or remove this file, or to begin any there."""
     (out := rig.folder / "out").mkdir()
     save, marker, name = SAVERS[saver], rig.folder / "marker", str(out / ending)
 
@@ -88,7 +88,8 @@ def test_a_paused_call_changes_nothing_that_the_next_has_written(rig, saver, end
         changes = event in ("os.rename", "shutil.rmtree") or (
             event == "open" and arguments[1] == "w"
         )
-        if changes and name in map(str, arguments[:2]) and not marker.exists():
+        is_there = any(name in (str(x), f"{os.path.dirname(str(x))}/*") for x in arguments[:2])
+        if changes and is_there and not marker.exists():
             marker.touch()
             signal.raise_signal(signal.SIGSTOP)
 
