@@ -6,14 +6,13 @@ from bisect import bisect_right
 from collections.abc import Callable
 from typing import Final
 
-from tidegraph.protocol.wire import MISSING, PIECE_BYTES, BlobPiece, Preamble, PullBlob
+from tidegraph.protocol.wire import MISSING, PIECE_BYTES, BlobPiece, Draw, Preamble, PullBlob
 from tidegraph.runtime.executor.journal import clock
 from tidegraph.runtime.executor.messages import BLOB_STAMP
+from tidegraph.runtime.worker.draws import Draws
 from tidegraph.values.segments import Segment, SegmentPool, Stored
 
 _PULLS_AHEAD: Final = 2  # more would only delay the control messages behind them
-_MOST_AHEAD: Final = 32  # on a fast link. A busy scheduler may take a second to hear each pull
-_FAST_SECONDS: Final = 0.025  # between two pieces, on such a link
 _OVERSIZE_SECONDS: Final = 30.0
 
 Waiter = Callable[[Stored | str], None]
@@ -56,8 +55,11 @@ class Blobs:
     blob that is too large for the cache is kept beside it, for as long as tasks keep asking.
     """
 
-    def __init__(self, send: Callable[[PullBlob], None], pool: SegmentPool, limit: int) -> None:
+    def __init__(
+        self, send: Callable[[PullBlob | Draw], None], pool: SegmentPool, limit: int
+    ) -> None:
         """``limit`` is the worker's memory limit."""
+        self.draws = Draws(send)  # which executors wait for in the same way
         self._send = send
         self._pool = pool
         self._limit = limit
@@ -69,7 +71,6 @@ class Blobs:
         # Whether they are cached, being pulled, or pinned for an executor.
         self._segments = weakref.WeakValueDictionary[tuple[int, int], Segment]()
         self._pulls: dict[tuple[int, int], _Pull] = {}
-        self._ahead, self._piece_at = 0, 0.0
 
     def get(self, graph: int, blob: int, waiter: Waiter) -> None:
         name = graph, blob
@@ -103,21 +104,13 @@ class Blobs:
             self._pool.seal(BLOB_STAMP, stored)
             self._cache(name, stored)
             self._finish(name, stored)
-        self._time_link(piece)
-        ahead = max(_PULLS_AHEAD, self._ahead) * PIECE_BYTES
-        while pull.asked < min(piece.size, pull.received + ahead):
-            self._send(PullBlob(*name, pull.asked, ahead * (self._ahead > _PULLS_AHEAD)))
+        while pull.asked < min(piece.size, pull.received + _PULLS_AHEAD * PIECE_BYTES):
+            self._send(PullBlob(*name, pull.asked))
             pull.asked += PIECE_BYTES
-
-    def _time_link(self, piece: BlobPiece) -> None:
-        """Pieces that were sent together arrive as fast as the link can carry them."""
-        if len(piece.data) == PIECE_BYTES:
-            gap, self._piece_at = clock() - self._piece_at, clock()
-            step = 4 if gap < _FAST_SECONDS else -1
-            self._ahead = min(max(0, self._ahead + step), _MOST_AHEAD)
 
     def ask_again(self) -> None:
         """The stream is a new one."""
+        self.draws.ask_again()
         for name, pull in self._pulls.items():
             self._send(PullBlob(*name, pull.received))
             pull.asked = pull.received + PIECE_BYTES
