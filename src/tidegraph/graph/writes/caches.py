@@ -31,24 +31,6 @@ def note(file_system: Any, path: str) -> None:
             _written.pop(next(iter(_written)), None)
 
 
-def refresh(file_system: Any, written: dict[str, float] = _written) -> None:
-    if not (written and is_cached(file_system)):
-        return
-    cache, latest = _bare(file_system), max(list(written.values()))
-    if (heard := _heard.get(folder := cache.storage[-1], 0.0)) >= latest:
-        return
-    _heard[folder] = latest
-    if cache.storage_options.get("cache_storage", "TMP") == "TMP":
-        with contextlib.suppress(OSError):  # this process's own, and may have an array's chunks
-            for name in set(os.listdir(folder)) - {_INDEX}:
-                os.unlink(os.path.join(folder, name))
-        return
-    for path, when in list(written.items()):
-        with contextlib.suppress(OSError):
-            if when > heard and os.stat(copy := _copy_of(cache, path)).st_mtime < when:
-                os.unlink(copy)
-
-
 def drop(file_system: Any, path: str) -> None:
     """An append would add to the copy, and send all of that."""
     if is_cached(file_system):
@@ -73,14 +55,33 @@ def _bare(file_system: Any) -> Any:
     return file_system.sync_fs if is_wrapper else file_system
 
 
+def _is_temporary(cache: Any) -> bool:
+    return bool(cache.storage_options.get("cache_storage", "TMP") == "TMP")
+
+
 def _reduce(cache: Any) -> Any:
     if not (_written and is_cached(cache)):
         return NotImplemented
-    return _rebuild, (*cache.__reduce__(), dict(_written))
+    written = {} if _is_temporary(cache) else dict(_written)
+    return _rebuild, (*cache.__reduce__(), next(reversed(_written.values())), written)
 
 
-def _rebuild(make: Any, arguments: tuple[Any, ...], written: dict[str, float]) -> Any:
-    refresh(cache := make(*arguments), written)
+def _rebuild(
+    make: Any, arguments: tuple[Any, ...], latest: float, written: dict[str, float]
+) -> Any:
+    """A client's own cache is left alone, since its code may be using the copies."""
+    cache = make(*arguments)
+    if _written or (heard := _heard.get(folder := cache.storage[-1], 0.0)) >= latest:
+        return cache
+    _heard[folder] = latest
+    if _is_temporary(cache):
+        with contextlib.suppress(OSError):  # this process's own, and may have an array's chunks
+            for name in set(os.listdir(folder)) - {_INDEX}:
+                os.unlink(os.path.join(folder, name))
+    for path, when in written.items():
+        with contextlib.suppress(OSError):
+            if when > heard and os.stat(copy := _copy_of(cache, path)).st_mtime < when:
+                os.unlink(copy)
     return cache
 
 

@@ -117,7 +117,4 @@ class FileWrites:
             caches.note(file_system, path)
             with contextlib.suppress(OSError):
                 caches.drop(file_system, path)
-        used = {id(own): own for own, _ in remote}.values()
-        for file_system in used:
-            caches.refresh(file_system)
-        listings.forget(used)
+        listings.forget({id(own): own for own, _ in remote}.values())

@@ -102,7 +102,9 @@ def _copy(descriptor: int, path: str) -> str:
             if not os.access(os.path.dirname(path), os.W_OK | os.X_OK):
                 path = os.path.join(tempfile.gettempdir(), name)
             folder = skeletons.open_folder(staging.folder_beside(path))
-            with open(copy := os.path.join(folder, name), "wb") as writing:
+            # No search for data must find it by its extension, but xarray knows gzip only by that.
+            copy = staging.temporary(folder, ".gz" * name.endswith(".gz"))
+            with open(copy, "wb") as writing:
                 while data := os.pread(descriptor, _BLOCK, writing.tell()):
                     writing.write(data)
             staging.copy_access(f"/proc/self/fd/{descriptor}", copy)
