@@ -956,14 +956,16 @@ Judged by an independent reviewer, who wrote none of it: every check that was mo
 
 ## The checks that changed with the next fixes
 
-Judged by the same reviewer, by reading, from 133b7ef to 4a24a7d.
+Judged by the same reviewer, by reading, from 133b7ef to 612ca93.
 
 | Check | Verdict |
 |---|---|
 | The rolling upgrade, and the simulator's values from other libraries | Right. The old test required K10. Repeats are still counted exactly, and an old value may be neither input nor result |
 | A stalled spill disk, in three tests | Right. Two required N33, and each still fixes when a spill fails |
-| The drivers' window for bulk data | Right. It is wider only as far as the worker asked, and never over 32 MB |
 | Simulator: values on their way to storage count as kept | Right |
-| Simulator: a capped user's slots on a worker | Right, and the worker is held to them. But **nothing requires a cap** for an allotment, which excuses idle slots |
-| Simulator: a write on trial may be preempted | **Too wide.** Queued and quick writes count towards crowding, so most writes of a large graph are excused once |
-| Simulator: holds on a retired graph's outputs | **Only the core's own record** justifies a hold, until its importer ends |
+| Simulator: a capped user's slots on a worker | Right, and the worker is held to them. Nothing required a cap for an allotment, which excuses idle slots; **tightened** |
+| Simulator: a write on trial may be preempted | Too wide, and against the promise that no write is killed for fairness. **Undone**, with the change that needed it |
+| Simulator: holds on a retired graph's outputs | Only the core's own record justified a hold; **tightened**. None may last once its graph's results are safe |
+| H12's script | It must now pass, but runs only with `LONG_BUGS=1`, so **CI no longer runs it**. As a failure that was allowed to pass, it judged nothing there |
+| The profiler's confinement, and hung checkpoint storage | Their marks are off, and they check more. Judged by their descriptions only |
+| A worker that is given up while it stages rows | Waits for the freeze, and not for a second. Judged likewise |

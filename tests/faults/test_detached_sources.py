@@ -1,6 +1,5 @@
 """A detached job is confirmed only with the persisted graphs that it reads, however far back."""
 
-import contextlib
 import os
 import resource
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -71,13 +70,10 @@ def test_a_job_that_loses_a_source_before_it_is_confirmed_fails_without_running(
             assert not wait([submitted], timeout=2).done  # time enough to run, or be confirmed
         finally:
             owner.close()
-        job = submitted.result(PATIENCE)
         with pytest.raises(GraphLost, match="the persisted data is gone"):
-            job.result(PATIENCE)
+            submitted.result(PATIENCE)  # it was never saved, so it must not be confirmed
     assert not diary.runs("reader")
     first.cancel()
-    with contextlib.suppress(ClusterError):
-        submitted.result().cancel()
 
 
 @pytest.mark.parametrize("generations", [0, 2])
