@@ -29,3 +29,5 @@
 | `test_every_user_of_a_faulty_night_gets_the_serial_answer` | That analyses end while faults go on, which is not promised. With a fault every 5 s, five of seven had not after 300 s | Faults stop after two minutes. The deadline is the same |
 
 In none was the system wrong. Four more tests only ran out of time, with about a tenth of a core, and passed with more.
+
+**Left as it is.** `test_every_user_gets_the_serial_answer_after_a_fault_every_second` missed promise 4's 60 s once, under that load. Its limit is the promise's, so it needs the cores that CI gives it. H9's script had failed once at a load of 190. Its output was not kept, and it passed in both forms under this load.
