@@ -6,7 +6,7 @@
 
 **Cause.** Classes were matched with the analyst's own, but cloudpickle rebuilds a function over a copy of its globals.
 
-**Fix.** A function that comes back to its client is the script's own of that name and code, or else is rebuilt over the script's globals (`values/scripts.py`). In kept data it is given the small and plain globals that have changed since.
+**Fix.** A function that comes back to its client is the one that was sent, if that has a name, or else is rebuilt over the script's globals (`values/scripts.py`). In kept data it is given the small and plain globals that have changed since.
 
 **Still open** if it travelled with a global that is not small and plain, such as an array or a model. The task may have changed that in place, and then the copy is what a serial run would have, so attaching every function would make right code wrong. Nor does kept data see a helper function that was defined again. These are listed under K9.
 

@@ -12,7 +12,7 @@
 - The workers digest its partitions as Dask would. A shuffle now gives its outputs the blocks that pandas would.
 - The digest of text covers the whole Arrow buffer that the column is a slice of. So a frame with text is made again in the client by Dask's own tasks, if it comes of `from_pandas` (up to 256 MiB) and of no function of the user's (`graph/dask/replays.py`).
 
-**Still open** for other text that is serially a slice: text from files that was then shuffled, merged or repartitioned, and text from `from_pandas` that is larger or went through the user's function. Digesting on the workers was tried on 88 combinations of source and operation. It gives the serial divisions for all 44 without text, and not for 7 of the 22 with text from files. There the serial name is a hash of other partitions' bytes, as they lay in the buffers of Dask's intermediate steps. Only running those steps in one process gives it, and a frame that needs a cluster does not fit in one. The rows are all there and in order, but partitions end elsewhere.
+**Still open** for other text that is serially a slice: text from files that was then shuffled, merged or repartitioned, and text from `from_pandas` that is larger or went through the user's function. Digesting on the workers was tried on 88 combinations of source and operation. It gives the serial divisions for all 44 without text, and not for 7 of the 22 with text from files. There the serial name is a hash of other partitions' bytes, as they lay in the buffers of Dask's intermediate steps. Only running those steps in one process gives it, and a frame that needs a cluster does not fit in one. The rows are all there and in order, but partitions end elsewhere. The same can happen with Dask 2025.4, whose own `persist` fetches copies of the partitions to the client.
 
 **Test.** `test_set_index_chooses_the_serial_divisions`, of which one case is expected to fail. The fuzzer sorts merged frames.
 

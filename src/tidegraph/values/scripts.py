@@ -8,6 +8,8 @@ model, say, and then the copy is the one that a serial run would have.
 
 import builtins
 import copy
+import gc
+import itertools
 import secrets
 import sys
 import types
@@ -24,7 +26,11 @@ _DEFINITIONS: Final = (types.ModuleType, type, types.FunctionType, types.Builtin
 _MOST_ITEMS: Final = 1000
 _LONGEST_TEXT: Final = 4096
 
-_originals: Final = weakref.WeakSet[Any]()  # that a value has been decoded as
+_counter: Final = itertools.count(1)
+_numbers: Final = weakref.WeakKeyDictionary[Any, int]()  # of this script's functions
+_numbered: Final = weakref.WeakValueDictionary[int, Any]()
+_copies: Final = weakref.WeakKeyDictionary[Any, tuple[int, list[Any] | None]]()
+"""Of a script's functions: the number of each, and how its own state looked when it came."""
 
 
 class Global:
@@ -37,7 +43,7 @@ class Global:
 
     def __reduce__(self) -> Any:
         now = vars(sys.modules["__main__"])
-        is_plain = self.name in now and _look(now[self.name], definitions=False) is not None
+        is_plain = self.name in now and _look(now[self.name]) is not None
         return _changed, ({self.name: now[self.name]} if is_plain else {},)
 
 
@@ -49,43 +55,70 @@ def attach(function: Any, reduced: tuple[Any, ...], *, is_value: bool) -> tuple[
     """Amend cloudpickle's reduction of a function. A recipe's copy is current, unlike a value's."""
     make, arguments, state, _, _, set_state = reduced
     named, script = function.__globals__, _SCRIPT
-    if named is vars(sys.modules["__main__"]):
+    if is_own := named is vars(sys.modules["__main__"]):
         if classes.is_noting():
             sent = state[1]["__globals__"].items()
-            plain = [name for name, value in sent if _look(value, definitions=False) is not None]
+            plain = [name for name, value in sent if _look(value) is not None]
             classes.note_sent({Global.known.setdefault(name, Global(name)) for name in plain})
     elif _SENT in named and _is_as_sent(named):
         script = named[_SENT][0]
     else:
         return reduced
-    making = script, is_value, function.__qualname__, make, arguments
-    return _make, making, (script, is_value, set_state, state), None, None, _fill
+    number = _number_of(function) if is_own else _number_if_unchanged(function)
+    filling = script, number, is_value, set_state, state
+    return _make, (script, number, is_value, make, arguments), filling, None, None, _fill
+
+
+def _number_of(function: Any) -> int:
+    """0 for a lambda or an inner function, of which many may be alike and are then sent once."""
+    if "<" in function.__qualname__:
+        return 0
+    number = _numbers.setdefault(function, next(_counter))
+    _numbered[number] = function
+    return number
+
+
+def _number_if_unchanged(function: Any) -> int:
+    return _copies[function][0] if function in _copies and _is_unchanged([function]) else 0
 
 
 def _is_as_sent(named: dict[str, Any]) -> bool:
-    looks = named[_SENT][1]
+    looks, met = named[_SENT][1], list[Any]()
     return all(
-        (look := looks.get(name)) is not None and look == _look(value)
+        (look := looks.get(name)) is not None and look == _look(value, met)
         for name, value in list(named.items())
         if name not in _OWN
+    ) and _is_unchanged(met)
+
+
+def _is_unchanged(functions: list[Any]) -> bool:
+    """Whether the copies among these, and any that they hold, have their own state as it came."""
+    seen = set()
+    for function in functions:  # which grows
+        if function not in seen and function in _copies:
+            seen.add(function)
+            if (look := _copies[function][1]) is None or look != _look(_state(function), functions):
+                return False
+    return True
+
+
+def _state(function: Any) -> list[Any]:
+    cells = [gc.get_referents(cell) for cell in function.__closure__ or ()]  # some are empty
+    return [function.__defaults__, function.__kwdefaults__, vars(function), cells]
+
+
+def _make(script: str, number: int, is_value: bool, make: Any, arguments: tuple[Any, ...]) -> Any:
+    if not (is_value and script == _SCRIPT):
+        return make(*arguments)
+    return _numbered.get(number) or make(
+        arguments[0], vars(sys.modules["__main__"]), *arguments[2:]
     )
 
 
-def _make(script: str, is_value: bool, name: str, make: Any, arguments: tuple[Any, ...]) -> Any:
-    if not (is_value and script == _SCRIPT):
-        return make(*arguments)
-    code, own = arguments[0], vars(sys.modules["__main__"])
-    found = own.get(name)
-    if type(found) is types.FunctionType and not code.co_freevars and found.__code__ == code:
-        _originals.add(found)
-        return found
-    return make(code, own, *arguments[2:])
-
-
-def _fill(function: Any, definition: tuple[str, bool, Any, Any]) -> None:
-    script, is_value, set_state, (attributes, slots) = definition
+def _fill(function: Any, definition: tuple[str, int, bool, Any, Any]) -> None:
+    script, number, is_value, set_state, (attributes, slots) = definition
     named, sent = function.__globals__, slots["__globals__"]
-    if function in _originals:
+    if function in _numbers:
         return
     if named is vars(sys.modules["__main__"]):
         set_state(function, (attributes, slots | {"__globals__": {}}))
@@ -95,12 +128,16 @@ def _fill(function: Any, definition: tuple[str, bool, Any, Any]) -> None:
         now = classes.Namespace.current.globals
         sent.update({name: copy.deepcopy(now[name]) for name in sent.keys() & now.keys()})
     looks = named.setdefault(_SENT, (script, {}))[1]
-    looks.update({name: _look(value) for name, value in sent.items()})
+    looks.update({name: _look(value, []) for name, value in sent.items()})
     set_state(function, (attributes, slots))
+    _copies[function] = number, _look(_state(function), [])
 
 
-def _look(value: Any, definitions: bool = True) -> list[Any] | None:
-    """All that there is to see of a small and plain value, and None for any other."""
+def _look(value: Any, met: list[Any] | None = None) -> list[Any] | None:
+    """All that there is to see of a small and plain value, and None for any other.
+
+    With ``met`` it may hold modules, classes and functions, and the functions are added to that.
+    """
     found: list[Any] = []
     items = [value]
     for item in items:  # which grows
@@ -112,8 +149,9 @@ def _look(value: Any, definitions: bool = True) -> list[Any] | None:
             found.append((kind, item if item == item else "nan"))
         elif kind.__module__ == "numpy" and kind.__name__.startswith(("int", "float", "bool")):
             found.append((kind, item.tobytes()))
-        elif definitions and (issubclass(kind, _DEFINITIONS) or _is_numpys_function(kind)):
+        elif met is not None and (issubclass(kind, _DEFINITIONS) or _is_numpys_function(kind)):
             found.append(id(item))
+            met += [item] * (kind is types.FunctionType)
         else:
             return None
     return found
