@@ -1,6 +1,7 @@
 """What a task makes keeps its identity, and the analyst's units and modules their meaning."""
 
 import dataclasses
+import enum
 import importlib
 import subprocess
 import sys
@@ -101,3 +102,18 @@ with tidegraph.Client(sys.argv[1]) as client:
 
 def test_a_scripts_function_in_a_value_has_its_globals_as_they_are(cluster):
     subprocess.run([sys.executable, "-c", SCRIPT, cluster.cluster_file], check=True, timeout=240)
+
+
+def test_slots_and_an_enumerations_attributes_travel(client):
+    @dataclasses.dataclass(slots=True)
+    class Point:
+        x: int = 1
+
+    class Planet(enum.Enum):
+        EARTH = 6, 1
+
+        def __init__(self, mass, moons):
+            self.mass, self.moons = mass, moons
+
+    made = client.submit(lambda: (Point(Planet.EARTH.mass), Planet.EARTH))
+    assert made.result() == (Point(6), Planet.EARTH)

@@ -7,6 +7,7 @@ and a result would replace the methods of the analyst's own class with stale cop
 
 import collections
 import contextlib
+import enum
 import sys
 import weakref
 from collections.abc import Callable, Iterator
@@ -68,9 +69,28 @@ def guard(kind: type, reduced: tuple[Any, ...], *, redefine: bool) -> tuple[Any,
     note_sent({kind})
     make, arguments, state, _, _, set_state = reduced
     state[0].pop("__slotnames__", None)  # a cache, there once an instance has been pickled
+    if isinstance(kind, enum.EnumType):
+        set_state, state = _set_enum_state, (set_state, state, _members_own(kind))
+    elif "__slots__" in state[0] and make is cloudpickle._make_skeleton_class:
+        arguments[3]["__slots__"] = state[0]["__slots__"]  # or its objects would pickle otherwise
     made = cloudpickle._get_or_create_tracker_id(kind), make, arguments
     redefine |= made[0].startswith(makers.PREFIX)  # another run of its task may have made another
     return _find_or_make, made, (set_state, state, redefine), None, None, _define
+
+
+def _members_own(kind: Any) -> dict[str, dict[str, Any]]:
+    """What an enumeration's ``__init__`` gave them, which cloudpickle does not run."""
+    return {
+        member.name: {k: v for k, v in vars(member).items() if not k[0] == k[-1] == "_"}
+        for member in kind
+    }
+
+
+def _set_enum_state(kind: Any, definition: tuple[Any, Any, dict[str, dict[str, Any]]]) -> None:
+    set_state, state, members = definition
+    set_state(kind, state)
+    for name, attributes in members.items():
+        vars(kind[name]).update(attributes)
 
 
 def name_by_fields(kind: Any) -> None:
