@@ -13,3 +13,11 @@
 **Test.** `test_a_graph_runs_one_version_of_a_module`, which is expected to fail for an installed one, and `test_a_graph_runs_one_version_of_a_library`.
 
 **Cost.** Each submission looks at the files that tasks have imported. The copies of a client that was killed or submitted a detached job stay in the temporary folder for 30 days.
+
+## Different libraries
+
+A graph whose last worker has gone, and that moves to workers with other libraries, now gives up all that it has made and begins again (`rollback.begin_again`). Persisted values that have been read are kept. That costs the work done so far.
+
+**Still open.** At first a graph that had written began again too. An independent tester showed that this repeated finished writes, and undid what a later `at_most_once` task had done to the files. Keeping only the writes would not help, since the files would hold both versions' work. Failing instead would lose confirmed jobs to an upgrade that is promised to be safe. So a graph that has had side effects goes on with what it has.
+
+**Test.** `test_a_graph_runs_one_version_of_a_library`, whose form with side effects is expected to fail. `tests/sim/test_insurance.py`, and the two `upgrade_` scripts in `tests/bugs/`.

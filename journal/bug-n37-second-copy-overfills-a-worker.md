@@ -6,7 +6,7 @@
 
 **Cause.** A copy had only to be smaller than the whole limit, and could be spilled only once all of it had come.
 
-**Fix.** A worker refuses a backup that would not fit beside its executors and their inputs. It is offered again, there or elsewhere. A value from a draining worker is still taken, since it may be the last copy.
+**Fix.** A worker refuses a backup that would not fit beside its executors and their inputs. It is then offered to each worker in turn, roomy ones first: an independent tester found that it went to the same busy one every time. A value from a draining worker is still taken, since it may be the last copy.
 
 **Test.** `tests/bugs/core/second_copy_overfills_a_busy_worker.py`.
 

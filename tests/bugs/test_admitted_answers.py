@@ -13,6 +13,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
+import tidegraph
 from tests.bugs.marks import expect, open_bug
 from tests.faults.rig import PATIENCE
 from tests.faults.test_environments import surroundings
@@ -177,13 +178,19 @@ def test_a_graph_runs_one_version_of_a_module(rig, tmp_path, monkeypatch, is_ins
 
 
 @pytest.mark.filterwarnings("ignore:a worker differs")
-def test_a_graph_runs_one_version_of_a_library(rig, tmp_path):
+@pytest.mark.parametrize(
+    "effects",
+    [False, pytest.param(True, marks=open_bug("K10: a graph that has written cannot begin again"))],
+)
+def test_a_graph_runs_one_version_of_a_library(rig, tmp_path, effects):
     def version(*earlier):
         return *earlier, __import__("importlib.metadata").metadata.version("dask")
 
     metadata = {"dask-9999.dist-info/METADATA": "Name: dask\nVersion: 9999\n"}
     rig.start(1)
     graph = {"first": (version,), "gate": (rig.diary.wait, "open", "first")}
+    if effects:
+        graph["first"] = (tidegraph.at_most_once(version),)
     graph["last"] = (lambda earlier: version(*earlier), "gate")
     job = rig.client.submit(graph, list(graph), retries=1)
     old = rig.host_of(rig.started("gate"))

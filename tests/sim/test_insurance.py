@@ -104,16 +104,17 @@ def test_a_copy_goes_to_a_prompt_worker_if_there_is_one():
     assert {_buddy(core, holder, LARGE, LARGE, n, 1) for n in range(6)} == {prompt}
 
 
-def test_a_graph_that_moves_to_other_libraries_begins_again():
+@pytest.mark.parametrize("effects", [{}, {"writes": {5}}, {"at_most_once": {9}}])
+def test_a_graph_that_moves_to_other_libraries_begins_again_unless_it_has_had_effects(effects):
     world = cluster(0, storage=True)
     old = world.add_worker(Machine("old", "old", versions=(("dask", "1"),)))
-    job = world.add_client().submit(chain(50, at_most_once={9}, retries=1))
+    job = world.add_client().submit(chain(50, retries=1, **effects))
     world.run_for(3.0)
     new = world.add_worker(Machine("new", "new", versions=(("dask", "2"),)))
     world.scheduler.post(io.DrainOrdered(old.id, 30.0))
     world.run_for(30.0)
     assert job.outcome == "answered" and new.alive
-    assert job.starts[:10] == [1] * 10 and job.starts[10:25] == [2] * 15
+    assert job.starts[:25] == [1 if effects else 2] * 25
 
 
 def test_a_saved_value_is_restored_only_where_it_fits():

@@ -103,6 +103,13 @@ class History:
         fragile = plan.at_most_once or plan.persist or plan.imports or self.announced
         return not fragile and all(map(self.needs_no_holder, written))
 
+    def may_begin_again(self) -> bool:
+        """It has not been announced, and none of its finished tasks is there for its effects."""
+        plan = self.job.plan
+        done = self.fingerprints.keys() - plan.imports.keys()
+        silent = any(plan.sizes[task] == NONE_SIZE for task in done)
+        return not (self.announced or silent or done & (plan.writes | plan.at_most_once))
+
     def is_needed(self, task: int) -> bool:
         job = self.job
         if job.closed and task not in self.wanted_once_closed(again=False):
@@ -513,10 +520,10 @@ class Witness:
         python = dict(machine.versions).get("python")
         check(plan.versions.get("python", python) == python, "the wrong Python for", plan)
         check(history.versions in (None, machine.versions), "two environments are mixed in", plan)
-        if history.former not in (None, machine.versions) and not history.announced:
+        if history.former not in (None, machine.versions) and history.may_begin_again():
             history.moved = max(self.runs)
             if history.completed_at == NEVER:
-                fixed = plan.at_most_once.union(plan.imports)
+                fixed = plan.imports
                 made = {
                     x for task, xs in history.assignments.items() if task not in fixed for x in xs
                 }
@@ -689,7 +696,7 @@ class Witness:
         present = {worker.machine.versions for worker in self._scheduler.members()}
         self._adrift = [h for h in self._adrift if h.former is not None and not h.job.removed]
         for history in self._adrift:
-            if present - {history.former} and not history.announced:
+            if present - {history.former} and history.may_begin_again():
                 history.moved = max(self.runs)
 
     def _judge_occupation(self) -> None:

@@ -2,7 +2,7 @@
 
 So workers can be upgraded a few at a time. A graph stays with the old ones for as long as any is
 left. Only then does it move, to the most similar workers that have its Python. It begins
-again there, since other libraries may give other answers.
+again there, since other libraries may give other answers, unless it has had side effects.
 """
 
 from collections import Counter

@@ -38,8 +38,11 @@ def back_up(s: Cluster, g: Graph, tasks: Ints, count: int, turn: int = 0) -> Non
     for holder, part in by_holder(s, g, tasks[backups(g, tasks) < count]):
         sizes = view(g.size).take(part)
         size, largest = int(sizes.sum()), int(sizes.max())
+        refused = bool(g.copies.refusals) and not g.copies.refusals.keys().isdisjoint(part.tolist())
         for attempt in range(count + 1):
             target = _buddy(s, holder, size, largest, count * turn + attempt, count)
+            if refused:  # the best in rank may be the one that has no room
+                target = _any_able(s, holder, largest, turn + attempt) or target
             if target is not None:
                 commands.back_up(s, g, holder, target, part)
                 s.budget -= 8 + len(part) // 8
@@ -64,9 +67,15 @@ def _buddy(
             if rank == 3:
                 break
     if best is not None and largest > best.memory_limit:  # one that is not among those may do
-        able = [w for w in workers if w is not holder and largest <= w.memory_limit]
-        return able[(start + turn) % len(able)] if able else best
+        return _any_able(s, holder, largest, turn) or best
     return best
+
+
+def _any_able(s: Cluster, holder: Worker, size: int, turn: int) -> Worker | None:
+    """Each that is large enough in turn, or each that has the memory free if there are any."""
+    able = [w for w in s.pool.members if w is not holder and size <= w.memory_limit]
+    able = [w for w in able if w.memory + size <= w.memory_limit] or able
+    return able[(holder.id + turn) % len(able)] if able else None
 
 
 def _candidate(start: int, workers: int, step: int, count: int) -> int:

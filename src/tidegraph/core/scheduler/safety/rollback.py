@@ -4,6 +4,8 @@ The graph is fenced in constant time, so that nothing wrong can be assigned or a
 walk goes on in slices, and the fence stays until every cancelled run is known to have stopped.
 """
 
+import numpy as np
+
 from tidegraph.core.scheduler.model import columns
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import view
@@ -13,7 +15,7 @@ from tidegraph.core.scheduler.safety import copies, imports, repair
 from tidegraph.core.scheduler.tuning import MAX_MISMATCHES
 from tidegraph.protocol.control import Cancel
 from tidegraph.protocol.jobs import Ending
-from tidegraph.protocol.names import AT_MOST_ONCE, BARRIER
+from tidegraph.protocol.names import BARRIER, NONE_SIZE, SIDE_EFFECTS
 
 
 def on_changed_value(s: Cluster, g: Graph, task: int) -> None:
@@ -34,13 +36,20 @@ def on_changed_value(s: Cluster, g: Graph, task: int) -> None:
 
 
 def begin_again(s: Cluster, g: Graph) -> None:
-    """Give up whatever a graph has made, except what cannot be replaced, as if it had been lost."""
+    """Give up whatever a graph has made, except what cannot be replaced, as if it had been lost.
+
+    Not once it has changed the world. It would repeat that, or read what it has written since.
+    """
+    state, flags = view(g.state), view(g.flags)
+    fixed = np.zeros(len(state), bool)
+    fixed[columns.ints(g.lending.imports)] = True
+    silent = (state == DONE) & (view(g.size) == NONE_SIZE) & (flags & BARRIER == 0) & ~fixed
+    if silent.any() or ((flags & SIDE_EFFECTS != 0) & (view(g.fingerprint) != 0)).any():
+        return
     s.counters["graphs begun again"] += 1
     for _, _, names in g.copies.saving.values():
         names[:] = [0] * len(names)
-    state, flags = view(g.state), view(g.flags)
-    fixed = flags & AT_MOST_ONCE != 0
-    fixed[columns.ints([*g.lending.sealed, *g.lending.imports])] = True
+    fixed[columns.ints(g.lending.sealed)] = True
     for task in ((state == RESTORING) & ~fixed).nonzero()[0].tolist():
         repair.unsave(s, g, task)
         repair.activate(s, g, task)

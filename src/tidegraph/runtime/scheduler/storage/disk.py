@@ -194,6 +194,7 @@ class Spool:
         self._on_failure = on_failure
         self._blocks = [bytearray()]
         self._starts = [0]
+        self._page = min(_PAGE, MEMORY_BYTES)
         self._sums = array("Q")  # of each page of the full blocks, which have only whole ones
         self._handed = 0  # blocks that the disk has been asked to write
         self._refusal: OSError | None = None  # of the latest write
@@ -206,11 +207,11 @@ class Spool:
         tail = self._blocks[-1]
         tail += data
         self.size += len(data)
-        if len(tail) > max(MEMORY_BYTES, _PAGE) and not self.failed:
-            self._blocks.append(tail[(whole := len(tail) - len(tail) % _PAGE) :])
+        if len(tail) > MEMORY_BYTES and not self.failed:
+            self._blocks.append(tail[(whole := len(tail) - len(tail) % self._page) :])
             self._starts.append(self.size - len(self._blocks[-1]))
             del tail[whole:]
-            self._sums += _checksums(tail)
+            self._sums += _checksums(tail, self._page)
             if self._refusal is None:
                 self.write_some()
             else:
@@ -294,22 +295,23 @@ class Spool:
     def _read_file(self, start: int, end: int, wait: bool) -> bytes:
         if start >= end:
             return b""
-        left, right = start - start % _PAGE, end + -end % _PAGE
+        page = self._page
+        left, right = start - start % page, end + -end % page
         data, flags = bytearray(right - left), 0 if wait else self.no_wait
         rest = memoryview(data)
         for offset, size in self.locate(left, right):
             if os.preadv(self.file, (rest[:size],), offset, flags) != size:
                 raise _cut_short(flags)
             rest = rest[size:]
-        if _checksums(data) != self._sums[left // _PAGE : right // _PAGE]:
+        if _checksums(data, page) != self._sums[left // page : right // page]:
             raise OSError(errno.EIO, "a spool has been damaged on its disk")
         return bytes(memoryview(data)[start - left : end - left])
 
 
-def _checksums(data: bytearray) -> "array[int]":
+def _checksums(data: bytearray, page: int) -> "array[int]":
     with memoryview(data) as view:
         return array(
-            "Q", [xxh3_64_intdigest(view[x : x + _PAGE]) for x in range(0, len(view), _PAGE)]
+            "Q", [xxh3_64_intdigest(view[x : x + page]) for x in range(0, len(view), page)]
         )
 
 
