@@ -30,4 +30,6 @@
 
 In none was the system wrong. Four more tests only ran out of time, with about a tenth of a core, and passed with more.
 
+**Expected failures that could have passed,** found by reading. K6's let its write go after 10 s, whether or not the reader had finished importing. H26's script took 3 s to be enough for the long tasks to start. Each now waits for that.
+
 **Left as it is.** `test_every_user_gets_the_serial_answer_after_a_fault_every_second` missed promise 4's 60 s once, under that load. Its limit is the promise's, so it needs the cores that CI gives it. H9's script had failed once at a load of 190. Its output was not kept, and it passed in both forms under this load.

@@ -127,8 +127,8 @@ def test_a_task_that_works_out_its_path_reads_what_an_earlier_graph_writes(rig):
     writing = rig.client.submit(da.store(ones, array, lock=False, compute=False))
     backwards = str(rig.folder / "out")[::-1]
     reading = rig.client.submit(lambda: zarr.open_array(backwards[::-1])[0])
-    with contextlib.suppress(TimeoutError):
-        reading.result(10)
+    with contextlib.suppress(TimeoutError):  # with a fix, it would not start yet
+        reading.result(PATIENCE)
     rig.diary.open("write")
     writing.result(PATIENCE)
     expect(reading.result(PATIENCE) == 1, "it read the old value")

@@ -20,7 +20,7 @@ def scenario():
         cluster.await_workers(1)
         ada, bob = cluster.client("ada"), cluster.client("bob", default=True)
         kept = ada.map(tidegraph.at_most_once(train), range(2 if CONTROL else 3))
-        time.sleep(3)
+        wait_for(lambda: len(ada.status().cluster.running) == len(kept), 60, "Ada's tasks")
         import tempfile
         with tempfile.TemporaryDirectory() as folder:
             call = Background(da.ones(10, chunks=5).to_zarr, folder + "/a.zarr")
