@@ -102,3 +102,17 @@ async def test_a_write_that_hangs_counts_as_failed(tmp_path, disk, monkeypatch):
         assert not holder.news
         await disk.hang_for(holder.store, 10)
         assert holder.news == [Spilled(5, False)]
+
+
+@on_loop
+async def test_one_read_error_loses_nothing(tmp_path, monkeypatch):
+    def fail_once(*given):
+        if given[3] or next(errors, None):
+            raise OSError("input/output error")
+        return read(*given)
+
+    read, errors = spill.os.preadv, iter([True])
+    with Holder(tmp_path) as holder:
+        store = await spilled(holder)
+        monkeypatch.setattr(spill.os, "preadv", fail_once)
+        assert [bytes(data) for _, data in await store.read([1], 0)] == [b"\1" * 1000]

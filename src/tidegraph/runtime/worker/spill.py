@@ -8,6 +8,7 @@ memory, one for each block, so that any block can be checked without reading the
 import contextlib
 import os
 import tempfile
+import time
 import weakref
 from array import array
 from collections.abc import Callable, Iterable
@@ -22,6 +23,7 @@ from tidegraph.values.segments import Stored, punch_hole, view_of, write_at
 
 _FILE_BYTES: Final = 256 << 20
 _SPLIT_BLOCK: Final = 8 << 10  # a split is read in short ranges, and any other value in pieces
+_RETRY_PAUSES: Final = 0.0, 0.001, 0.02  # short, since a dead disk may have thousands of values
 
 
 class _File:
@@ -62,14 +64,21 @@ class Place(NamedTuple):
             return sound
         for done in range(0, len(room), PIECE_BYTES):
             piece, at = room[done : done + PIECE_BYTES], offset + done
-            try:
-                count = os.preadv(self.file.fd, [piece], self.start + at, flags)
-            except OSError:
-                return False
+            count = _read(self.file.fd, piece, self.start + at, flags)
             expected = self.checksums[at // block : (at + PIECE_BYTES) // block]
             if count != len(piece) or not all(map(int.__eq__, _checksums(piece, block), expected)):
                 return False
         return True
+
+
+def _read(fd: int, room: memoryview, offset: int, flags: int) -> int:
+    """An error is no proof of damage, and this may be the only copy, so a thread tries again."""
+    for pause in (0.0,) if flags else _RETRY_PAUSES:
+        if pause:
+            time.sleep(pause)
+        with contextlib.suppress(OSError):
+            return os.preadv(fd, [room], offset, flags)
+    return -1
 
 
 def _checksums(piece: memoryview, block: int) -> list[int]:
