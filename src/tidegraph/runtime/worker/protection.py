@@ -5,6 +5,7 @@ import logging
 import os
 import secrets
 import site
+import stat
 import sys
 import tempfile
 import threading
@@ -81,7 +82,9 @@ class Protection:
         for folder in filter(None, (log_folder, config.log.ship_to, config.spill_dir)):
             with contextlib.suppress(OSError):  # only what exists can be hidden
                 folder.mkdir(parents=True, exist_ok=True)
-        self.was_squatted = bool(list(filter(_evict, self._ours)))
+        evicted = {name: _evict(name) for name in self._ours if _is_squatted(name)}
+        self._ours -= {name for name in evicted if not evicted[name]}
+        self.was_squatted = any(evicted.values())
         _make_missing_folders()
         placeholders = [*_landmarks(), *_python_settings()]
         self._taken = list(filter(os.path.lexists, placeholders))
@@ -123,7 +126,7 @@ class Protection:
         former = tuple(sorted(storage - {packs}))
         policy = replace(policy, storage=packs if packs in storage else "", former_storage=former)
         # Where tasks can take them anyway, that is a gap, and no reason to end any.
-        self._ours = {name for name in placeholders if _is_placeholder(name) and policy.mounts}
+        self._ours |= {name for name in self._taken if policy.mounts and not _is_squatted(name)}
         policy = replace(policy, placeholders=tuple(sorted(self._ours)))
         read_only, writable = _divide(policy, self._real(to_freeze))
         links = sorted(set().union(*map(paths.links_in, [*to_hide, *to_freeze])))
@@ -247,24 +250,26 @@ def _frozen() -> list[str]:
     return [os.path.realpath(path) for path in (sys.prefix, sys.base_prefix, *_SYSTEM)]
 
 
-def _is_placeholder(name: str) -> bool:
-    with contextlib.suppress(OSError):
-        return os.readlink(name) == _NOTHING
-    return name.endswith(".zip") and os.path.isdir(name)
-
-
 def _is_squatted(name: str) -> bool:
-    return os.path.lexists(name) and not _is_placeholder(name)
+    """With one look, since another worker may be putting a placeholder back just now."""
+    try:
+        mode = os.lstat(name).st_mode
+        if stat.S_ISLNK(mode):
+            return os.readlink(name) != _NOTHING
+    except OSError:
+        return False
+    return not (name.endswith(".zip") and stat.S_ISDIR(mode))
 
 
 def _evict(name: str) -> bool:
     """A placeholder was tidied away, and a task that was running took its name."""
-    with contextlib.suppress(OSError):
-        if _is_squatted(name):
-            os.rename(name, aside := f"{name}.{secrets.token_hex(4)}.set-aside")
-            logger.warning("A task may have made %s, so it is now %s", name, aside)
-            return True
-    return False
+    try:
+        os.rename(name, aside := f"{name}.{secrets.token_hex(4)}.set-aside")
+    except OSError as error:
+        logger.warning("A task may have made %s, and it cannot be moved: %s", name, error)
+        return isinstance(error, FileNotFoundError)
+    logger.warning("A task may have made %s, so it is now %s", name, aside)
+    return True
 
 
 def _could_be_made(path: str) -> bool:
