@@ -7,6 +7,7 @@ listeners, handshakes and everything above them run as they do in production, wi
 import asyncio
 import contextvars
 import itertools
+import socket
 from collections import Counter, deque
 
 from tests.support.virtual_time import VirtualLoop, current
@@ -171,6 +172,10 @@ class _Socket(_Descriptor):
         self._packets = deque()  # (when it arrives, bytes or an ending)
         self._recent = deque(maxlen=3)
         net.sockets[self._fd] = self
+
+    def recv(self, count, flags):
+        assert flags & socket.MSG_PEEK
+        return bytes(self.unread[:count])
 
     def getsockname(self):
         return self.host, self._fd
