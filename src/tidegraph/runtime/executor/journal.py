@@ -44,6 +44,7 @@ _TICKETS_AT: Final = 0
 _FINISHED_AT: Final = 64
 _LEASE_AT: Final = 128
 _NOTICE_AT: Final = 192
+_NOTICED_AT: Final = 200
 
 clock: Final = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)
 """The time of cores and leases: the same in every process, and it counts while suspended."""
@@ -58,6 +59,7 @@ class Journal:
         self.memory.madvise(mmap.MADV_DONTFORK)  # a child that a task forks must not write here
         self.lease = memoryview(self.memory)[_LEASE_AT : _LEASE_AT + 8].cast("d")
         self.notice = memoryview(self.memory)[_NOTICE_AT : _NOTICE_AT + 1]  # see ``notices``
+        self.noticed_at = memoryview(self.memory)[_NOTICED_AT : _NOTICED_AT + 8].cast("d")
         self._rows = memoryview(self.memory)[ROWS_AT:DATA_AT].cast("Q")
         self._tickets = ctypes.byref(ctypes.c_char.from_buffer(self.memory, _TICKETS_AT))
         self._finished = ctypes.byref(ctypes.c_char.from_buffer(self.memory, _FINISHED_AT))

@@ -11,6 +11,8 @@ import resource
 import time
 from typing import Final
 
+from tidegraph.runtime.executor.journal import Journal, clock
+
 BRIEF_SECONDS: Final = 0.0005
 """No subprocess comes and goes in a shorter run."""
 
@@ -26,20 +28,25 @@ _MOST_DELAY: Final = 0.05  # of a run's own time, for one that succeeded
 class Notices:
     def __init__(self) -> None:
         self.signal = 0  # that has come during this batch
+        self._since = 0.0  # at the latest
         self._reaped = 0
 
     def received(self, number: int, _: object) -> None:
+        if not self.signal:
+            self._since = clock()
         self.signal = number
 
-    def after_success(self, seconds: float, verdict: memoryview) -> None:
+    def after_success(self, seconds: float, journal: Journal) -> None:
         """Raises if the run's result cannot be trusted."""
         if not self._had_subprocess():
             return
         time.sleep(min(_MOST_DELAY * seconds, SPREAD_SECONDS))
-        deadline = time.monotonic() + _VERDICT_SECONDS
+        verdict, deadline = journal.notice, time.monotonic() + _VERDICT_SECONDS
         while self.signal and verdict[0] == UNJUDGED and time.monotonic() < deadline:
             time.sleep(0.01)
-        if self.signal and verdict[0] != HARMLESS:
+        # The worker has looked only at the time around its own signal, which may have come later.
+        judged = verdict[0] == HARMLESS and self._since >= journal.noticed_at[0] - SPREAD_SECONDS
+        if self.signal and not judged:
             raise InterruptedError(f"signal {self.signal} may have cut short the task's subprocess")
 
     def after_failure(self) -> None:

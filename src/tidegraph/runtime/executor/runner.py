@@ -197,7 +197,7 @@ class Runner:
                 result = call(recipe, inputs)
                 del inputs
                 if (took := clock() - began) > BRIEF_SECONDS:
-                    notices.after_success(took, journal.notice)
+                    notices.after_success(took, journal)
                 stage, self._recipe = _ENCODING, recipe
                 box: list[Any] = []
                 if inner and self._assignment in inner:

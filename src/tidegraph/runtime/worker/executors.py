@@ -336,6 +336,7 @@ class ExecutorPool:
     def notice(self) -> None:
         """The worker has had a signal, and so may all of its processes."""
         for executor in self._living:
+            executor.journal.noticed_at[0] = executor.journal.noticed_at[0] or clock()
             executor.journal.notice[0] = executor.subprocesses.notice(clock())
 
     def tick(self, now: float) -> None:
