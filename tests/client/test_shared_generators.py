@@ -191,6 +191,18 @@ def made(kind=np.random.default_rng):
     return dask.delayed(kind)(0)
 
 
+def peek(_, generator):
+    state, drawn = generator.getstate(), generator.random()
+    generator.setstate(state)
+    return drawn
+
+
+def peek_bits(_, generator):
+    state, drawn = generator.bit_generator.state, generator.random()
+    generator.bit_generator.state = state
+    return drawn
+
+
 ONE_DRAWS = {
     "decorated": lambda e: dask.delayed(e.add_noise)(dask.delayed(e.load)()),
     "partials": lambda e: [dask.delayed(functools.partial(e.step, x))() for x in (0, 1, 0)],
@@ -199,6 +211,8 @@ ONE_DRAWS = {
     "a result, copied": lambda _: each(lambda _, g: copy.deepcopy(g).random(), made()),
     "a result, seeded": lambda _: each(reseeded, made(random.Random)),
     "a result, set": lambda _: each(restarted, made()),
+    "a result, put back": lambda _: each(peek, made(random.Random)),
+    "a result, its bits put back": lambda _: each(peek_bits, made()),
     "handed on": lambda _: dask.delayed(draw)(
         0, dask.delayed(lambda g: (g.random(), g))(made())[1]
     ),
@@ -219,6 +233,8 @@ TWO_DRAW = {
     "in a result": lambda _: each(lambda _, m: m.noise(), dask.delayed(Model)(made())),
     "passed on": lambda _: [draw(0, g := made()), draw(0, dask.delayed(lambda x: [x])(g)[0])],
     "in a delayed object": lambda m: each(lambda _, x: x.noise(), dask.delayed(m)),
+    "through its bits": lambda _: each(lambda _, g: g.bit_generator.random_raw(), made()),
+    "spawning": lambda _: each(lambda _, g: g._bit_generator.seed_seq.spawn(1), made()),
     "two kinds": lambda m: [dask.delayed(m.noise)(), dask.delayed(lambda x: x.noise())(m)],
     "one of a list": lambda m: each(lambda _, gs: pick(0, gs), [m.generator, m.spare]),
 }

@@ -71,6 +71,7 @@ class Run:
                     blobs = [imported[task]]
                 with self.as_an_executor(task):
                     result = self.interpreter.run(self.recipes[-1], list(map(decode, blobs)))
+                    randomness.settle()
                     self.values.append(bytes(encode(result)))
         assert len(self.values) == compiled.tasks
         self.answer = compiled.answer.assemble([decode(self.values[t]) for t in compiled.outputs])
@@ -83,6 +84,7 @@ class Run:
         try:
             yield
         finally:
+            randomness.forget()
             makers.running, randomness.claim = before
 
     def pull(self, blob_id):

@@ -9,6 +9,7 @@ import contextlib
 import getpass
 import logging
 import os
+import secrets
 import threading
 import time
 from collections.abc import Callable, Coroutine
@@ -83,6 +84,7 @@ class Connection:
         self.cluster_file = os.path.realpath(cluster_file)
         self.numbering = threading.Lock()  # graphs must be posted in the order of their numbers
         self.editions = Editions(None)
+        self._token = secrets.token_hex(8)
         self.last_job = ""  # the id of the latest
         self._user = user or _login_name()
         self._pid = os.getpid()
@@ -106,6 +108,10 @@ class Connection:
             if isinstance(self._trouble, Rejected) or not patience.wait(self._linked):
                 raise self.unavailable()
         return session
+
+    def name_in(self, session: Session) -> str:
+        """Unlike that of any other client on any cluster, where graphs' ids start again."""
+        return f"{self._token}-{session.origin:x}"
 
     @property
     def closed(self) -> bool:

@@ -4,7 +4,6 @@ import functools
 import importlib.util
 import io
 import os
-import secrets
 import site
 import sys
 import sysconfig
@@ -13,7 +12,7 @@ from collections.abc import Iterable, Iterator
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from types import ModuleType
-from typing import Any, Final
+from typing import Any
 
 import xxhash
 
@@ -26,10 +25,10 @@ from tidegraph.graph.recipes.sources import Editions
 Module = ModuleType | str | os.PathLike[str]
 """A module or package, its name, or its path."""
 
-_CLIENT: Final = secrets.token_hex(8)
 
-
-def describe(address: str, archive: bytes, editions: Editions | None = None) -> Environment:
+def describe(
+    address: str, archive: bytes, editions: Editions | None = None, client: str = ""
+) -> Environment:
     """The environment for a graph. A cluster on loopback can see this machine's folders."""
     digest = xxhash.xxh3_128_hexdigest(archive) if archive else ""
     captured = settings.capture(notices.warn_ignored)
@@ -38,13 +37,13 @@ def describe(address: str, archive: bytes, editions: Editions | None = None) -> 
     except FileNotFoundError:
         cwd = ""
     if not address.startswith(("127.", "[::1]", "localhost:")):
-        return Environment(cwd=cwd, modules=digest, settings=captured, client=_CLIENT)
+        return Environment(cwd=cwd, modules=digest, settings=captured, client=client)
     candidates, order = _search_path(tuple(sys.path), cwd)
     own = tuple(filter(os.path.exists, candidates))  # each time, since a folder may be made later
     homes = _homes(order)
     named: dict[str, Any] = {
         "homes": homes,
-        "client": _CLIENT,
+        "client": client,
         "edition": editions.current() if editions and (own or homes) else "",
     }
     return Environment(own, cwd, digest, order if own else (), captured, **named)

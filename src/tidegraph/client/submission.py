@@ -77,7 +77,7 @@ def launch(
     if options.keep_seconds and not session.has_disk:
         notices.warn_of_no_disk()
     described = surroundings or environment.describe(
-        session.address, options.archive, connection.editions
+        session.address, options.archive, connection.editions, connection.name_in(session)
     )
     connection.editions.outlives_client |= bool(options.keep_seconds)
     if compiled.reads_kept and surroundings is None:

@@ -21,6 +21,7 @@ from tidegraph.values import makers
 _HEAP_TYPE: Final = 1 << 9
 
 _defined: Final["weakref.WeakSet[type]"] = weakref.WeakSet()
+_current: Final["weakref.WeakSet[type]"] = weakref.WeakSet()  # as a recipe has them
 _sent: Final[ContextVar[set[type] | None]] = ContextVar("sent", default=None)
 _namesakes: Final[dict[str, str]] = {}  # by the id that another process gave: a name in the script
 
@@ -74,7 +75,6 @@ def guard(kind: type, reduced: tuple[Any, ...], *, redefine: bool) -> tuple[Any,
     elif "__slots__" in state[0] and make is cloudpickle._make_skeleton_class:
         arguments[3]["__slots__"] = state[0]["__slots__"]  # or its objects would pickle otherwise
     made = cloudpickle._get_or_create_tracker_id(kind), make, arguments
-    redefine |= made[0].startswith(makers.PREFIX)  # another run of its task may have made another
     return _find_or_make, made, (set_state, state, redefine), None, None, _define
 
 
@@ -152,6 +152,14 @@ def _find_or_make(tracker: str, make: Callable[..., type], arguments: tuple[Any,
 
 def _define(kind: type, definition: tuple[Callable[[type, Any], Any], Any, bool]) -> None:
     set_state, state, redefine = definition
-    if redefine or kind not in _defined:
+    if redefine:
+        _current.add(kind)
+    if redefine or kind not in _defined or _may_be_stale(kind):
         set_state(kind, state)
         _defined.add(kind)
+
+
+def _may_be_stale(kind: type) -> bool:
+    """An executor may have it from a run that was rolled back. A client sees only the last."""
+    tracker = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS.get(kind, "")
+    return makers.running is not None and tracker.startswith(makers.PREFIX) and kind not in _current

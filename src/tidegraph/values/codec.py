@@ -48,7 +48,7 @@ from tidegraph.values import (
 from tidegraph.values.computed import AMBIGUOUS, Computed
 from tidegraph.values.foreign import reduce_foreign
 from tidegraph.values.headers import PIECES
-from tidegraph.values.process_ids import reduce_without_ids
+from tidegraph.values.process_ids import reduce_without_ids, with_own_names
 from tidegraph.values.segments import LARGE
 
 ALIGNMENT: Final = 64
@@ -97,6 +97,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.from_pandas: list[Any] = []
         self.from_arrow: list[Any] = []  # buffers
         self.origin_of: origins.OriginOf | None = None
+        self.bits: set[int] = set()  # see ``randomness``
         self._traced = 0
         self._globals: sentinels.Globals | None = None
         self._cells: dict[int, tuple[Any, Any]] = {}  # by id, each with its stand-in
@@ -117,6 +118,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if type(obj) is object:
             self._globals = self._globals or sentinels.Globals()
             return sentinels.reduce_sentinel(obj, self._globals, invent=self.names_sentinels)
+        if id(obj) in self.bits:
+            return randomness.reduce_bits(obj)
         if type(obj) is Computed:
             raise TypeError(AMBIGUOUS)
         if isinstance(obj, set | frozenset):
@@ -133,12 +136,14 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if not self.names_sentinels:  # it is a task's result, and may be made again
             if (reduced := reduce_without_ids(obj)) is not NotImplemented:
                 return reduced
+            if type(obj) is types.CodeType:
+                return with_own_names(*self.dispatch_table[types.CodeType](obj))
             if isinstance(obj, type):
                 classes.name_by_fields(obj)
                 classes.name_by_maker(obj)
             elif randomness.is_generator(obj) or randomness.is_copy(obj):
                 name = randomness.name_of_untouched(obj) or makers.name_of(obj)
-                return randomness.reduce_watched(obj, name)
+                return randomness.reduce_watched(obj, name, self.bits)
         reduced = super().reducer_override(obj)
         if isinstance(obj, type) and reduced is not NotImplemented:
             return classes.guard(obj, reduced, redefine=self.redefines_classes)

@@ -81,3 +81,14 @@ def _reduce_spline(spline: Any) -> Any:
     sums[: knots - 2] = sums[knots:] = counts[knots:] = 0
     counts[knots - 2 * degree - 1 if smoothing else 0 : knots - 1 if smoothing else knots] = 0
     return make, arguments, state | {"_data": (*data[:11], sums, counts, data[13])}, *rest
+
+
+def with_own_names(make: Any, arguments: tuple[Any, ...]) -> Any:
+    """Of a code object. Whether its strings are also the result's depends on what ran before."""
+
+    def apart(item: Any) -> Any:
+        if type(item) is tuple:
+            return tuple(map(apart, item))
+        return "".join(item) if type(item) is str else item
+
+    return make, apart(arguments)

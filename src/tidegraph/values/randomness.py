@@ -6,7 +6,6 @@ copied, or seeded and then drawn from. ``graph.recipes.draws`` says which litera
 A generator in a task's result is always watched.
 """
 
-import copy
 import functools
 import inspect
 import pickle
@@ -37,6 +36,9 @@ claim: Callable[[str, bytes], bool] | None = None
 scope = ""
 """The tasks that are compared: a graph's, or else some futures', which share graphs by chance."""
 
+opened: Final[list[tuple[Any, str]]] = []
+"""The copies whose state the running task has looked at, each with its scope: see ``settle``."""
+
 
 def is_generator(obj: Any) -> bool:
     """Other than those behind ``random.random`` and its like, of which each process has its own."""
@@ -49,68 +51,133 @@ def is_method(obj: Any) -> bool:
     return type(obj) is types.MethodType and is_generator(obj.__self__)
 
 
-def reduce_refusing(generator: Any) -> tuple[Any, ...]:
-    return _refusing, (_Plain(generator),)
+def reduce_refusing(generator: Any, bits: set[int]) -> tuple[Any, ...]:
+    """``bits`` are the ids of those that the pickler is to give to ``reduce_bits``."""
+    _note_bits(generator, bits)
+    return _guarded, (_Plain(generator),)
 
 
-def reduce_watched(generator: Any, name: str | None) -> Any:
+def reduce_watched(generator: Any, name: str | None, bits: set[int]) -> Any:
     """A reduction, or ``NotImplemented``. ``name`` is that of the object, whatever its state."""
-    return (_watch, (_Plain(generator), name)) if name else NotImplemented
+    if not name:
+        return NotImplemented
+    _note_bits(generator, bits)
+    return _watch, (_Plain(generator), name)
+
+
+def reduce_bits(bits: Any) -> tuple[Any, ...]:
+    """A ``Generator`` is seeded through these, perhaps to the very state that it has."""
+    return _watch_bits, (_Plain(bits),)
 
 
 def name_of_untouched(obj: Any) -> str | None:
     """If it is a watched copy, as it arrived."""
-    return obj._name if is_copy(obj) and obj._untouched and _is_untouched(obj) else None
+    return obj._name if is_copy(obj) and _is_armed(obj) and not _has_moved(obj) else None
 
 
 def is_copy(obj: Any) -> bool:
     return type(obj).__module__ == __name__ and hasattr(obj, "_untouched")
 
 
-def _watch(plain: Any, name: str) -> Any:
-    if claim is None:
-        return plain
-    return _refusing(plain, name)
+def refusing(value: Any) -> Any:
+    return _guarded(value) if is_copy(value) or is_generator(value) else value
 
 
-def _may_draw(generator: Any) -> bool:
-    if not generator._name:
-        return False
-    return claim is None or claim(scope, generator._name.encode() + generator._untouched)
+def state_of(generator: Any) -> bytes:
+    is_python = isinstance(generator, random.Random)
+    return pickle.dumps(random.Random.getstate(generator) if is_python else _bits(generator).state)
+
+
+def settle() -> None:
+    """When a task returns: judge those that it has ``opened``, by the state that it left."""
+    while opened:
+        generator, among = opened.pop()
+        generator._is_open = False
+        if _is_armed(generator) and _has_moved(generator):
+            _draw(generator, among)
+
+
+def forget() -> None:
+    """When it raises instead."""
+    while opened:
+        opened.pop()[0]._is_open = False
+
+
+def _draw(generator: Any, among: str) -> None:
+    state = generator._name.encode() + generator._untouched
+    if not generator._name or not (claim is None or claim(among, state)):
+        raise RuntimeError(_REFUSAL)
+    generator._untouched = b""
+
+
+def _open(generator: Any) -> None:
+    """Its state may be put back after a draw, and compiled code draws from its bits directly."""
+    if _is_new(generator) and not hasattr(_bits(generator), "is_seeded") and generator._name:
+        generator._untouched = b""  # something else had its bits first, so seeding is not seen
+    if generator._untouched and not generator._is_open and claim is not None:
+        generator._is_open = True
+        opened.append((generator, scope))
+
+
+def _is_armed(generator: Any) -> bool:
+    is_seeded = _is_new(generator) and getattr(_bits(generator), "is_seeded", False)
+    return bool(generator._untouched) and not is_seeded
+
+
+def _has_moved(generator: Any) -> bool:
+    return (generator._untouched, generator._children) != (state_of(generator), _spawned(generator))
+
+
+def _spawned(generator: Any) -> int:
+    sequence = _bits(generator)._seed_seq if _is_new(generator) else None
+    return int(getattr(sequence, "n_children_spawned", 0))
+
+
+def _is_new(generator: Any) -> bool:
+    return hasattr(type(generator), "bit_generator")
+
+
+def _bits(generator: Any) -> Any:
+    return _base(generator)._bit_generator.__get__(generator)
+
+
+def _base(generator: Any) -> Any:
+    return next(kind for kind in type(generator).__mro__ if kind.__module__ != __name__)
+
+
+def _note_bits(generator: Any, bits: set[int]) -> None:
+    if _is_new(generator) and _base(_bits(generator)).__module__.startswith("numpy."):
+        bits.add(id(_bits(generator)))
 
 
 class _Plain:
-    def __init__(self, generator: Any) -> None:
-        self._generator = generator
+    def __init__(self, value: Any) -> None:
+        self._value = value
 
     def __reduce__(self) -> Any:
-        return self._generator.__reduce__()
+        return self._value.__reduce__()
 
 
-def refusing(value: Any) -> Any:
-    if is_copy(value):
-        return _refusing(copy.copy(value))
-    return _refusing(value) if is_generator(value) else value
+def _watch(plain: Any, name: str) -> Any:
+    return plain if claim is None else _guarded(plain, name)
 
 
-def _refusing(plain: Any, name: str = "") -> Any:
-    """With a name it is watched. It then keeps its bits, which other objects may have too."""
-    kind = _subclass(plain.__class__)
+def _guarded(plain: Any, name: str = "") -> Any:
+    """With a name it is watched, and otherwise refusing."""
+    kind = _subclass(_base(plain))
     if isinstance(plain, random.Random):
         made = kind()
-        made.setstate(plain.getstate())
+        made.setstate(random.Random.getstate(plain))
     else:
-        is_new = not hasattr(plain, "get_state")
-        made = kind(_watched(plain._bit_generator) if is_new and not name else plain._bit_generator)
-        if not is_new:  # so it has a spare normal number too
-            made.set_state(plain.get_state(legacy=False))
-    made._untouched, made._name = state_of(made), name
+        made = kind(_bits(plain))
+        if not _is_new(plain):  # so it has a spare normal number too
+            made.set_state(_base(plain).get_state(plain, legacy=False))
+    made._untouched, made._children, made._name = state_of(made), _spawned(made), name
     return made
 
 
-def _watched(bits: Any) -> Any:
-    """A ``Generator`` is seeded through these, perhaps to the very state that it has."""
-    if not type(bits).__module__.startswith("numpy."):
+def _watch_bits(bits: Any) -> Any:
+    if claim is None:
         return bits
     made = _watching(bits.__class__)(0)
     made.__setstate__(bits.__getstate__())
@@ -131,48 +198,39 @@ def _watching(kind: Any) -> Any:
     return type(kind.__name__, (kind,), {**members, "__module__": __name__})
 
 
-def _is_untouched(generator: Any) -> bool:
-    is_seeded = getattr(getattr(generator, "_bit_generator", None), "is_seeded", False)
-    return not is_seeded and generator._untouched == state_of(generator)
-
-
-def state_of(generator: Any) -> bytes:
-    is_python = isinstance(generator, random.Random)
-    return pickle.dumps(generator.getstate() if is_python else generator._bit_generator.state)
-
-
 @functools.cache
 def _subclass(kind: Any) -> Any:
     def guarded(name: str, method: Any) -> Any:
         @functools.wraps(method)
         def call(self: Any, *arguments: Any, **keywords: Any) -> Any:
-            if self._untouched:
-                if name not in _SEEDS and _is_untouched(self) and not _may_draw(self):
-                    raise RuntimeError(_REFUSAL)
+            if name in _LOOKS:
+                _open(self)
+            elif self._untouched and (name in _SEEDS or not self._is_open):
+                if name not in _SEEDS and _is_armed(self) and not _has_moved(self):
+                    _draw(self, scope)
                 self._untouched, self.__class__ = b"", unguarded
             return method(self, *arguments, **keywords)
 
         return call
 
+    def reduce(self: Any) -> Any:
+        if kind is random.Random:
+            return kind, (), kind.getstate(self)
+        return kind.__reduce__(kind(_bits(self)) if _is_new(self) else self)
+
+    def bits(self: Any) -> Any:
+        _open(self)
+        return _bits(self)
+
     methods = {
         name: guarded(name, method)
         for name, method in inspect.getmembers(kind, callable)
-        if not name.startswith("_") and name not in _LOOKS
+        if not name.startswith("_")
     }
-
-    def reduce(self: Any) -> Any:
-        if kind is random.Random:
-            return kind, (), self.getstate()
-        return kind.__reduce__(kind(self._bit_generator) if is_new else self)
-
-    def bits(self: Any) -> Any:
-        if self._name:  # it may be seeded through them, to the very state that it has
-            self._untouched = b""
-        return self._bit_generator
-
-    if is_new := hasattr(kind, "bit_generator"):
-        methods["bit_generator"] = property(bits)
-
-    common = {"__reduce__": reduce, "_untouched": b"", "_name": "", "__module__": __name__}
-    unguarded = type(kind.__name__, (kind,), common)
+    if hasattr(kind, "bit_generator"):
+        methods["bit_generator"] = methods["_bit_generator"] = property(bits)
+    state = {"_untouched": b"", "_children": 0, "_name": "", "_is_open": False}
+    unguarded = type(
+        kind.__name__, (kind,), {**state, "__reduce__": reduce, "__module__": __name__}
+    )
     return type(kind.__name__, (unguarded,), {**methods, "__module__": __name__})

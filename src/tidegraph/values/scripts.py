@@ -20,7 +20,6 @@ from tidegraph.values import classes
 
 _SCRIPT: Final = secrets.token_hex(8)  # this process's
 _SENT: Final = "__tidegraph_sent__"  # among copied globals: whose they are, and what they were
-_OWN: Final = frozenset({_SENT, "__builtins__", "__package__", "__name__", "__path__", "__file__"})
 _ATOMS: Final = frozenset({int, float, bool, complex, type(None), str, bytes})
 _DEFINITIONS: Final = (types.ModuleType, type, types.FunctionType, types.BuiltinFunctionType)
 _MOST_ITEMS: Final = 1000
@@ -87,7 +86,7 @@ def _is_as_sent(named: dict[str, Any]) -> bool:
     return all(
         (look := looks.get(name)) is not None and look == _look(value, met)
         for name, value in list(named.items())
-        if name not in _OWN
+        if not (name.startswith("__") and name.endswith("__"))  # such as ``__warningregistry__``
     ) and _is_unchanged(met)
 
 

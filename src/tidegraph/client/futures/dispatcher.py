@@ -114,7 +114,10 @@ class Dispatcher:
         session = self._connection.session(Patience())
         self._versions = session.worker_versions
         described = environment.describe(
-            session.address, options.archive, self._connection.editions
+            session.address,
+            options.archive,
+            self._connection.editions,
+            self._connection.name_in(session),
         )
         terms = Terms(options, described, annotations)
         drawn: list[tuple[Any, ...]] = []

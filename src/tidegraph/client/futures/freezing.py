@@ -163,9 +163,11 @@ class _Pickler(ValuePickler):
     def _reduce_generator(self, generator: Any) -> Any:
         given = self._given
         if given.is_late(generator):
-            return randomness.reduce_refusing(generator)
+            return randomness.reduce_refusing(generator, self.bits)
         is_watched = not given.is_map or given.is_a_choice(generator)
-        reduced = randomness.reduce_watched(generator, _name_of(generator) if is_watched else None)
+        reduced = randomness.reduce_watched(
+            generator, _name_of(generator) if is_watched else None, self.bits
+        )
         return reduced if reduced is NotImplemented else self._in_map(*reduced)
 
     def _in_map(self, make: Any, arguments: tuple[Any, ...]) -> Any:
@@ -179,4 +181,6 @@ class _DataPickler(_Pickler):
     redefines_classes = False
 
     def _reduce_generator(self, generator: Any) -> Any:
-        return randomness.reduce_watched(generator, f"{self._given.scope}-{id(generator)}")
+        return randomness.reduce_watched(
+            generator, f"{self._given.scope}-{id(generator)}", self.bits
+        )

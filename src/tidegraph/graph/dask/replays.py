@@ -22,7 +22,7 @@ from tidegraph.graph.dask.shuffles import as_dask_would
 
 _MOST_STEPS: Final = 500
 _MOST_GIVEN: Final = 256 << 20  # bytes, which are kept for as long as the frame is
-_MOST_MADE: Final = 4 << 30  # bytes, by all its tasks together
+_MOST_MADE: Final = 2 << 30  # bytes, by all its tasks together
 _LIBRARIES: Final = frozenset({"dask", "pandas", "numpy", "datetime", "operator", "_operator"})
 
 
@@ -88,8 +88,8 @@ def _is_ours(item: Any) -> bool:
     return home in _LIBRARIES
 
 
-def run(expression: Any, digest: Callable[[Any], str]) -> list[str]:
-    """The digest of each partition, or none if the frame is too large to be made here."""
+def run(expressions: list[Any], digest: Callable[[Any], str]) -> list[list[str]]:
+    """The digests of each one's partitions, or none if they are too large to be made here."""
     made = 0
 
     def count(_key: Any, result: Any, *_: Any) -> None:
@@ -97,12 +97,17 @@ def run(expression: Any, digest: Callable[[Any], str]) -> list[str]:
         if (made := made + sizeof(result)) > _MOST_MADE:
             raise _TooLarge
 
+    graph: dict[Any, Any] = {}
+    keys: list[Any] = []
     with as_dask_would():
-        graph = dict(expression.__dask_graph__())
-    keys = [("tokenize", place) for place in range(expression.npartitions)]
-    for key, partition in zip(keys, expression.__dask_keys__(), strict=True):
-        graph[key] = Task(key, digest, TaskRef(partition))
+        for step in {x._name: x for each in expressions for x in each.walk()}.values():
+            graph |= step._layer()
+    for number, expression in enumerate(expressions):
+        keys.append([("tokenize", number, place) for place in range(expression.npartitions)])
+        for key, partition in zip(keys[-1], expression.__dask_keys__(), strict=True):
+            graph[key] = Task(key, digest, TaskRef(partition))
     try:
-        return list(dask.local.get_sync(graph, keys, callbacks=[(None, None, None, count, None)]))
+        found = dask.local.get_sync(graph, keys, callbacks=[(None, None, None, count, None)])
     except (_TooLarge, MemoryError):
-        return []
+        return [[] for _ in expressions]
+    return list(map(list, found))

@@ -76,8 +76,9 @@ class _Frame:
             found.update(layer)
         return twin
 
-    def resolve(self, aloud: bool) -> None:
-        """Learn its keys and its digests, and first those of the frames behind it."""
+    def resolve(self, handles: list[Persisted] | None = None) -> None:
+        """Learn its keys, after those of the frames behind it, and with ``handles`` its digests."""
+        self._replay(itself=bool(handles))
         pending = [self]
         while pending:
             origin = (frame := pending[-1]).origin
@@ -86,26 +87,46 @@ class _Frame:
                 continue
             if origin:
                 with _unless_gone():  # the frame may need nothing of what cannot be read
-                    frame._name_after(*origin, aloud)
+                    frame._name_after(*origin, aloud=bool(handles))
                 frame.origin = None
             pending.pop()
-        if aloud:
-            self._digest(aloud)
+        if handles:
+            self._digest(handles, aloud=True)
+
+    def replay_by(self, replay: Any) -> None:
+        """Its data need then not be kept."""
+        if replay is not None:
+            self.replay, self._handles = replay, []
+
+    def _replay(self, itself: bool) -> None:
+        """All at once, since each has the steps of those behind it."""
+        frames, met = [self], {self}
+        for frame in frames:  # which grows
+            frames += (behind := set((frame.origin or (None, []))[1]) - met)
+            met |= behind
+        asked = [(x, x.replay) for x in frames[not itself :] if not x._digests]
+        if asked := [(frame, replay) for frame, replay in asked if replay is not None]:
+            found = replays.run([replay for _, replay in asked], digest_of)
+            for (frame, replay), digests in zip(asked, found, strict=True):
+                frame._digests, frame.replay = (
+                    digests or frame._digests,
+                    replay if digests else None,
+                )
 
     def _name_after(self, expression: Any, sources: list["_Frame"], aloud: bool) -> None:
         for source in sources:
-            source._digest(aloud)
+            source._digest(source._handles, aloud)
+            if not source._digests:  # it was too large to be made again
+                return
             expression = expression.substitute(source.stand_in, source.named_serially())
         self.keys = expression.__dask_keys__()
 
-    def _digest(self, aloud: bool) -> None:
+    def _digest(self, handles: list[Any], aloud: bool) -> None:
         with self._lock:
-            if not self._digests and self.replay is not None:
-                self._digests = replays.run(self.replay, digest_of)
-            if not self._digests:
-                keys = [("tokenize", place) for place in range(len(self._handles))]
-                graph = {k: Task(k, digest_of, h) for k, h in zip(keys, self._handles, strict=True)}
-                self._digests = list(self._handles[0].key.owner.get(graph, keys, aloud))
+            if handles and not self._digests:
+                keys = [("tokenize", place) for place in range(len(handles))]
+                graph = {k: Task(k, digest_of, h) for k, h in zip(keys, handles, strict=True)}
+                self._digests = list(handles[0].key.owner.get(graph, keys, aloud))
             self._handles = []
 
 
@@ -142,7 +163,7 @@ def _persisted_in(expression: Any) -> list[tuple[Any, _Frame]]:
 def as_named_serially(expression: Any) -> Any:
     """Keep it briefly: Dask would take it for any other expression of that name."""
     for source, frame in _persisted_in(expression):
-        frame.resolve(aloud=True)
+        frame.resolve(_handles(source))
         expression = expression.substitute(source, frame.named_serially(_handles(source)))
     return expression
 
@@ -154,15 +175,18 @@ def note_persisted(given: Any, optimized: Any, persisted: Any) -> None:
     for _, frame in _persisted_in(persisted):
         frame.keys, frame.prefix = optimized.__dask_keys__(), key_split(given._name)
         sources = _persisted_in(optimized)
-        frame.replay = replays.of(optimized, [(source, x.replay) for source, x in sources])
+        frame.replay_by(replays.of(optimized, [(source, x.replay) for source, x in sources]))
         if not sources:
             return
         for source, other in sources:
             optimized = optimized.substitute(source, other.stand_in)
-            other.heirs.add(frame)
+            if other.replay is None:
+                other.heirs.add(frame)
         frame.origin = optimized, [other for _, other in sources]
         later = _in_background()
-        if sum(map(replays.is_leaf, replays.steps_of(optimized))) > len(sources):
+        if frame.replay is None and sum(map(replays.is_leaf, replays.steps_of(optimized))) > len(
+            sources
+        ):
             later(weakref.WeakSet([frame]))  # or it would keep its other inputs from being freed
 
 
@@ -187,7 +211,7 @@ def _in_background() -> Callable[["weakref.WeakSet[_Frame]"], None]:
 def _resolve(frames: "weakref.WeakSet[_Frame]") -> None:
     with contextlib.suppress(Exception):  # it is tried again if divisions are chosen
         for frame in list(frames):
-            frame.resolve(aloud=False)
+            frame.resolve()
 
 
 def digest_of(partition: Any) -> str:

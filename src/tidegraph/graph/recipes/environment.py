@@ -24,7 +24,7 @@ class Environment(msgspec.Struct, array_like=True, frozen=True):
     fences: Fences | None = None
     homes: tuple[tuple[str, str], ...] = ()  # modules, with folders that are no longer found first
     classes: tuple[bytes, ...] = ()  # encoded, that have changed since the data it reads was made
-    client: str = ""  # unlike any other process's, so that what its tasks make is too
+    client: str = ""  # unlike any other client's, so that what its tasks make is too
     edition: str = ""  # of the modules in ``paths``: see ``sources``
 
 

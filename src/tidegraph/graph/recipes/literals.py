@@ -332,6 +332,8 @@ class _Pickler(ValuePickler):
         elif randomness.is_generator(obj):
             self._pool.meet(obj)
             if id(obj) in self._refused:
-                return randomness.reduce_refusing(obj)
-            return randomness.reduce_watched(obj, self._pool.users.name_to_watch(self._root, obj))
+                return randomness.reduce_refusing(obj, self.bits)
+            return randomness.reduce_watched(
+                obj, self._pool.users.name_to_watch(self._root, obj), self.bits
+            )
         return super().reducer_override(obj)

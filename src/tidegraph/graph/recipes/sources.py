@@ -82,14 +82,16 @@ class Editions:
         return tempfile.mkdtemp(prefix=_PREFIX, dir=self._within)
 
 
-def earlier_source(edition: str, file: str) -> bytes | None:
-    """What this edition has for the file, if it has been edited since. Otherwise it is copied."""
+def earlier_source(edition: str, file: str) -> str | None:
+    """This edition's copy of the file, if that has been edited since. Otherwise it is copied."""
     entry = os.path.join(edition, xxh3_128_hexdigest(os.fsencode(file)))
     with contextlib.suppress(OSError, msgspec.DecodeError):
         if not os.path.exists(entry):
             _copy(file, entry)
         _, version, source = _read(entry)
-        return None if version == version_of(file) else source
+        if version != version_of(file):
+            _write_once(f"{entry}.py", source)
+            return f"{entry}.py"
     return None
 
 
@@ -97,13 +99,20 @@ def _copy(file: str, entry: str) -> None:
     version = version_of(file)
     with open(file, "rb") as original:
         data = msgspec.msgpack.encode((os.fsencode(file), version, original.read()))
-    with tempfile.NamedTemporaryFile(suffix=".new", dir=os.path.dirname(entry)) as copy:
+    if _write_once(entry, data) and version_of(file) != version:  # the client may have looked
+        os.unlink(entry)
+
+
+def _write_once(path: str, data: bytes) -> bool:
+    """Says whether this was the first."""
+    with tempfile.NamedTemporaryFile(suffix=".new", dir=os.path.dirname(path)) as copy:
         copy.write(data)
         copy.flush()
-        with contextlib.suppress(FileExistsError):
-            os.link(copy.name, entry)
-            if version_of(file) != version:  # the client may have looked meanwhile
-                os.unlink(entry)
+        try:
+            os.link(copy.name, path)
+        except FileExistsError:
+            return False
+    return True
 
 
 def _read(entry: str) -> tuple[str, Version, bytes]:
@@ -113,9 +122,11 @@ def _read(entry: str) -> tuple[str, Version, bytes]:
 
 
 class EarlierSource(SourceFileLoader):
-    def __init__(self, name: str, file: str, source: bytes) -> None:
+    """Its code names the copy as its file, or numba would cache it as that of the edited one."""
+
+    def __init__(self, name: str, file: str, copy: str) -> None:
         super().__init__(name, file)
-        self._source = source
+        self._copy = copy
 
     def get_code(self, fullname: str) -> CodeType:
-        return self.source_to_code(self._source, self.path)
+        return self.source_to_code(self.get_data(self._copy), self._copy)

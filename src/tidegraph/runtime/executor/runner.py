@@ -52,7 +52,16 @@ from tidegraph.runtime.executor.read_ahead import ReadAhead
 from tidegraph.runtime.executor.selecting import SHARED_FROM, Selecting
 from tidegraph.runtime.executor.settings import Settings
 from tidegraph.runtime.executor.whole_chunks import WholeChunks
-from tidegraph.values import Parts, Stage, decode, encode, encode_failure, fingerprint, origins
+from tidegraph.values import (
+    Parts,
+    Stage,
+    decode,
+    encode,
+    encode_failure,
+    fingerprint,
+    origins,
+    randomness,
+)
 from tidegraph.values.classes import Namespace
 from tidegraph.values.codec import recode
 from tidegraph.values.segments import best_spare, write_at
@@ -196,6 +205,8 @@ class Runner:
                 stage = _RUNNING
                 result = call(recipe, inputs)
                 del inputs
+                if randomness.opened:
+                    randomness.settle()
                 if (took := clock() - began) > BRIEF_SECONDS:
                     notices.after_success(took, journal.notice)
                 stage, self._recipe = _ENCODING, recipe
@@ -259,6 +270,7 @@ class Runner:
     def _failure(self, error: BaseException, stage: Stage, position: int) -> bytes:
         opened = self._graph.opened
         notices.after_failure()
+        randomness.forget()
         if isinstance(error, OSError) and (unseen := self._switcher.unseen):
             with contextlib.suppress(Exception):
                 error.add_note(f"This worker cannot see {unseen}, where relative paths start.")
