@@ -6,9 +6,11 @@ one that has been moved is sent by its new name, and one that has none is copied
 
 import contextlib
 import os
+import re
 import sys
 import tempfile
 import threading
+from collections.abc import Callable
 from typing import Any, Final
 
 from tidegraph.graph.writes import claims, skeletons, staging
@@ -17,6 +19,9 @@ _Inode = tuple[int, int]
 
 _MOST_NOTED: Final = 10_000
 _BLOCK: Final = 1 << 20
+_PART: Final = re.compile(
+    r'(?i)(?:netcdf|hdf5|gpkg):"?([^":]+)"?:.+'
+)  # of a file, as GDAL names it
 _GONE: Final = " (deleted)"
 
 _opened: Final[dict[tuple[int, str], _Inode]] = {}  # by the id of a handle, and its name
@@ -57,13 +62,26 @@ def _reduce(manager: Any) -> Any:
         is_read = manager._mode == "r" or not isinstance(manager._mode, str)
         if name and is_read and file is not None and (place := _elsewhere(file, name)):
             opener, arguments, *rest = manager.__getstate__()
-            state = opener, (place, *arguments[1:]), *rest
+            named = os.fsdecode(arguments[0])
+            start, end = part.span(1) if (part := _PART.fullmatch(named)) else (0, len(named))
+            state = opener, (named[:start] + place + named[end:], *arguments[1:]), *rest
             return _blank, (type(manager),), state
     return NotImplemented
 
 
-def _blank(kind: type) -> Any:
-    return object.__new__(kind)
+def _reduce_opener(file: Any) -> Any:
+    """One of fsspec's local files."""
+    try:
+        descriptor = file.f.fileno()
+    except (AttributeError, OSError, ValueError):  # it is closed, or in an archive
+        return NotImplemented
+    if file.mode not in ("r", "rb") or _inode(file.path) == _inode(descriptor):
+        return NotImplemented
+    return _blank, (type(file),), file.__getstate__() | {"path": _place_of(descriptor, file.path)}
+
+
+def _blank(kind: Any) -> Any:
+    return kind.__new__(kind)
 
 
 def _open_file(manager: Any) -> Any:
@@ -87,7 +105,11 @@ def _elsewhere(file: Any, name: str) -> str | None:
         inode = next(iter(former), None)
     if inode is None or (descriptor := held.get(inode)) is None:
         return None
-    if _inode(path := _path_of(descriptor)) == inode:
+    return _place_of(descriptor, name)
+
+
+def _place_of(descriptor: int, name: str) -> str:
+    if _inode(path := _path_of(descriptor)) == _inode(descriptor):
         return path
     return _copy(descriptor, os.path.realpath(name))
 
@@ -123,7 +145,11 @@ def _note(file: Any, arguments: tuple[Any, ...]) -> None:
 
 def _name(arguments: tuple[Any, ...]) -> str | None:
     is_path = arguments and isinstance(arguments[0], str | os.PathLike)
-    return os.fsdecode(arguments[0]) if is_path and "://" not in str(arguments[0]) else None
+    if not is_path:
+        return None
+    if part := _PART.fullmatch(name := os.fsdecode(arguments[0])):
+        return part[1]
+    return None if "://" in name else name
 
 
 def _inode(path: str | int) -> _Inode | None:
@@ -145,4 +171,8 @@ def _path_of(descriptor: int) -> str:
         return ""
 
 
-REDUCERS: Final = dict.fromkeys(("CachingFileManager", "URIManager"), _reduce)
+REDUCERS: Final[dict[str, Callable[[Any], Any]]] = {
+    "CachingFileManager": _reduce,
+    "URIManager": _reduce,
+    "LocalFileOpener": _reduce_opener,
+}
