@@ -10,4 +10,4 @@
 
 **Test.** `test_tasks_have_the_application_registry_of_their_graph`, `test_a_unit_that_is_only_converted_to_is_the_analysts_too` and the test before it. They need pint.
 
-**Cost.** A client that has used pint builds one more registry, once. An executor builds one when it turns to a graph with the script's own.
+**Cost.** A client that has used pint builds one more registry, once.

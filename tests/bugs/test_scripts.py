@@ -51,6 +51,7 @@ def is_for_anybody():
 
 # What some scripts need, how to tell that it is there, and how those scripts' names begin.
 NEEDS = [
+    ("pint", lambda: succeeds(sys.executable, "-c", "import pint"), ("pint_",)),
     (
         "root and a loop device",
         lambda: not os.geteuid() and may_unshare("--mount") and succeeds("losetup", "--find"),

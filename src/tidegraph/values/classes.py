@@ -5,6 +5,7 @@ a copy arrives. Left alone, a later graph would change the methods of one that i
 and a result would replace the methods of the analyst's own class with stale copies.
 """
 
+import abc
 import collections
 import contextlib
 import enum
@@ -72,7 +73,7 @@ def guard(kind: type, reduced: tuple[Any, ...], *, redefine: bool) -> tuple[Any,
     state[0].pop("__slotnames__", None)  # a cache, there once an instance has been pickled
     if isinstance(kind, enum.EnumType):
         set_state, state = _set_enum_state, (set_state, state, _members_own(kind))
-    elif "__slots__" in state[0] and make is cloudpickle._make_skeleton_class:
+    elif state[0].get("__slots__") and type(kind) in (type, abc.ABCMeta):
         arguments[3]["__slots__"] = state[0]["__slots__"]  # or its objects would pickle otherwise
     made = cloudpickle._get_or_create_tracker_id(kind), make, arguments
     return _find_or_make, made, (set_state, state, redefine), None, None, _define
@@ -81,16 +82,25 @@ def guard(kind: type, reduced: tuple[Any, ...], *, redefine: bool) -> tuple[Any,
 def _members_own(kind: Any) -> dict[str, dict[str, Any]]:
     """What an enumeration's ``__init__`` gave them, which cloudpickle does not run."""
     return {
-        member.name: {k: v for k, v in vars(member).items() if not k[0] == k[-1] == "_"}
-        for member in kind
+        name: {k: v for k, v in vars(member).items() if not k[0] == k[-1] == "_" and _pickles(v)}
+        for name, member in kind.__members__.items()
     }
+
+
+def _pickles(value: Any) -> bool:
+    try:
+        cloudpickle.dumps(value)
+    except Exception:  # tasks may have no use for it
+        return False
+    return True
 
 
 def _set_enum_state(kind: Any, definition: tuple[Any, Any, dict[str, dict[str, Any]]]) -> None:
     set_state, state, members = definition
     set_state(kind, state)
     for name, attributes in members.items():
-        vars(kind[name]).update(attributes)
+        if name in kind.__members__:  # cloudpickle leaves aliases out
+            vars(kind[name]).update(attributes)
 
 
 def name_by_fields(kind: Any) -> None:

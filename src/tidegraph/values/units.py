@@ -33,11 +33,10 @@ def read(pint: Any) -> Values:
     is_usual = all(getattr(usual, name) == value for name, value in options.items())
     if is_usual and not any(changes.values()) and registry.non_int_type is float:
         return {}
-    making = {"non_int_type": registry.non_int_type}
     home = _home_of(registry, len(sys.modules))
     return {
         "home": home,
-        "making": making,
+        "numbers": registry.non_int_type,
         "options": options,
         "changes": changes,
         "is_from_file": registry._filename != "",
@@ -46,13 +45,14 @@ def read(pint: Any) -> Values:
 
 @contextlib.contextmanager
 def applied(pint: Any, values: Values) -> Iterator[None]:
-    """A module's own registry is used, since quantities of two registries do not mix."""
+    """A registry that is there is changed, since quantities of two registries do not mix."""
     before, registry = pint.get_application_registry().get(), None
     if values["home"]:
         with contextlib.suppress(ImportError, AttributeError):
             registry = pkgutil.resolve_name(values["home"])
     if registry is None:
-        registry = pint.UnitRegistry(**values["making"])
+        kind = values["numbers"]
+        registry = before if before.non_int_type is kind else _with_numbers(kind)
     options = {name: getattr(registry, name) for name in values["options"]}
     tables = {name: dict(getattr(registry, name)) for name in _TABLES}
     _install(registry, values["options"], values["changes"], values["is_from_file"])
@@ -111,6 +111,11 @@ def _changes_among(registry: Any, _definitions: object) -> Values:
     spelt = registry._units_casei
     found["_units"] = {k: v for k, v in found["_units"].items() if k in spelt.get(k.lower(), ())}
     return found
+
+
+@functools.cache
+def _with_numbers(kind: type) -> Any:
+    return sys.modules["pint"].UnitRegistry(non_int_type=kind)
 
 
 @functools.cache

@@ -175,6 +175,9 @@ def note_persisted(given: Any, optimized: Any, persisted: Any) -> None:
     for _, frame in _persisted_in(persisted):
         frame.keys, frame.prefix = optimized.__dask_keys__(), key_split(given._name)
         sources = _persisted_in(optimized)
+        for source, other in sources:
+            if source is given:  # whose own name is not the serial one
+                frame.prefix = key_split(f"{other.prefix}-{source.deterministic_token}")
         frame.replay_by(replays.of(optimized, [(source, x.replay) for source, x in sources]))
         if not sources:
             return

@@ -7,6 +7,7 @@ tasks will draw, so all get a watched one. See ``values.randomness``.
 
 import contextlib
 import functools
+import secrets
 import types
 from collections import deque
 from collections.abc import Hashable, Iterable, Sequence
@@ -96,7 +97,7 @@ class Users:
         """None if it is given to be drawn from, as a generator for each task usually is."""
         if self._is_meant(holder, generator):
             return None
-        return self._names.setdefault(id(generator), (f"given-{len(self._names)}", generator))[0]
+        return self._names.setdefault(id(generator), (secrets.token_hex(8), generator))[0]
 
     def offer(self, values: Iterable[Any]) -> None:
         """The literal nodes that one task reads, which Dask may have taken out of a list."""
