@@ -8,6 +8,8 @@
 
 **Fix.** Each `Assign` says how many slots its user may fill on that worker, which keeps to that. So brief tasks can queue there. A queue that stops moving is taken back within a tick or two, and the simulator checks both ends.
 
+At first that queue counted as filling the whole worker, so that others got one slot of five. An independent tester found it. Others now see only the slots that it may fill (`windows.load_of`).
+
 **Test.** `tests/sim/test_sharing_slots.py`, and `tests/bugs/liveness/slot_cap_makes_small_tasks_crawl.py`, which now takes 8 s.
 
 **Cost.** `Assign` has two more fields.

@@ -8,6 +8,8 @@
 
 **Fix.** A generation that is worth insuring is also saved, even on one worker, and even if it is too large for backups. One is saved at a time, so slow storage still finishes some. Each that is whole replaces those before it.
 
+An independent tester found that one generation is no cut if the loop persists two arrays in turn. So each round saves all that is live of a client's loops, and replaces earlier ones only once it is whole.
+
 **Test.** `tests/sim/test_insurance.py`, and `tests/bugs/core/loop_of_persists_ignores_checkpoint_dir.py`.
 
-**Cost.** One more generation stays in memory while it is being saved.
+**Cost.** A generation or two stay in memory while they are being saved.

@@ -53,7 +53,7 @@ def test_a_loop_of_persists_outlives_all_workers(workers):
     for n in range(1, 101):
         world.run_for(0.2)
         if n == 100:
-            assert sum([len(g.copies.packs) for g in world.scheduler.core.graphs.values()]) <= 3
+            assert sum([len(g.copies.packs) for g in world.scheduler.core.graphs.values()]) <= 6
             replace_all(world)
         jobs.append(
             client.submit(

@@ -1,7 +1,10 @@
 """A cap keeps slots for others, and does not leave its own idle for nothing."""
 
+from dataclasses import replace
+
 import pytest
 
+from tidegraph.protocol import scheduler_io as io
 from tidegraph.sim.cluster.world import World
 from tidegraph.sim.model.environment import Conditions
 from tidegraph.sim.model.nodes import Machine
@@ -35,4 +38,17 @@ def test_a_capped_users_queue_keeps_nobody_else_waiting():
     world.run_for(1.0)
     job = world.add_client("bob").submit(flat("other", 3, 0.1))
     world.run_for(3.0)
+    assert job.outcome == "answered"
+
+
+def test_others_have_all_the_slots_that_a_capped_user_may_not():
+    world = cluster(6)
+    ada, bob = world.add_client("ada"), world.add_client("bob")
+    world.run_for(0.1)
+    world.conditions = replace(world.conditions, slot_cap=6)
+    world.scheduler.post(io.UserChanged("bob", 1.0, 1, 0))
+    bob.submit(flat("small", 1000, 0.02))
+    world.run_for(1.0)
+    job = ada.submit(flat("other", 20, 0.5))
+    world.run_for(2.6)
     assert job.outcome == "answered"

@@ -64,6 +64,10 @@ def _audit_workers(s: Cluster) -> None:
                 total.add(load.runs, load.ahead, load.micros)
         accepting = w.status == Status.ACTIVE and bool(s.responsive[name]) and not w.isolated
         spare = w.load.runs - w.load.ahead - w.slots
+        for user in s.users.values():
+            if user.runs.get(name, 0) > (most := user.allotted.get(name, 1 << 30)):
+                own = [x for g in s.graphs.values() if g.user is user and (x := g.loads.get(name))]
+                spare += most - sum([load.runs - load.ahead for load in own])
         slots += accepting * w.slots
         check(total == w.load, "the load of a worker is wrong:", name, w.load, total)
         if (name in s.accepting, name in pool.idle, name in pool.loaded, name in s.silent) != (

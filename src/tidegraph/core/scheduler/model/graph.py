@@ -122,7 +122,9 @@ class Lending:
     sources: "dict[int, Graph]" = field(default_factory=dict)
     claiming: set[int] = field(default_factory=set)  # imports that unfinished tasks read
     holding: set[int] = field(default_factory=set)  # those that a loss could make it read again
-    thrifty: bool = False  # room has been short, so it holds none
+    # Of a persisted one, by task: how many of its readers lead to outputs that are not yet safe.
+    unsafe: "array[int]" = field(default_factory=lambda: array("i"))
+    unsafe_outputs: set[int] = field(default_factory=set)
     # As a source.
     importers: "dict[int, Graph]" = field(default_factory=dict)
     claims: dict[int, int] = field(default_factory=dict)  # on each output

@@ -42,6 +42,7 @@ class Worker:
     silent_ticks: int = 0
     peers_known: int = 0  # it has been told of every live worker up to this one
     load: Load = field(default_factory=Load)
+    capped: "dict[User, None]" = field(default_factory=dict)  # who may not fill every slot
     finished: int = 0
     joined_at: float = -NEVER
     full_at: float = -NEVER  # when it last became so

@@ -38,7 +38,8 @@ def offer(s: Cluster, g: Graph) -> None:
 def _classify(s: Cluster, w: Worker) -> None:
     pool, name = s.pool, w.id
     assert 0 <= w.load.ahead <= w.load.runs and w.load.micros >= 0
-    spare = w.load.runs - w.load.ahead - w.slots
+    load = windows.load_of(s, w) if w.capped else w.load
+    spare = load.runs - load.ahead - w.slots
     accepting = name in s.accepting
     wanted = accepting and w.lag <= pool.bearable_lag
     if wanted and spare < 0:

@@ -40,7 +40,8 @@ class Block:
         self.seeds = seeds
         self._unmet: dict[int, int] = {}  # by reader: inputs that neither exist nor are coming
         self._ahead = self._micros = self._overruns = self._inputs = 0
-        load, window = w.load, windows.window(s, w)
+        load = self.load = windows.load_of(s, w, g.user) if w.capped else w.load
+        window = windows.window(s, w)
         self._always = min(2 * w.slots - load.runs, most)
         self._empty_slots, self._cap = w.slots - load.runs + load.ahead, most
         self._most = min(s.pool.runs_per_slot * w.slots - load.runs, s.budget, most)
@@ -331,7 +332,7 @@ def fill(s: Cluster, w: Worker, g: Graph, seeds: int, most: int, stealing: bool)
         queues.homes[w.id] = own
     if stretches.roots_left(g):
         block.take_roots(stealing=False)
-    if stealing and block.wants_seed() and len(block.tasks) < max(1, w.slots - w.load.runs):
+    if stealing and block.wants_seed() and len(block.tasks) < max(1, w.slots - block.load.runs):
         if stretches.roots_left(g):
             block.take_roots(stealing=True)
         if queues.homes and block.wants_seed() and len(block.tasks) < w.slots:

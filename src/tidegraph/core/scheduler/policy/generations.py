@@ -4,8 +4,8 @@ Old generations release their outputs (see ``safety.imports``), so losing one va
 could replay the whole loop. So every so often all the outputs of a generation are pinned,
 which backs them up. They are let go once a later one is safe, so a chain holds two at most.
 
-With shared storage they are also saved there, one generation at a time, and each that is saved
-replaces those before it. The backups stay, since storage may be slow, full or hung.
+With shared storage they are also saved there, in rounds, each of which replaces those before
+it once it is whole. The backups stay, since storage may be slow, full or hung.
 """
 
 from typing import Final
@@ -17,7 +17,7 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER
 from tidegraph.core.scheduler.policy import cuts, replication
 from tidegraph.core.scheduler.safety import commands
-from tidegraph.protocol.names import NO_WORKER
+from tidegraph.protocol.names import NO_WORKER, OUTPUT, client_of
 
 _REPLAY_MICROS: Final = 5 * tuning.MESSAGE_MICROS  # a generation's round trips, besides its tasks
 
@@ -45,27 +45,43 @@ def reconsider(s: Cluster, g: Graph) -> None:
         g.cuts.superseded = bool(g.copies.packs)  # some may be in use
 
 
-def _stores(s: Cluster, g: Graph) -> list[Graph]:
-    return [s.graphs[x] for x in g.cuts.stores if x in s.graphs and s.graphs[x].cuts.stored]
-
-
 def _store(s: Cluster, g: Graph) -> None:
-    if any(x.cuts.storing and x.failure is None for x in _stores(s, g)):
+    """Begin a *round*, which saves all that is live of this client's loops, and so is a cut."""
+    if (client := client_of(g.id)) in s.pool.store_rounds:
         return
-    tasks = replication.held(g, columns.view(g.outputs))
-    if len(tasks):
-        g.cuts.history, g.cuts.stored, g.cuts.storing = 0, True, tasks.tolist()
-        g.cuts.store_at = g.submitted_at + s.settings.checkpoint_seconds  # it has a folder by then
-        commands.keep(g, tasks)
+    own = [x for x in s.graphs.values() if x.cuts.looping and client_of(x.id) == client]
+    members, obsolete = [], []
+    for x in own:
+        tasks = replication.held(x, columns.view(x.outputs))
+        tasks = tasks[columns.view(x.flags).take(tasks) & OUTPUT != 0]
+        if x.cuts.stored and x.lending.retired and not len(tasks):
+            obsolete.append(x.id)
+        elif len(tasks) and not (x.cuts.stored or x.failure):
+            x.cuts.history, x.cuts.stored, x.cuts.superseded = 0, True, False
+            x.cuts.storing = tasks.tolist()
+            x.cuts.store_at = x.submitted_at + s.settings.checkpoint_seconds  # it has a folder then
+            commands.keep(x, tasks)
+            members.append(x.id)
+    s.pool.store_rounds[client] = members, obsolete
 
 
 def _on_stored(s: Cluster, g: Graph) -> None:
     tasks, g.cuts.storing = columns.ints(g.cuts.storing), []
-    whole = g.copies.saved and columns.view(g.copies.saved).take(tasks).all()
+    if not (g.copies.saved and columns.view(g.copies.saved).take(tasks).all()):
+        g.cuts.stored, g.cuts.superseded = False, True
     commands.let_go(s, g, tasks)
-    for x in _stores(s, g) if whole else [g]:
-        x.cuts.stored, x.cuts.superseded = False, True
-        s.stirred[x.id] = x
+    end_rounds(s)
+
+
+def end_rounds(s: Cluster) -> None:
+    for client, (names, obsolete) in list(s.pool.store_rounds.items()):
+        members = [g for g in map(s.graphs.get, names) if g and g.failure is None]
+        if not any(g.cuts.storing for g in members):
+            del s.pool.store_rounds[client]
+            for g in map(s.graphs.get, obsolete if all(g.cuts.stored for g in members) else ()):
+                if g is not None:
+                    g.cuts.stored, g.cuts.superseded = False, True
+                    s.stirred[g.id] = g
 
 
 def _fallbacks(s: Cluster, g: Graph) -> list[Graph]:
@@ -80,13 +96,12 @@ def _on_complete(s: Cluster, g: Graph) -> None:
     sources = g.lending.sources.values()
     nearest = [x for y in sources for x in ([y] if y.cuts.insured else _fallbacks(s, y))]
     g.cuts.fallbacks = [x.id for x in dict.fromkeys(nearest)]
-    stores = [x for y in sources for x in (y, *_stores(s, y)) if x.cuts.stored]
-    g.cuts.stores = [x.id for x in dict.fromkeys(stores)]
     own = g.tally.work + _REPLAY_MICROS
     g.cuts.history = own + max([0, *(source.cuts.history for source in sources)])
     g.cuts.depth = 1 + max([0, *(source.cuts.depth for source in sources)])
     # In a loop that waits for each step, the generation before this one is not yet retired.
     looping = any(x.lending.retired for y in sources for x in (y, *y.lending.sources.values()))
+    g.cuts.looping = looping
     if not looping or g.lending.released or not _is_worth_insuring(s, g):
         return
     if s.settings.storage:

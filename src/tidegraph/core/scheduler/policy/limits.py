@@ -144,7 +144,7 @@ def _spare_workers(s: Cluster, graphs: Iterable[Graph]) -> bool:
     False if there are none.
     """
     graphs = list(graphs)
-    freed = [commands.spare_sources(s, g) for g in graphs if g.lending.imports]
+    freed = [commands.end_holds(s, g) for g in graphs if g.lending.holding]
     saved = [g for g in graphs if g.shelf.saved and g.tally.held_bytes and g.failure is None]
     for g in saved:
         commands.free_workers(s, g)

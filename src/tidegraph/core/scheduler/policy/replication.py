@@ -53,18 +53,18 @@ def back_up(s: Cluster, g: Graph, tasks: Ints, count: int, turn: int = 0) -> Non
 def _buddy(
     s: Cluster, holder: Worker, size: int, largest: int, turn: int, count: int
 ) -> Worker | None:
-    """A worker far round the ring: by preference prompt, on another machine, roomy."""
+    """A worker far round the ring: by preference on another machine, prompt, roomy."""
     workers = s.pool.members
     start = s.pool.positions.get(holder.id, holder.id + s.last_ticket)
     best, best_rank = None, -13
     for step in range(turn, turn + BUDDIES) if workers else ():
         w = workers[_candidate(start, len(workers), step % BUDDIES, count)]
-        rank = 2 * (w.peer.host != holder.peer.host) + (w.memory + size < w.memory_limit // 2)
-        rank -= 4 * (w.lag > 0)  # what is awaited would wait for its late answer
+        rank = 4 * (w.peer.host != holder.peer.host) + (w.memory + size < w.memory_limit // 2)
+        rank -= 2 * (w.lag > 0)  # what is awaited would wait for its late answer
         rank -= 8 * (largest > w.memory_limit)  # it can be given only the smaller ones
         if w is not holder and rank > best_rank:
             best, best_rank = w, rank
-            if rank == 3:
+            if rank == 5:
                 break
     if best is not None and largest > best.memory_limit:  # one that is not among those may do
         return _any_able(s, holder, largest, turn) or best

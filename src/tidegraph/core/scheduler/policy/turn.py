@@ -92,6 +92,7 @@ def _tick(s: Cluster) -> None:
     reserving.tick(s)
     interrupting.preempt(s)
     limits.enforce(s)
+    generations.end_rounds(s)
     for g in s.graphs.values():
         if g.running and g.failure is None:
             environments.reconsider(s, g)

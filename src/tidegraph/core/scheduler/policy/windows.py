@@ -1,8 +1,10 @@
 """How much unfinished work a worker should have. That hides the round trip to the scheduler."""
 
+from dataclasses import replace
+
 from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
-from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.core.scheduler.model.parties import Load, User, Worker
 
 
 def size(s: Cluster) -> None:
@@ -20,9 +22,22 @@ def window(s: Cluster, w: Worker) -> int:
     return max(s.pool.window_micros, int(3e6 * w.round_trip)) * w.slots
 
 
+def load_of(s: Cluster, w: Worker, asking: User | None = None) -> Load:
+    """As others meet it: a capped user's queue is for their own slots, and is in nobody's way."""
+    users = [x for x in w.capped if x is not asking and x.runs.get(w.id, 0) > x.allotted[w.id]]
+    if not users:
+        return w.load
+    load = replace(w.load)
+    load.add(sum([x.allotted[w.id] for x in users]), 0, 0)
+    for g in s.graphs.values():
+        if g.user in users and (own := g.loads.get(w.id)):
+            load.add(-own.runs, -own.ahead, -own.micros)
+    return load
+
+
 def has_room(s: Cluster, w: Worker) -> bool:
     """Is it worth a message? A window is refilled when half empty, not after every task."""
-    load = w.load
+    load = load_of(s, w) if w.capped else w.load
     return (
         load.runs - load.ahead < w.slots
         or load.runs < 2 * w.slots

@@ -21,7 +21,7 @@ from tidegraph.core.scheduler.safety import (
 )
 from tidegraph.core.scheduler.safety.copies import pin, unpin
 from tidegraph.core.scheduler.safety.doubling import copy_again, lacking_copies, make_room
-from tidegraph.core.scheduler.safety.imports import spare_sources
+from tidegraph.core.scheduler.safety.imports import end_holds
 from tidegraph.core.scheduler.safety.keeping import (
     end_for_room,
     is_confirmed,
@@ -49,6 +49,7 @@ __all__ = [
     "copy_again",
     "delete_packs",
     "end_for_room",
+    "end_holds",
     "free_workers",
     "has_inner_values",
     "has_sources",
@@ -60,7 +61,6 @@ __all__ = [
     "may_write_off",
     "on_too_big",
     "pin",
-    "spare_sources",
     "unpin",
 ]
 

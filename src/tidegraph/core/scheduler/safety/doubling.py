@@ -65,6 +65,7 @@ def _end_wait(s: Cluster, g: Graph, tasks: list[int]) -> None:
     if g.submit.separate:
         calls.on_finished(s, g, [task for task in tasks if g.state[task] == DONE])
     imports.wake_watchers(s, g, tasks)
+    imports.on_safe(s, g, [task for task in tasks if g.state[task] == DONE])
     if not g.copies.awaited:
         s.changed[g.id] = g
 

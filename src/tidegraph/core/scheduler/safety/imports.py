@@ -11,14 +11,21 @@ Otherwise one death could call for it again, and it may not come out the same.
 A source that fails takes with it only what claims its outputs, then or later.
 """
 
+from array import array
 from collections.abc import Iterable
+from typing import Final
+
+import numpy as np
 
 from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.tasks import DONE
 from tidegraph.core.scheduler.safety import copies
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import OUTPUT
+
+_EDGES_PER_OUTPUT: Final = 1000
 
 
 def importable(source: Graph, task: int) -> bool:
@@ -84,9 +91,9 @@ def on_finished(s: Cluster, g: Graph, tasks: list[int]) -> None:
     if g.lending.imports:
         read = [x for task in tasks for x in g.imports_read_by(task)]
         read = [x for x in read if x not in g.lending.links or not g.needed[x]]
-        if not g.lending.thrifty:
-            _hold(g, read)
+        _hold(g, [x for x in read if not g.lending.unsafe or g.lending.unsafe[x]])
         unclaim(s, g, read)
+        on_safe(s, g, [task for task in tasks if task not in g.copies.awaited])
     release_unclaimed(s, g, tasks)
 
 
@@ -112,6 +119,28 @@ def end_holds(s: Cluster, g: Graph, tasks: Iterable[int] | None = None) -> bool:
     return bool(ended) and s.counters["retired outputs released"] > freed
 
 
+def on_safe(s: Cluster, g: Graph, tasks: list[int]) -> None:
+    """Outputs among these have their copies. End the holds that were only for their sake."""
+    lending = g.lending
+    if not (lending.imports and g.submit.persist) or g.submit.separate:
+        return
+    if len(g.inputs) > _EDGES_PER_OUTPUT * len(g.outputs):
+        return  # the walk would be long, and each output is made from most of the imports
+    if not lending.unsafe:
+        counts = np.diff(view(g.reader_start)).astype("i4")
+        counts[view(g.outputs)] += 1
+        lending.unsafe, lending.unsafe_outputs = array("i", counts.tobytes()), set(g.outputs)
+    pending = [x for x in tasks if x in lending.unsafe_outputs and g.fingerprint[x]]
+    lending.unsafe_outputs.difference_update(pending)
+    safe = []
+    while pending:
+        lending.unsafe[task := pending.pop()] -= 1
+        if not lending.unsafe[task]:
+            safe.append(task)
+            pending += g.inputs_of(task)
+    end_holds(s, g, safe)
+
+
 def review_holds(s: Cluster, g: Graph) -> None:
     """Calls are safe one by one. And a graph whose results are safe may have remade some."""
     if g.submit.separate:
@@ -120,12 +149,6 @@ def review_holds(s: Cluster, g: Graph) -> None:
         end_holds(s, g, g.lending.holding - unsafe)
     elif g.reported and not g.tally.outputs_left and (g.submit.persist or g.submit.keep_seconds):
         end_holds(s, g)
-
-
-def spare_sources(s: Cluster, g: Graph) -> bool:
-    """Room is short, and failing for that would be worse than failing after a death."""
-    g.lending.thrifty |= bool(g.lending.imports)
-    return end_holds(s, g)
 
 
 def release_unclaimed(s: Cluster, g: Graph, tasks: Iterable[int]) -> None:

@@ -93,8 +93,9 @@ def assign(
 def _allot(w: Worker, user: User, slots: int) -> None:
     user.slots -= user.slots_on(w)
     user.allotted.pop(w.id, None)
+    w.capped.pop(user, None)
     if slots:
-        user.allotted[w.id] = slots
+        user.allotted[w.id], w.capped[user] = slots, None
     user.slots += user.slots_on(w)
 
 
