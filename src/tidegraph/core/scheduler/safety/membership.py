@@ -121,6 +121,7 @@ def dismiss(s: Cluster, w: Worker, reason: str) -> None:
         del s.deaths[next(iter(s.deaths))]
     _evacuate(s, w)
     _reassess(s, w)
+    w.capped.clear()
     for user in s.users.values():
         user.slots -= min(user.runs.pop(w.id, 0), user.allotted.pop(w.id, w.slots))
     for g in s.graphs.values():
