@@ -63,8 +63,10 @@ def check(folder):
             for analyst in analysts:
                 analyst.stdout.readline()
             for analyst in analysts:
+                asked = cluster.turns_asked()
                 analyst.stdin.write(b"\n"), analyst.stdin.flush()
                 kit.until(lambda: os.path.exists(gate + ".began"), what="a task")
+                kit.until(lambda: cluster.turns_asked() >= asked + 2, what="its place in the queue", step=0.3)
                 time.sleep(2)
             if not kit.CONTROL:
                 ann.send_signal(signal.SIGSTOP)

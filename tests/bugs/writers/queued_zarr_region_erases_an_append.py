@@ -61,8 +61,10 @@ def check(folder):
             if kit.CONTROL:
                 open(gate, "w").close()
             for analyst in analysts:
+                asked = cluster.turns_asked()
                 analyst.stdin.write(b"\n"), analyst.stdin.flush()
                 kit.until(lambda: os.path.exists(gate + ".began"), what="ann's task")
+                kit.until(lambda: cluster.turns_asked() >= asked + 2, what="its place in the queue", step=0.3)
                 analyst.wait(60) if kit.CONTROL else time.sleep(3)
             open(gate, "w").close()
             if any([analyst.wait(60) for analyst in analysts]):
