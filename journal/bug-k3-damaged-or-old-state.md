@@ -10,7 +10,17 @@
 
 With `--state-mirror`, each step, snapshot and saved result also goes to a second folder before it counts as durable (`state/mirror.py`). So does the mark, which exposes a state that was put back with its cluster file. A state that is empty, damaged or old is replaced by the mirror's copy, if that passes the same checks. Single damaged files are mended from it too. A successor renames the mirror's folder before reading it, and a predecessor looks for that after each sync.
 
-**Still open.** A scheduler that is given no second place has nothing to catch up from, and no fix is possible once its only copy has gone. The mirror is not on by default, since no other storage is known to be there: a folder beside the state shares its disk and its backups, and checkpoint storage may hang, which must not stop the scheduler. These were weighed too:
+**After testing the fix.** An independent tester found seven gaps, whose scripts are under `K3-mirror` in `tests/bugs/cases.toml`.
+
+- An old state that lacked only unmarked steps passed for current, and the mirror was deleted. A mirror with a longer log is now loaded too, and wins if it has more steps.
+- A scheduler that stopped for a read-only disk had already disowned the mirror. That now comes last.
+- A list of users that was put back revoked everyone added since. It is now mirrored, and catches up (`state/roster.py`).
+- A mirror that was mounted late was deleted. Its mount is now remembered like the state's, and a copy of an earlier state is set aside.
+- The whole of the given folder was hidden from tasks, a hung one held executors up, and a former one was uncovered. Only the cluster's own part is now hidden, in the manner of former checkpoint storage, and the last eight are remembered.
+
+**Still open.** The mirror copies the state, and cannot stand in for it. So undetached graphs that a full disk left unsaved are in neither (`K3-full`). Keeping them would mean snapshots that differ between the two, which there was no time to try.
+
+A scheduler that is given no second place has nothing to catch up from, and no fix is possible once its only copy has gone. The mirror is not on by default, since no other storage is known to be there: a folder beside the state shares its disk and its backups, and checkpoint storage may hang, which must not stop the scheduler. These were weighed too:
 
 | Option | Why not |
 |---|---|

@@ -54,7 +54,7 @@ NEEDS = [
     (
         "root and a loop device",
         lambda: not os.geteuid() and may_unshare("--mount") and succeeds("losetup", "--find"),
-        ("power_cut_",),
+        ("power_cut_", "failing_state_disk_"),
     ),
     (
         "a mount namespace",
@@ -92,6 +92,8 @@ NEEDS = [
             "submit_confirms_",
             "cancel_and_revoke_",
             "storage_mounted_",
+            "mirror_mounted_",
+            "hung_mirror_",
             "state_disk_mounted_",
             "small_results_fill_",
             "spool_on_the_",
@@ -100,7 +102,7 @@ NEEDS = [
     (
         "FUSE",
         lambda: os.access("/dev/fuse", os.R_OK | os.W_OK),
-        ("hung_spill_disk_", "hung_home_", "short_spill_", "slow_spill_"),
+        ("hung_mirror_", "hung_spill_disk_", "hung_home_", "short_spill_", "slow_spill_"),
     ),
     (
         "a C compiler",

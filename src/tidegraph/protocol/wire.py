@@ -72,9 +72,8 @@ class Welcome(Record):
     origin: int = 0
     state_dir: str = ""  # if there is one, the session may outlive this scheduler
     heard: int = 0  # for a client whose session has done so: as in ``Synced``
-    state_mirror: str = ""
     storage_setting: str = ""  # the ``checkpoint_dir`` that was asked for, even if it failed
-    former_storage: list[str] = []  # others, which have detached jobs' results
+    former_storage: list[str] = []  # others that have jobs' results, and the state's mirrors
 
 
 class Synced(Record):

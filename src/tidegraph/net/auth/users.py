@@ -68,7 +68,7 @@ def add_user(cluster_file: Path, name: str, weight: float = 1.0) -> ClusterFile:
     if not 0 < weight < math.inf:
         raise ValueError(f"a weight must be a positive number, not {weight}")
     cluster = ClusterFile.read(cluster_file)
-    with _editing(cluster_file) as users:
+    with editing(cluster_file) as users:
         listed = users.get(name) or User(name, secrets.randbits(48), weight)
         users[name] = msgspec.structs.replace(listed, weight=weight)
         return cluster.issue(users[name].principal)
@@ -79,7 +79,7 @@ def cap_user(cluster_file: Path, name: str, slots: int | None, memory: int | Non
     caps = {cap: n for cap, n in (("slots", slots), ("memory", memory)) if n is not None}
     if not all(0 <= n < 1 << 62 for n in caps.values()):
         raise ValueError("a cap must be a positive number, or 0 for none")
-    with _editing(cluster_file) as users:
+    with editing(cluster_file) as users:
         if name not in users:
             raise ValueError(f"there is no user named {name!r}")
         users[name] = msgspec.structs.replace(users[name], **caps)
@@ -88,7 +88,7 @@ def cap_user(cluster_file: Path, name: str, slots: int | None, memory: int | Non
 
 def revoke_user(cluster_file: Path, name: str) -> None:
     """End an analyst's sessions and graphs, and refuse their credential for ever."""
-    with _editing(cluster_file) as users:
+    with editing(cluster_file) as users:
         if users.pop(name, None) is None:
             raise ValueError(f"there is no user named {name!r}")
 
@@ -98,7 +98,7 @@ def write_issued(issued: ClusterFile, path: Path, cluster_file: Path) -> None:
     issued.write(path)
     name = bytes(path.resolve())
     # After an edit, the scheduler tells every worker to look again.
-    with _editing(cluster_file), issued_list(cluster_file).open("ab") as listing:
+    with editing(cluster_file), issued_list(cluster_file).open("ab") as listing:
         listing.write(name + b"\n")
         listing.flush()
         os.fsync(listing.fileno())
@@ -123,7 +123,7 @@ def _as_owner(cluster_file: Path) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def _editing(cluster_file: Path) -> Iterator[dict[str, User]]:
+def editing(cluster_file: Path) -> Iterator[dict[str, User]]:
     with _as_owner(cluster_file), _locked(cluster_file) as users:
         yield users
 

@@ -44,7 +44,7 @@ class Policy(msgspec.Struct, frozen=True):
     placeholders: tuple[str, ...] = ()  # names that are occupied so that tasks cannot have them
     needed: tuple[str, ...] = ()  # folders that tasks must be able to work in
     storage: str = ""  # the hidden folder of checkpoints, which may hang: see ``shelter``
-    former_storage: tuple[str, ...] = ()  # others that have been, and may hold some still
+    former_storage: tuple[str, ...] = ()  # others that may hang, but that no worker writes to
 
     @property
     def protects_paths(self) -> bool:

@@ -4,8 +4,8 @@ To hide a folder one must look it up, which waits for its storage. So before eac
 tries that first, and leaves a mount namespace in which the folder is hidden. While helpers get no
 answer, executors start from the last such namespace, and never touch the storage.
 
-Storage that the scheduler no longer writes to is not waited for at all. If it does not answer it
-is left out, and the worker hides it once it does.
+Former storage, and the state's mirror, are not waited for at all. One that does not answer is left
+out, and the worker hides it once it does.
 """
 
 import os

@@ -38,7 +38,7 @@ from tidegraph.runtime.scheduler import heap, standby
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.driver import Driver, Outdated, Service
 from tidegraph.runtime.scheduler.sessions.shelves import storage_in_use
-from tidegraph.runtime.scheduler.state import home, recovery
+from tidegraph.runtime.scheduler.state import home, recovery, roster
 from tidegraph.runtime.scheduler.state.files import About
 from tidegraph.runtime.scheduler.state.folder import Forestalled, StateError, StateFolder
 from tidegraph.runtime.scheduler.state.ledger import Ledger
@@ -72,6 +72,13 @@ async def scheduler(
             if config.state_mirror is not None:
                 mirror = Mirror(config.state_mirror, cluster)
             recovered = _recover(config.cluster_file, state_folder, mirror, previous, cluster)
+            homes = [x.absolute() for x in (config.state_dir, config.state_mirror) if x]
+            if recovered is None:
+                home.require_mounted(config.cluster_file, homes)
+            config = replace(config, mirrors=home.remember(config.cluster_file, homes, mirror.root))
+            if mirror.root is not None:
+                following = roster.follow(config.cluster_file, mirror.root)
+                stack.callback(asyncio.create_task(following).cancel)
             lease = recovered.core.settings.lease if recovered else config.settings.lease
             if lease != config.settings.lease:
                 logger.warning("the lease stays at %g s, since workers still count on it", lease)
@@ -151,9 +158,8 @@ def _recover(
         except FileNotFoundError:
             folder.check()  # most likely, another standby has taken the state meanwhile
             raise
-        if state is None:
-            home.require_mounted(cluster_file, folder.root)
-    home.remember(cluster_file, folder.root)
+        if mirror.root is not None:
+            roster.catch_up(cluster_file, mirror.root)
     if state is not None and state.ledger.graphs and previous and previous.tls != cluster.tls:
         was, flag = ("", "--tls") if previous.tls else ("not ", "--no-tls")
         raise StateError(

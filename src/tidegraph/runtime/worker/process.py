@@ -336,7 +336,7 @@ class _Worker:
 def _paths_in(welcome: Welcome) -> tuple[str, ...]:
     logs = welcome.log_dir, welcome.log_ship_dir
     storage = welcome.checkpoint_dir, welcome.storage_setting, *welcome.former_storage
-    return welcome.cluster_file, welcome.state_dir, welcome.state_mirror, *logs, *storage
+    return welcome.cluster_file, welcome.state_dir, *logs, *storage
 
 
 def _route_to(address: str) -> str:

@@ -90,13 +90,12 @@ class Protection:
         self._taken = list(filter(os.path.lexists, placeholders))
         files = [config.cluster_file, self._cluster_file, Path(welcome.cluster_file)]
         private = [*files, *map(private_folder, files), config.spill_dir]
-        state = [welcome.state_dir, welcome.state_mirror]
         logs = [log_folder, config.log.ship_to, welcome.log_dir, welcome.log_ship_dir]
         launchers = [path.format(user=os.geteuid()) for path in _LAUNCHERS]
         if os.path.islink(tmux := _TMUX.format(user=os.geteuid())):
             launchers.remove(tmux)  # which does not follow it, and a task may have made it
         ways_out = [os.path.expanduser(_LOGIN_KEYS), *launchers, *_disks()]
-        to_hide = _named([*private, *state, *logs, *ways_out, *config.hide])
+        to_hide = _named([*private, welcome.state_dir, *logs, *ways_out, *config.hide])
         to_freeze = _named([*_code(), config.settings_file])
         self._real([*to_hide, *to_freeze])
         diverted = {

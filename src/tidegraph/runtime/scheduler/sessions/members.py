@@ -186,12 +186,13 @@ class Members:
         epoch, preloaded = self._context.cluster.epoch, self._context.preloaded
         state = str(self._config.state_dir.absolute()) if self._config.state_dir else ""
         logs, origin = self._config.log_dir, self._context.origin
-        mirror = str(self._config.state_mirror.absolute()) if self._config.state_mirror else ""
         storage, key = self._config.checkpoint_dir, self._context.cluster.credential.key
         setting = str(root_of(storage, key)) if storage else ""
-        former = sorted(set(map(str, self._context.shelves.inherited)) - {packs})
+        former = sorted(
+            {*map(str, self._context.shelves.inherited), *self._config.mirrors} - {packs}
+        )
         first = epoch, number, lease, logs, user, *private, packs, preloaded
-        return Welcome(*first, origin, state, heard, mirror, setting, former)
+        return Welcome(*first, origin, state, heard, setting, former)
 
     def _reread_users(self, restored: bool = False) -> None:
         cluster_file = self._config.cluster_file

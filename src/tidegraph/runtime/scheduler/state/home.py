@@ -1,52 +1,62 @@
 """Tell a state whose disk is not mounted from one that has been deleted.
 
 Starting afresh makes the real state an old copy, for good. So a file beside the cluster file says
-on which mount the state was last seen.
+on which mount the state was last seen, and its mirror.
 """
 
 import contextlib
 import os
 import re
 from pathlib import Path
+from typing import Final
 
 import msgspec
 
 from tidegraph.net.auth.clusterfile import private_folder, write_private
 from tidegraph.runtime.scheduler.state.folder import StateError
 
+_MOST_MIRRORS: Final = 8
+
 
 class _Home(msgspec.Struct):
-    state: str
-    mount: str
+    mounts: dict[str, str] = {}  # of the state and its mirror, by their paths as they were given
+    mirrors: list[str] = []  # the latest that there have been, since they keep their files
 
 
-def remember(cluster_file: Path, state: Path) -> None:
-    with contextlib.suppress(OSError, ValueError):
-        real = state.resolve()
-        mount = max(filter(real.is_relative_to, _mount_points()), key=len)
-        if (home := _Home(str(state), mount)) != _read(cluster_file):
-            write_private(_path(cluster_file), home)
-
-
-def require_mounted(cluster_file: Path, state: Path) -> None:
-    """Before starting afresh."""
+def remember(cluster_file: Path, folders: list[Path], mirror: Path | None) -> list[str]:
+    """Gives the mirrors that tasks must be kept from."""
     home = _read(cluster_file)
-    if home and home.state == str(state) and home.mount not in _mount_points():
-        raise StateError(
-            f"cannot resume the state in {state}: it was on {home.mount}, which is not mounted. "
-            f"Mount that and start again, or delete {_path(cluster_file)} to give its graphs up"
-        )
+    mirrors = [*dict.fromkeys([*([str(mirror)] if mirror else []), *home.mirrors])][:_MOST_MIRRORS]
+    with contextlib.suppress(OSError, ValueError):
+        if (now := _Home({str(x): _mount_of(x) for x in folders}, mirrors)) != home:
+            write_private(_path(cluster_file), now)
+    return mirrors
+
+
+def require_mounted(cluster_file: Path, folders: list[Path]) -> None:
+    """Before starting afresh."""
+    mounts = _read(cluster_file).mounts
+    for folder in folders:
+        if (mount := mounts.get(str(folder))) and mount not in _mount_points():
+            raise StateError(
+                f"cannot resume the state in {folder}: it was on {mount}, which is not mounted. "
+                f"Mount that and start again, or delete {_path(cluster_file)} to give its graphs up"
+            )
+
+
+def _mount_of(folder: Path) -> str:
+    return max(filter(Path(os.path.realpath(folder)).is_relative_to, _mount_points()), key=len)
 
 
 def _path(cluster_file: Path) -> Path:
     return private_folder(cluster_file) / "state-home.json"
 
 
-def _read(cluster_file: Path) -> _Home | None:
+def _read(cluster_file: Path) -> _Home:
     try:
         return msgspec.json.decode(_path(cluster_file).read_bytes(), type=_Home)
     except (FileNotFoundError, ValueError):
-        return None
+        return _Home()
 
 
 def _mount_points() -> set[str]:

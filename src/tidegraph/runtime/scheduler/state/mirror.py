@@ -5,6 +5,8 @@
     mark                      as in ``marks``
     epoch-<epoch>/            the state's files, as that epoch's scheduler has them
     epoch-<epoch>-<claimer>/  the same, once a successor has taken it
+    set-aside/                the last whole copy of an earlier state
+    users-seen.json           see ``roster``
 
 Each step is synced here too before anything that waited for it happens. Each scheduler fills a
 folder of its own, and removes its predecessor's only when that one is whole.
@@ -43,6 +45,7 @@ class NoMirror:
     """Only ``log`` and ``begin_log`` are for the event loop. The rest wait for the disk."""
 
     problem = ""
+    root: Path | None = None
     mark_file: Path | None = None
 
     def claim(self) -> None:
@@ -95,7 +98,8 @@ class NoMirror:
 class Mirror(NoMirror):
     def __init__(self, root: Path, cluster: ClusterFile) -> None:
         self._about, self._epoch = files.About.of(cluster), cluster.epoch
-        self._root = _part_of(root, cluster)
+        self._root = self.root = Path(os.path.realpath(_part_of(root, cluster)))
+        self._origin = cluster.epoch  # of the state that goes on
         self._path = self._root / f"epoch-{cluster.epoch}"
         self.mark_file = self._root / "mark"
         self._current: Path | None = None  # a predecessor's copy of the very state that goes on
@@ -149,6 +153,7 @@ class Mirror(NoMirror):
         return None
 
     def mend(self, state: Path, ledger: Ledger) -> None:
+        self._origin = ledger.origin
         with self._trying():
             earlier = self.earlier()
             if earlier is None or (max(ledger.steps), earlier) not in self._ours_and_older():
@@ -273,8 +278,12 @@ class Mirror(NoMirror):
             write_private(self._path / files.ABOUT, self._about, make_folder=False)
 
     def _remove_older(self) -> None:
-        for _, path in self._ours_and_older():
-            if path != self._path:
+        for writer, path in self._ours_and_older():
+            if writer < self._origin and (path / files.ABOUT).exists():  # it may be the last copy
+                shutil.rmtree(aside := self._root / "set-aside", ignore_errors=True)
+                path.rename(aside)
+                logger.warning("the mirror of an earlier state is now in %s", aside)
+            elif path != self._path:
                 shutil.rmtree(path, ignore_errors=True)
 
     # Single files.

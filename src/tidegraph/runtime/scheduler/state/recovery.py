@@ -91,23 +91,39 @@ def claim_and_recover(
     state, fault = _load_if_current(folder.path, ours, marks, evidence)
     if state is None:
         folder.check()
-        state = _catch_up(folder, fault, mirror.earlier(), ours, marks, evidence)
+        copy, why_not = None, ""
+        if earlier := mirror.earlier():
+            copy, why_not = _load_if_current(earlier, ours, marks, evidence)
+        if why_not:
+            logger.error("cannot use the state's mirror in %s: %s", earlier, why_not)
+        state = _replace(folder, fault, copy)
+    elif copy := _load_if_ahead(mirror, state, ours, marks):
+        state = _replace(folder, "it lacks steps that the mirror has", copy)
     if state is not None:
         mirror.mend(state.path, state.ledger)
     return state
 
 
-def _catch_up(
-    folder: StateFolder,
-    fault: str,
-    copy: Path | None,
-    ours: About,
-    marks: Marks,
-    evidence: Mark | None,
-) -> Recovered | None:
-    state, why_not = _load_if_current(copy, ours, marks, evidence) if copy else (None, "")
-    if why_not:
-        logger.error("cannot use the state's mirror in %s: %s", copy, why_not)
+def _load_if_ahead(mirror: NoMirror, own: Recovered, ours: About, marks: Marks) -> Recovered | None:
+    """Marks miss the steps that nothing waited for, though workers have acted on those too."""
+    with contextlib.suppress(OSError):  # a mirror that fails stops nothing
+        if (earlier := mirror.earlier()) is None:
+            return None
+        last = max(files.numbers(earlier, "log"), default=0)
+        end = last, files.log_path(earlier, last).stat().st_size
+        if end <= (own.logs[-1].number, own.logs[-1].length):
+            return None
+        copy, _ = _load_if_current(earlier, ours, marks, None)
+        if copy is None or copy.ledger.origin != own.ledger.origin:
+            return None
+        theirs, steps = copy.ledger.steps, own.ledger.steps
+        if theirs != steps and all(theirs.get(epoch, -1) >= n for epoch, n in steps.items()):
+            return copy
+    return None
+
+
+def _replace(folder: StateFolder, fault: str, state: Recovered | None) -> Recovered | None:
+    """With the mirror's copy, or with nothing."""
     if not fault:
         for leftover in folder.path.iterdir():
             leftover.unlink()

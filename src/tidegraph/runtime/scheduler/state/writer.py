@@ -601,7 +601,6 @@ class StateWriter(NoState):
 
     def _disown(self) -> None:
         self._folder.check()
-        self._mirror.disown()
         try:
             with contextlib.suppress(FileNotFoundError):
                 (self._folder.path / files.ABOUT).unlink()
@@ -609,6 +608,7 @@ class StateWriter(NoState):
         except OSError as error:
             reason = f"cannot write to {self._folder.root}, nor even mark it as out of date"
             raise StateError(f"{reason}: {error}") from None
+        self._mirror.disown()  # only now, since it is current for a scheduler that stops here
 
 
 def _nothing() -> None:
