@@ -14,7 +14,6 @@ from typing import Any, Final
 import dask.local
 from dask._expr import Expr
 from dask._task_spec import Task, TaskRef
-from dask.dataframe.dask_expr.io.io import FromPandas
 from dask.sizeof import sizeof
 
 from tidegraph.graph import once
@@ -32,6 +31,8 @@ class _TooLarge(Exception):
 
 def of(expression: Any, sources: list[tuple[Any, Any]]) -> Any:
     """What to run, or None. ``sources`` are the persisted frames in it, each with its own."""
+    from dask.dataframe.dask_expr.io.io import FromPandas  # pandas is optional
+
     if any(replay is None for _, replay in sources):
         return None
     for source, replay in sources:

@@ -18,7 +18,7 @@ from typing import Final
 import numpy as np
 
 from tidegraph.core.scheduler.model.cluster import Cluster
-from tidegraph.core.scheduler.model.columns import view
+from tidegraph.core.scheduler.model.columns import ints, view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.tasks import DONE
 from tidegraph.core.scheduler.safety import copies
@@ -129,7 +129,10 @@ def on_safe(s: Cluster, g: Graph, tasks: list[int]) -> None:
     if not lending.unsafe:
         counts = np.diff(view(g.reader_start)).astype("i4")
         counts[view(g.outputs)] += 1
-        lending.unsafe, lending.unsafe_outputs = array("i", counts.tobytes()), set(g.outputs)
+        lending.unsafe = array("i", counts.tobytes())
+        counts[ints(lending.imports)] = 0
+        # A shared value may come out differently, and undo outputs that have their copies.
+        lending.unsafe_outputs = set() if (counts > 1).any() else set(g.outputs)
     pending = [x for x in tasks if x in lending.unsafe_outputs and g.fingerprint[x]]
     lending.unsafe_outputs.difference_update(pending)
     safe = []
