@@ -118,6 +118,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if type(obj) is object:
             self._globals = self._globals or sentinels.Globals()
             return sentinels.reduce_sentinel(obj, self._globals, invent=self.names_sentinels)
+        if type(obj) is types.MethodType and randomness.is_copy(obj.__self__):
+            return obj.__reduce__()  # by its name
         if id(obj) in self.bits:
             return randomness.reduce_bits(obj)
         if type(obj) is Computed:

@@ -23,6 +23,7 @@ _KINDS: Final = frozenset(
         ("numpy.random._generator", "Generator"),
     }
 )
+_OURS: Final = "_is_watching"
 _LOOKS: Final = ("getstate", "get_state")
 _SEEDS: Final = ("seed", "setstate", "set_state")
 _REFUSAL: Final = (
@@ -142,7 +143,8 @@ def _bits(generator: Any) -> Any:
 
 
 def _base(generator: Any) -> Any:
-    return next(kind for kind in type(generator).__mro__ if kind.__module__ != __name__)
+    kinds = type(generator).__mro__
+    return next(kind for kind in kinds if kind.__module__ != __name__ and _OURS not in vars(kind))
 
 
 def _note_bits(generator: Any, bits: set[int]) -> None:
@@ -195,7 +197,8 @@ def _watching(kind: Any) -> Any:
         return *kind(0).__reduce__()[:2], self.__getstate__()
 
     members = {"state": property(kind.state.__get__, seed), "__reduce__": reduce}
-    return type(kind.__name__, (kind,), {**members, "__module__": __name__})
+    # Dask chooses its array library by this module.
+    return type(kind.__name__, (kind,), {**members, "__module__": kind.__module__, _OURS: True})
 
 
 @functools.cache
@@ -203,7 +206,9 @@ def _subclass(kind: Any) -> Any:
     def guarded(name: str, method: Any) -> Any:
         @functools.wraps(method)
         def call(self: Any, *arguments: Any, **keywords: Any) -> Any:
-            if name in _LOOKS:
+            if not is_copy(self):  # a deep copy of a bound method has a plain generator
+                pass
+            elif name in _LOOKS:
                 _open(self)
             elif self._untouched and (name in _SEEDS or not self._is_open):
                 if name not in _SEEDS and _is_armed(self) and not _has_moved(self):
