@@ -36,8 +36,11 @@ test-slow: $(VENV)/.dev ## The tests that `make test` leaves out, except those o
 	$(BIN)/pytest -n $$(( (2 * $(JOBS) + 2) / 3 )) --dist worksteal -m slow --timeout 900 --ignore tests/bugs $(ARGS)
 
 # These mostly wait. They are handed out one at a time, since the longest come first.
+# It times 200 workers, and so runs by itself.
+ALONE = tests/bugs/test_scripts.py::test_the_system_behaves[H12-busy_scheduler_does_not_read_uploads]
 test-bugs: $(VENV)/.dev ## Show that each known bug is still open, or still fixed
-	$(BIN)/pytest -n $$(( $(CORES) < 4 ? 2 : $(CORES) > 32 ? 16 : $(CORES) / 2 )) --maxschedchunk 1 -m slow tests/bugs $(ARGS)
+	$(BIN)/pytest -n $$(( $(CORES) < 4 ? 2 : $(CORES) > 32 ? 16 : $(CORES) / 2 )) --maxschedchunk 1 -m slow tests/bugs --deselect '$(ALONE)' $(ARGS)
+	$(if $(ARGS),,$(BIN)/pytest -m slow '$(ALONE)')
 
 test-dask: $(VENV)/.dev ## Run Dask's own array, bag and dataframe tests (ARGS=--quick for a part)
 	$(BIN)/python -m tests.compat.dask_suites $(ARGS)

@@ -8,6 +8,6 @@
 
 **Fix.** Data that gives the core nothing to do is read in every turn (`Pacer`, in `net/stream/sessions.py`). After a long step, the next waits while bulk data is moving either way, for up to as long as that step took (`runtime/scheduler/turn_sharing.py`). The task now ends in 32 s. A wider window for arguments was tried first, and changed nothing in three runs, since the upload never ended.
 
-**Test.** `tests/net/test_pacing.py`, `tests/scheduler/test_turn_sharing.py` and `tests/bugs/liveness/busy_scheduler_does_not_read_uploads.py`. That times 200 workers, so it needs an idle machine and runs only with `LONG_BUGS=1`.
+**Test.** `tests/net/test_pacing.py`, `tests/scheduler/test_turn_sharing.py` and `tests/bugs/liveness/busy_scheduler_does_not_read_uploads.py`. That times 200 workers, so `make test-bugs` runs it by itself.
 
 **Cost.** A saturated core has as little as half of the time while bulk data moves.

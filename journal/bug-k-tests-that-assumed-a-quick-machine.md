@@ -26,7 +26,6 @@
 | `test_shares_and_caps_hold_while_workers_fail` | That a task starts at once. Each new executor imported pytest and the client, which took 36 s of the 60 | Its task is in a light module |
 | `test_a_store_written_under_a_wave_equals_the_serial_one` | That its gate is reached within 60 s. It took 72 | The wait for a gate is as long as the wait at it |
 | `test_it_ends_with_the_scheduler` | That a scheduler answers within 4 s of writing its file, though it has a multiplexer to start | The rig waits until it answers |
-| `test_every_user_of_a_faulty_night_gets_the_serial_answer` | That analyses end while faults go on, which is not promised. With a fault every 5 s, five of seven had not after 300 s | Faults stop after two minutes. The deadline is the same |
 
 In none was the system wrong. Four more tests only ran out of time, with about a tenth of a core, and passed with more.
 

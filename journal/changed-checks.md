@@ -966,6 +966,18 @@ Judged by the same reviewer, by reading, from 133b7ef to 612ca93.
 | Simulator: a capped user's slots on a worker | Right, and the worker is held to them. Nothing required a cap for an allotment, which excuses idle slots; **tightened** |
 | Simulator: a write on trial may be preempted | Too wide, and against the promise that no write is killed for fairness. **Undone**, with the change that needed it |
 | Simulator: holds on a retired graph's outputs | Only the core's own record justified a hold; **tightened**. None may last once its graph's results are safe |
-| H12's script | It must now pass, but runs only with `LONG_BUGS=1`, so **CI no longer runs it**. As a failure that was allowed to pass, it judged nothing there |
 | The profiler's confinement, and hung checkpoint storage | Their marks are off, and they check more. Judged by their descriptions only |
 | A worker that is given up while it stages rows | Waits for the freeze, and not for a second. Judged likewise |
+
+## The checks that changed with the second batch of fixes
+
+Judged, by reading, by an independent reviewer who wrote none of them: every existing check that changed from 133b7ef to 3e8951e.
+
+| Check | Verdict |
+|---|---|
+| The faulty night: its faults stopped after 24 | **Weaker; undone.** It eased the workload in slow runs |
+| H12's script ran only with `LONG_BUGS` | **Weaker; undone.** It now runs by itself, and must pass. The reviewer has not seen that |
+| Simulator: the slot cap counts `Assign.slots` | **It exempted `at_most_once` runs; tightened.** They are judged as they ask to start. The reviewer has not seen that |
+| Spells of a full disk: a refusal during a restart | Kept. The old check contradicted promise 5 |
+| The slot cap's mutants and audit, graphs that begin again, holds, three spill stalls | Outdated, and as strict |
+| A lost source, the slow inputs of the dashboard, and waits for a set-up | As strict, or stricter |

@@ -50,7 +50,6 @@ class _Night:
     timeout: float
     seed: int
     keep_state: bool
-    most_faults: int = 0
 
 
 def mix(users: int, workloads: list[str], records: list[Inputs], seed: int) -> list[Case]:
@@ -131,8 +130,7 @@ def _run(engine: str, faulty: bool, night: _Night) -> Iterator[Row]:
             cluster, night.seed, lambda: _squeeze(client, ballast, faults.over)
         )
         live: list[int] = []
-        strike = partial(faults.run, night.gap, night.most_faults)
-        actions = [partial(faults.count_live, live), *[strike] * faulty]
+        actions = [partial(faults.count_live, live), *[partial(faults.run, night.gap)] * faulty]
         yield {}
         began = time.monotonic()
         start.set()
@@ -194,7 +192,6 @@ def _verdicts(complete: dict[tuple[str, str], Row]) -> Iterator[Row]:
 @options.scale
 @options.one("--memory", options.size, "2GB", "Memory limit for each worker.")
 @options.one("--gap", float, "5", "Seconds from the start of one fault to the next.")
-@options.one("--most-faults", int, "0", "After this many the night is calm. 0 for no limit.")
 @click.option("--keep-state", is_flag=True, help="Keep what a restart needs, to see what it costs.")
 @options.workers()
 @options.timeout(1800)
@@ -209,7 +206,6 @@ def real_night(
     scale: float,
     memory: int,
     gap: float,
-    most_faults: int,
     keep_state: bool,
     workers: int,
     timeout: float,
@@ -220,7 +216,7 @@ def real_night(
     with ProcessPoolExecutor(len(chunks), SPAWN) as pool:
         records = list(pool.map(stored, [Inputs.sized(scale * FULL_SIZE, size) for size in chunks]))
     cases = mix(users, workloads, records, seed)
-    night = _Night(cases, workers, memory, gap, timeout, seed, keep_state, most_faults)
+    night = _Night(cases, workers, memory, gap, timeout, seed, keep_state)
     prepare(night.cases, refresh)
     floor = sum(case.reference().work for case in night.cases) / workers
     complete = {}

@@ -39,12 +39,12 @@ class Preemption(Saboteur):
             "freeze": lambda: self._stop(FREEZE_SECONDS),
         }
 
-    def run(self, gap: float, most: int = 0) -> None:
-        """Begin a fault every ``gap`` seconds until ``over`` is set, or ``most`` have begun."""
+    def run(self, gap: float) -> None:
+        """Begin a fault every ``gap`` seconds until ``over`` is set."""
         begun: list[Future[object]] = []
         with ThreadPoolExecutor(_MOST_AT_ONCE) as pool:
             for name, fault in itertools.cycle(self._rotation.items()):
-                if self.over.wait(gap) or 0 < most <= len(begun):
+                if self.over.wait(gap):
                     break
                 self.faults[name] += 1
                 begun.append(pool.submit(fault))

@@ -81,8 +81,7 @@ def rows_of(command, folder: Path, arguments: str) -> list[dict]:
 def test_every_user_of_a_faulty_night_gets_the_serial_answer(tmp_path: Path) -> None:
     night = "--engines=tidegraph --nights=faulty --users=7 --workloads=anomaly,vorticity,join"
     sizes = "--workers=3 --memory=1GB --scale=0.02 --chunks=1MB --timeout=300"
-    faults = "--most-faults=24"  # two minutes: no end is promised while they go on
-    row = rows_of(real_night, tmp_path, f"{night} {sizes} {faults}")[0]
+    row = rows_of(real_night, tmp_path, f"{night} {sizes}")[0]
     assert row["failed"] == 0
 
 

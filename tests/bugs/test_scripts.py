@@ -112,8 +112,8 @@ NEEDS = [
     ),
     ("16 GB of free memory", lambda: psutil.virtual_memory().available > 16e9, ("huge_value_",)),
     (
-        "an idle machine with 32 GB and a dozen cores: set LONG_BUGS=1",
-        lambda: os.environ.get("LONG_BUGS"),
+        "32 GB of free memory and a dozen cores",
+        lambda: psutil.virtual_memory().available > 32e9 and len(os.sched_getaffinity(0)) >= 12,
         ("busy_scheduler_",),
     ),
     ("a Python from 3.11.0 to 3.11.4", has_early_python, ("restart_loses_everything_on_python_",)),

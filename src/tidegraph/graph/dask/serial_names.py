@@ -18,7 +18,6 @@ from collections.abc import Callable, Iterator
 from typing import Any, Final
 
 from dask._task_spec import Task
-from dask.dataframe.dask_expr.io.io import FromGraph
 from dask.tokenize import normalize_token
 from dask.utils import key_split
 
@@ -150,7 +149,7 @@ def _handles(source: Any) -> list[Any]:
 
 def _persisted_in(expression: Any) -> list[tuple[Any, _Frame]]:
     found = []
-    for source in expression.find_operations(FromGraph):
+    for source in expression.find_operations(_from_graph()):
         if handles := _handles(source):
             known = _frames.setdefault(handles[0].key.owner, {})
             if source._name not in known:
@@ -170,7 +169,7 @@ def as_named_serially(expression: Any) -> Any:
 
 def note_persisted(given: Any, optimized: Any, persisted: Any) -> None:
     """``optimized`` is what Dask would have made of ``given``. All three are expressions."""
-    if not isinstance(persisted, FromGraph) or optimized.npartitions != persisted.npartitions:
+    if not isinstance(persisted, _from_graph()) or optimized.npartitions != persisted.npartitions:
         return
     for _, frame in _persisted_in(persisted):
         frame.keys, frame.prefix = optimized.__dask_keys__(), key_split(given._name)
@@ -219,3 +218,9 @@ def _resolve(frames: "weakref.WeakSet[_Frame]") -> None:
 
 def digest_of(partition: Any) -> str:
     return repr(normalize_token(partition))
+
+
+def _from_graph() -> Any:
+    from dask.dataframe.dask_expr.io.io import FromGraph  # pandas is optional
+
+    return FromGraph

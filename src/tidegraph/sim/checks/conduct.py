@@ -34,6 +34,7 @@ class Conduct:
         self._preempted: set[int] = set()
         self._fragile: set[int] = set()  # runs with side effects
         self._users: dict[int, str] = {}  # by run
+        self._asking: set[int] = set()  # runs that hold a slot while they wait for a grant
         self._allotted: dict[str, int] = {}  # slots, by user
         self._longest_hold = 0.0
         self.report_by = NEVER  # for the reports that are being held back, by the worker's clock
@@ -146,7 +147,8 @@ class Conduct:
             check(self._ungranted.isdisjoint(names), "a run without its grant:", instruction)
             check(not self._draining, "a draining worker starts more:", instruction)
             self._batches[instruction.slot] = names
-            self._judge_allotment(self._users[names[0]], instruction.slot, names[0])
+            if names[0] not in self._once:
+                self._judge_allotment(names[0], instruction.slot)
         elif type(instruction) is io.Fetch:
             peer = instruction.peer.worker
             needless = instruction.relay and peer not in self._failed_peers
@@ -181,10 +183,13 @@ class Conduct:
             spoilt = self._damaged.intersection(instruction.values)
             check(not spoilt, "evicted, though its file is known to be damaged:", spoilt)
 
-    def _judge_allotment(self, user: str, slot: int, run: int) -> None:
-        if (slots := self._allotted[user]) and run not in self._once:  # that held its slot before
+    def _judge_allotment(self, run: int, slot: int = -1) -> None:
+        """A run takes a slot as it starts, or as it asks whether it may."""
+        if slots := self._allotted[user := self._users[run]]:
+            self._asking &= self._ungranted & self._worker.ledger.runs.keys()
             others = [x.batch for x in self._worker.executors if x.slot != slot]
-            theirs = [x for x in others if x and self._users[x.order.assignments[0]] == user]
+            runs = [*self._asking, *(x.order.assignments[0] for x in others if x)]
+            theirs = [name for name in runs if self._users[name] == user]
             check(len(theirs) < slots, "more slots than the cap allows are filled for", user)
 
     def _unfinished(self, slot: int) -> list[int]:
@@ -220,6 +225,11 @@ class Conduct:
 
     def _judge_report(self, report: control.WorkerMessage) -> None:
         worker = self._worker
+        if type(report) is control.Returned:
+            self._asking.difference_update(report.assignments)
+        for name in report.assignments if type(report) is control.MayStart else ():
+            self._judge_allotment(name)
+            self._asking.add(name)
         if type(report) is control.Finished:
             job = worker.scheduler.jobs[report.graph]
             for task, name, size, fingerprint in zip(
