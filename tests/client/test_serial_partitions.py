@@ -4,6 +4,7 @@ import gc
 import os
 import subprocess
 import sys
+import threading
 import time
 import weakref
 
@@ -12,6 +13,7 @@ import dask.dataframe as dd
 import numpy as np
 import pandas as pd
 import pytest
+from dask._expr import Expr
 
 from tests.bugs.marks import expect, open_bug
 from tests.rewrites.comparing import exchanging
@@ -99,6 +101,22 @@ def test_a_loop_of_persisted_frames_frees_the_earlier_ones(client):
         holds.append(weakref.ref(next(iter(kept.expr.operand("layer").values())).key.owner._hold))
         kept = (kept + 1).persist()
     eventually(lambda: gc.collect() >= 0 and not any(hold() for hold in holds))
+
+
+def test_no_other_thread_works_on_expressions(client, monkeypatch):
+    threads, original = set(), Expr.substitute
+
+    def substitute(*arguments):
+        threads.add(threading.current_thread())
+        return original(*arguments)
+
+    monkeypatch.setattr(Expr, "substitute", substitute)
+    kept = frame("t").persist()
+    hold = weakref.ref(next(iter(kept.expr.operand("layer").values())).key.owner._hold)
+    kept = (kept + 2).persist()
+    eventually(lambda: gc.collect() >= 0 and not hold())
+    assert kept.set_index("t").known_divisions
+    assert threads == {threading.current_thread()}
 
 
 KEYS = """

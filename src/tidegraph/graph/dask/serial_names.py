@@ -98,12 +98,28 @@ class _Frame:
         if replay is not None:
             self.replay, self._handles = replay, []
 
-    def _replay(self, itself: bool) -> None:
-        """All at once, since each has the steps of those behind it."""
+    def behind(self) -> list["_Frame"]:
+        """Those whose digests its keys wait for."""
         frames, met = [self], {self}
         for frame in frames:  # which grows
-            frames += (behind := set((frame.origin or (None, []))[1]) - met)
-            met |= behind
+            frames += (more := set((frame.origin or (None, []))[1]) - met)
+            met |= more
+        return frames[1:]
+
+    def digest_behind(self) -> None:
+        """Any thread may, since it touches no expression. Two that did could deadlock in Dask."""
+        for frame in self.behind():
+            with _unless_gone():
+                frame._digest(frame._handles, aloud=False)
+
+    def resolve_if_ready(self) -> None:
+        """So that a loop of persists does not keep all its expressions."""
+        if all(frame._digests for frame in self.behind()):
+            self.resolve()
+
+    def _replay(self, itself: bool) -> None:
+        """All at once, since each has the steps of those behind it."""
+        frames = [self, *self.behind()]
         asked = [(x, x.replay) for x in frames[not itself :] if not x._digests]
         if asked := [(frame, replay) for frame, replay in asked if replay is not None]:
             found = replays.run([replay for _, replay in asked], digest_of)
@@ -176,6 +192,7 @@ def note_persisted(given: Any, optimized: Any, persisted: Any) -> None:
         frame.keys, frame.prefix = optimized.__dask_keys__(), key_split(given._name)
         sources = _persisted_in(optimized)
         for source, other in sources:
+            other.resolve_if_ready()
             if source is given:  # whose own name is not the serial one
                 frame.prefix = key_split(f"{other.prefix}-{source.deterministic_token}")
         frame.replay_by(replays.of(optimized, [(source, x.replay) for source, x in sources]))
@@ -190,7 +207,7 @@ def note_persisted(given: Any, optimized: Any, persisted: Any) -> None:
         if frame.replay is None and sum(map(replays.is_leaf, replays.steps_of(optimized))) > len(
             sources
         ):
-            later(weakref.WeakSet([frame]))  # or it would keep its other inputs from being freed
+            later(weakref.WeakSet([frame]))  # so that it can let go of its other inputs sooner
 
 
 def _dropped(heirs: "weakref.WeakSet[_Frame]") -> None:
@@ -205,16 +222,16 @@ def _in_background() -> Callable[["weakref.WeakSet[_Frame]"], None]:
 
     def serve() -> None:
         while True:  # each by itself, since one may wait for a partition that is still being made
-            threading.Thread(target=_resolve, args=[asked.get()], daemon=True).start()
+            threading.Thread(target=_digest_behind, args=[asked.get()], daemon=True).start()
 
     threading.Thread(target=serve, name="tidegraph-names", daemon=True).start()
     return asked.put
 
 
-def _resolve(frames: "weakref.WeakSet[_Frame]") -> None:
+def _digest_behind(frames: "weakref.WeakSet[_Frame]") -> None:
     with contextlib.suppress(Exception):  # it is tried again if divisions are chosen
         for frame in list(frames):
-            frame.resolve()
+            frame.digest_behind()
 
 
 def digest_of(partition: Any) -> str:
