@@ -68,6 +68,7 @@ NEEDS = [
             "second_copies_",
             "short_spill_",
             "slow_spill_",
+            "small_loop_rewrites_",
             "ended_graphs_",
             "hung_home_",
         ),
