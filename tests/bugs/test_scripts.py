@@ -93,6 +93,7 @@ NEEDS = [
             "one_upload_",
             "submit_confirms_",
             "cancel_and_revoke_",
+            "interrupted_start_",
             "storage_mounted_",
             "mirror_mounted_",
             "hung_mirror_",
