@@ -17,3 +17,5 @@
 **Test.** `test_set_index_chooses_the_serial_divisions`, of which one case is expected to fail. The fuzzer sorts merged frames.
 
 **Cost.** A merge sends its frames' indexes again: in the test of that, 40 MB for 32 MB of columns, and 52 MB above 32 partitions. A shuffle's piece has a byte more for each column, and its output is copied once more. `set_index` of a persisted frame reads it once more, or makes it again in the client, which keeps its pandas source for that. See also [H29](bug-h29-persisting-a-part-digests-the-whole.md).
+
+An independent tester found one more form that is open: a small `from_pandas` frame with text, merged with a persisted table of numbers. That table has no replay, so the merge has none. `tests/bugs/client/text_merged_with_persisted_numbers_divides_otherwise.py`, expected to fail.
