@@ -29,6 +29,7 @@ from tidegraph.graph.writes import (
     caches,
     durability,
     file_targets,
+    icechunk_files,
     interrupts,
     locks,
     own_writes,
@@ -57,6 +58,7 @@ def protect_files(wanted: bool) -> None:
     foreign.by_name.update(sources.REDUCERS | caches.REDUCERS)
     if wanted:
         sources.note_open()
+        icechunk_files.install()
 
 
 @interrupts.contextmanager

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from typing import Any, Final, NoReturn
 
 from tidegraph.errors import GraphError
-from tidegraph.values import memory_stores, units
+from tidegraph.values import memory_stores, units, zip_stores
 
 # ``random.random`` and ``numpy.random.normal`` are methods of one generator in each process. Given
 # a copy of the client's, every task would draw the same numbers.
@@ -44,6 +44,8 @@ def reduce_foreign(obj: Any) -> Any:
     elif kind.__name__ == "FsspecStore" and kind.__module__.startswith("zarr."):
         if contents := memory_stores.contents(obj):
             return memory_stores.rebuild, (contents, kind, vars(obj))
+    elif kind.__name__ == "ZipStore" and kind.__module__.startswith("zarr."):
+        return zip_stores.reduce(obj)
     elif kind.__module__ == "h5py._hl.dataset" and kind.__name__ == "Dataset":
         file = obj.file
         if file.mode == "r" and file.driver == "sec2":  # an ordinary file, which nobody changes
