@@ -199,6 +199,9 @@ class Driver:
             with keeping_it_on_error(recovered.path.parent):
                 await self._restore_graphs(recovered)
             self.turns.restore(recovered.ledger)
+            for user, draws in recovered.ledger.draws.items():
+                for draw in draws.values():
+                    self.graphs.first_to_draw(user, draw)
         await self.state.begin()
         if recovered is not None:
             self._step(self._now(), [Restarted(self.config.settings)])

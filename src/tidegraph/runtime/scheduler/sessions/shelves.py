@@ -56,11 +56,21 @@ def _folder_of(place: str) -> Path:
 
 
 def _place_of(folder: Path) -> str:
-    """It says which root this is, since a bare mount point can have another of the same name."""
+    """It says which root this is, since a bare mount point can have another of the same name.
+
+    And which folder that is in, if that too proves that the storage is mounted.
+    """
     if (root := identity(str(folder.parent))) is None:
         raise OSError(f"{folder.parent} is not there")
-    _, number, birth = root  # the device's number may change with each mount
-    return f"{folder}#{number}-{birth.hex()}"
+    above = identity(str(folder.parent.parent))
+    proofs = [root, above] if above and above[0] == root[0] and above[2] else [root]
+    # The device's number may change with each mount.
+    return f"{folder}#" + ",".join(f"{number}-{birth.hex()}" for _, number, birth in proofs)
+
+
+def _is_mounted(place: str) -> bool:
+    then, now = (x.rpartition("#")[2].split(",") for x in (place, _place_of(_folder_of(place))))
+    return any(map(str.__eq__, then, now))
 
 
 class Shelves:
@@ -244,7 +254,7 @@ class Shelves:
                 return Reader(candidate, self._key, self._origin, graph)
         if place == _WITH_STATE:
             path.parent.stat()  # a successor may have renamed it
-        elif _place_of(path.parent) != place:
+        elif not _is_mounted(place):
             raise OSError(f"{path.parent.parent} is not the folder that it was. Is it mounted?")
         raise Damaged(f"{path} is missing")
 

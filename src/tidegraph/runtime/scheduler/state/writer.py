@@ -82,6 +82,10 @@ class NoState:
         """Do this when the steps so far are durable, with no hurry, and holding up nothing."""
         action()
 
+    def once_synced_or_lapsed(self, action: Action) -> None:
+        """Likewise, but as soon as can be, and without waiting for a disk that has failed."""
+        action()
+
     def may_step(self) -> bool:
         """False while the disk is too far behind, and once a successor has come."""
         return True
@@ -184,6 +188,7 @@ class StateWriter(NoState):
         self._awaited = 0  # the last step that was asked to be held for
         self._held: deque[tuple[int, Action]] = deque()
         self._unhurried: deque[tuple[int, Action]] = deque()
+        self._hurried: deque[tuple[int, Action]] = deque()
         self._stalled = False
 
     async def begin(self) -> None:
@@ -348,6 +353,13 @@ class StateWriter(NoState):
         else:
             self._unhurried.append((self._steps, action))
 
+    def once_synced_or_lapsed(self, action: Action) -> None:
+        if self._synced == self._steps or self.lapse:
+            action()
+        else:
+            self._hurried.append((self._steps, action))
+            self._sync()
+
     def is_behind(self) -> bool:
         return self._unsynced_bytes > _MOST_UNSYNCED
 
@@ -385,7 +397,7 @@ class StateWriter(NoState):
 
         def finished(_: object) -> None:
             self._syncing, self._syncing_from = False, math.inf
-            if self._held or self.is_behind():
+            if self._held or self._hurried or self.is_behind():
                 self._sync()
             elif self._synced < self._steps:
                 self._timer = self._loop.call_later(_SYNC_SECONDS, self._sync)
@@ -398,8 +410,9 @@ class StateWriter(NoState):
         marked = self.mark.steps if self.mark else -1
         while self._held and self._held[0][0] <= marked:
             self._held.popleft()[1]()
-        while self._unhurried and self._unhurried[0][0] <= self._synced:
-            self._unhurried.popleft()[1]()
+        for waiting in self._hurried, self._unhurried:
+            while waiting and waiting[0][0] <= self._synced:
+                waiting.popleft()[1]()
 
     def _on_disk(
         self, work: Callable[[], _T], then: Callable[[_T], None] = lambda _: None
@@ -598,6 +611,8 @@ class StateWriter(NoState):
         self.lapse, self._resumable, self._logs = reason, False, []
         self._retry_at = time.monotonic() + _RETRY_SECONDS
         self._close_log()
+        while self._hurried:
+            self._loop.call_soon(self._hurried.popleft()[1])
 
     def _disown(self) -> None:
         self._folder.check()
