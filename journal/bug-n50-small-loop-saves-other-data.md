@@ -6,8 +6,8 @@
 
 **Cause.** Since the fix of N11, a round takes all of a client's loops, whatever their size.
 
-**Fix.** Open, and no fix has been tried. Nothing was lost. A round could take only graphs that are linked to the loop, and pause after a failure.
+**Fix.** A round takes only graphs that are linked to its loop by what they read, and loops that are not linked have rounds of their own. Persisted data that storage has refused is left out for two minutes.
 
-**Test.** `tests/bugs/liveness/small_loop_rewrites_other_data_to_full_storage.py`, expected to fail.
+**Test.** `tests/bugs/liveness/small_loop_rewrites_other_data_to_full_storage.py`.
 
 **Cost.** None that we know of.

@@ -8,6 +8,6 @@
 
 **Fix.** The first draw from each state is noted in the scheduler's ledger, and kept while its client or any of that client's graphs lives. Its answer waits until that is synced, so a power cut forgets none either. While the state's disk is failing, answers do not wait. Workers' reminders cover that time, and now count even if their graph has ended.
 
-**Test.** `tests/bugs/operating/restart_lets_tasks_repeat_random_numbers.py`, in all three forms.
+**Test.** `tests/bugs/operating/restart_lets_tasks_repeat_random_numbers.py`, also with `--kill`.
 
 **Cost.** A watched generator's first draw waits for a sync of the state. The state's log has one more kind of entry.

@@ -106,6 +106,7 @@ class Cuts:
     fallbacks: list[int] = field(default_factory=list)  # the nearest earlier insured graphs
     storing: list[int] = field(default_factory=list)  # outputs kept while storage takes them
     store_at: float = NEVER
+    store_again_at: float = 0.0  # after storage has refused them, unless it is retired
     stored: bool = False  # its outputs were sent to storage, and no later round has replaced them
     looping: bool = False
     superseded: bool = False  # and it has packs, which go once it is retired
@@ -161,7 +162,7 @@ class Pool:
     balance_at: float = NEVER
     speculate_at: float = 0.0
     queued: dict[int, None] = field(default_factory=dict)  # graphs; see ``policy.load_control``
-    # By client: the graphs of a round, and those that it replaces. See ``policy.generations``.
+    # By the graph that began it: those of a round, and those that it replaces. See ``generations``.
     store_rounds: dict[int, tuple[list[int], list[int]]] = field(default_factory=dict)
     suspects: set[int] = field(default_factory=set)  # silent for so long that we do without them
     false_alarms: dict[int, list[float]] = field(default_factory=dict)  # when each came back

@@ -195,7 +195,9 @@ class WorkerSession(Party):
         user = data.user if data else client.user.name if client else None
         if user is not None and (first := context.graphs.first_to_draw(user, draw)) is draw:
             context.inbox.note(Drew(user, draw))
-        context.inbox.post(partial(context.state.once_synced_or_lapsed, partial(self.send, [first])))
+        context.inbox.post(
+            partial(context.state.once_synced_or_lapsed, partial(self.send, [first]))
+        )
 
     def _keep(self, upload: Uploaded) -> None:
         if len(upload.assignments) != len(upload.values):
