@@ -134,7 +134,12 @@ def _free_slots(s: Cluster, waiting: list[Graph], slots: Counter[User], runs: li
 
 def _is_held_by_limit(s: Cluster, g: Graph) -> bool:
     """Whether it waits behind a task that may not have a slot, so that freeing one is no use."""
-    if not g.any_flags & SIDE_EFFECTS or limits.unstoppable_allowed(s, g.user) > 0:
+    limited = g.any_flags & SIDE_EFFECTS and limits.unstoppable_allowed(s, g.user) <= 0
+    return bool(limited) and _has_unstoppable_ready(s, g)
+
+
+def _has_unstoppable_ready(s: Cluster, g: Graph) -> bool:
+    if not g.any_flags & SIDE_EFFECTS:
         return False
     state = view(g.state)
     ready = ((state == READY) | (state == ROOT)).nonzero()[0][: s.settings.slice_size]
@@ -156,7 +161,7 @@ def _even_shares(s: Cluster, slots: Counter[User], runs: list[_Run]) -> None:
         for g in s.runnable.values()
         if (g.queues.count or stretches.roots_left(g)) and not g.halted
         if g.id not in s.pool.queued and not suiting.has_only_particular(g)
-        if not g.any_flags & SIDE_EFFECTS  # or it may be their limit that holds it back
+        if not _is_held_by_limit(s, g)
     }
     weights = sum([user.weight for user in dict.fromkeys([*slots, *wanting])])
     machine = max([w.slots for w in s.accepting.values()], default=0)
@@ -169,6 +174,8 @@ def _even_shares(s: Cluster, slots: Counter[User], runs: list[_Run]) -> None:
         if s.now < user.share.had_share_at + STARVED_SECONDS or not slots[user]:
             continue
         user.share.had_share_at = s.now - STARVED_SECONDS / 2  # time for these to show
+        if _has_unstoppable_ready(s, wanting[user]):
+            lacking = min(lacking, limits.unstoppable_allowed(s, user))
         for victim in long:
             _, g, run = victim
             over = slots[g.user] - 1 >= max(1.0, s.slots * g.user.weight / weights)

@@ -319,7 +319,7 @@ def _announce(s: Cluster, g: Graph) -> None:
     if (
         g.submit.persist
         and g.tally.held_bytes
-        and keeping.is_stuck_over_cap(g)
+        and keeping.is_stuck_over_cap(s, g)
         and keeping.may_be_ended(g)
     ):
         keeping.end_for_room(s, g, Ending.OVER_CAP, g.user.memory_cap)  # it could not be, later
