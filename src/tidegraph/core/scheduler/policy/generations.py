@@ -128,7 +128,7 @@ def _on_complete(s: Cluster, g: Graph) -> None:
         return
     if s.settings.storage:
         _store(s, g)
-    if g.lending.released:
+    if g.lending.released or g.user.share.over_cap_ticks:
         return
     if len(s.workers) < 2 or 2 * g.tally.held_bytes > tuning.CUT_MEMORY_SHARE * s.memory_limit:
         return
@@ -157,3 +157,10 @@ def _let_go(s: Cluster, g: Graph) -> None:
     if g.failure is None:
         commands.unpin(s, g, g.cuts.insured)
     g.cuts.insured, g.cuts.fallbacks = [], []
+
+
+def give_up(s: Cluster, g: Graph) -> bool:
+    """Make room, if this generation is kept only as a cut. True if it was."""
+    if spare := g.lending.retired and g.failure is None:
+        _let_go(s, g)
+    return spare

@@ -123,10 +123,14 @@ def _free_slots(s: Cluster, waiting: list[Graph], slots: Counter[User], runs: li
         over = {x for x in slots if slots[x] > max(1.0, s.slots * x.weight / weights)}
         useful = (run for run in runs if run[1].user in over and _would_help(s, needy, run))
         victim = next(useful, None)
-        if over and not any(g.user in over for _, g, _ in runs):
-            # All their runs have side effects. Another's has the slot that was kept from those.
+        if not any(g.user in over for _, g, _ in runs):
+            # All their runs have side effects, and another's has the slot that was kept from those.
+            # Or there are more users than slots. Then a victim does not make another in turn.
             spare = [run for run in runs if run[2].task not in run[1].attempts.interrupted]
             spare = [run for run in spare if run[2].seconds > STARVED_SECONDS]
+            if not over:
+                rich = {x for x in slots if slots[x] > s.slots * x.weight / weights}
+                spare = [x for x in spare if x[1].user in rich and not needy.attempts.interrupted]
             victim = next((run for run in spare if _would_help(s, needy, run)), None)
         if victim is not None:
             _take(s, needy.user, slots, victim)

@@ -8,7 +8,7 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER, User, Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE
-from tidegraph.core.scheduler.policy import cuts, resources, suiting
+from tidegraph.core.scheduler.policy import cuts, generations, resources, suiting
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import (
     PATIENT_TICKS,
@@ -148,6 +148,7 @@ def _spare_workers(s: Cluster, graphs: Iterable[Graph]) -> bool:
     """
     graphs = list(graphs)
     freed = [commands.end_holds(s, g) for g in graphs if g.lending.holding]
+    freed += [generations.give_up(s, g) for g in graphs if g.cuts.insured]
     saved = [g for g in graphs if g.shelf.saved and g.tally.held_bytes and g.failure is None]
     for g in saved:
         commands.free_workers(s, g)
