@@ -46,6 +46,12 @@ def reduce_foreign(obj: Any) -> Any:
             return memory_stores.rebuild, (contents, kind, vars(obj))
     elif kind.__name__ == "ZipStore" and kind.__module__.startswith("zarr."):
         return zip_stores.reduce(obj)
+    elif kind.__name__ == "ZipFileSystem" and kind.__module__.startswith("fsspec."):
+        if obj.mode != "r":
+            raise GraphError(
+                "a zip archive that is open for writing cannot be written from another process. "
+                "Write to a folder, or call compute() first and write the result from here"
+            )
     elif kind.__module__ == "h5py._hl.dataset" and kind.__name__ == "Dataset":
         file = obj.file
         if file.mode == "r" and file.driver == "sec2":  # an ordinary file, which nobody changes
