@@ -147,7 +147,7 @@ class History:
     def awaited_imports(self, known: dict[int, set[int]]) -> set[int]:
         """``known`` has the answers so far, or a chain of closed graphs would take for ever."""
         if id(self) not in known:
-            tasks = () if self.job.removed else self.job.plan.imports
+            tasks = () if self.job.removed or self.job.leaving else self.job.plan.imports
             waiting = set(filter(self.has_yet_to_read, tasks))
             if waiting and self.job.closed:
                 waiting &= self.wanted_once_closed(False, known)

@@ -169,7 +169,7 @@ def _check_no_slot_idles(
             size = job.plan.input_bytes(task) if job.plan.inputs[task] else job.plan.sizes[task]
             patience = _IDLE_SECONDS + size / _SLOWEST_RATE
             for idle_since, worker in idle:
-                if not _suits(world, job, worker):
+                if not _suits(world, job, worker) or worker.memory_limit <= job.outgrew[task]:
                     continue
                 if world.now - max(since, idle_since) > patience and _has_memory(worker, size):
                     raise Violation(f"{worker.name} idles while {job.plan} task {task} waits")
