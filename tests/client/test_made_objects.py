@@ -117,3 +117,33 @@ def test_slots_and_an_enumerations_attributes_travel(client):
 
     made = client.submit(lambda: (Point(Planet.EARTH.mass), Planet.EARTH))
     assert made.result() == (Point(6), Planet.EARTH)
+
+
+RELABELLED = """
+import sys, tidegraph
+
+def model(x: list[int] | None = None):
+    return 1
+
+def outer():
+    return model.__name__
+
+def change(function, name, value):
+    setattr(function, name, value)
+    return function
+
+model.__doc__ = "long" * 5000
+with tidegraph.Client(sys.argv[1]) as client:
+    assert client.submit(lambda: model).result() is model
+    for name in "__name__", "__qualname__", "__doc__", "__module__":
+        assert getattr(client.submit(change, model, name, "new").result(), name) == "new", name
+    assert client.submit(change, model, "__code__", (lambda x: 2).__code__).result()() == 2
+    noted = client.submit(lambda: model.__annotations__.update(x=int) or model).result()
+    assert noted.__annotations__ == {"x": int}
+    assert client.submit(lambda: change(model, "__name__", "new") and outer).result()() == "new"
+"""
+
+
+def test_a_scripts_function_comes_back_as_a_task_has_labelled_it(cluster):
+    command = [sys.executable, "-c", RELABELLED, cluster.cluster_file]
+    subprocess.run(command, check=True, timeout=240)

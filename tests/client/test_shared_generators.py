@@ -228,6 +228,10 @@ def test_the_only_task_to_draw_from_a_state_may(client, way):
     assert ours == serial
 
 
+def calling(methods):
+    return each(lambda _, methods: methods[0](0, 1), methods)
+
+
 TWO_DRAW = {
     "a result": lambda _: each(draw, made()),
     "in a result": lambda _: each(lambda _, m: m.noise(), dask.delayed(Model)(made())),
@@ -235,6 +239,10 @@ TWO_DRAW = {
     "in a delayed object": lambda m: each(lambda _, x: x.noise(), dask.delayed(m)),
     "through its bits": lambda _: each(lambda _, g: g.bit_generator.random_raw(), made()),
     "spawning": lambda _: each(lambda _, g: g._bit_generator.seed_seq.spawn(1), made()),
+    "a kept method": lambda _: calling(dask.delayed(lambda: [np.random.default_rng(0).normal])()),
+    "a kept method of Python's": lambda _: calling(
+        dask.delayed(lambda: [random.Random(0).gauss])()
+    ),
     "two kinds": lambda m: [dask.delayed(m.noise)(), dask.delayed(lambda x: x.noise())(m)],
     "one of a list": lambda m: each(lambda _, gs: pick(0, gs), [m.generator, m.spare]),
 }

@@ -118,7 +118,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if type(obj) is object:
             self._globals = self._globals or sentinels.Globals()
             return sentinels.reduce_sentinel(obj, self._globals, invent=self.names_sentinels)
-        if type(obj) is types.MethodType and randomness.is_copy(obj.__self__):
+        if randomness.is_method(obj):
             return obj.__reduce__()  # by its name
         if id(obj) in self.bits:
             return randomness.reduce_bits(obj)

@@ -49,7 +49,7 @@ def is_generator(obj: Any) -> bool:
 
 def is_method(obj: Any) -> bool:
     """A generator's, which must be looked up by its name for a copy to be able to refuse."""
-    return type(obj) is types.MethodType and is_generator(obj.__self__)
+    return type(obj) is types.MethodType and (is_generator(obj.__self__) or is_copy(obj.__self__))
 
 
 def reduce_refusing(generator: Any, bits: set[int]) -> tuple[Any, ...]:

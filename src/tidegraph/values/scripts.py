@@ -28,8 +28,8 @@ _LONGEST_TEXT: Final = 4096
 _counter: Final = itertools.count(1)
 _numbers: Final = weakref.WeakKeyDictionary[Any, int]()  # of this script's functions
 _numbered: Final = weakref.WeakValueDictionary[int, Any]()
-_copies: Final = weakref.WeakKeyDictionary[Any, tuple[int, list[Any] | None]]()
-"""Of a script's functions: the number of each, and how its own state looked when it came."""
+_copies: Final = weakref.WeakKeyDictionary[Any, tuple[int, list[Any] | None, list[Any]]]()
+"""Of a script's functions: the number of each, and its own state and labels when it came."""
 
 
 class Global:
@@ -96,7 +96,10 @@ def _is_unchanged(functions: list[Any]) -> bool:
     for function in functions:  # which grows
         if function not in seen and function in _copies:
             seen.add(function)
-            if (look := _copies[function][1]) is None or look != _look(_state(function), functions):
+            _, look, labels = _copies[function]
+            if look is None or look != _look(_state(function), functions):
+                return False
+            if list(map(id, labels)) != list(map(id, _labels(function))):
                 return False
     return True
 
@@ -104,6 +107,13 @@ def _is_unchanged(functions: list[Any]) -> bool:
 def _state(function: Any) -> list[Any]:
     cells = [gc.get_referents(cell) for cell in function.__closure__ or ()]  # some are empty
     return [function.__defaults__, function.__kwdefaults__, vars(function), cells]
+
+
+def _labels(function: Any) -> list[Any]:
+    """The rest that a task can change. These may not be plain, so are compared by identity."""
+    names = "__name__", "__qualname__", "__module__", "__doc__", "__code__"
+    annotations = function.__annotations__
+    return [*(getattr(function, name) for name in names), *annotations, *annotations.values()]
 
 
 def _make(script: str, number: int, is_value: bool, make: Any, arguments: tuple[Any, ...]) -> Any:
@@ -129,7 +139,7 @@ def _fill(function: Any, definition: tuple[str, int, bool, Any, Any]) -> None:
     looks = named.setdefault(_SENT, (script, {}))[1]
     looks.update({name: _look(value, []) for name, value in sent.items()})
     set_state(function, (attributes, slots))
-    _copies[function] = number, _look(_state(function), [])
+    _copies[function] = number, _look(_state(function), []), _labels(function)
 
 
 def _look(value: Any, met: list[Any] | None = None) -> list[Any] | None:

@@ -150,8 +150,6 @@ class _Pickler(ValuePickler):
         self._inputs = inputs
 
     def reducer_override(self, obj: Any) -> Any:
-        if randomness.is_method(obj):
-            return obj.__reduce__()
         if randomness.is_generator(obj):
             return self._reduce_generator(obj)
         if not isinstance(obj, Future):

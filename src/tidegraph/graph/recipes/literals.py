@@ -327,8 +327,6 @@ class _Pickler(ValuePickler):
             return reduced
         elif obj is not self._root and is_plain(obj) and obj.nbytes > _PAGED_BYTES:
             return load_shared, (self._pool.share(obj),)
-        elif randomness.is_method(obj):
-            return obj.__reduce__()
         elif randomness.is_generator(obj):
             self._pool.meet(obj)
             if id(obj) in self._refused:
