@@ -139,6 +139,15 @@ def test_an_object_in_two_results_is_one_to_their_reader(client, kind):
         expect(same.compute(), "the reader was given two objects")
 
 
+@open_bug("V24: a global with so many objects is not looked at")
+def test_a_function_that_comes_back_sees_a_very_large_global(client, monkeypatch):
+    script = vars(sys.modules["__main__"])
+    monkeypatch.setitem(script, "NUMBERS", list(range(500_000)))
+    (first,) = client.submit(list, [eval("lambda: NUMBERS[0]", script)]).result()
+    script["NUMBERS"][0] = 7
+    expect(first() == 7, "it has an old copy")
+
+
 def test_a_delayed_future_is_not_taken_for_a_delayed_of_its_name(client):
     future = client.submit(abs, -1, key="namesake-of-a-future")
     namesake = dask.delayed(abs)(-2, dask_key_name=str(future.key))

@@ -58,6 +58,10 @@ def is_noting() -> bool:
     return _sent.get() is not None
 
 
+def is_noted(kind: Any) -> bool:
+    return kind in (_sent.get() or ())
+
+
 def note_sent(kinds: set[Any]) -> None:
     if (sent := _sent.get()) is not None:
         sent |= kinds

@@ -98,6 +98,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.from_arrow: list[Any] = []  # buffers
         self.origin_of: origins.OriginOf | None = None
         self.bits: set[int] = set()  # see ``randomness``
+        self.departure = scripts.Departure()
         self._traced = 0
         self._globals: sentinels.Globals | None = None
         self._cells: dict[int, tuple[Any, Any]] = {}  # by id, each with its stand-in
@@ -151,7 +152,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return classes.guard(obj, reduced, redefine=self.redefines_classes)
         if reduced is not NotImplemented and type(obj) is types.FunctionType:
             reduced = self._sharing_cells(obj, *reduced) if obj.__closure__ else reduced
-            return scripts.attach(obj, reduced, is_value=not self.redefines_classes)
+            return scripts.attach(obj, reduced, self.departure, is_value=not self.redefines_classes)
         return reduced
 
     def _sharing_cells(self, function: Any, make: Any, arguments: Any, *rest: Any) -> Any:
@@ -236,6 +237,7 @@ def encode(
     found: list[pickle.PickleBuffer] = []
     first = pickler(*extra, file, 5, found.append)
     first.origin_of = None if sharing.is_pandas(value) else origin_of
+    first.departure = scripts.Departure(value)
     first.dump(value)
     pickled, layout = file.getvalue(), BUFFERED
     shared = sharing.find_shared(first, functools.partial(_outside_pandas, value, pickler, extra))
@@ -245,6 +247,7 @@ def encode(
         file, found = io.BytesIO(), []
         second = pickler(*extra, file, 5, found.append)
         second.shared, second.origin_of = shared, first.origin_of
+        second.departure = first.departure
         second.dump(value)
         pickled = file.getvalue()
     elif not found:
