@@ -10,4 +10,4 @@
 
 **Test.** `test_nor_do_two_calls_that_are_submitted_singly` and `tests/bugs/client/joblib_and_submit_repeat_random_numbers.py`.
 
-**Cost.** Such a call's first draw waits for the scheduler. Setting one generator back to the same state between two calls is refused, since that cannot be told from leaving it alone: make a new one.
+**Cost.** Such a call's first draw waits for the scheduler. It refused some right code: see [N39](bug-n39-unused-draws-are-refused.md), since which joblib's calls take turns.

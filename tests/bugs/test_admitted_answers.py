@@ -88,6 +88,16 @@ def test_tasks_draw_different_numbers_from_a_modules_generator(rig, tmp_path, mo
         expect(len(set(drawn)) == 2, f"they drew {drawn}")
 
 
+@open_bug("N39: it looks as if it was left alone")
+def test_a_generator_may_be_set_back_between_calls(client):
+    generator = np.random.default_rng(0)
+    state = generator.bit_generator.state
+    for _ in range(2):
+        generator.bit_generator.state = state
+        error = client.submit(generator.random).exception()
+        expect(error is None, str(error))
+
+
 @open_bug("N1: memory that was never written differs, and it had no copy")
 def test_a_value_with_unwritten_memory_survives_its_only_worker(rig):
     diary = rig.diary

@@ -1,8 +1,10 @@
 """Tasks that share a random generator never draw the same numbers in silence."""
 
+import contextlib
 import copy
 import functools
 import random
+import time
 import types
 
 import dask
@@ -12,7 +14,7 @@ import numpy as np
 import pytest
 
 from tests.graph.serial_runner import get
-from tidegraph import TaskError
+from tidegraph import TaskError, at_most_once
 
 kinds = pytest.mark.parametrize(
     "kind", [np.random.default_rng, np.random.RandomState, random.Random]
@@ -293,3 +295,115 @@ def test_a_call_that_is_run_again_may_draw_again(client, tmp_path):
         return drawn
 
     assert client.submit(flaky, random.Random(0), retries=1).result() == random.Random(0).random()
+
+
+@pytest.mark.parametrize("kind", [np.random.RandomState, random.Random])
+def test_one_that_is_seeded_again_between_calls_is_not_refused(client, kind):
+    generator = kind(0)
+    get, put = ("getstate", "setstate") if kind is random.Random else ("get_state", "set_state")
+    state = getattr(generator, get)()
+    for reset, given in [("seed", 0), (put, state)] * 2:
+        getattr(generator, reset)(given)
+        assert client.submit(draw, 0, generator).result() == kind(0).random()
+        with pytest.raises(TaskError, match="give each task a seed"):
+            client.submit(draw, 0, generator).result()
+    assert normal(0, generator) == normal(0, kind(0))
+
+
+def normal(_, generator):
+    return generator.gauss(0, 1) if isinstance(generator, random.Random) else generator.normal()
+
+
+def forgiving(i, generator):
+    with contextlib.suppress(Exception):
+        return draw(i, generator)
+
+
+def late_first(i, generator):
+    time.sleep(0.2 * (i == 0))
+    return draw(i, generator)
+
+
+CALLS = {
+    "draws": draw,
+    "keeps a spare number": normal,
+    "catches errors": forgiving,
+    "the first is late": late_first,
+    "some draw": lambda i, g: i % 4 == 1 and g.random(),
+    "some copy": lambda i, g: (copy.deepcopy(g) if i % 2 else g).random(),
+    "some seed": lambda i, g: (i % 3 or not hasattr(g, "seed") or g.seed(i), g.random()),
+    "spawns": lambda _, g: (g.spawn(1)[0] if hasattr(g, "spawn") else g).random(),
+    "fails on other numbers": lambda i, g: 1 / (g.random() != type_of(g)(0).random() or not i),
+    "only holds": lambda i, _: i,
+}
+
+
+def type_of(generator):
+    return np.random.default_rng if hasattr(generator, "spawn") else type(generator)
+
+
+def through_joblib(backend, function, arguments):
+    joblib = pytest.importorskip("joblib")
+    with joblib.parallel_config(backend=backend, n_jobs=1 if backend == "sequential" else 3):
+        return joblib.Parallel()(joblib.delayed(function)(*row) for row in arguments)
+
+
+@kinds
+@pytest.mark.parametrize("way", CALLS)
+def test_joblibs_calls_get_the_serial_numbers(client, kind, way):
+    def answers(backend):
+        rows = [(i, generator) for generator in [kind(0)] for i in range(15)]
+        return [through_joblib(backend, CALLS[way], rows) for _ in range(2)], normal(*rows[0])
+
+    assert answers("tidegraph") == answers("sequential")
+
+
+@pytest.mark.parametrize("way", ["holds", "picks", "seeds"])
+def test_joblibs_calls_that_need_not_take_turns_run_once_and_together(client, tmp_path, way):
+    def meet(i, generators):
+        if way == "seeds":
+            generators[0].seed(i)
+        drawn = way != "holds" and generators[i * (way == "picks")].random()
+        (tmp_path / str(i)).touch(exist_ok=False)
+        while len(list(tmp_path.iterdir())) < 2:
+            time.sleep(0.01)
+        return drawn
+
+    generators = [random.Random(0), random.Random(1)]
+    drawn = through_joblib("tidegraph", meet, [(i, generators) for i in range(2)])
+    assert drawn == [way != "holds" and random.Random(i).random() for i in range(2)]
+
+
+def test_one_of_joblibs_calls_that_is_marked_is_not_run_again(client, tmp_path):
+    @at_most_once
+    def marked(i, generator):
+        (tmp_path / str(i)).touch(exist_ok=False)
+        drawn = generator.random()
+        while not (tmp_path / "1").exists():
+            time.sleep(0.01)
+        return drawn
+
+    with pytest.raises(RuntimeError, match="give each task a seed"):
+        through_joblib("tidegraph", marked, enumerate([random.Random(0)] * 2))
+
+
+def test_joblib_does_not_repeat_what_a_submitted_call_drew(client):
+    client.submit(draw, 0, generator := random.Random(0)).result()
+    with pytest.raises(RuntimeError, match="give each task a seed"):
+        through_joblib("tidegraph", draw, enumerate([generator] * 3))
+
+
+def test_nor_what_its_caller_draws_meanwhile(client, tmp_path):
+    joblib, generator = pytest.importorskip("joblib"), random.Random(0)
+
+    def gated():
+        while not (tmp_path / "open").exists():
+            time.sleep(0.01)
+        return generator.random()
+
+    with joblib.parallel_config(backend="tidegraph", n_jobs=2):
+        results = joblib.Parallel(return_as="generator")([joblib.delayed(gated)()])
+        generator.random()
+        (tmp_path / "open").touch()
+        with pytest.raises(RuntimeError, match="its caller was drawing"):
+            list(results)

@@ -12,7 +12,7 @@ from typing import Any, Final
 import cloudpickle
 from xxhash import xxh3_128
 
-from tidegraph.values import arrays
+from tidegraph.values import arrays, randomness
 
 _counter: Final = itertools.count()
 _numbers: Final = weakref.WeakKeyDictionary[Any, int]()  # since an id may be used again
@@ -89,4 +89,6 @@ class _Reader(pickle.Pickler):
             if arrays.without_repeats(obj).nbytes > self.sink.for_arrays:
                 raise _TooLarge
             return arrays.reduce_array(obj)
+        if randomness.is_generator(obj) or randomness.is_copy(obj):
+            return int, (randomness.save(obj),)
         return NotImplemented

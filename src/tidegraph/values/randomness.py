@@ -11,6 +11,7 @@ import inspect
 import pickle
 import random
 import types
+import weakref
 from collections.abc import Callable
 from typing import Any, Final
 
@@ -26,7 +27,7 @@ _KINDS: Final = frozenset(
 _OURS: Final = "_is_watching"
 _LOOKS: Final = ("getstate", "get_state")
 _SEEDS: Final = ("seed", "setstate", "set_state")
-_REFUSAL: Final = (
+REFUSAL: Final = (
     "this task drew from a random generator that other tasks were given too. Each has a copy, so "
     "they would all draw the same numbers: give each task a seed, or a generator from spawn()"
 )
@@ -89,6 +90,63 @@ def state_of(generator: Any) -> bytes:
     return pickle.dumps(random.Random.getstate(generator) if is_python else _bits(generator).state)
 
 
+def save(generator: Any) -> bytes:
+    """All of its state, with any spare normal number. A copy does not notice."""
+    if isinstance(generator, random.Random):
+        return state_of(generator)
+    if _is_new(generator):
+        return pickle.dumps((_bits(generator).state, _spawned(generator)))
+    state = _base(generator).get_state(generator, legacy=False)
+    return pickle.dumps(state | {"gauss": state["gauss"] + 0.0})  # less the mark of ``mark``
+
+
+def restore(generator: Any, saved: bytes) -> None:
+    state = pickle.loads(saved)
+    if isinstance(generator, random.Random):
+        generator.setstate(state)
+    elif _is_new(generator):
+        _bits(generator).state, children = state
+        if children > _spawned(generator):
+            _bits(generator)._seed_seq.spawn(children - _spawned(generator))
+    else:
+        generator.set_state(state)
+
+
+def mark(generator: Any) -> bool:
+    """Leave a mark that seeding removes, and no draw shows. Gives whether it had none.
+
+    Otherwise one that was seeded again would look just like one that was left alone. A
+    ``Generator`` has no room for a mark, but no ``seed`` either.
+    """
+    if isinstance(generator, random.Random):
+        is_bare = vars(generator).keys().isdisjoint(("seed", "setstate"))
+        for name in ("seed", "setstate") if is_bare else ():
+            setattr(generator, name, _Unmarking(generator, name))
+        return is_bare
+    if _is_new(generator):
+        return False
+    state = generator.get_state(legacy=False)
+    if is_bare := not state["has_gauss"] and repr(state["gauss"]) != "-0.0":
+        generator.set_state(state | {"gauss": -0.0})  # which is not in use
+    return is_bare
+
+
+class _Unmarking:
+    """Stands for a method of one generator until it is called."""
+
+    def __init__(self, generator: Any, name: str) -> None:
+        self._generator, self.__name__ = weakref.ref(generator), name
+
+    def __call__(self, *arguments: Any, **keywords: Any) -> None:
+        if (generator := self._generator()) is not None:
+            for name in "seed", "setstate":
+                vars(generator).pop(name, None)
+            getattr(generator, self.__name__)(*arguments, **keywords)
+
+    def __reduce__(self) -> Any:
+        return getattr, (self._generator(), self.__name__)
+
+
 def settle() -> None:
     """When a task returns: judge those that it has ``opened``, by the state that it left."""
     while opened:
@@ -106,13 +164,16 @@ def forget() -> None:
 
 def _draw(generator: Any, among: str) -> None:
     state = generator._name.encode() + generator._untouched
+    generator._is_read = True
     if not generator._name or not (claim is None or claim(among, state)):
-        raise RuntimeError(_REFUSAL)
+        generator._was_refused = True
+        raise RuntimeError(REFUSAL)
     generator._untouched = b""
 
 
 def _open(generator: Any) -> None:
     """Its state may be put back after a draw, and compiled code draws from its bits directly."""
+    generator._is_read |= _is_armed(generator)
     if _is_new(generator) and not hasattr(_bits(generator), "is_seeded") and generator._name:
         generator._untouched = b""  # something else had its bits first, so seeding is not seen
     if generator._untouched and not generator._is_open and claim is not None:
@@ -219,6 +280,7 @@ def _subclass(kind: Any) -> Any:
         return call
 
     def reduce(self: Any) -> Any:
+        self._is_read |= _is_armed(self)
         if kind is random.Random:
             return kind, (), kind.getstate(self)
         return kind.__reduce__(kind(_bits(self)) if _is_new(self) else self)
@@ -235,6 +297,7 @@ def _subclass(kind: Any) -> Any:
     if hasattr(kind, "bit_generator"):
         methods["bit_generator"] = methods["_bit_generator"] = property(bits)
     state = {"_untouched": b"", "_children": 0, "_name": "", "_is_open": False}
+    state |= {"_is_read": False, "_was_refused": False}
     unguarded = type(
         kind.__name__, (kind,), {**state, "__reduce__": reduce, "__module__": __name__}
     )

@@ -7,6 +7,7 @@ import secrets
 import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
+from contextvars import ContextVar
 from typing import Any, Final, NamedTuple
 
 from tidegraph.client.futures.future import Future, Key
@@ -14,6 +15,11 @@ from tidegraph.errors import GraphError
 from tidegraph.graph.recipes import draws, entangled, frozen
 from tidegraph.values import origins, randomness
 from tidegraph.values.codec import ATOMS, ValuePickler, encode
+
+Lender = Callable[[Any, str], str]
+
+lender: Final[ContextVar[Lender | None]] = ContextVar("lender", default=None)
+"""Is told of each generator in a call, and of its name. It gives the name to watch it by."""
 
 _FEW: Final = 256
 _names: Final[dict[int, tuple[str, object]]] = {}  # of generators, by id
@@ -104,6 +110,12 @@ def _name_of(generator: Any) -> str:
         return _names[id(generator)][0]
 
 
+def forget(generator: Any) -> None:
+    """Let later calls draw from states that earlier ones have drawn from."""
+    with _naming:
+        _names.pop(id(generator), None)
+
+
 class _Generators:
     """The random generators that the calls of a ``map`` are given, in each state: see ``draws``."""
 
@@ -162,10 +174,13 @@ class _Pickler(ValuePickler):
         given = self._given
         if given.is_late(generator):
             return randomness.reduce_refusing(generator, self.bits)
-        is_watched = not given.is_map or given.is_a_choice(generator)
-        reduced = randomness.reduce_watched(
-            generator, _name_of(generator) if is_watched else None, self.bits
-        )
+        with _naming:
+            if not given.is_map and randomness.mark(generator):
+                forget(generator)
+            name = _name_of(generator) if not given.is_map or given.is_a_choice(generator) else None
+        if name and (lend := lender.get()):
+            name = lend(generator, name)
+        reduced = randomness.reduce_watched(generator, name, self.bits)
         return reduced if reduced is NotImplemented else self._in_map(*reduced)
 
     def _in_map(self, make: Any, arguments: tuple[Any, ...]) -> Any:
