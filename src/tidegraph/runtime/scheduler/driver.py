@@ -210,6 +210,7 @@ class Driver:
         if self.stopped.done():
             self.stopped.result()
         self._shelves.remove_leftovers()
+        self._shelves.check_copies()
 
     async def _restore_graphs(self, recovered: Recovered) -> None:
         entries = list(recovered.ledger.graphs.values())

@@ -28,6 +28,7 @@ from typing import Final
 from tidegraph.net.auth.clusterfile import make_folders
 
 PULSE_SECONDS: Final = 0.25
+SET_ASIDE: Final = "set-aside"
 
 _CLAIM: Final = re.compile(r"epoch-(\d+)")
 _PULSE: Final = "pulse"
@@ -134,7 +135,7 @@ class StateFolder:
     def set_aside(self) -> Path:
         """Empty the state, and say where its files have gone."""
         self.check()
-        aside = self.root / "set-aside"
+        aside = self.root / SET_ASIDE
         shutil.rmtree(aside, ignore_errors=True)
         aside.mkdir(0o700)
         for file in sorted(self.path.iterdir()):  # ``about.json`` first

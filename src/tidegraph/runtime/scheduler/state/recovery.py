@@ -21,10 +21,10 @@ from tidegraph.protocol.scheduler_io import SchedulerStimulus
 from tidegraph.protocol.wire import Mark
 from tidegraph.runtime.scheduler.state import files
 from tidegraph.runtime.scheduler.state.files import About, LogFile
-from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder, sync_path
+from tidegraph.runtime.scheduler.state.folder import SET_ASIDE, StateError, StateFolder, sync_path
 from tidegraph.runtime.scheduler.state.ledger import Entry, Ledger
 from tidegraph.runtime.scheduler.state.marks import Marks
-from tidegraph.runtime.scheduler.state.mirror import NoMirror, restore
+from tidegraph.runtime.scheduler.state.mirror import NoMirror, copy_file, is_lacking, restore
 from tidegraph.runtime.scheduler.storage.graphs import UserData
 
 logger = logging.getLogger(__name__)
@@ -99,9 +99,22 @@ def claim_and_recover(
         state = _replace(folder, fault, copy)
     elif copy := _load_if_ahead(mirror, state, ours, marks):
         state = _replace(folder, "it lacks steps that the mirror has", copy)
-    if state is not None:
-        mirror.mend(state.path, state.ledger)
+    if state is not None and mirror.root is not None:
+        _mend(state, folder, mirror)
     return state
+
+
+def _mend(state: Recovered, folder: StateFolder, mirror: NoMirror) -> None:
+    """Replace what is damaged of the graphs' data, in a state that is otherwise sound."""
+    for name, count in files.filed_data(state.ledger).items():
+        if files.is_intact(state.path / name, count):
+            continue
+        for other in (folder.root / SET_ASIDE, *mirror.predecessors()):
+            if files.is_intact(other / name, count, state.ledger):
+                logger.warning("taking %s from its copy in %s", name, other)
+                copy_file(other / name, state.path / name)
+                sync_path(state.path)
+                break
 
 
 def _load_if_ahead(mirror: NoMirror, own: Recovered, ours: About, marks: Marks) -> Recovered | None:
@@ -126,7 +139,8 @@ def _replace(folder: StateFolder, fault: str, state: Recovered | None) -> Recove
     """With the mirror's copy, or with nothing."""
     if not fault:
         for leftover in folder.path.iterdir():
-            leftover.unlink()
+            if state is None or not is_lacking(state.path, leftover.name):
+                leftover.unlink()
     elif state is None:
         give_up(folder, fault)
     else:

@@ -189,7 +189,7 @@ class StateWriter(NoState):
     async def begin(self) -> None:
         """A resumed state needs no snapshot before work goes on, and gets one at the first tick."""
         if self._resumable:
-            await self._disk.run(partial(self._mirror.adopt, self._folder.path))
+            await self._disk.run(partial(self._mirror.adopt, self._folder.path, self.ledger))
             self._next_log()
         else:
             await self.take_snapshot()
@@ -518,7 +518,7 @@ class StateWriter(NoState):
         draft = state / "snapshot.draft"
         draft.unlink(missing_ok=True)  # a predecessor's child may still be writing to it
         needed = [files.user_data_path(state, n, k) for n, g in graphs.items() for k in g.filed]
-        chore = partial(files.file_user_data, unfiled)
+        chore = partial(files.file_user_data, unfiled, self._epoch, self._steps)
         child = snapshots.start((self._core, ledger), draft, chore, spools)
 
         def finish() -> None:
