@@ -135,6 +135,12 @@ class History:
                 wanted.update(plan.inputs[task])
         return wanted
 
+    def has_work(self) -> bool:
+        """Once it is closed, it makes only what its importers wait for."""
+        if self.outputs_left and self.job.closed:
+            return not self.wanted_once_closed(again=False) <= self.fingerprints.keys()
+        return bool(self.outputs_left)
+
     def has_yet_to_read(self, task: int) -> bool:
         """Of an import."""
         is_output = task in self.job.plan.outputs
@@ -719,7 +725,7 @@ class Witness:
             plans = [h.job.plan for h in inside + newcomers if not h.job.removed]
             size = sum([len(p.inputs) * BYTES_PER_TASK + p.edges * BYTES_PER_EDGE for p in plans])
             fits = size <= self._scheduler.world.conditions.scheduler.memory_budget
-            will_end = any(h.outputs_left and not h.job.plan.imports for h in inside)
+            will_end = any(h.has_work() and not h.job.plan.imports for h in inside)
             check(fits or not will_end, "admitted beyond the memory budget:", plans)
 
     def _judge_hand_over(self, name: int, workers: set[int]) -> None:
