@@ -88,6 +88,16 @@ def test_tasks_draw_different_numbers_from_a_modules_generator(rig, tmp_path, mo
         expect(len(set(drawn)) == 2, f"they drew {drawn}")
 
 
+@open_bug("N39: it looks as if it was left alone")
+def test_a_generator_may_be_set_back_between_calls(client):
+    generator = np.random.default_rng(0)
+    state = generator.bit_generator.state
+    for _ in range(2):
+        generator.bit_generator.state = state
+        error = client.submit(generator.random).exception()
+        expect(error is None, str(error))
+
+
 @open_bug("N1: memory that was never written differs, and it had no copy")
 def test_a_value_with_unwritten_memory_survives_its_only_worker(rig):
     diary = rig.diary
@@ -137,6 +147,15 @@ def test_an_object_in_two_results_is_one_to_their_reader(client, kind):
     assert same.compute(scheduler="sync")
     with contextlib.suppress(*LOUD):
         expect(same.compute(), "the reader was given two objects")
+
+
+@open_bug("V24: a global with so many objects is not looked at")
+def test_a_function_that_comes_back_sees_a_very_large_global(client, monkeypatch):
+    script = vars(sys.modules["__main__"])
+    monkeypatch.setitem(script, "NUMBERS", list(range(500_000)))
+    (first,) = client.submit(list, [eval("lambda: NUMBERS[0]", script)]).result()
+    script["NUMBERS"][0] = 7
+    expect(first() == 7, "it has an old copy")
 
 
 def test_a_delayed_future_is_not_taken_for_a_delayed_of_its_name(client):
