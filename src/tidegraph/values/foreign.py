@@ -45,7 +45,8 @@ def reduce_foreign(obj: Any) -> Any:
         if contents := memory_stores.contents(obj):
             return memory_stores.rebuild, (contents, kind, vars(obj))
     elif kind.__name__ == "ZipStore" and kind.__module__.startswith("zarr."):
-        return zip_stores.reduce(obj)
+        if (reduced := zip_stores.reduce(obj)) is not NotImplemented:
+            return reduced
     elif kind.__name__ == "ZipFileSystem" and kind.__module__.startswith("fsspec."):
         if obj.mode != "r":
             raise GraphError(
@@ -65,14 +66,12 @@ def reduce_foreign(obj: Any) -> Any:
             position, _, text = obj.tell(), obj.seek(0), obj.read()
             obj.seek(position)
             return _FileCopy, (text, position, getattr(obj, "name", None))
-    elif kind.__name__ in by_name:
-        return by_name[kind.__name__](obj)
     elif kind.__name__ == "Quantity" and hasattr(kind, "_REGISTRY") and "pint" in sys.modules:
         make, arguments = obj.__reduce__()
         travels = obj._REGISTRY is sys.modules["pint"].get_application_registry().get()
         redefined = {} if travels else units.redefined(obj._REGISTRY)
         return _checked_quantity, (make, arguments, _in_base_units(obj), redefined)
-    return NotImplemented
+    return by_name[kind.__name__](obj) if kind.__name__ in by_name else NotImplemented
 
 
 class _FileCopy(io.StringIO):

@@ -26,7 +26,7 @@ _STOPPING_SECONDS: Final = 10.0  # for a run that is awake to end
 
 
 def open_file(target: str, mode: str) -> IO[bytes]:
-    """As ``open`` would, to write or to append."""
+    """To write or to append."""
     fences.require_turn(target)
     file = open(target, mode, opener=_without_emptying)  # noqa: SIM115 (the writer closes it)
     try:
@@ -35,7 +35,7 @@ def open_file(target: str, mode: str) -> IO[bytes]:
             fences.require_turn(target)
             if "w" in mode:
                 file.truncate(0)
-            file.seek(0, os.SEEK_END)
+            file.seek(0)  # as fsspec does, which decides whether text gets a byte order mark
     except BaseException:
         file.close()
         raise
