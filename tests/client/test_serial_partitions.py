@@ -9,6 +9,7 @@ import time
 import weakref
 
 import dask
+import dask.array as da
 import dask.dataframe as dd
 import numpy as np
 import pandas as pd
@@ -19,7 +20,9 @@ from tests.bugs.marks import expect, open_bug
 from tests.rewrites.comparing import exchanging
 from tests.support.waiting import eventually
 
-SLICED = open_bug("V4: a persisted frame's name depends on text that no worker has")
+CAST = open_bug("V4: Arrow's cast of a slice shows where the slice began")
+FUSED = open_bug("V4: a frame is named after tasks that persisted chunks are fused into")
+COMPUTED = open_bug("V4: text that was computed lies otherwise in memory")
 
 
 def frame(*columns, **given):
@@ -34,6 +37,25 @@ def merged(**given):
 
 def texts():
     return frame("t", name="oslo")
+
+
+def load(index):
+    random = np.random.default_rng(index)
+    names = pd.Series(random.integers(0, 99, 999)).astype(str).where(random.random(999) > 0.1)
+    return pd.DataFrame({"k": random.permutation(999), "t": random.random(999), "name": names})
+
+
+def numbers():
+    return da.random.default_rng(0).random(4000, chunks=1000)
+
+
+def loaded():
+    return dd.from_map(load, range(4))
+
+
+def branching(df):
+    name = df.name
+    return df.assign(u=name.str.upper(), v=name + "a", w=name.fillna("z"), x=df.k + 1, y=df.t * 2)
 
 
 def own(partition):
@@ -64,7 +86,27 @@ def own(partition):
         pytest.param(lambda: (texts().persist().assign(u=1.0)).persist(), id="text twice"),
         pytest.param(lambda: frame("t").persist().partitions[1:].persist(), id="a part"),
         pytest.param(lambda: merged().map_partitions(pd.DataFrame.abs).persist(), id="mapped"),
-        pytest.param(lambda: texts().map_partitions(own).persist(), id="own", marks=SLICED),
+        pytest.param(lambda: texts().map_partitions(own).persist(), id="own"),
+        pytest.param(lambda: texts().merge(frame("u").persist(), on="k").persist(), id="table"),
+        pytest.param(lambda: loaded().shuffle("k").persist(), id="loaded and shuffled"),
+        pytest.param(lambda: loaded().shuffle("k", max_branch=2).persist(), id="in stages"),
+        pytest.param(lambda: loaded().repartition(npartitions=9).persist(), id="split"),
+        pytest.param(lambda: loaded().persist().repartition(npartitions=2).persist(), id="joined"),
+        pytest.param(lambda: branching(loaded().shuffle("k").persist()).persist(), id="branching"),
+        pytest.param(
+            lambda: texts().astype({"name": "large_binary[pyarrow]"}).persist(), id="cast"
+        ),
+        pytest.param(
+            lambda: texts().astype({"name": "binary[pyarrow]"}).persist(), id="narrow", marks=CAST
+        ),
+        pytest.param(
+            lambda: dd.from_dask_array(numbers().persist(), "t").to_frame(), id="array", marks=FUSED
+        ),
+        pytest.param(
+            lambda: dd.from_pandas(loaded().compute().reset_index(), 4),
+            id="computed",
+            marks=COMPUTED,
+        ),
     ],
 )
 def test_set_index_chooses_the_serial_divisions(client, build):
@@ -101,6 +143,28 @@ def test_a_loop_of_persisted_frames_frees_the_earlier_ones(client):
         holds.append(weakref.ref(next(iter(kept.expr.operand("layer").values())).key.owner._hold))
         kept = (kept + 1).persist()
     eventually(lambda: gc.collect() >= 0 and not any(hold() for hold in holds))
+
+
+def test_a_loop_of_persists_that_do_not_wait_starts_no_thread_for_each(client, tmp_path):
+    def gated(partition):
+        while not (tmp_path / "open").exists():
+            time.sleep(0.01)
+        return partition
+
+    holds, kept = [], frame("t")
+    kept = client.persist(kept.map_partitions(gated, meta=kept._meta), wait=False)
+    before = threading.active_count()
+    try:
+        for _ in range(20):
+            owner = next(iter(kept.expr.operand("layer").values())).key.owner
+            holds.append(weakref.ref(owner._hold))
+            kept = client.persist(kept + 1, wait=False)
+        del owner
+        eventually(lambda: gc.collect() >= 0 and not any(hold() for hold in holds))
+        assert threading.active_count() < before + 10
+    finally:
+        (tmp_path / "open").touch()
+    assert kept.set_index("t").known_divisions
 
 
 def test_no_other_thread_works_on_expressions(client, monkeypatch):

@@ -181,11 +181,10 @@ class Client:
         options = self._options(retries, timeout, speculate, priority, modules, name)
         return self._start(dsk, keys, options).result()
 
-    def _get_unnoticed(self, dsk: Any, keys: Any) -> Any:
+    def _start_unnoticed(self, dsk: Any, keys: Any) -> Job:
         """For a graph that the user did not ask for, and is not waiting for."""
         options = self._options(None, None, None, 0, (), None, is_asked_for=False)
-        (job := self._start(dsk, keys, options))._done.wait()
-        return job.result()
+        return self._start(dsk, keys, options)._lighten()
 
     def compute(
         self,

@@ -16,7 +16,6 @@ from typing import Any, Final
 import dask.config
 
 from tidegraph.graph.dask.releases import installed_is_known
-from tidegraph.graph.dask.shuffles import wants_dasks_own
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
 
 _may_exchange: Final = ContextVar("may_exchange", default=False)
@@ -112,7 +111,7 @@ def _lower_shuffle(original: Any, shuffle: Any) -> Any:
 
 
 def _shuffle_layer(original: Any, shuffle: Any) -> Any:
-    if wants_dasks_own.get() or not installed_is_known():
+    if not installed_is_known():
         return original(shuffle)
     from tidegraph.graph.rewrites.shuffle import can_exchange, shuffle_layer
 

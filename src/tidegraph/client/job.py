@@ -63,7 +63,7 @@ class Submitter(Protocol):
 
     def get(self, dsk: Any, keys: Any) -> Any: ...
 
-    def _get_unnoticed(self, dsk: Any, keys: Any) -> Any: ...
+    def _start_unnoticed(self, dsk: Any, keys: Any) -> "Job": ...
 
 
 class Job:
@@ -342,9 +342,11 @@ class PersistedOutputs:
         """Keeps the outputs too, but lets it be seen when this one is dropped."""
         return copy.copy(self)
 
-    def get(self, dsk: Any, keys: Any, aloud: bool) -> Any:
-        client = self.job._client
-        return client.get(dsk, keys) if aloud else client._get_unnoticed(dsk, keys)
+    def get(self, dsk: Any, keys: Any) -> Any:
+        return self.job._client.get(dsk, keys)
+
+    def start_unnoticed(self, dsk: Any, keys: Any) -> Job:
+        return self.job._client._start_unnoticed(dsk, keys)
 
     def fetch(self, handle: Persisted) -> Any:
         return self.job._client.get({"fetch": handle}, "fetch")
