@@ -103,7 +103,7 @@ def own(partition):
             lambda: dd.from_dask_array(numbers().persist(), "t").to_frame(), id="array", marks=FUSED
         ),
         pytest.param(
-            lambda: dd.from_pandas(loaded().compute().reset_index(), 4),
+            lambda: dd.from_pandas(texts().head(999), 4),
             id="computed",
             marks=COMPUTED,
         ),

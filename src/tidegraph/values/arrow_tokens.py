@@ -75,7 +75,7 @@ def _copy_of(chunk: Any) -> Any:
     lead = min(chunk.offset, 8 + chunk.offset % 8)
     copy = pyarrow.concat_arrays([pyarrow.nulls(lead, kind), chunk])
     bits = bitmap.slice((chunk.offset - lead) // 8, -(-len(copy) // 8))
-    buffers = [bits, *copy.buffers()[1:]]
+    buffers = [_joined(bits), *copy.buffers()[1:]]
     return pyarrow.Array.from_buffers(kind, len(chunk), buffers, chunk.null_count, lead)
 
 
@@ -84,7 +84,7 @@ def _sealed_layout(layout: Any, originals: Iterator[Any], whole: Any) -> Any:
     theirs = [next(originals) for _ in buffers]
     if buffers[0] is None and theirs[0] is not None:  # a child with a bitmap but no nulls
         ones = ((1 << length) - 1).to_bytes(-(-length // 8), "little")
-        buffers = [sys.modules["pyarrow"].py_buffer(ones), *buffers[1:]]
+        buffers = [_joined(ones), *buffers[1:]]
     if theirs[0] is not None:
         nulls = -1  # unknown, since Arrow drops a bitmap that it knows to have none
     buffers = [_sealed(*pair, whole) for pair in zip(buffers, theirs, strict=True)]
@@ -96,7 +96,12 @@ def _sealed(buffer: Any, original: Any, whole: Any) -> Any:
     if buffer is None or original is None or buffer.equals(original):
         return buffer
     seal = _digest_of(original, whole).encode().ljust(_DIGEST) + _MARK
-    return sys.modules["pyarrow"].py_buffer(b"".join([buffer, seal]))
+    return _joined(buffer, seal)
+
+
+def _joined(*parts: Any) -> Any:
+    """Writable, as Arrow's own copies are, since that shows in a pickle."""
+    return sys.modules["pyarrow"].py_buffer(bytearray().join(parts))
 
 
 def _digest_of(buffer: Any, whole: Any) -> str:
