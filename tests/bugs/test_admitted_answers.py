@@ -241,13 +241,7 @@ print(len(compile_graph(*Arguments(marked, True).graph()).at_most_once))
 """
 
 
-@pytest.mark.parametrize(
-    "line",
-    [
-        "import tidegraph",
-        pytest.param("", marks=open_bug("K11: nothing of ours has been imported")),
-    ],
-)
+@pytest.mark.parametrize("line", ["import tidegraph", ""])
 def test_an_annotation_outlasts_to_delayed_before_any_client(line):
     command = [sys.executable, "-c", BUILT_EARLY.format(line)]
     expect(int(subprocess.check_output(command, timeout=240)), "no task is marked")
