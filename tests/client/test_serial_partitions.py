@@ -10,10 +10,12 @@ import weakref
 
 import dask
 import dask.array as da
+import dask.bag as db
 import dask.dataframe as dd
 import numpy as np
 import pandas as pd
 import pytest
+import xarray as xr
 from dask._expr import Expr
 
 from tests.bugs.marks import expect, open_bug
@@ -21,8 +23,9 @@ from tests.rewrites.comparing import exchanging
 from tests.support.waiting import eventually
 
 CAST = open_bug("V4: Arrow's cast of a slice shows where the slice began")
-FUSED = open_bug("V4: a frame is named after tasks that persisted chunks are fused into")
+FUSED = open_bug("V4: a frame is named after tasks that are not Dask's own")
 COMPUTED = open_bug("V4: text that was computed lies otherwise in memory")
+SCRAMBLED = np.random.default_rng(0).permutation(4000)
 
 
 def frame(*columns, **given):
@@ -45,8 +48,21 @@ def load(index):
     return pd.DataFrame({"k": random.permutation(999), "t": random.random(999), "name": names})
 
 
-def numbers():
-    return da.random.default_rng(0).random(4000, chunks=1000)
+def numbers(chunks=4):
+    return da.random.default_rng(0).random(4000, chunks=4000 // chunks)
+
+
+def column(array):
+    return dd.from_dask_array(array, "t").to_frame()
+
+
+def grid():
+    table = numbers().reshape(80, 50)
+    return xr.Dataset({"t": (("x", "y"), table), "u": (("x", "y"), table * 2)})
+
+
+def records():
+    return db.from_sequence([{"t": float(t)} for t in SCRAMBLED], npartitions=4)
 
 
 def loaded():
@@ -99,9 +115,12 @@ def own(partition):
         pytest.param(
             lambda: texts().astype({"name": "binary[pyarrow]"}).persist(), id="narrow", marks=CAST
         ),
-        pytest.param(
-            lambda: dd.from_dask_array(numbers().persist(), "t").to_frame(), id="array", marks=FUSED
-        ),
+        pytest.param(lambda: column(numbers().persist()), id="array"),
+        pytest.param(lambda: column(numbers().persist()[1000:] * 2), id="part of an array"),
+        pytest.param(lambda: (column(numbers().persist()) + 1).persist(), id="array and frame"),
+        pytest.param(lambda: grid().persist().to_dask_dataframe(), id="xarray"),
+        pytest.param(lambda: records().persist().to_dataframe(), id="bag", marks=FUSED),
+        pytest.param(lambda: column(numbers(20)[SCRAMBLED]), id="exchange", marks=FUSED),
         pytest.param(
             lambda: dd.from_pandas(texts().head(999), 4),
             id="computed",
@@ -135,6 +154,15 @@ def test_persisting_a_part_does_not_wait_for_the_rest(client, tmp_path):
         assert (whole.partitions[0] + 1).persist().a.sum().compute() == 55
     finally:
         (tmp_path / "open").touch()
+
+
+def test_a_persisted_frame_frees_the_array_that_it_was_made_from(client):
+    array = numbers().persist()
+    hold = weakref.ref(next(iter(array.dask.values())).key.owner._hold)
+    kept = column(array).persist()
+    del array
+    eventually(lambda: gc.collect() >= 0 and not hold())
+    assert kept.set_index("t").known_divisions
 
 
 def test_a_loop_of_persisted_frames_frees_the_earlier_ones(client):

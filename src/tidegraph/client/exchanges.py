@@ -9,6 +9,7 @@ do not know builds its own tasks instead. They must leave a dataframe's expressi
 its name seeds the sample from which ``set_index`` and ``sort_values`` choose their divisions.
 """
 
+import functools
 import inspect
 from contextvars import ContextVar
 from typing import Any, Final
@@ -126,6 +127,25 @@ def _calculate_divisions(original: Any, frame: Any, column: Any, *others: Any, *
     return original(frame, column, *others, **named)
 
 
+def _from_dask_array(
+    original: Any, x: Any, columns: Any = None, index: Any = None, meta: Any = None
+) -> Any:
+    frame = original(x, columns, index, meta)
+    if index is None and installed_is_known():
+        from tidegraph.graph.dask.serial_names import note_made_from
+
+        note_made_from(x, functools.partial(original, columns=columns, meta=meta), frame.expr)
+    return frame
+
+
+def _from_graph(original: Any, *operands: Any, **named: Any) -> Any:
+    from tidegraph.graph.dask.serial_names import Named, wants_token
+
+    if wants_token.get():
+        raise Named(*operands)
+    return original(*operands, **named)
+
+
 def _group_bag(original: Any, *arguments: Any, **keywords: Any) -> Any:
     """A bag's two methods give different groups, so the default is that of a serial run."""
     call = inspect.signature(original).bind(*arguments, **keywords)
@@ -159,7 +179,11 @@ _BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
     "dask.array._shuffle": {"_shuffle": _reorder},
     "dask.utils": {"get_default_shuffle_method": _default_method},
     "dask.dataframe.dask_expr._util": {"get_specified_shuffle": _specified_method},
-    "dask.dataframe.dask_expr._collection": {"FrameBase.shuffle": _shuffle_frame},
+    "dask.dataframe.dask_expr._collection": {
+        "FrameBase.shuffle": _shuffle_frame,
+        "from_graph": _from_graph,
+    },
+    "dask.dataframe.io.io": {"from_dask_array": _from_dask_array},
     "dask.dataframe.dask_expr._merge": {"Merge._lower": _lower_merge},
     "dask.dataframe.dask_expr._shuffle": {
         "Shuffle._lower": _lower_shuffle,

@@ -4,7 +4,7 @@ Dask seeds its sample of a column with the column's name. Serially, a persisted 
 its keys and its partitions' contents, and here after their handles. So the contents are digested
 where they are, once, and as if they had never travelled (see ``arrow_tokens``).
 A frame's keys are named after any persisted frame that it read, which is therefore digested
-before it is freed.
+before it is freed. A frame that is made from persisted arrays is named after their chunks too.
 """
 
 # mypy: allow-untyped-calls
@@ -16,9 +16,13 @@ import threading
 import uuid
 import weakref
 from collections.abc import Callable, Iterator
+from contextvars import ContextVar
 from typing import Any, Final, NamedTuple
 
 from dask._task_spec import Task
+from dask.core import flatten
+from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
+from dask.tokenize import tokenize
 from dask.utils import key_split
 
 from tidegraph.errors import ClusterError, SchedulerUnavailable, TaskError
@@ -28,6 +32,13 @@ from tidegraph.values import arrow_tokens
 _frames: Final["weakref.WeakKeyDictionary[Any, dict[str, _Frame]]"] = weakref.WeakKeyDictionary()
 """By the owner of their handles, and then by name."""
 
+wants_token: Final = ContextVar("wants_token", default=False)
+"""True while ``from_graph`` is to raise ``Named``, so that Dask keeps no such expression."""
+
+
+class Named(Exception):
+    """With the operands of an expression."""
+
 
 class _Digested(Persisted):
     """A handle that Dask tokenizes as it would the partition."""
@@ -36,6 +47,16 @@ class _Digested(Persisted):
 
     def __init__(self, key: Any, digest: str) -> None:
         self.key, self._digest = key, digest
+
+    def __dask_tokenize__(self) -> Any:
+        return _Text(self._digest)
+
+
+class _Chunk:
+    """Dask fuses and tokenizes this as it would the chunk."""
+
+    def __init__(self, digest: str) -> None:
+        self._digest = digest
 
     def __dask_tokenize__(self) -> Any:
         return _Text(self._digest)
@@ -59,18 +80,26 @@ class _Origin(NamedTuple):
 class _Frame:
     """What the serial name of a persisted frame is made of. It may outlive the frame."""
 
-    def __init__(self, source: Any) -> None:
+    def __init__(self, source: Any, handles: list[Any]) -> None:
         self.keys, self.prefix = list(source.operand("keys")), source.operand("name_prefix")
         self.heirs = weakref.WeakSet[_Frame]()  # whose keys wait for this one's name
         self.origin: _Origin | None = None  # what its own keys wait for
         # The frame without its data, and the data without keeping the frame.
         blank = {"layer": dict.fromkeys(self.keys), "name_prefix": uuid.uuid4().hex}
         self.stand_in = source.substitute_parameters(blank)
-        owner = (handles := _handles(source))[0].key.owner.twin()
-        self._handles: list[Any] = [Persisted(x.key.graph, x.key.task, owner) for x in handles]
+        twins = {owner: owner.twin() for owner in {x.key.owner for x in handles}}
+        self._handles: list[Any] = [
+            Persisted(x.key.graph, x.key.task, twins[x.key.owner]) for x in handles
+        ]
+        for owner in twins:
+            weakref.finalize(owner, _dropped, self.heirs).atexit = False
         self._digests: list[str] = []
         self._asked: Any = None  # the job that makes those
         self._lock = threading.Lock()
+
+    def computable(self, source: Any) -> Any:
+        self.resolve(_handles(source))
+        return self.named_serially(_handles(source))
 
     def named_serially(self, handles: list[Persisted] | None = None) -> Any:
         """Without ``handles`` it cannot be computed. It must have been resolved."""
@@ -146,6 +175,67 @@ class _Frame:
                 self._asked = None
 
 
+class _FromArray(_Frame):
+    """Its name is that of its tasks, into which Dask would have fused the persisted chunks."""
+
+    def __init__(self, source: Any, array: Any, build: Callable[[Any], Any]) -> None:
+        graph, kept = array.dask, _kept_layers(array)
+        needed = graph.cull(set(flatten(array.__dask_keys__()))).get_all_external_keys()
+        self._places = {name: [key for key in x if key in needed] for name, x in kept.items()}
+        super().__init__(source, [kept[x][key] for x, keys in self._places.items() for key in keys])
+        self._layers = {name: layer for name, layer in graph.layers.items() if name not in kept}
+        self._needs = graph.dependencies
+        self._array = type(array), array.name, array.chunks, array.dtype, array._meta
+        self._build, self._token = build, ""
+
+    def computable(self, source: Any) -> Any:
+        self.resolve(self._handles)
+        self._await_digests()
+        if not self._digests:
+            return source
+        twin = self.named_serially()
+        if vars(twin).get("_is_twin"):  # Dask gives any expression of that name that is alive
+            twin.operands = list(source.operands)
+        return twin
+
+    def named_serially(self, handles: list[Persisted] | None = None) -> Any:
+        self._token = self._token or self._serial_token()
+        *blank, _ = self.stand_in.operands
+        twin = _from_graph()(*blank, self.prefix, _determ_token=self._token)
+        if twin.operands[0] is blank[0]:
+            vars(twin)["_is_twin"] = True
+        return twin
+
+    def _serial_token(self) -> str:
+        chunks = map(_Chunk, self._digests)
+        layers = {name: {key: next(chunks) for key in keys} for name, keys in self._places.items()}
+        kind, *arguments = self._array
+        before = wants_token.set(True)
+        try:
+            self._build(kind(HighLevelGraph(self._layers | layers, self._needs), *arguments))
+        except Named as named:
+            return tokenize(_from_graph(), *named.args)
+        finally:
+            wants_token.reset(before)
+        return str(self.stand_in.deterministic_token)
+
+
+def _kept_layers(array: Any) -> dict[str, Any]:
+    return {
+        name: layer
+        for name, layer in getattr(array.dask, "layers", {}).items()
+        if type(layer) is MaterializedLayer and all(type(x) is Persisted for x in layer.values())
+    }
+
+
+def note_made_from(array: Any, build: Callable[[Any], Any], expression: Any) -> None:
+    """``build(array)`` gave a frame with this expression."""
+    if any(_kept_layers(array).values()):
+        for source in expression.find_operations(_from_graph()):
+            if "_serial_name" not in vars(source):
+                vars(source)["_serial_name"] = _FromArray(source, array, build)
+
+
 def _digesting(handles: list[Any]) -> tuple[dict[Any, Any], list[Any]]:
     keys = [("tokenize", place) for place in range(len(handles))]
     return {key: Task(key, digest_of, x) for key, x in zip(keys, handles, strict=True)}, keys
@@ -172,11 +262,12 @@ def _handles(source: Any) -> list[Any]:
 def _persisted_in(expression: Any) -> list[tuple[Any, _Frame]]:
     found = []
     for source in expression.find_operations(_from_graph()):
-        if handles := _handles(source):
+        if frame := vars(source).get("_serial_name"):
+            found.append((source, frame))
+        elif handles := _handles(source):
             known = _frames.setdefault(handles[0].key.owner, {})
             if source._name not in known:
-                known[source._name] = frame = _Frame(source)
-                weakref.finalize(handles[0].key.owner, _dropped, frame.heirs).atexit = False
+                known[source._name] = _Frame(source, handles)
             found.append((source, known[source._name]))
     return found
 
@@ -184,8 +275,7 @@ def _persisted_in(expression: Any) -> list[tuple[Any, _Frame]]:
 def as_named_serially(expression: Any) -> Any:
     """Keep it briefly: Dask would take it for any other expression of that name."""
     for source, frame in _persisted_in(expression):
-        frame.resolve(_handles(source))
-        expression = expression.substitute(source, frame.named_serially(_handles(source)))
+        expression = expression.substitute(source, frame.computable(source))
     return expression
 
 
