@@ -187,6 +187,7 @@ class Pong(Record):
     links_tried: dict[int, bool] = {}  # by peer, since the last one: whether it was reached
     unreached: list[int] = []  # peers for which it has turned to the relay since then
     fetched: dict[int, tuple[int, int]] = {}  # by peer: bytes and microseconds of large fetches
+    gathering: list[int] = []  # graphs with a run whose inputs are on their way
 
 
 class TaskReport(Record):

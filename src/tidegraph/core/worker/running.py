@@ -453,6 +453,12 @@ def in_progress(w: WorkerState) -> list[Running]:
     ]
 
 
+def gathering(w: WorkerState) -> list[int]:
+    runs = [run for run in w.runs.values() if run.state == GATHERING] if w.incoming else []
+    coming = WANTED, FETCHING, LOADING
+    return sorted({run.lane.graph for run in runs if any(x.state in coming for x in run.inputs)})
+
+
 def _too_large_to_start(slot: Slot) -> int:
     """An executor can pass the limit as it takes in a run's inputs, and would do so for ever."""
     run = crowding.first_run(slot)

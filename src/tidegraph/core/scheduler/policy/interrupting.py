@@ -25,7 +25,7 @@ from tidegraph.core.scheduler.tuning import (
     STARVED_SECONDS,
     STRAGGLER_SECONDS,
 )
-from tidegraph.protocol.control import Running
+from tidegraph.protocol.control import Pong, Running
 from tidegraph.protocol.names import SIDE_EFFECTS
 
 _Run = tuple[Worker, Graph, Running]
@@ -54,6 +54,15 @@ def preempt(s: Cluster) -> None:
     _even_shares(s, slots, stoppable)
     if pool.idle and all(map(suiting.has_only_particular, waiting)):
         _restart_stragglers(s, [run for run in stoppable if run[0].id not in pool.vacating])
+
+
+def observe(s: Cluster, w: Worker, pong: Pong) -> None:
+    """A run whose inputs are arriving waits for no slot. Moving it would start the fetch anew."""
+    for g in filter(None, map(s.graphs.get, pong.gathering)):
+        if w.id in g.loads and g.loads[w.id].runs:
+            g.user.share.had_slot_at = s.now
+            if w.id in s.pool.lent and s.pool.lent[w.id][0] is g.user:
+                s.pool.lent[w.id] = g.user, s.now + LOAN_SECONDS
 
 
 def _find_waiting(s: Cluster, slots: Counter[User], running: list[_Run]) -> list[Graph]:
