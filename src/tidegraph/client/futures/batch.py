@@ -190,6 +190,8 @@ class Batch(RemoteGraph):
 
     def _close_if_spent(self) -> None:
         if not (self.pending or self._handles or self._unwanted):
+            if self._names:
+                self.session.spent[self.graph] = self
             self.cancel()
 
     async def _secure(self, tasks: list[int], fetch: bool) -> dict[int, Blob]:

@@ -90,6 +90,7 @@ def on_forget(s: Cluster, g: Graph, forget: Forget) -> None:
                 repair.review(s, g, task)  # now, or it could still be assigned
     imports.release_unclaimed(s, g, forget.tasks)
     imports.review_holds(s, g)
+    imports.release_unrepeatable(s, g)
 
 
 def _check(g: Graph, tasks: list[int]) -> None:

@@ -402,6 +402,8 @@ def _remove(s: Cluster, g: Graph) -> None:
             }
     imports.unclaim(s, g, sorted(g.lending.claiming))
     imports.end_holds(s, g)
+    for source in g.lending.sources.values():
+        imports.release_unrepeatable(s, source)
     g.lending.watchers.clear()  # they would hold a cycle of columns until a full collection
 
     if g.failure is not None and not g.closed:
