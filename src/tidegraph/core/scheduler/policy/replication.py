@@ -11,7 +11,7 @@ from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
 from tidegraph.core.scheduler.policy import affinity
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import BUDDIES
-from tidegraph.protocol.names import NO_WORKER
+from tidegraph.protocol.names import NO_WORKER, OUTPUT
 
 
 def backups(g: Graph, tasks: Ints, confirmed: bool = False) -> Ints:
@@ -139,12 +139,36 @@ def _back_up_again(s: Cluster, g: Graph, tasks: Ints, turn: int) -> None:
 def top_up(s: Cluster, g: Graph) -> None:
     """Once a tick, try again for whatever found no worker, or has lost its backup."""
     wanted = [columns.ints(sorted(g.copies.pinned))] if g.copies.pinned else []
+    stranded = None
     if g.copies.short and len(s.workers) > 1:
         wanted.append(commands.lacking_copies(g))
     if len(s.accepting) < len(s.workers) and any(map(s.leaving.__getitem__, g.loads)):
         tasks = (view(g.state) == DONE).nonzero()[0]
         wanted.append(tasks[view(s.leaving).take(view(g.holder).take(tasks)) != 0])
+        stranded = wanted[-1]
     if g.copies.saved:
         wanted.append((view(g.state) == RESTORING).nonzero()[0])
     if wanted:
         _place(s, g, columns.distinct(np.concatenate(wanted)))
+    if stranded is not None and s.settings.storage:
+        _save_stranded(s, g, stranded)
+
+
+def irreplaceable(g: Graph) -> Ints:
+    """The values that are kept because a second run is forbidden, or may fail the graph."""
+    outputs = view(g.outputs) if g.submit.persist else columns.ints([])
+    outputs = outputs[view(g.flags).take(outputs) & OUTPUT != 0]
+    return columns.distinct(np.concatenate((outputs, columns.ints(g.copies.pinned))))
+
+
+def _save_stranded(s: Cluster, g: Graph, tasks: Ints) -> None:
+    """These are on draining workers. Storage takes those that no other worker has yet."""
+    tasks = held(g, np.intersect1d(tasks, irreplaceable(g)))
+    for column in g.copies.backups:
+        heirs = np.maximum(view(column).take(tasks), NO_WORKER)
+        tasks = tasks[(heirs == NO_WORKER) | (view(s.leaving).take(heirs) != 0)]
+    if g.copies.saved:
+        tasks = tasks[view(g.copies.saved).take(tasks) == 0]
+    under_way = [task for _, part, _ in g.copies.saving.values() for task in part]
+    for holder, part in by_holder(s, g, tasks[~np.isin(tasks, under_way)]):
+        commands.save(s, g, holder, part)
