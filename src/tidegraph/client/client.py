@@ -292,7 +292,8 @@ class Client:
     def gather(self, futures: Any, errors: str = "raise", direct: bool | None = None) -> Any:
         """The values of futures, which may be nested in lists, tuples, sets and dictionaries.
 
-        The first error is raised, or with ``errors="skip"`` its future is left out.
+        The first error is raised, or with ``errors="skip"`` its future is left out. A set gives
+        a list if its values cannot be hashed.
         """
         return waiting.gather(futures, errors)
 

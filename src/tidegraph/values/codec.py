@@ -20,6 +20,7 @@ The first byte tells the layout:
     The value of an exchange's split: see ``pieces``.
 """
 
+import enum
 import functools
 import io
 import marshal
@@ -35,6 +36,7 @@ import cloudpickle
 from tidegraph.values import (
     arrays,
     classes,
+    definitions,
     frames,
     makers,
     nans,
@@ -135,6 +137,11 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.from_pandas.append(obj)
             return frames.reduce_pandas(obj)
         if (reduced := reduce_foreign(obj)) is not NotImplemented:
+            return reduced
+        if isinstance(type(obj), enum.EnumType):
+            return classes.reduce_member(obj)
+        reduce = definitions.REDUCERS.get(id(type(obj)))
+        if reduce and (reduced := reduce(obj)) is not NotImplemented:
             return reduced
         if not self.names_sentinels:  # it is a task's result, and may be made again
             if (reduced := reduce_without_ids(obj)) is not NotImplemented:

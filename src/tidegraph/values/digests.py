@@ -12,7 +12,7 @@ from typing import Any, Final
 import cloudpickle
 from xxhash import xxh3_128
 
-from tidegraph.values import arrays, randomness
+from tidegraph.values import arrays, definitions, randomness
 
 _counter: Final = itertools.count()
 _numbers: Final = weakref.WeakKeyDictionary[Any, int]()  # since an id may be used again
@@ -80,6 +80,8 @@ class _Reader(pickle.Pickler):
         kind = type(obj)
         if obj is int:
             return NotImplemented
+        if kind is definitions.CACHED:
+            return int, (obj.__wrapped__,)
         if issubclass(kind, type | types.FunctionType | types.ModuleType):
             self.functions += [obj] * (kind is types.FunctionType)
             return int, (_numbers.setdefault(obj, next(_counter)),)

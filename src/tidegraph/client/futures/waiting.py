@@ -1,5 +1,6 @@
 """Wait for many futures, or for whatever holds them."""
 
+import contextlib
 import copy
 import queue
 import threading
@@ -201,7 +202,10 @@ def _like(holder: Any, items: list[Any]) -> Any:
         return listed
     if isinstance(holder, tuple) and hasattr(holder, "_make"):
         return holder._make(items)
-    return type(holder)(items) if isinstance(holder, tuple | set | frozenset) else items
+    if isinstance(holder, set | frozenset):
+        with contextlib.suppress(TypeError):  # as for the arrays of the futures in ``wait().done``
+            return type(holder)(items)
+    return type(holder)(items) if isinstance(holder, tuple) else items
 
 
 class as_completed:
