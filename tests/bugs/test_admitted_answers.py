@@ -71,10 +71,13 @@ def test_the_readers_of_a_generator_draw_different_numbers(client):
         expect(len(set(drawn)) == 2, f"they drew {drawn}")
 
 
-@open_bug("K8: each process draws the same numbers from a module's generator")
-def test_tasks_draw_different_numbers_from_a_modules_generator(rig, tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "more",
+    ["", pytest.param("; held = [generator]", marks=open_bug("K8: it has another holder"))],
+)
+def test_tasks_draw_different_numbers_from_a_modules_generator(rig, tmp_path, monkeypatch, more):
     (module := tmp_path / "code" / "with_a_generator.py").parent.mkdir()
-    module.write_text("import random; generator = random.Random(0)")
+    module.write_text("import random; generator = random.Random(0)" + more)
     monkeypatch.syspath_prepend(module.parent)
     meet = meeting(tmp_path)
 

@@ -1,9 +1,11 @@
 """Tasks that share a random generator never draw the same numbers in silence."""
 
+import concurrent.futures
 import contextlib
 import copy
 import functools
 import random
+import threading
 import time
 import types
 
@@ -407,3 +409,58 @@ def test_nor_what_its_caller_draws_meanwhile(client, tmp_path):
         (tmp_path / "open").touch()
         with pytest.raises(RuntimeError, match="its caller was drawing"):
             list(results)
+
+
+MODULE = """
+import random, numpy as np
+generator = {}(0)
+FIRST = generator.random()
+def reseeded(seed):
+    if hasattr(generator, "seed"):
+        generator.seed(seed)
+    else:
+        generator.bit_generator.state = np.random.PCG64(seed).state
+    return generator.random()
+"""
+
+
+@pytest.mark.parametrize(
+    "kind", ["np.random.default_rng", "np.random.RandomState", "random.Random"]
+)
+@pytest.mark.parametrize("way", ["draws", "seeds", "imports"])
+def test_a_modules_generator_is_watched_once_it_has_been_imported(
+    client, tmp_path, monkeypatch, kind, way
+):
+    (code := tmp_path / "code").mkdir()
+    (code / "seeded.py").write_text(MODULE.format(kind))
+    (code / "table.py").write_text("from seeded import generator; SECOND = generator.random()")
+    monkeypatch.syspath_prepend(code)
+
+    def use(i):
+        (tmp_path / f"met-{i}").touch()
+        while not (tmp_path / f"met-{1 - i}").exists():
+            time.sleep(0.01)
+        seeded, table = __import__("seeded"), __import__("table")
+        if way == "imports":
+            return [seeded.FIRST, table.SECOND]
+        return seeded.reseeded(i) if way == "seeds" else seeded.generator.random()
+
+    futures = client.map(use, range(2))
+    if way == "draws":
+        with pytest.raises(TaskError, match="give each task a seed"):
+            client.gather(futures)
+    else:
+        first = (make := eval(kind))(0)
+        expected = [[first.random(), first.random()]] * 2
+        serial = expected if way == "imports" else [make(i).random() for i in range(2)]
+        assert client.gather(futures) == serial
+
+
+def test_the_threads_of_one_task_may_share_a_watched_generator(client):
+    def draw_at_once(generator):
+        barrier = threading.Barrier(4)
+        with concurrent.futures.ThreadPoolExecutor(4) as pool:
+            return sorted(pool.map(lambda _: draw(barrier.wait(), generator), range(4)))
+
+    drawn = client.submit(draw_at_once, np.random.default_rng(0)).result()
+    assert drawn == sorted(np.random.default_rng(0).random(4))

@@ -8,8 +8,11 @@ A generator in a task's result is always watched.
 
 import functools
 import inspect
+import os
 import pickle
 import random
+import sys
+import threading
 import types
 import weakref
 from collections.abc import Callable
@@ -40,6 +43,8 @@ scope = ""
 
 opened: Final[list[tuple[Any, str]]] = []
 """The copies whose state the running task has looked at, each with its scope: see ``settle``."""
+
+_asking = threading.RLock()
 
 
 def is_generator(obj: Any) -> bool:
@@ -83,6 +88,29 @@ def is_copy(obj: Any) -> bool:
 
 def refusing(value: Any) -> Any:
     return _guarded(value) if is_copy(value) or is_generator(value) else value
+
+
+def of_module(generator: Any, name: str) -> Any:
+    """A copy to ``arm``. A module outlasts its graphs, so all its client's tasks are compared."""
+    _note_bits(generator, numpys := set[int]())
+    if numpys and sys.getrefcount(_bits(generator)) == 2:  # its own, and the argument
+        generator = type(generator)(_watch_bits(_bits(generator)))
+    made = _guarded(generator, name)
+    made._scope = "modules"
+    disarm(made)
+    return made
+
+
+def disarm(generator: Any) -> bool:
+    """Gives whether it was still as it came."""
+    was_armed, generator._untouched = name_of_untouched(generator) is not None, b""
+    return was_armed
+
+
+def arm(generator: Any) -> None:
+    generator._untouched, generator._children = state_of(generator), _spawned(generator)
+    if _is_new(generator) and hasattr(_bits(generator), "is_seeded"):
+        _bits(generator).is_seeded = False
 
 
 def state_of(generator: Any) -> bytes:
@@ -163,12 +191,24 @@ def forget() -> None:
 
 
 def _draw(generator: Any, among: str) -> None:
-    state = generator._name.encode() + generator._untouched
-    generator._is_read = True
-    if not generator._name or not (claim is None or claim(among, state)):
-        generator._was_refused = True
-        raise RuntimeError(REFUSAL)
-    generator._untouched = b""
+    with _asking:
+        if not generator._untouched:  # another of the task's threads has asked
+            return
+        state = generator._name.encode() + generator._untouched
+        generator._is_read = True
+        if not generator._name or not (claim is None or claim(generator._scope or among, state)):
+            generator._was_refused = True
+            raise RuntimeError(REFUSAL)
+        generator._untouched = b""
+
+
+def _after_fork() -> None:
+    """A task's child must not use its executor's link, and would have a copy serially too."""
+    global claim, _asking
+    claim, _asking = None, threading.RLock()
+
+
+os.register_at_fork(after_in_child=_after_fork)
 
 
 def _open(generator: Any) -> None:
@@ -297,7 +337,7 @@ def _subclass(kind: Any) -> Any:
     if hasattr(kind, "bit_generator"):
         methods["bit_generator"] = methods["_bit_generator"] = property(bits)
     state = {"_untouched": b"", "_children": 0, "_name": "", "_is_open": False}
-    state |= {"_is_read": False, "_was_refused": False}
+    state |= {"_is_read": False, "_was_refused": False, "_scope": ""}
     unguarded = type(
         kind.__name__, (kind,), {**state, "__reduce__": reduce, "__module__": __name__}
     )
