@@ -165,6 +165,8 @@ class Shelves:
             ways.append((self._folders.root, self._save_to_storage))
         if self._state is not None:
             ways.append((self._state.parent, partial(self._write, _WITH_STATE)))
+        if self._mirror.stands_in:
+            ways.append((self._mirror.root, self._save_to_mirror))
         try:
             for where, way in ways:
                 try:
@@ -193,9 +195,15 @@ class Shelves:
         place = await self._in_time(self._pools[False].run(partial(_place_of, folder)))
         return await self._write(place, order)
 
-    async def _write(self, place: str, order: Shelve) -> str:
+    async def _save_to_mirror(self, order: Shelve) -> str:
+        """It is read from there, as if the state's own copy had been lost."""
+        if await self._on_disk(_WITH_STATE, (own := self._path(_WITH_STATE, order.graph)).exists):
+            await self._on_disk(_WITH_STATE, own.unlink)  # of an earlier attempt
+        return await self._write(_WITH_STATE, order, self._copies(order.graph)[0])
+
+    async def _write(self, place: str, order: Shelve, mirrored: Path | None = None) -> str:
         self._places.setdefault(order.graph, set()).add(place)
-        path = self._path(place, order.graph)
+        path = mirrored or self._path(place, order.graph)
         own, left = place == _WITH_STATE, sum(memoryview(order.sizes).cast("q"))
         writer = Writer(path, self._key, self._origin, order.graph, order.assignments, order.sizes)
         self._promised[own] += left
@@ -207,7 +215,7 @@ class Shelves:
                 self._promised[own] -= len(data)
                 left -= len(data)
             await self._on_disk(place, writer.finish)
-            if own:
+            if own and not mirrored:
                 await self._on_disk(place, partial(self._mirror.keep, path))
         finally:
             self._promised[own] -= left
@@ -346,6 +354,7 @@ class Shelves:
             self._mirror.keep(best)
         if best != own:
             try:
+                check_room(own.parent, best.stat().st_size)
                 copy_file(best, own)
                 sync_path(own.parent)
                 logger.warning("took %s from its copy in %s", own.name, best.parent)

@@ -13,6 +13,9 @@ folder of its own, and removes its predecessor's only when that one is whole.
 
 A mirror that fails stops nothing. If it misses a step it loses its ``about.json``, so that it
 cannot pass for current, and the next snapshot that reaches it makes it whole again.
+
+If it is the state's own disk that is full or fails, the mirror *stands in*: the writer puts the
+state straight into its folder, and nothing is copied.
 """
 
 import contextlib
@@ -45,6 +48,7 @@ class NoMirror:
     """Only ``log`` and ``begin_log`` are for the event loop. The rest wait for the disk."""
 
     problem = ""
+    stands_in = False
     root: Path | None = None
     path: Path | None = None  # of this scheduler's copy
     mark_file: Path | None = None
@@ -62,6 +66,15 @@ class NoMirror:
 
     def adopt(self, state: Path, ledger: Ledger) -> None:
         """Begin with a copy of a state that has been resumed."""
+
+    def take(self, copy: Path) -> None:
+        """Begin with a predecessor's copy itself."""
+
+    def stand_in(self, why: str) -> None:
+        """Leave the folder to the writer."""
+
+    def stand_down(self) -> None:
+        """It is whole again after the next snapshot, and keeps what it has until then."""
 
     def begin_log(self, number: int) -> None:
         pass
@@ -158,6 +171,10 @@ class Mirror(NoMirror):
 
     def adopt(self, state: Path, ledger: Ledger) -> None:
         self._origin = ledger.origin
+        if self.stands_in:
+            with contextlib.suppress(OSError):
+                self._remove_older()
+            return
         with self._trying(vital=True):
             self._make_folder()
             for writer, path in reversed(self._ours_and_older()):
@@ -178,13 +195,32 @@ class Mirror(NoMirror):
                     _link_or_copy(copy / name, self._path / name)
                     self._has.add(name)
 
+    # Standing in.
+
+    def take(self, copy: Path) -> None:
+        copy.rename(self._path)  # which is empty, if it is there
+        sync_path(self._root)
+
+    def stand_in(self, why: str) -> None:
+        self.close()
+        self._pending.clear()  # none of which has been synced
+        self.stands_in, self._published = True, 0
+        self.problem = f"{why}, so it is only in its mirror in {self._root.parent}"
+
+    def stand_down(self) -> None:
+        self.stands_in = False
+        with contextlib.suppress(OSError):
+            self._has = set(os.listdir(self._path))
+
     # Steps.
 
     def begin_log(self, number: int) -> None:
-        self._pending.append(number)
+        if not self.stands_in:
+            self._pending.append(number)
 
     def log(self, data: bytes) -> None:
-        self._pending.append(data)
+        if not self.stands_in:
+            self._pending.append(data)
 
     def sync(self) -> None:
         for _ in range(count := len(self._pending)):
@@ -205,6 +241,8 @@ class Mirror(NoMirror):
             claims += [claimer for _, claimer, _ in _folders(self._root)]
         if max(claims) > self._epoch:
             raise Superseded(f"the scheduler of epoch {max(claims)} has taken over")
+        if self.stands_in:
+            self._path.stat()  # or the steps have gone to a file that has no name
 
     def _open_log(self, number: int) -> None:
         if self._file is not None:
@@ -230,6 +268,8 @@ class Mirror(NoMirror):
 
     def prepare(self, draft: Path, needed: Iterable[Path], new: Iterable[Path]) -> None:
         self._prepared, failures = None, self._failures
+        if self.stands_in:
+            return
         with self._trying():
             for file in new:
                 self._forget(file.name)
@@ -315,16 +355,27 @@ def last_claim(root: Path | None, cluster: ClusterFile | None) -> int:
     return 0
 
 
-def is_lacking(copy: Path, name: str) -> bool:
-    """Whether these are results that a mirror had no room for, or has lost."""
-    return bool(_RESULTS.fullmatch(name)) and not (copy / name).exists()
+def is_results(name: str) -> bool:
+    return bool(_RESULTS.fullmatch(name))
+
+
+def lacking(copy: Path, state: Path) -> list[Path]:
+    names = set(os.listdir(copy)).difference(os.listdir(state))
+    return [copy / name for name in names if _CORE.fullmatch(name) or _BULKY.fullmatch(name)]
+
+
+def size_of(found: Iterable[Path]) -> int:
+    total = 0
+    for file in found:
+        with contextlib.suppress(OSError):
+            total += file.stat().st_size
+    return total
 
 
 def restore(copy: Path, state: Path) -> None:
-    """Into an empty folder, which is no state until all is there."""
-    for name in os.listdir(copy):
-        if _CORE.fullmatch(name) or _BULKY.fullmatch(name):
-            copy_file(copy / name, state / name)
+    """Into a folder with at most some results, which is no state until all is there."""
+    for file in lacking(copy, state):
+        copy_file(file, state / file.name)
     sync_path(state)
     copy_file(copy / files.ABOUT, state / files.ABOUT)
     sync_path(state)

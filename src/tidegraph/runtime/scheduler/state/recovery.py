@@ -24,7 +24,15 @@ from tidegraph.runtime.scheduler.state.files import About, LogFile
 from tidegraph.runtime.scheduler.state.folder import SET_ASIDE, StateError, StateFolder, sync_path
 from tidegraph.runtime.scheduler.state.ledger import Entry, Ledger
 from tidegraph.runtime.scheduler.state.marks import Marks
-from tidegraph.runtime.scheduler.state.mirror import NoMirror, copy_file, is_lacking, restore
+from tidegraph.runtime.scheduler.state.mirror import (
+    NoMirror,
+    copy_file,
+    is_results,
+    lacking,
+    restore,
+    size_of,
+)
+from tidegraph.runtime.scheduler.state.room import Room
 from tidegraph.runtime.scheduler.storage.graphs import UserData
 
 logger = logging.getLogger(__name__)
@@ -96,9 +104,9 @@ def claim_and_recover(
             copy, why_not = _load_if_current(earlier, ours, marks, evidence)
         if why_not:
             logger.error("cannot use the state's mirror in %s: %s", earlier, why_not)
-        state = _replace(folder, fault, copy)
+        state = _replace(folder, mirror, fault, copy)
     elif copy := _load_if_ahead(mirror, state, ours, marks):
-        state = _replace(folder, "it lacks steps that the mirror has", copy)
+        state = _replace(folder, mirror, "it lacks steps that the mirror has", copy)
     if state is not None and mirror.root is not None:
         _mend(state, folder, mirror)
     return state
@@ -135,21 +143,32 @@ def _load_if_ahead(mirror: NoMirror, own: Recovered, ours: About, marks: Marks) 
     return None
 
 
-def _replace(folder: StateFolder, fault: str, state: Recovered | None) -> Recovered | None:
+def _replace(
+    folder: StateFolder, mirror: NoMirror, fault: str, state: Recovered | None
+) -> Recovered | None:
     """With the mirror's copy, or with nothing."""
     if not fault:
         for leftover in folder.path.iterdir():
-            if state is None or not is_lacking(state.path, leftover.name):
+            name = leftover.name  # a mirror may have had no room for some results
+            if state is None or not is_results(name) or (state.path / name).exists():
                 leftover.unlink()
     elif state is None:
         give_up(folder, fault)
     else:
         folder.set_aside()
-    if state is not None:
-        why = fault or "it is empty"
-        logger.warning("the state in %s catches up from its mirror, since %s", folder.root, why)
+    if state is None:
+        return None
+    why = fault or "it is empty"
+    logger.warning("the state in %s catches up from its mirror, since %s", folder.root, why)
+    if size_of(lacking(state.path, folder.path)) < Room(folder.path, state.core).look():
         restore(state.path, folder.path)
         state.path = folder.path
+    else:
+        assert mirror.path is not None
+        mirror.take(state.path)
+        mirror.stand_in(f"there is no room for the state in {folder.root}")
+        logger.error("%s", mirror.problem)
+        state.path = mirror.path
     return state
 
 
