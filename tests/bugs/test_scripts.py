@@ -98,6 +98,7 @@ NEEDS = [
             "mirror_mounted_",
             "hung_mirror_",
             "state_disk_mounted_",
+            "cluster_file_mounted_",
             "small_results_fill_",
             "spool_on_the_",
         ),

@@ -68,13 +68,16 @@ async def scheduler(
         last = max(claimed[0] if claimed else 0, last_claim(config.state_mirror, previous))
         cluster = _next_cluster(config, previous, sock, last)
         claimed_at, recovered, mirror = time.monotonic(), None, NoMirror()
-        if state_folder is not None:
+        if state_folder is None:
+            await home.require_named(config.cluster_file, [], About.of(cluster))
+        else:
             if config.state_mirror is not None:
                 mirror = Mirror(config.state_mirror, cluster)
             recovered = _recover(config.cluster_file, state_folder, mirror, previous, cluster)
             homes = [x.absolute() for x in (config.state_dir, config.state_mirror) if x]
             if recovered is None:
                 home.require_mounted(config.cluster_file, homes)
+                await home.require_named(config.cluster_file, homes, About.of(cluster))
             config = replace(config, mirrors=home.remember(config.cluster_file, homes, mirror.root))
             if mirror.root is not None:
                 following = roster.follow(config.cluster_file, mirror.root)

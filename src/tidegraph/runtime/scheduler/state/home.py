@@ -1,21 +1,27 @@
-"""Tell a state whose disk is not mounted from one that has been deleted.
+"""Tell a state that has been deleted from one whose disk is not mounted, or that was not named.
 
 Starting afresh makes the real state an old copy, for good. So a file beside the cluster file says
-on which mount the state was last seen, and its mirror.
+where and on which mount the state was last seen, and its mirror.
 """
 
+import asyncio
 import contextlib
 import os
 import re
+from functools import partial
 from pathlib import Path
 from typing import Final
 
 import msgspec
 
 from tidegraph.net.auth.clusterfile import private_folder, write_private
+from tidegraph.runtime.checkpoints.threads import DaemonPool
+from tidegraph.runtime.scheduler.state import recovery
+from tidegraph.runtime.scheduler.state.files import About
 from tidegraph.runtime.scheduler.state.folder import StateError
 
 _MOST_MIRRORS: Final = 8
+_LOOK_SECONDS: Final = 5.0  # it may be because the folder hangs that another has been given
 
 
 class _Home(msgspec.Struct):
@@ -41,6 +47,26 @@ def require_mounted(cluster_file: Path, folders: list[Path]) -> None:
             raise StateError(
                 f"cannot resume the state in {folder}: it was on {mount}, which is not mounted. "
                 f"Mount that and start again, or delete {_path(cluster_file)} to give its graphs up"
+            )
+
+
+async def require_named(cluster_file: Path, folders: list[Path], ours: About) -> None:
+    """Before starting afresh."""
+
+    def states(folder: Path) -> list[Path]:
+        with contextlib.suppress(OSError):
+            if not any(os.path.realpath(folder) == os.path.realpath(x) for x in folders):
+                return [*folder.glob("epoch-*"), *folder.glob(f"state-{ours.cluster}/epoch-*")]
+        return []
+
+    for folder in map(Path, _read(cluster_file).mounts):
+        looking = DaemonPool(1, "state-home").run(partial(states, folder))
+        await asyncio.wait([looking], timeout=_LOOK_SECONDS)
+        if looking.done() and any(recovery.holds_jobs(x, ours) for x in looking.result()):
+            raise StateError(
+                f"the state was last in {folder}, and starting without it would lose its detached "
+                "jobs. Give --state-dir and --state-mirror as before, or delete "
+                f"{_path(cluster_file)} to give them up"
             )
 
 

@@ -192,7 +192,7 @@ class Mirror(NoMirror):
         for name in {*counts, *map(files.results_name, ledger.graphs)} - self._has:
             with contextlib.suppress(OSError):  # then the state's is copied
                 if name not in counts or files.is_intact(copy / name, counts[name], ledger):
-                    _link_or_copy(copy / name, self._path / name)
+                    link_or_copy(copy / name, self._path / name)
                     self._has.add(name)
 
     # Standing in.
@@ -372,10 +372,10 @@ def size_of(found: Iterable[Path]) -> int:
     return total
 
 
-def restore(copy: Path, state: Path) -> None:
+def restore(copy: Path, state: Path, bring: Callable[[Path, Path], None]) -> None:
     """Into a folder with at most some results, which is no state until all is there."""
     for file in lacking(copy, state):
-        copy_file(file, state / file.name)
+        bring(file, state / file.name)
     sync_path(state)
     copy_file(copy / files.ABOUT, state / files.ABOUT)
     sync_path(state)
@@ -391,7 +391,7 @@ def copy_file(source: Path, target: Path) -> None:
         draft.unlink(missing_ok=True)
 
 
-def _link_or_copy(source: Path, target: Path) -> None:
+def link_or_copy(source: Path, target: Path) -> None:
     try:
         os.link(source, target)
     except OSError:
