@@ -101,6 +101,7 @@ NEEDS = [
             "cluster_file_mounted_",
             "small_results_fill_",
             "spool_on_the_",
+            "event_logs_fill_",
         ),
     ),
     (

@@ -17,6 +17,7 @@ import msgspec
 
 from tidegraph.net.auth.clusterfile import (
     ClusterFile,
+    aliases_list,
     issued_list,
     make_private_folder,
     private_folder,
@@ -99,6 +100,11 @@ def write_issued(issued: ClusterFile, path: Path, cluster_file: Path) -> None:
     name = bytes(path.resolve())
     # After an edit, the scheduler tells every worker to look again.
     with editing(cluster_file), issued_list(cluster_file).open("ab") as listing:
+        if path.absolute() != path.resolve():
+            with aliases_list(cluster_file).open("ab") as aliases:
+                aliases.write(bytes(path.absolute()) + b"\n")
+                aliases.flush()
+                os.fsync(aliases.fileno())
         listing.write(name + b"\n")
         listing.flush()
         os.fsync(listing.fileno())

@@ -15,7 +15,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from tidegraph.net.auth.clusterfile import issued_list, private_folder
+from tidegraph.net.auth.clusterfile import aliases_list, issued_list, private_folder
 from tidegraph.net.spawn import working_folder
 from tidegraph.protocol.wire import Welcome
 from tidegraph.runtime import confinement
@@ -128,7 +128,8 @@ class Protection:
         self._ours |= {name for name in self._taken if policy.mounts and not _is_squatted(name)}
         policy = replace(policy, placeholders=tuple(sorted(self._ours)))
         read_only, writable = _divide(policy, self._real(to_freeze))
-        links = sorted(set().union(*map(paths.links_in, [*to_hide, *to_freeze])))
+        aliases = [name for file in files for name in _lines(aliases_list(file))]
+        links = sorted(set().union(*map(paths.links_in, [*to_hide, *to_freeze, *aliases])))
         pinned = tuple(
             link for link in links if policy.mounts or policy.can_protect_real(Path(link))
         )
@@ -203,6 +204,13 @@ def _length(file: str) -> int:
         return os.stat(file).st_size
     except OSError:
         return 0
+
+
+def _lines(file: Path) -> list[str]:
+    try:
+        return list(map(os.fsdecode, file.read_bytes().splitlines()))
+    except OSError:
+        return []
 
 
 def _disks() -> list[str]:
