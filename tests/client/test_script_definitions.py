@@ -107,3 +107,9 @@ def test_a_task_can_use_a_scripts_definition(cluster, name):
 def test_a_set_of_futures_gives_a_list_if_their_values_cannot_be_hashed(client):
     assert sorted(client.gather(wait(client.map(lambda i: [i], range(2))).done)) == [[0], [1]]
     assert client.gather(wait(client.map(abs, range(2))).done) == {0, 1}
+
+
+def test_a_module_of_a_subclass_goes_by_its_name(client):
+    zarr = pytest.importorskip("zarr")
+    __import__("zarr.storage")
+    assert client.submit(lambda: zarr.storage.MemoryStore().read_only).result() is False

@@ -3,11 +3,13 @@
 import contextlib
 import functools
 import gc
+import importlib
 import io
 import operator
 import os
 import pkgutil
 import sys
+import types
 from collections.abc import Callable
 from typing import Any, Final, NoReturn
 
@@ -59,6 +61,9 @@ def reduce_foreign(obj: Any) -> Any:
             position, _, text = obj.tell(), obj.seek(0), obj.read()
             obj.seek(position)
             return _FileCopy, (text, position, getattr(obj, "name", None))
+    elif issubclass(kind, types.ModuleType) and kind is not types.ModuleType:
+        if sys.modules.get(name := obj.__name__) is obj and kind.__reduce__ is object.__reduce__:
+            return importlib.import_module, (name,)
     elif kind.__name__ in by_name:
         return by_name[kind.__name__](obj)
     elif kind.__name__ == "Quantity" and hasattr(kind, "_REGISTRY") and "pint" in sys.modules:
