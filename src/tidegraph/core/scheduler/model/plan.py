@@ -100,6 +100,7 @@ class Cuts:
     lacking_since: float = NEVER  # while a cut waits for values that never leave their executors
     lineage: "array[float]" = field(default_factory=lambda: array("f"))  # columns, if it is bulky
     made_at: "array[float]" = field(default_factory=lambda: array("f"))
+    spread: tuple[int, ...] = ()  # how things stood when its copies were last seen to be apart
     history: int = -1  # microseconds to replay it from the last insured generation, once complete
     depth: int = 0  # generations up to and including it
     insured: list[int] = field(default_factory=list)  # the outputs that are pinned
@@ -161,6 +162,8 @@ class Pool:
     shared_at: float = -NEVER  # when graphs' shares were worked out; see ``policy.crews``
     balance_at: float = NEVER
     speculate_at: float = 0.0
+    # By worker, a number for its machine. 0 if it is not accepting, as in the last place.
+    hosts: "array[int]" = field(default_factory=lambda: array("i", [0]))
     queued: dict[int, None] = field(default_factory=dict)  # graphs; see ``policy.load_control``
     # By the graph that began it: those of a round, and those that it replaces. See ``generations``.
     store_rounds: dict[int, tuple[list[int], list[int]]] = field(default_factory=dict)

@@ -4,6 +4,7 @@ A task that is known or likely to have side effects is left alone.
 """
 
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -66,18 +67,18 @@ def observe(s: Cluster, w: Worker, pong: Pong) -> None:
 
 
 def _find_waiting(s: Cluster, slots: Counter[User], running: list[_Run]) -> list[Graph]:
-    """A graph of each user who has had tasks to run for a long time, and has run none.
+    """The graphs of each user who has had tasks to run for a long time, and has run none.
 
     One who has had more than anybody is helped only while the cluster has relief to give.
     """
     unbilled = (g.user.share.clock + 1e6 * run.seconds / g.user.weight for _, g, run in running)
     front = max([s.pool.share.front, *unbilled])
-    wanting = {
-        g.user: g
+    wanting = _by_user(
+        g
         for g in s.graphs.values()
         if (g.id in s.runnable or any(load.runs for load in g.loads.values())) and not g.halted
         if _may_use_a_slot(s, g)
-    }
+    )
     for worker, (user, until) in list(s.pool.lent.items()):
         unused = worker in s.pool.idle and worker not in user.runs
         if unused or until <= s.now or user not in wanting or worker not in s.accepting:
@@ -87,10 +88,18 @@ def _find_waiting(s: Cluster, slots: Counter[User], running: list[_Run]) -> list
             user.share.had_slot_at = s.now
         since = max(user.share.had_slot_at, user.progress_at)
         owed = user.share.clock <= front or s.pool.relief > 0
-        particular = user in wanting and suiting.has_only_particular(wanting[user])
+        particular = user in wanting and all(map(suiting.has_only_particular, wanting[user]))
         crowded = particular or not s.pool.idle
         user.share.waiting = owed and s.now - since > STARVED_SECONDS and crowded
-    return [g for user, g in wanting.items() if user.share.waiting]
+    return [g for user, graphs in wanting.items() if user.share.waiting for g in graphs]
+
+
+def _by_user(graphs: Iterable[Graph]) -> dict[User, list[Graph]]:
+    """Each user's newest first."""
+    found: dict[User, list[Graph]] = {}
+    for g in graphs:
+        found.setdefault(g.user, []).append(g)
+    return {user: own[::-1] for user, own in found.items()}
 
 
 def _may_use_a_slot(s: Cluster, g: Graph) -> bool:
@@ -122,8 +131,15 @@ def _free_slots(s: Cluster, waiting: list[Graph], slots: Counter[User], runs: li
     users = dict.fromkeys([*slots, *(g.user for g in waiting)])  # a set's order would sway the sum
     weights = sum([user.weight for user in users])
     runs.sort(key=lambda run: run[2].seconds)
+    helped, tried = set[User](), set[tuple[User, object]]()
     for needy in waiting:
+        kind = needy.user, (needy.queues.environment, bool(needy.attempts.interrupted))
+        plain = not (suiting.has_only_particular(needy) or needy.any_flags & SIDE_EFFECTS)
+        if needy.user in helped or (plain and kind in tried):
+            continue
+        tried.update([kind] * plain)
         if needy.user.runs:  # they are queued behind long tasks, and must come back first
+            helped.add(needy.user)
             for worker in needy.user.runs:
                 commands.retract(s, s.workers[worker], whole=True)
             continue
@@ -142,6 +158,7 @@ def _free_slots(s: Cluster, waiting: list[Graph], slots: Counter[User], runs: li
                 spare = [x for x in spare if x[1].user in rich and not needy.attempts.interrupted]
             victim = next((run for run in spare if _would_help(s, needy, run)), None)
         if victim is not None:
+            helped.add(needy.user)
             _take(s, needy.user, slots, victim)
 
 

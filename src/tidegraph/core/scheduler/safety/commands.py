@@ -153,6 +153,13 @@ def back_up(s: Cluster, g: Graph, holder: Worker, target: Worker, tasks: Ints) -
         copies.order(s, g, target, tasks, np.full(len(tasks), holder.id))
 
 
+def drop_third_copy(s: Cluster, g: Graph, task: int, worker: int) -> None:
+    places = {g.holder[task], *(column[task] for column in g.copies.backups)}
+    assert worker != g.holder[task] and sum(x in s.accepting for x in places - {worker}) == 2
+    s.counters["copies moved to another machine"] += 1
+    copies.strike_off(s, g, task, worker)
+
+
 def save(s: Cluster, g: Graph, holder: Worker, tasks: Ints) -> None:
     assert s.settings.storage and _are_held_by(g, holder, tasks)
     storage.save(s, g, holder, tasks.tolist())
