@@ -13,12 +13,13 @@ from dask.utils import funcname
 
 from tidegraph import unsupported
 from tidegraph.client import calls, current, dask_defaults, kept_classes, notices, submission
+from tidegraph.client.call_state import Held
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.environment import Module, archive_modules
 from tidegraph.client.futures import waiting
 from tidegraph.client.futures.dispatcher import Dispatcher
 from tidegraph.client.futures.executor import ClientExecutor
-from tidegraph.client.futures.future import Deadline, Future, as_settled
+from tidegraph.client.futures.future import Deadline, Future, as_settled, seal_values
 from tidegraph.client.job import Job, PersistedOutputs, Plan
 from tidegraph.client.local import LocalCluster
 from tidegraph.client.remote_graph import RemoteGraph
@@ -469,6 +470,9 @@ class Client:
         if not isinstance(dsk, dict) or len(dsk) > SMALL_GRAPH:
             connection.ask(AskProgress, 0)  # refuse now, rather than after a long compile
         compiled = _compile(dsk, keys, options.persist)
+        if held := [x for x in compiled.owners if isinstance(x, Held) and not x.is_sealed]:
+            connection.ask(AskProgress, 0)  # refuse, rather than wait for the scheduler
+            seal_values(held, self._dispatcher)
         reads.await_earlier_writers(dsk, compiled.files, opaque=(Client, Future, Job))
         if names := ", ".join(sorted(compiled.ignored_annotations)):
             notices.warn_ignored(f"Tidegraph ignores these annotations: {names}")
