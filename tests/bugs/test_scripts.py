@@ -73,6 +73,7 @@ NEEDS = [
             "hung_home_",
         ),
     ),
+    ("root and Slurm", lambda: not os.geteuid() and shutil.which("sbatch"), ("slurm_output_",)),
     (
         "a network namespace",
         lambda: may_unshare("--net") and succeeds("ip", "-V"),
@@ -99,6 +100,7 @@ NEEDS = [
             "hung_mirror_",
             "state_disk_mounted_",
             "cluster_file_mounted_",
+            "second_mount_",
             "small_results_fill_",
             "spool_on_the_",
         ),

@@ -7,7 +7,6 @@ where and on which mount the state was last seen, and its mirror.
 import asyncio
 import contextlib
 import os
-import re
 from functools import partial
 from pathlib import Path
 from typing import Final
@@ -16,6 +15,7 @@ import msgspec
 
 from tidegraph.net.auth.clusterfile import private_folder, write_private
 from tidegraph.runtime.checkpoints.threads import DaemonPool
+from tidegraph.runtime.confinement.paths import mount_table
 from tidegraph.runtime.scheduler.state import recovery
 from tidegraph.runtime.scheduler.state.files import About
 from tidegraph.runtime.scheduler.state.folder import StateError
@@ -86,10 +86,4 @@ def _read(cluster_file: Path) -> _Home:
 
 
 def _mount_points() -> set[str]:
-    """Bind mounts too, which ``os.path.ismount`` misses."""
-
-    def unescaped(name: bytes) -> str:
-        return os.fsdecode(re.sub(rb"\\(\d{3})", lambda code: bytes([int(code[1], 8)]), name))
-
-    lines = Path("/proc/self/mountinfo").read_bytes().splitlines()
-    return {"/", *(unescaped(line.split()[4]) for line in lines)}
+    return {"/", *(mount.point for mount in mount_table())}
