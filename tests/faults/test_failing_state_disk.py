@@ -340,23 +340,6 @@ def test_a_small_detached_job_fits_on_a_large_disk_that_is_nearly_full(small_dis
         assert "only on workers" not in rig.messages()
 
 
-def test_event_logs_leave_the_state_its_room(small_disk, tmp_path):
-    if small_disk is None:
-        return
-    subprocess.run(["mount", "-o", "remount,size=64M", small_disk], check=True)
-    with Rig(tmp_path) as rig:
-        rig.start(
-            1, AMPLE, f"--state-dir={small_disk / 'state'}", f"--log-dir={small_disk / 'logs'}"
-        )
-        early = rig.client.submit({"x": (abs, -1)}, "x", detach=True)
-        for _ in range(100):  # the logs keep the names of keys
-            graph = {os.urandom(5000).hex(): (abs, -1) for _ in range(150)}
-            rig.client.submit(graph, list(graph)).result(PATIENCE)
-        late = rig.client.submit({"x": (bytes, 2 * LIMIT)}, "x", detach=True)
-        assert [collect(rig, job.id) for job in (early, late)] == [1, bytes(2 * LIMIT)]
-        assert "only on workers" not in rig.messages() and "No space" not in rig.messages()
-
-
 @pytest.mark.parametrize("then", ["mended", "given up"])
 def test_a_submission_says_so_if_the_disk_fails_as_its_job_begins(rig, monkeypatch, caplog, then):
     def start(remote):

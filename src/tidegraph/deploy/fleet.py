@@ -113,9 +113,8 @@ class _Fleet:
         self.trouble = ""
         self._job, self._demand, self._sizes, self._poll_seconds = job, demand, sizes, poll_seconds
         self._script = job.script(cluster_file)
-        self._folder = (
-            private_folder(cluster_file) / "slurm-jobs"
-        )  # Slurm would follow a task's link
+        # Slurm opens a job's output unconfined, and would follow a link that a task had left.
+        self._folder = private_folder(cluster_file) / "slurm-jobs"
         self._queue = slurm.queued(self.name)
         self._unproven: set[str] = set()  # jobs of ours that no worker has joined from yet
         self._retired: set[str] = set()

@@ -72,7 +72,8 @@ async def scheduler(
             await home.require_named(config.cluster_file, [], About.of(cluster))
         else:
             if config.state_mirror is not None:
-                mirror = Mirror(config.state_mirror, cluster)
+                check = home.mount_check(config.cluster_file, config.state_mirror)
+                mirror = Mirror(config.state_mirror, cluster, check)
             recovered = _recover(config.cluster_file, state_folder, mirror, previous, cluster)
             homes = [x.absolute() for x in (config.state_dir, config.state_mirror) if x]
             if recovered is None:

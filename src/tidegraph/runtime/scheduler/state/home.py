@@ -7,6 +7,7 @@ where and on which mount the state was last seen, and its mirror.
 import asyncio
 import contextlib
 import os
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from typing import Final
@@ -30,11 +31,14 @@ class _Home(msgspec.Struct):
 
 
 def remember(cluster_file: Path, folders: list[Path], mirror: Path | None) -> list[str]:
-    """Gives the mirrors that tasks must be kept from."""
+    """Any mirror's folder is the last. Gives the mirrors that tasks must be kept from."""
     home = _read(cluster_file)
     mirrors = [*dict.fromkeys([*([str(mirror)] if mirror else []), *home.mirrors])][:_MOST_MIRRORS]
     with contextlib.suppress(OSError, ValueError):
-        if (now := _Home({str(x): _mount_of(x) for x in folders}, mirrors)) != home:
+        mounts = {str(x): _mount_of(x) for x in folders}
+        if mirror and _is_absent(noted := home.mounts.get(str(folders[-1]))):
+            mounts[str(folders[-1])] = str(noted)
+        if (now := _Home(mounts, mirrors)) != home:
             write_private(_path(cluster_file), now)
     return mirrors
 
@@ -43,11 +47,29 @@ def require_mounted(cluster_file: Path, folders: list[Path]) -> None:
     """Before starting afresh."""
     mounts = _read(cluster_file).mounts
     for folder in folders:
-        if (mount := mounts.get(str(folder))) and mount not in _mount_points():
+        if _is_absent(mount := mounts.get(str(folder))):
             raise StateError(
                 f"cannot resume the state in {folder}: it was on {mount}, which is not mounted. "
                 f"Mount that and start again, or delete {_path(cluster_file)} to give its graphs up"
             )
+
+
+def mount_check(cluster_file: Path, folder: Path) -> Callable[[], None]:
+    """For a mirror, which on a bare mount point may be on the state's own disk."""
+    mount = _read(cluster_file).mounts.get(str(folder.absolute())) or _mount_of(folder)
+
+    def check() -> None:
+        if _is_absent(mount):
+            raise OSError(
+                f"it was on {mount}, which is not mounted. "
+                f"If it has moved, delete {_path(cluster_file)} and start again"
+            )
+
+    return check
+
+
+def _is_absent(mount: str | None) -> bool:
+    return bool(mount) and mount not in _mount_points()
 
 
 async def require_named(cluster_file: Path, folders: list[Path], ours: About) -> None:

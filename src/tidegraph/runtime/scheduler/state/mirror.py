@@ -108,7 +108,10 @@ class NoMirror:
 
 
 class Mirror(NoMirror):
-    def __init__(self, root: Path, cluster: ClusterFile) -> None:
+    def __init__(
+        self, root: Path, cluster: ClusterFile, require_mounted: Callable[[], None]
+    ) -> None:
+        self._require_mounted = require_mounted
         self._about, self._epoch = files.About.of(cluster), cluster.epoch
         self._root = self.root = Path(os.path.realpath(_part_of(root, cluster)))
         self._origin = cluster.epoch  # of the state that goes on
@@ -138,6 +141,7 @@ class Mirror(NoMirror):
     def _make_folder(self) -> None:
         if not self._path.is_dir():
             self._has.clear()
+            self._require_mounted()
             for folder in (self._root.parent, self._root):
                 make_folders(folder, 0o700)
                 require_own(folder)
@@ -164,6 +168,7 @@ class Mirror(NoMirror):
         return None
 
     def predecessors(self) -> list[Path]:
+        self._require_mounted()
         found = [path for _, path in reversed(self._ours_and_older()) if path != self._path]
         if found:
             require_own(self._root)
