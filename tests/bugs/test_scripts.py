@@ -103,6 +103,7 @@ NEEDS = [
             "second_mount_",
             "small_results_fill_",
             "spool_on_the_",
+            "event_logs_fill_",
         ),
     ),
     (

@@ -15,7 +15,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from tidegraph.net.auth.clusterfile import issued_list, private_folder
+from tidegraph.net.auth.clusterfile import aliases_list, issued_list, private_folder
 from tidegraph.net.spawn import working_folder
 from tidegraph.protocol.wire import Welcome
 from tidegraph.runtime import confinement
@@ -136,7 +136,8 @@ class Protection:
         writable += _divide(policy, paths.other_names(read_only))[1]
         self._protected = [*unseen, *read_only]
         self._others = paths.other_names(self._protected)
-        links = sorted(set().union(*map(paths.links_in, [*to_hide, *to_freeze])))
+        aliases = [name for file in files for name in _lines(aliases_list(file))]
+        links = sorted(set().union(*map(paths.links_in, [*to_hide, *to_freeze, *aliases])))
         pinned = tuple(
             link for link in links if policy.mounts or policy.can_protect_real(Path(link))
         )
@@ -216,6 +217,13 @@ def _length(file: str) -> int:
         return os.stat(file).st_size
     except OSError:
         return 0
+
+
+def _lines(file: Path) -> list[str]:
+    try:
+        return list(map(os.fsdecode, file.read_bytes().splitlines()))
+    except OSError:
+        return []
 
 
 def _disks() -> list[str]:
