@@ -6,8 +6,10 @@
 
 **Cause.** A user with no task running for 10 s counted as waiting for a slot, so their runs were taken back to be placed again, even if their inputs were arriving.
 
-**Fix.** Each answer to a ping names the graphs whose inputs are arriving. Their users do not count as waiting meanwhile, and a slot that was freed for them stays theirs. A preemption on the same worker can still cut another's fetch short.
+**Fix.** A worker notes at each ping whose inputs are arriving, and names their graphs in its answer. When it gives back its queue for a starved user or a preemption, it spares such a run, until 10 s after the last input has come. A slot that was freed for that user stays theirs meanwhile.
+
+At first such a user did not count as waiting at all. An independent tester showed that their other work then got no slot (`long_fetch_starves_its_user.py`). A run that is still behind a long task after those 10 s is moved, and fetches once more.
 
 **Test.** `tests/bugs/core/long_fetch_never_ends_on_a_busy_cluster.py`.
 
-**Cost.** One more field in `Pong`.
+**Cost.** One more field in `Pong`, and one in `Retract`.

@@ -104,6 +104,7 @@ NEEDS = [
             "small_results_fill_",
             "spool_on_the_",
             "event_logs_fill_",
+            "deleted_files_are_",
         ),
     ),
     (

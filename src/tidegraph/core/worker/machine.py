@@ -151,11 +151,11 @@ class WorkerCore(WorkerState):
 def _on_ping(w: WorkerState, ping: control.Ping) -> None:
     runs = running.in_progress(w)
     pong = control.Pong(ping.sent, w.now, w.memory_in_use(), w.spilled, runs)
-    pong.gathering = running.gathering(w)
     w.reports.append(pong)
     until = ping.heard + w.settings.lease
     if until > w.lease_until:
         w.lease_until = until
+        pong.gathering = running.gathering(w)
         if w.settings.durable:
             rejoining.settle(w, ping)
         w.instructions.append(worker_io.ExtendLease(until, w.settled))

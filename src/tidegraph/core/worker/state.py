@@ -154,6 +154,7 @@ class Run:
     __slots__ = (
         "arguments",
         "flags",
+        "gathering_at",
         "gathers",
         "inputs",
         "lane",
@@ -182,6 +183,7 @@ class Run:
         self.state = DEFERRED
         self.missing = 0
         self.timeout = 0.0
+        self.gathering_at = -NEVER  # the last ping at which its inputs were arriving
         self.gathers: dict[int, list[int]] | None = None  # of a merge, as in ``Execute``
 
 
@@ -292,6 +294,8 @@ class WorkerState:
         self.transfers: dict[int, Transfer] = {}
         self.oversized: list[Value] = []  # bundles that proved large, and wait for memory
 
+        self.gathering: set[int] = set()  # runs whose inputs were arriving at the last ping
+        self.gathering_at = -NEVER  # the latest of any run's
         self.stored = 0  # bytes of values in memory
         self.incoming = 0  # bytes wanted, being fetched or being loaded
         self.pinned = 0

@@ -123,7 +123,8 @@ def apart(policy: Policy, work: Callable[[], None]) -> None:
 
     def confined() -> None:
         privileges.drop()
-        landlock.enter(policy.landlock, policy.to_hide(), policy.to_freeze())
+        # What it maps keeps the rules alive for as long as the process.
+        landlock.enter(policy.landlock, policy.to_hide(), policy.to_freeze(), largest=4 << 20)
         work()
         done.set()
 

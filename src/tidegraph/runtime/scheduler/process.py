@@ -37,7 +37,7 @@ from tidegraph.runtime.checkpoints.folders import Folders, make_root, root_of
 from tidegraph.runtime.scheduler import heap, standby
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.driver import Driver, Outdated, Service
-from tidegraph.runtime.scheduler.sessions.shelves import storage_in_use
+from tidegraph.runtime.scheduler.sessions.shelves import may_be_unmounted
 from tidegraph.runtime.scheduler.state import home, recovery, roster
 from tidegraph.runtime.scheduler.state.files import About
 from tidegraph.runtime.scheduler.state.folder import Forestalled, StateError, StateFolder
@@ -208,7 +208,7 @@ async def _checkpoint_folders(
         return None
     wanted = root_of(config.checkpoint_dir, cluster.credential.key)
     # If it were made anew where storage is not mounted, the results in it would pass for deleted.
-    root = await make_root(wanted, in_use=storage_in_use(recovered.core) if recovered else ())
+    root = await make_root(wanted, may_be_unmounted(recovered.core) if recovered else None)
     ledger = recovered.ledger if recovered else Ledger(cluster.epoch)
     return Folders(root, ledger.origin, config.settings.checkpoint_seconds / 2, ledger.graphs)
 

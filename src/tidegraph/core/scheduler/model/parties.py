@@ -53,6 +53,7 @@ class Worker:
     memory: int = 0
     spilled: int = 0
     running: list[Running] = field(default_factory=list)
+    gathering: list[int] = field(default_factory=list)  # graphs; see ``Pong``
 
     retraction: int = 0  # the ticket of an unanswered ``Retract``
     retracted_at: float = -NEVER  # when it answered the last one

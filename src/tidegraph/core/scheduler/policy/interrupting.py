@@ -26,7 +26,7 @@ from tidegraph.core.scheduler.tuning import (
     STARVED_SECONDS,
     STRAGGLER_SECONDS,
 )
-from tidegraph.protocol.control import Pong, Running
+from tidegraph.protocol.control import Running
 from tidegraph.protocol.names import SIDE_EFFECTS
 
 _Run = tuple[Worker, Graph, Running]
@@ -57,13 +57,10 @@ def preempt(s: Cluster) -> None:
         _restart_stragglers(s, [run for run in stoppable if run[0].id not in pool.vacating])
 
 
-def observe(s: Cluster, w: Worker, pong: Pong) -> None:
-    """A run whose inputs are arriving waits for no slot. Moving it would start the fetch anew."""
-    for g in filter(None, map(s.graphs.get, pong.gathering)):
-        if w.id in g.loads and g.loads[w.id].runs:
-            g.user.share.had_slot_at = s.now
-            if w.id in s.pool.lent and s.pool.lent[w.id][0] is g.user:
-                s.pool.lent[w.id] = g.user, s.now + LOAN_SECONDS
+def _is_gathering(s: Cluster, user: User, worker: int) -> bool:
+    """Whether one of their runs there waits for a long fetch, and not for a slot."""
+    graphs = filter(None, map(s.graphs.get, s.workers[worker].gathering))
+    return worker in user.runs and any(g.user is user for g in graphs)
 
 
 def _find_waiting(s: Cluster, slots: Counter[User], running: list[_Run]) -> list[Graph]:
@@ -83,6 +80,8 @@ def _find_waiting(s: Cluster, slots: Counter[User], running: list[_Run]) -> list
         unused = worker in s.pool.idle and worker not in user.runs
         if unused or until <= s.now or user not in wanting or worker not in s.accepting:
             del s.pool.lent[worker]
+        elif _is_gathering(s, user, worker):
+            s.pool.lent[worker] = user, s.now + LOAN_SECONDS
     for user in s.users.values():
         if slots[user] or user not in wanting or user.share.had_slot_at > s.now:
             user.share.had_slot_at = s.now
@@ -138,12 +137,16 @@ def _free_slots(s: Cluster, waiting: list[Graph], slots: Counter[User], runs: li
         if needy.user in helped or (plain and kind in tried):
             continue
         tried.update([kind] * plain)
-        if needy.user.runs:  # they are queued behind long tasks, and must come back first
+        for (
+            worker
+        ) in needy.user.runs:  # they are queued behind long tasks, and must come back first
+            commands.retract(s, s.workers[worker], whole=True, sparing=True)
+        if not all(_is_gathering(s, needy.user, worker) for worker in needy.user.runs):
             helped.add(needy.user)
-            for worker in needy.user.runs:
-                commands.retract(s, s.workers[worker], whole=True)
             continue
-        if _is_held_by_limit(s, needy):
+        idle = needy.user.runs and not (needy.queues.count or stretches.roots_left(needy))
+        if idle or _is_held_by_limit(s, needy):
+            tried.discard(kind)
             continue
         over = {x for x in slots if slots[x] > max(1.0, s.slots * x.weight / weights)}
         useful = (run for run in runs if run[1].user in over and _would_help(s, needy, run))

@@ -42,7 +42,6 @@ def observe_worker(s: Cluster, w: Worker, pong: Pong) -> None:
         links.observe(s, w, pong)
     if pong.fetched:
         moving.observe(s, w, pong)
-    interrupting.observe(s, w, pong)
 
 
 def choose(s: Cluster, ticking: bool) -> None:

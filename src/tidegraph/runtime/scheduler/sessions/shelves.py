@@ -75,8 +75,16 @@ def _place_of(folder: Path) -> str:
 
 
 def _is_mounted(place: str) -> bool:
-    then, now = (x.rpartition("#")[2].split(",") for x in (place, _place_of(_folder_of(place))))
-    return any(map(str.__eq__, then, now))
+    """This blocks. Either of the folders that it names will do."""
+    root, proofs = _folder_of(place).parent, place.rpartition("#")[2].split(",")
+    now = (identity(str(folder)) for folder in (root, root.parent))
+    return any(x and f"{x[1]}-{x[2].hex()}" == proof for x, proof in zip(now, proofs, strict=False))
+
+
+def may_be_unmounted(core: SchedulerCore) -> Callable[[Path], bool]:
+    """Gives a blocking test of whether a root has results, and no proof that they are deleted."""
+    places = {g.shelf.place for g in core.graphs.values()} - {"", _WITH_STATE}
+    return lambda root: any(_folder_of(x).parent == root and not _is_mounted(x) for x in places)
 
 
 class Shelves:
