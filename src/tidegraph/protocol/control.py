@@ -152,7 +152,7 @@ class Retract(Record):
 
 
 class Preempt(Record):
-    """If this run is executing, kill it. Hand it back once it is dead, and the queue now, sparingly."""
+    """If this run is executing, kill it. Hand it back once dead, and the queue now, sparingly."""
 
     assignment: int
 

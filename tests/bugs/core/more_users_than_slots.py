@@ -4,14 +4,17 @@ One who has had no slot for 10 s is promised one, taken from a user who is over 
 hold to within one machine. But nobody with just one slot counts as over their share. Here four users of
 weight 1 have one of four slots each. A fifth, of weight 12, is due three slots, and gets none.
 
-With ``--control`` two users have those four tasks.
+With ``--control`` two users have those four tasks. With ``--light`` the fifth weighs less than the others.
 """
 
+import sys
 import time
 
 from cluster_kit import CONTROL, Cluster, run, until
 
 import tidegraph
+
+WEIGHT = "0.5" if "--light" in sys.argv else "12"
 
 
 def work(seconds):
@@ -25,7 +28,7 @@ def main():
             cluster.add_workers(1, "--machine", name)
         names = ["ada", "bob"] if CONTROL else ["ada", "bob", "cy", "di"]
         others = [tidegraph.Client(cluster.user(name), progress=False) for name in names]
-        eve = tidegraph.Client(cluster.user("eve", "--weight", "12"), progress=False)
+        eve = tidegraph.Client(cluster.user("eve", "--weight", WEIGHT), progress=False)
         long = [others[i % len(others)].submit(work, 600) for i in range(4)]  # noqa: F841
         until(lambda: len(cluster.status()["running"]) == 4, 30, "the slots to fill")
         began = time.monotonic()

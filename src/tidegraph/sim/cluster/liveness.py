@@ -155,7 +155,7 @@ def _check_no_slot_idles(
     if world.now - max(watched_since, min([since for since, _ in idle])) > _IDLE_SECONDS:
         world.idle_slot_judged |= any(not job.outcome for job in world.jobs.values())
     running = {run for w in workers for e in w.executors if (run := e.running())}
-    waiting = {}
+    waiting, largest = {}, max([worker.memory_limit for worker in workers])
     for g in world.scheduler.core.graphs.values():
         job = world.scheduler.jobs[g.id]
         if _has_no_slot_left(world, job):
@@ -169,7 +169,8 @@ def _check_no_slot_idles(
             size = job.plan.input_bytes(task) if job.plan.inputs[task] else job.plan.sizes[task]
             patience = _IDLE_SECONDS + size / _SLOWEST_RATE
             for idle_since, worker in idle:
-                if not _suits(world, job, worker) or worker.memory_limit <= job.outgrew[task]:
+                outgrown = worker.memory_limit <= job.outgrew[task] < largest
+                if outgrown or not _suits(world, job, worker):
                     continue
                 if world.now - max(since, idle_since) > patience and _has_memory(worker, size):
                     raise Violation(f"{worker.name} idles while {job.plan} task {task} waits")

@@ -126,7 +126,7 @@ def _on_complete(s: Cluster, g: Graph) -> None:
     g.cuts.looping = looping
     if not looping or not _is_worth_insuring(s, g):
         return
-    if s.settings.storage:
+    if s.settings.storage and not g.user.share.over_cap_ticks:
         _store(s, g)
     if g.lending.released or g.user.share.over_cap_ticks:
         return
@@ -163,4 +163,7 @@ def give_up(s: Cluster, g: Graph) -> bool:
     """Make room, if this generation is kept only as a cut. True if it was."""
     if spare := g.lending.retired and g.failure is None:
         _let_go(s, g)
+        if g.cuts.storing:
+            g.cuts.store_at = NEVER
+            _on_stored(s, g)
     return spare

@@ -153,12 +153,15 @@ def _free_slots(s: Cluster, waiting: list[Graph], slots: Counter[User], runs: li
         victim = next(useful, None)
         if not any(g.user in over for _, g, _ in runs):
             # All their runs have side effects, and another's has the slot that was kept from those.
-            # Or there are more users than slots. Then a victim does not make another in turn.
+            # Or there are more users than slots. Then a victim makes no equal one in turn.
             spare = [run for run in runs if run[2].task not in run[1].attempts.interrupted]
             spare = [run for run in spare if run[2].seconds > STARVED_SECONDS]
             if not over:
                 rich = {x for x in slots if slots[x] > s.slots * x.weight / weights}
-                spare = [x for x in spare if x[1].user in rich and not needy.attempts.interrupted]
+                most, ties = needy.user.weight, not needy.attempts.interrupted
+                rich = {x for x in rich if x.weight < most or (ties and x.weight == most)}
+                spare = [x for x in spare if x[1].user in rich]
+                spare.sort(key=lambda run: run[1].user.weight)
             victim = next((run for run in spare if _would_help(s, needy, run)), None)
         if victim is not None:
             helped.add(needy.user)

@@ -148,7 +148,7 @@ def _spare_workers(s: Cluster, graphs: Iterable[Graph]) -> bool:
     """
     graphs = list(graphs)
     freed = [commands.end_holds(s, g) for g in graphs if g.lending.holding]
-    freed += [generations.give_up(s, g) for g in graphs if g.cuts.insured]
+    freed += [generations.give_up(s, g) for g in graphs if g.cuts.insured or g.cuts.storing]
     saved = [g for g in graphs if g.shelf.saved and g.tally.held_bytes and g.failure is None]
     for g in saved:
         commands.free_workers(s, g)
