@@ -12,7 +12,7 @@ For `submit`, the client marks a generator in a way that seeding undoes and no d
 
 Other parts of the report are mended by [V28](bug-v28-draws-through-the-bits.md).
 
-**Still open** for `submit` and `map`. Their calls cannot advance the caller's generator, which is in use while they run, so an unused draw is still refused. A `Generator` has no field for a mark that leaves its `state` equal, and a `RandomState`'s saved state takes the mark with it, so setting those back looks like leaving them alone.
+**Still open** for `submit`, `map` and graphs. Their tasks cannot advance the caller's generator, which is in use while they run, so an unused draw is still refused. A `Generator` has no field for a mark that leaves its `state` equal, and a `RandomState`'s saved state takes the mark with it, so setting those back looks like leaving them alone.
 
 **Test.** `test_joblibs_calls_get_the_serial_numbers`, `test_one_that_is_seeded_again_between_calls_is_not_refused`, `tests/bugs/client/watched_generators_refuse_lassocv_and_miss_qmc.py` and `tests/bugs/client/reseeded_generator_and_lda_are_refused.py`. `test_a_generator_may_be_set_back_between_calls` is expected to fail.
 

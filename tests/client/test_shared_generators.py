@@ -464,3 +464,30 @@ def test_the_threads_of_one_task_may_share_a_watched_generator(client):
 
     drawn = client.submit(draw_at_once, np.random.default_rng(0)).result()
     assert drawn == sorted(np.random.default_rng(0).random(4))
+
+
+AGAIN = {
+    "argument": lambda _, g: dask.delayed(draw)(0, g).compute(),
+    "closure": lambda _, g: dask.delayed(lambda: g.random())().compute(),
+    "map": lambda client, g: client.gather(client.map(lambda i: i or g.random(), range(2)))[0],
+    "submit": lambda client, g: client.submit(draw, 0, g).result(),
+}
+
+
+@kinds
+@pytest.mark.parametrize("first", AGAIN)
+def test_a_later_graph_or_map_does_not_repeat_the_numbers_of_a_generator(client, kind, first):
+    generator = kind(0)
+    assert dask.delayed(bool)(generator).compute()
+    assert AGAIN[first](client, generator) == kind(0).random()
+    for way in AGAIN.values():
+        with pytest.raises(TaskError, match="give each task a seed"):
+            way(client, generator)
+    if hasattr(generator, "seed"):
+        generator.seed(0)
+        assert AGAIN[first](client, generator) == kind(0).random()
+
+
+def test_but_one_collection_may_be_computed_again(client):
+    drawn = dask.delayed(draw)(0, np.random.default_rng(0))
+    assert drawn.compute() == (drawn + 0).compute() == drawn.persist().compute()

@@ -64,12 +64,15 @@ def reduce_refusing(generator: Any, bits: set[int]) -> tuple[Any, ...]:
     return _guarded, (_Plain(generator),)
 
 
-def reduce_watched(generator: Any, name: str | None, bits: set[int]) -> Any:
-    """A reduction, or ``NotImplemented``. ``name`` is that of the object, whatever its state."""
+def reduce_watched(generator: Any, name: str | None, bits: set[int], among: str = "") -> Any:
+    """A reduction, or ``NotImplemented``. ``name`` is that of the object, whatever its state.
+
+    ``among`` takes the place of the running task's ``scope``.
+    """
     if not name:
         return NotImplemented
     _note_bits(generator, bits)
-    return _watch, (_Plain(generator), name)
+    return _watch, (_Plain(generator), name, among)
 
 
 def reduce_bits(bits: Any) -> tuple[Any, ...]:
@@ -95,8 +98,7 @@ def of_module(generator: Any, name: str) -> Any:
     _note_bits(generator, numpys := set[int]())
     if numpys and sys.getrefcount(_bits(generator)) == 2:  # its own, and the argument
         generator = type(generator)(_watch_bits(_bits(generator)))
-    made = _guarded(generator, name)
-    made._scope = "modules"
+    made = _guarded(generator, name, "modules")
     disarm(made)
     return made
 
@@ -261,11 +263,11 @@ class _Plain:
         return self._value.__reduce__()
 
 
-def _watch(plain: Any, name: str) -> Any:
-    return plain if claim is None else _guarded(plain, name)
+def _watch(plain: Any, name: str, among: str = "") -> Any:
+    return plain if claim is None else _guarded(plain, name, among)
 
 
-def _guarded(plain: Any, name: str = "") -> Any:
+def _guarded(plain: Any, name: str = "", among: str = "") -> Any:
     """With a name it is watched, and otherwise refusing."""
     kind = _subclass(_base(plain))
     if isinstance(plain, random.Random):
@@ -276,6 +278,7 @@ def _guarded(plain: Any, name: str = "") -> Any:
         if not _is_new(plain):  # so it has a spare normal number too
             made.set_state(_base(plain).get_state(plain, legacy=False))
     made._untouched, made._children, made._name = state_of(made), _spawned(made), name
+    made._scope = among
     return made
 
 

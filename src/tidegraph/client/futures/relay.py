@@ -18,6 +18,7 @@ from dask.base import get_annotations
 
 from tidegraph.client.futures import freezing
 from tidegraph.graph import once
+from tidegraph.graph.recipes import draws
 from tidegraph.values import randomness
 from tidegraph.values.loans import Borrower, Returned
 
@@ -149,7 +150,7 @@ class Relay:
             line = loans[index].line
             if randomness.save(line.generator) == line.state:
                 randomness.restore(line.generator, state)
-                freezing.forget(line.generator)
+                draws.forget(line.generator)
                 line.state, line.moves = randomness.save(line.generator), line.moves + 1
             elif index in returned.read:
                 return RuntimeError(_ALSO_THE_CALLERS)
@@ -161,7 +162,7 @@ class Relay:
         for line in lines:
             del line.turns[turn]
             if has_failed:  # its draws were of no use, so may be made again
-                freezing.forget(line.generator)
+                draws.forget(line.generator)
             if not (line.turns or self._unsent):
                 self._lines.pop(id(line.generator), None)
         return list(dict.fromkeys(next(iter(line.turns)) for line in lines if line.turns))

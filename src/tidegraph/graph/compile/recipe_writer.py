@@ -103,7 +103,7 @@ class RecipeWriter:
 
     def begin(self, node: int) -> None:
         """Say whose literals the pool is about to be given."""
-        self.pool.users.task = node
+        self.pool.users.task, self.pool.users.key = node, self._scan.keys[node]
 
     def unpicklable(self, node: int, error: Exception) -> GraphError:
         key = self._scan.keys[node]

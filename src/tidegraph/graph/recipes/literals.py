@@ -335,9 +335,7 @@ class _Pickler(ValuePickler):
             self._pool.meet(obj)
             if id(obj) in self._refused:
                 return randomness.reduce_refusing(obj, self.bits)
-            return randomness.reduce_watched(
-                obj, self._pool.users.name_to_watch(self._root, obj), self.bits
-            )
+            return self._pool.users.reduce(self._root, obj, self.bits)
         return super().reducer_override(obj)
 
 
