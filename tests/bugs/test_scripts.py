@@ -73,6 +73,7 @@ NEEDS = [
             "hung_home_",
         ),
     ),
+    ("root and Slurm", lambda: not os.geteuid() and shutil.which("sbatch"), ("slurm_output_",)),
     (
         "a network namespace",
         lambda: may_unshare("--net") and succeeds("ip", "-V"),
@@ -98,8 +99,12 @@ NEEDS = [
             "mirror_mounted_",
             "hung_mirror_",
             "state_disk_mounted_",
+            "cluster_file_mounted_",
+            "second_mount_",
             "small_results_fill_",
             "spool_on_the_",
+            "event_logs_fill_",
+            "deleted_files_are_",
         ),
     ),
     (

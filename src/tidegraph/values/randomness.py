@@ -8,8 +8,11 @@ A generator in a task's result is always watched.
 
 import functools
 import inspect
+import os
 import pickle
 import random
+import sys
+import threading
 import types
 import weakref
 from collections.abc import Callable
@@ -41,6 +44,8 @@ scope = ""
 opened: Final[list[tuple[Any, str]]] = []
 """The copies whose state the running task has looked at, each with its scope: see ``settle``."""
 
+_asking = threading.RLock()
+
 
 def is_generator(obj: Any) -> bool:
     """Other than those behind ``random.random`` and its like, of which each process has its own."""
@@ -59,12 +64,15 @@ def reduce_refusing(generator: Any, bits: set[int]) -> tuple[Any, ...]:
     return _guarded, (_Plain(generator),)
 
 
-def reduce_watched(generator: Any, name: str | None, bits: set[int]) -> Any:
-    """A reduction, or ``NotImplemented``. ``name`` is that of the object, whatever its state."""
+def reduce_watched(generator: Any, name: str | None, bits: set[int], among: str = "") -> Any:
+    """A reduction, or ``NotImplemented``. ``name`` is that of the object, whatever its state.
+
+    ``among`` takes the place of the running task's ``scope``.
+    """
     if not name:
         return NotImplemented
     _note_bits(generator, bits)
-    return _watch, (_Plain(generator), name)
+    return _watch, (_Plain(generator), name, among)
 
 
 def reduce_bits(bits: Any) -> tuple[Any, ...]:
@@ -83,6 +91,28 @@ def is_copy(obj: Any) -> bool:
 
 def refusing(value: Any) -> Any:
     return _guarded(value) if is_copy(value) or is_generator(value) else value
+
+
+def of_module(generator: Any, name: str) -> Any:
+    """A copy to ``arm``. A module outlasts its graphs, so all its client's tasks are compared."""
+    _note_bits(generator, numpys := set[int]())
+    if numpys and sys.getrefcount(_bits(generator)) == 2:  # its own, and the argument
+        generator = type(generator)(_watch_bits(_bits(generator)))
+    made = _guarded(generator, name, "modules")
+    disarm(made)
+    return made
+
+
+def disarm(generator: Any) -> bool:
+    """Gives whether it was still as it came."""
+    was_armed, generator._untouched = name_of_untouched(generator) is not None, b""
+    return was_armed
+
+
+def arm(generator: Any) -> None:
+    generator._untouched, generator._children = state_of(generator), _spawned(generator)
+    if _is_new(generator) and hasattr(_bits(generator), "is_seeded"):
+        _bits(generator).is_seeded = False
 
 
 def state_of(generator: Any) -> bytes:
@@ -163,12 +193,24 @@ def forget() -> None:
 
 
 def _draw(generator: Any, among: str) -> None:
-    state = generator._name.encode() + generator._untouched
-    generator._is_read = True
-    if not generator._name or not (claim is None or claim(among, state)):
-        generator._was_refused = True
-        raise RuntimeError(REFUSAL)
-    generator._untouched = b""
+    with _asking:
+        if not generator._untouched:  # another of the task's threads has asked
+            return
+        state = generator._name.encode() + generator._untouched
+        generator._is_read = True
+        if not generator._name or not (claim is None or claim(generator._scope or among, state)):
+            generator._was_refused = True
+            raise RuntimeError(REFUSAL)
+        generator._untouched = b""
+
+
+def _after_fork() -> None:
+    """A task's child must not use its executor's link, and would have a copy serially too."""
+    global claim, _asking
+    claim, _asking = None, threading.RLock()
+
+
+os.register_at_fork(after_in_child=_after_fork)
 
 
 def _open(generator: Any) -> None:
@@ -221,11 +263,11 @@ class _Plain:
         return self._value.__reduce__()
 
 
-def _watch(plain: Any, name: str) -> Any:
-    return plain if claim is None else _guarded(plain, name)
+def _watch(plain: Any, name: str, among: str = "") -> Any:
+    return plain if claim is None else _guarded(plain, name, among)
 
 
-def _guarded(plain: Any, name: str = "") -> Any:
+def _guarded(plain: Any, name: str = "", among: str = "") -> Any:
     """With a name it is watched, and otherwise refusing."""
     kind = _subclass(_base(plain))
     if isinstance(plain, random.Random):
@@ -236,6 +278,7 @@ def _guarded(plain: Any, name: str = "") -> Any:
         if not _is_new(plain):  # so it has a spare normal number too
             made.set_state(_base(plain).get_state(plain, legacy=False))
     made._untouched, made._children, made._name = state_of(made), _spawned(made), name
+    made._scope = among
     return made
 
 
@@ -297,7 +340,7 @@ def _subclass(kind: Any) -> Any:
     if hasattr(kind, "bit_generator"):
         methods["bit_generator"] = methods["_bit_generator"] = property(bits)
     state = {"_untouched": b"", "_children": 0, "_name": "", "_is_open": False}
-    state |= {"_is_read": False, "_was_refused": False}
+    state |= {"_is_read": False, "_was_refused": False, "_scope": ""}
     unguarded = type(
         kind.__name__, (kind,), {**state, "__reduce__": reduce, "__module__": __name__}
     )

@@ -75,8 +75,16 @@ def _place_of(folder: Path) -> str:
 
 
 def _is_mounted(place: str) -> bool:
-    then, now = (x.rpartition("#")[2].split(",") for x in (place, _place_of(_folder_of(place))))
-    return any(map(str.__eq__, then, now))
+    """This blocks. Either of the folders that it names will do."""
+    root, proofs = _folder_of(place).parent, place.rpartition("#")[2].split(",")
+    now = (identity(str(folder)) for folder in (root, root.parent))
+    return any(x and f"{x[1]}-{x[2].hex()}" == proof for x, proof in zip(now, proofs, strict=False))
+
+
+def may_be_unmounted(core: SchedulerCore) -> Callable[[Path], bool]:
+    """Gives a blocking test of whether a root has results, and no proof that they are deleted."""
+    places = {g.shelf.place for g in core.graphs.values()} - {"", _WITH_STATE}
+    return lambda root: any(_folder_of(x).parent == root and not _is_mounted(x) for x in places)
 
 
 class Shelves:
@@ -165,6 +173,8 @@ class Shelves:
             ways.append((self._folders.root, self._save_to_storage))
         if self._state is not None:
             ways.append((self._state.parent, partial(self._write, _WITH_STATE)))
+        if self._mirror.stands_in:
+            ways.append((self._mirror.root, self._save_to_mirror))
         try:
             for where, way in ways:
                 try:
@@ -193,9 +203,15 @@ class Shelves:
         place = await self._in_time(self._pools[False].run(partial(_place_of, folder)))
         return await self._write(place, order)
 
-    async def _write(self, place: str, order: Shelve) -> str:
+    async def _save_to_mirror(self, order: Shelve) -> str:
+        """It is read from there, as if the state's own copy had been lost."""
+        if await self._on_disk(_WITH_STATE, (own := self._path(_WITH_STATE, order.graph)).exists):
+            await self._on_disk(_WITH_STATE, own.unlink)  # of an earlier attempt
+        return await self._write(_WITH_STATE, order, self._copies(order.graph)[0])
+
+    async def _write(self, place: str, order: Shelve, mirrored: Path | None = None) -> str:
         self._places.setdefault(order.graph, set()).add(place)
-        path = self._path(place, order.graph)
+        path = mirrored or self._path(place, order.graph)
         own, left = place == _WITH_STATE, sum(memoryview(order.sizes).cast("q"))
         writer = Writer(path, self._key, self._origin, order.graph, order.assignments, order.sizes)
         self._promised[own] += left
@@ -207,7 +223,7 @@ class Shelves:
                 self._promised[own] -= len(data)
                 left -= len(data)
             await self._on_disk(place, writer.finish)
-            if own:
+            if own and not mirrored:
                 await self._on_disk(place, partial(self._mirror.keep, path))
         finally:
             self._promised[own] -= left
@@ -346,6 +362,7 @@ class Shelves:
             self._mirror.keep(best)
         if best != own:
             try:
+                check_room(own.parent, best.stat().st_size)
                 copy_file(best, own)
                 sync_path(own.parent)
                 logger.warning("took %s from its copy in %s", own.name, best.parent)
