@@ -196,6 +196,13 @@ with tidegraph.Client(sys.argv[1]) as client:
     assert client.submit(len, old).result() == 1
     assert client.submit(use, client.submit(lambda: [large])).result() == [6]
 
+    class Unloadable:
+        def __reduce__(self):
+            return int, ("no number",)
+    TABLE = Unloadable()
+    assert client.submit(len, kept[2]).result() == 4
+    assert "TABLE has changed" in str(client.submit(use, kept[2]).exception())
+
     RNG = np.random.default_rng(0)
     draws = client.submit(lambda: [lambda: RNG.random()])
     RNG.random()

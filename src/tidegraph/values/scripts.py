@@ -7,6 +7,7 @@ model, say, and then the copy is the one that a serial run would have.
 """
 
 import builtins
+import contextlib
 import functools
 import gc
 import itertools
@@ -92,7 +93,14 @@ class Changed:
 
 
 def _changed(name: str, stamp: bytes, make: Callable[[], Any] | None) -> None:
-    classes.Namespace.current.globals[name] = stamp, make or functools.partial(_Outdated, name)
+    classes.Namespace.current.globals[name] = stamp, functools.partial(_made, name, make)
+
+
+def _made(name: str, make: Callable[[], Any] | None) -> Any:
+    with contextlib.suppress(Exception):  # the function that names it may never be called
+        if make is not None:
+            return make()
+    return _Outdated(name)
 
 
 class _Outdated:
@@ -107,7 +115,7 @@ class _Outdated:
     def _refuse(self, *_: Any, **__: Any) -> NoReturn:
         raise RuntimeError(
             f"the global {self._name} has changed since a function that names it was kept on the "
-            "cluster, and is too large to send again. Make what holds that function again"
+            "cluster, and could not be sent again. Make what holds that function again"
         )
 
     __getattr__ = __call__ = __array__ = __getitem__ = __setitem__ = __iter__ = __len__ = _refuse
