@@ -384,3 +384,34 @@ def test_a_task_lists_what_an_earlier_one_of_its_graph_wrote(rig, bucket):
         with dask.annotate(resources={resource: 1}):
             steps = dask.delayed(function)(steps)
     assert steps.compute(optimize_graph=False) == 2
+
+
+@pytest.mark.parametrize(
+    "reader",
+    ["task", pytest.param("client", marks=open_bug("T56: the client's cache keeps its copy"))],
+)
+def test_a_cache_has_no_old_copy_after_a_tasks_own_write(rig, bucket, reader):
+    url, options = f"simplecache::{bucket.url}/a", {"s3": bucket.options["storage_options"]}
+
+    def use(mode, *data):
+        with fsspec.open(url, mode, **options) as file:
+            return file.write(*data) if data else file.read()
+
+    def at(resource, *given):
+        return rig.client.submit(use, *given, resources={resource: 1}).result(PATIENCE)
+
+    rig.start(0, AMPLE)
+    for resource in "xy":
+        rig.add_worker(f"--resources={resource}=1")
+    for day in (b"1", b"2"):
+        at("x", "wb", day)
+        expect((at("y", "rb") if reader == "task" else use("rb")) == day, "it read the old copy")
+
+
+def test_an_open_object_that_has_been_replaced_is_not_read_in_its_place(client, bucket):
+    (files := bucket.files()).pipe(path := f"{bucket.name}/a", b"old")
+    with files.open(path) as file:
+        assert client.submit(lambda own: own.read(), file).result() == b"old"
+        files.pipe(path, b"new")
+        with pytest.raises(TaskError, match="no longer exists"):
+            client.submit(lambda own: own.read(), file).result()

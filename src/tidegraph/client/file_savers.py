@@ -420,7 +420,10 @@ _hooks: Final = Hooks(
         "xarray.backends.file_manager": {
             "CachingFileManager._acquire_with_cache_info": sources.acquire
         },
-        "fsspec.implementations.cached": {"LocalTempFile.commit": caches.commit},
+        "fsspec.implementations.cached": {
+            "LocalTempFile.commit": caches.commit,
+            "CachingFileSystem.pop_from_cache": caches.evict,
+        },
         "xarray.backends.writers": {
             "to_netcdf": _to_netcdf,
             "_datatree_to_netcdf": _to_netcdf,

@@ -55,6 +55,10 @@ def reduce_foreign(obj: Any) -> Any:
                 "a zip archive that is open for writing cannot be written from another process. "
                 "Write to a folder, or call compute() first and write the result from here"
             )
+    elif kind.__name__ == "S3File" and kind.__module__.startswith("s3fs."):
+        # Its own pickle has neither the version that was opened, nor the condition that tells it.
+        names = "version_id", "read_kw", "req_kw"
+        return *obj.__reduce__()[:2], {k: v for k, v in vars(obj).items() if k in names}
     elif kind.__module__ == "h5py._hl.dataset" and kind.__name__ == "Dataset":
         file = obj.file
         if file.mode == "r" and file.driver == "sec2":  # an ordinary file, which nobody changes

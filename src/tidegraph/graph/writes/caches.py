@@ -46,6 +46,11 @@ def commit(original: Any, file: Any) -> Any:
     return result
 
 
+def evict(original: Any, cache: Any, path: str) -> Any:
+    note(cache, path)
+    return original(cache, path)
+
+
 def _copy_of(cache: Any, path: str) -> str:
     return os.path.join(cache.storage[-1], str(cache._mapper(cache._strip_protocol(path))))
 
