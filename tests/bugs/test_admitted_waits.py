@@ -200,6 +200,17 @@ def test_storage_that_is_no_longer_used_holds_up_no_worker(rig, store):
         assert job.result(PATIENCE) == 1
 
 
+def test_a_worker_that_hung_storage_holds_up_leaves_its_tasks_to_others(rig, store):
+    with join_while_it_hangs(rig, store) as job:
+        held_up = rig.workers[-1]
+        eventually(lambda: (x := rig.view(held_up)) and (x.assigned or x.state == "paused"))
+        other = rig.add_worker()
+        assert job.result(60) == 1
+        assert rig.view(held_up).state == "paused"
+    other.kill()
+    assert rig.connect().submit({"x": (abs, -2)}, "x").result(PATIENCE) == 2
+
+
 @open_bug("K15: a worker that joins while checkpoint storage hangs runs nothing")
 def test_a_worker_may_join_while_checkpoint_storage_hangs(rig, store):
     with join_while_it_hangs(rig, store) as job:

@@ -304,6 +304,7 @@ class WorkerState:
         self.loads: dict[int, list[Value]] = {}
         self.spill_retry_at = NEVER  # set while the disk is failing
         self.throttled_since = NEVER
+        self.stalled = False  # new executors hang as they start
         self.pleading_since = NEVER  # over its limit, with a failing disk, and perhaps with backups
         self.starved_at = NEVER  # when deferred runs will have kept a slot idle for too long
 
