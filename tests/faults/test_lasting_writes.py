@@ -37,8 +37,8 @@ def recording(log, fsync=os.fsync):
 
     def record(descriptor):
         fsync(descriptor)
-        with open(log, "a") as file:
-            print(json.dumps(state_of(descriptor)), file=file)
+        with open(log, "ab", buffering=0) as file:  # one write, since several processes append
+            file.write(json.dumps(state_of(descriptor)).encode() + b"\n")
 
     return record
 

@@ -207,8 +207,10 @@ async def _checkpoint_folders(
     if config.checkpoint_dir is None:
         return None
     wanted = root_of(config.checkpoint_dir, cluster.credential.key)
+    home.require_storage(config.cluster_file, config.checkpoint_dir)
     # If it were made anew where storage is not mounted, the results in it would pass for deleted.
     root = await make_root(wanted, may_be_unmounted(recovered.core) if recovered else None)
+    home.remember_storage(config.cluster_file, config.checkpoint_dir, root)
     ledger = recovered.ledger if recovered else Ledger(cluster.epoch)
     return Folders(root, ledger.origin, config.settings.checkpoint_seconds / 2, ledger.graphs)
 

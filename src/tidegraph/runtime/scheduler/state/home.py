@@ -28,6 +28,7 @@ _LOOK_SECONDS: Final = 5.0  # it may be because the folder hangs that another ha
 class _Home(msgspec.Struct):
     mounts: dict[str, str] = {}  # of the state and its mirror, by their paths as they were given
     mirrors: list[str] = []  # the latest that there have been, since they keep their files
+    storage: dict[str, str] = {}  # the mount of the checkpoints, by their path as it was given
 
 
 def remember(cluster_file: Path, folders: list[Path], mirror: Path | None) -> list[str]:
@@ -38,7 +39,7 @@ def remember(cluster_file: Path, folders: list[Path], mirror: Path | None) -> li
         mounts = {str(x): _mount_of(x) for x in folders}
         if mirror and _is_absent(noted := home.mounts.get(str(folders[-1]))):
             mounts[str(folders[-1])] = str(noted)
-        if (now := _Home(mounts, mirrors)) != home:
+        if (now := _Home(mounts, mirrors, home.storage)) != home:
             write_private(_path(cluster_file), now)
     return mirrors
 
@@ -60,12 +61,29 @@ def mount_check(cluster_file: Path, folder: Path) -> Callable[[], None]:
 
     def check() -> None:
         if _is_absent(mount):
-            raise OSError(
-                f"it was on {mount}, which is not mounted. "
-                f"If it has moved, delete {_path(cluster_file)} and start again"
-            )
+            raise OSError(_not_mounted(cluster_file, mount))
 
     return check
+
+
+def require_storage(cluster_file: Path, folder: Path) -> None:
+    """Results that were saved on a bare mount point would be covered by the mount."""
+    if _is_absent(mount := _read(cluster_file).storage.get(str(folder.absolute()))):
+        raise OSError(_not_mounted(cluster_file, mount))
+
+
+def remember_storage(cluster_file: Path, folder: Path, real: Path) -> None:
+    with contextlib.suppress(OSError):
+        storage = {str(folder.absolute()): _mount_of_real(real)}
+        if (home := _read(cluster_file)).storage != storage:
+            write_private(_path(cluster_file), msgspec.structs.replace(home, storage=storage))
+
+
+def _not_mounted(cluster_file: Path, mount: str | None) -> str:
+    return (
+        f"it was on {mount}, which is not mounted. "
+        f"If it has moved, delete {_path(cluster_file)} and start again"
+    )
 
 
 def _is_absent(mount: str | None) -> bool:
@@ -93,7 +111,11 @@ async def require_named(cluster_file: Path, folders: list[Path], ours: About) ->
 
 
 def _mount_of(folder: Path) -> str:
-    return max(filter(Path(os.path.realpath(folder)).is_relative_to, _mount_points()), key=len)
+    return _mount_of_real(Path(os.path.realpath(folder)))
+
+
+def _mount_of_real(folder: Path) -> str:
+    return max(filter(folder.is_relative_to, _mount_points()), key=len)
 
 
 def _path(cluster_file: Path) -> Path:
