@@ -69,6 +69,12 @@ def loaded():
     return dd.from_map(load, range(4))
 
 
+def widened(df):
+    for number in range(30):
+        df = df.assign(**{f"c{number}": df.t * number + df.k})
+    return df
+
+
 def branching(df):
     name = df.name
     return df.assign(u=name.str.upper(), v=name + "a", w=name.fillna("z"), x=df.k + 1, y=df.t * 2)
@@ -115,6 +121,7 @@ def own(partition):
         pytest.param(
             lambda: texts().astype({"name": "binary[pyarrow]"}).persist(), id="narrow", marks=CAST
         ),
+        pytest.param(lambda: widened(frame("t").persist()).persist(), id="many paths"),
         pytest.param(lambda: column(numbers().persist()), id="array"),
         pytest.param(lambda: column(numbers().persist()[1000:] * 2), id="part of an array"),
         pytest.param(lambda: (column(numbers().persist()) + 1).persist(), id="array and frame"),
@@ -196,13 +203,17 @@ def test_a_loop_of_persists_that_do_not_wait_starts_no_thread_for_each(client, t
 
 
 def test_no_other_thread_works_on_expressions(client, monkeypatch):
-    threads, original = set(), Expr.substitute
+    threads = set()
 
-    def substitute(*arguments):
-        threads.add(threading.current_thread())
-        return original(*arguments)
+    def watched(original):
+        def method(*arguments, **keywords):
+            threads.add(threading.current_thread())
+            return original(*arguments, **keywords)
 
-    monkeypatch.setattr(Expr, "substitute", substitute)
+        return method
+
+    for name in ("substitute", "__new__"):
+        monkeypatch.setattr(Expr, name, watched(getattr(Expr, name)))
     kept = frame("t").persist()
     hold = weakref.ref(next(iter(kept.expr.operand("layer").values())).key.owner._hold)
     kept = (kept + 2).persist()

@@ -19,6 +19,7 @@ from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from typing import Any, Final, NamedTuple
 
+from dask._expr import Expr
 from dask._task_spec import Task
 from dask.core import flatten
 from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
@@ -162,7 +163,7 @@ class _Frame:
             source._await_digests()
             if not source._digests:  # it could not be read
                 return
-            expression = expression.substitute(source.stand_in, source.named_serially())
+        expression = _replaced(expression, {x.stand_in._name: x.named_serially() for x in sources})
         self.keys = (expression.fuse() if fuses else expression).__dask_keys__()
 
     def _await_digests(self) -> None:
@@ -274,9 +275,8 @@ def _persisted_in(expression: Any) -> list[tuple[Any, _Frame]]:
 
 def as_named_serially(expression: Any) -> Any:
     """Keep it briefly: Dask would take it for any other expression of that name."""
-    for source, frame in _persisted_in(expression):
-        expression = expression.substitute(source, frame.computable(source))
-    return expression
+    twins = {source._name: frame.computable(source) for source, frame in _persisted_in(expression)}
+    return _replaced(expression, twins) if twins else expression
 
 
 def note_persisted(given: Any, optimized: Any, persisted: Any) -> None:
@@ -293,12 +293,12 @@ def note_persisted(given: Any, optimized: Any, persisted: Any) -> None:
         if not sources:
             return
         # The order of fused steps depends on their names, so they are fused once those are known.
-        plain = _unfused(optimized)
+        plain = _replaced(optimized, {}, unfuse=True)
         leaves = sum(not step.dependencies() for step in plain.walk())
         fuses = plain is not optimized and plain.fuse()._name == optimized._name
-        expression = plain if fuses else optimized
-        for source, other in sources:
-            expression = expression.substitute(source, other.stand_in)
+        stand_ins = {source._name: other.stand_in for source, other in sources}
+        expression = _replaced(plain if fuses else optimized, stand_ins)
+        for _, other in sources:
             other.heirs.add(frame)
         frame.origin = _Origin(expression, [other for _, other in sources], fuses)
         later = _in_background()
@@ -306,12 +306,25 @@ def note_persisted(given: Any, optimized: Any, persisted: Any) -> None:
             later(weakref.WeakSet([frame]))  # so that it can let go of its other inputs sooner
 
 
-def _unfused(expression: Any) -> Any:
-    from dask.dataframe.dask_expr._expr import Fused  # pandas is optional
+def _replaced(step: Any, by_name: dict[str, Any], unfuse: bool = False) -> Any:
+    """Like Dask's ``substitute``, which rebuilds a step once for every path that leads to it.
 
-    while (fused := next(expression.find_operations(Fused), None)) is not None:
-        expression = expression.substitute(fused, fused.exprs[0])
-    return expression
+    ``by_name`` has the replacements, and gains every answer.
+    """
+    if step._name not in by_name:
+        is_fused = type(step).__name__ == "Fused"
+        if is_fused and unfuse:
+            by_name[step._name] = _replaced(step.exprs[0], by_name, unfuse)
+            return by_name[step._name]
+        operands, changed = list(step.operands), False
+        for place, operand in enumerate(operands):
+            if isinstance(operand, Expr):
+                operands[place] = _replaced(operand, by_name, unfuse)
+                changed |= operands[place]._name != operand._name
+        if is_fused and changed:
+            operands[0] = [_replaced(inner, by_name) for inner in step.exprs]
+        by_name[step._name] = type(step)(*operands) if changed else step
+    return by_name[step._name]
 
 
 def _dropped(heirs: "weakref.WeakSet[_Frame]") -> None:
