@@ -4,10 +4,10 @@
 
 **How it showed.** Of two equal users on eight machines, one had forty jobs of four 8 s tasks. Over the worst 30 s one of them had 0.6 slots, and in other runs none at all for 22 s.
 
-**Cause.** A graph that has not been timed is billed next to nothing until its tasks end, and each new graph starts so. See [debts](debts.md).
+**Cause.** A graph that has not been timed is billed next to nothing until its tasks end, and each new graph starts so. See [debts](debts.md). And a worker topped up its queue from its own users' graphs however deep their debt, which moved the front of the queue and so erased everybody else's credit.
 
-**Fix.** Open. A fix was built that served a user's untimed graphs last once their untimed runs filled that user's share. The first 12 s were then even, and nobody was without a slot for over 3 s. But after 30 s the user with many jobs had seven slots of eight for good, which is worse than taking turns, so it was undone. The likely reason is that serving a debtor at all moves the front of the queue, which erases the others' credit.
+**Fix.** A user's untimed graphs are served last once their untimed runs fill that user's share, for 10 s at most. No queue is topped up for a debtor while somebody else ranks higher (`policy/crews.py`). Either change alone made it worse: the first left that user with seven slots for good, and the second gave swings of 30 s. With both, and [H47](bug-h47-short-tasks-get-one-slot.md)'s billing, the worst 30 s had 3.1 slots of a share of 4.
 
-**Test.** `tests/bugs/core/many_jobs_swing_the_shares.py`, expected to fail.
+**Test.** `tests/bugs/core/many_jobs_swing_the_shares.py`.
 
-**Cost.** None that we know of.
+**Cost.** On a shared cluster, a new graph starts on its user's share of the slots, until one of its tasks has ended or the others have no work.

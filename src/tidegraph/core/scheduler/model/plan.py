@@ -164,6 +164,7 @@ class Pool:
     speculate_at: float = 0.0
     # By worker, a number for its machine. 0 if it is not accepting, as in the last place.
     hosts: "array[int]" = field(default_factory=lambda: array("i", [0]))
+    untimed: dict[int, None] = field(default_factory=dict)  # graphs that may have such runs
     queued: dict[int, None] = field(default_factory=dict)  # graphs; see ``policy.load_control``
     # By the graph that began it: those of a round, and those that it replaces. See ``generations``.
     store_rounds: dict[int, tuple[list[int], list[int]]] = field(default_factory=dict)

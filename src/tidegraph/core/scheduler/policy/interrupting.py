@@ -68,8 +68,7 @@ def _find_waiting(s: Cluster, slots: Counter[User], running: list[_Run]) -> list
 
     One who has had more than anybody is helped only while the cluster has relief to give.
     """
-    unbilled = (g.user.share.clock + 1e6 * run.seconds / g.user.weight for _, g, run in running)
-    front = max([s.pool.share.front, *unbilled])
+    front = max([s.pool.share.front, *(g.user.share.clock for _, g, _ in running)])
     wanting = _by_user(
         g
         for g in s.graphs.values()
@@ -204,10 +203,13 @@ def _even_shares(s: Cluster, slots: Counter[User], runs: list[_Run]) -> None:
     long = sorted([x for x in runs if x[2].seconds > STARVED_SECONDS], key=lambda x: x[2].seconds)
     for user in s.users.values():
         due = min(s.slots * user.weight / (weights or 1), user.slot_cap or s.slots)
-        lacking = int(due - machine - slots[user] + 0.99) if user in wanting else 0
+        # A brief run has ended by the time that we hear of it.
+        flowing = s.now < user.progress_at + s.tick_seconds
+        used = max(slots[user], min(user.slots, _not_anothers(s, slots, user)) * flowing)
+        lacking = int(due - machine - used + 0.99) if user in wanting else 0
         if lacking <= 0 or s.pool.idle or user.share.had_share_at > s.now:
             user.share.had_share_at = s.now
-        if s.now < user.share.had_share_at + STARVED_SECONDS or not slots[user]:
+        if s.now < user.share.had_share_at + STARVED_SECONDS or not used:
             continue
         user.share.had_share_at = s.now - STARVED_SECONDS / 2  # time for these to show
         if _has_unstoppable_ready(s, wanting[user]):
@@ -219,6 +221,10 @@ def _even_shares(s: Cluster, slots: Counter[User], runs: list[_Run]) -> None:
             if lacking and over and once and _would_help(s, wanting[user], victim):
                 lacking -= 1
                 _take(s, user, slots, victim)
+
+
+def _not_anothers(s: Cluster, slots: Counter[User], user: User) -> int:
+    return s.slots - (slots.total() - slots[user])
 
 
 def _vacate(s: Cluster, w: Worker, g: Graph, run: Running) -> None:
