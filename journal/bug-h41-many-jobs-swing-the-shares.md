@@ -6,8 +6,8 @@
 
 **Cause.** A graph that has not been timed is billed next to nothing until its tasks end, and each new graph starts so. See [debts](debts.md). And a worker topped up its queue from its own users' graphs however deep their debt, which moved the front of the queue and so erased everybody else's credit.
 
-**Fix.** A user's untimed graphs are served last once their untimed runs fill that user's share, for 10 s at most. No queue is topped up for a debtor while somebody else ranks higher (`policy/crews.py`). Either change alone made it worse: the first left that user with seven slots for good, and the second gave swings of 30 s. With both, and [H47](bug-h47-short-tasks-get-one-slot.md)'s billing, the worst 30 s had 3.1 slots of a share of 4.
+**Fix.** A user's untimed graphs are served last once the untimed runs of their other graphs fill that user's share, for 10 s at most. No queue is topped up for a debtor while somebody else ranks higher (`policy/crews.py`). Either change alone made it worse: the first left that user with seven slots for good, and the second gave swings of 30 s. With both, and [H47](bug-h47-short-tasks-get-one-slot.md)'s billing, the worst 30 s had 3.1 slots of a share of 4.
 
 **Test.** `tests/bugs/core/many_jobs_swing_the_shares.py`.
 
-**Cost.** On a shared cluster, a new graph starts on its user's share of the slots, until one of its tasks has ended or the others have no work.
+**Cost.** On a shared cluster, a new graph can wait up to 10 s behind other users' work, if its user's share is full of other new graphs.

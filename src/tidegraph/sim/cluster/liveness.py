@@ -89,7 +89,7 @@ def await_jobs(world: World, last_fault: float) -> None:
     while any(not job.outcome for job in world.jobs.values()):
         world.run_for(pause)
         unused = pause * _slots_idle_for_memory(world)
-        excused += unused
+        excused += max(unused, pause * _slots_kept_from_writes(world))
         world.tally["slot seconds excused for want of memory"] += int(unused)
         pause = min(1.0, 2 * pause)
         if watched_since == NEVER and not cut_off and calm.has_come():
@@ -119,6 +119,20 @@ def _slots_idle_for_memory(world: World) -> int:
     if not any(_may_hold_roots(world, g) for g in world.scheduler.core.graphs.values()):
         workers = [worker for worker in workers if worker.is_saving_memory()]
     return sum(executor.batch is None for worker in workers for executor in worker.executors)
+
+
+def _slots_kept_from_writes(world: World) -> int:
+    """How many slots idle only because a runnable task with side effects may not have them."""
+    workers = [worker for worker in _working(world) if not worker.draining]
+    running = {run for w in workers for e in w.executors if (run := e.running())}
+    idle = sum(executor.batch is None for worker in workers for executor in worker.executors)
+    for g in world.scheduler.core.graphs.values() if idle and running else ():
+        job = world.scheduler.jobs[g.id]
+        if fragile := job.plan.writes | job.plan.at_most_once:
+            waiting = fragile.intersection(_runnable(world, g, job.plan))
+            if any((job, task) not in running for task in waiting) and _is_at_cap(world, g):
+                return min(idle, max(1, sum([w.machine.slots for w in workers]) // 10))
+    return 0
 
 
 def _critical_path(world: World, job: Job, starts_before: list[int]) -> float:

@@ -63,22 +63,27 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
 
 
 def _on_credit(s: Cluster, w: Worker, graphs: list[Graph]) -> list[Graph]:
-    """The untimed ones of users whose untimed runs fill their share, though billed next to nothing.
+    """Untimed ones, whose users' other untimed runs fill their shares, and are hardly billed.
 
     A run that has lasted long does not count, since its slot can be taken back.
     """
     since, untimed = s.now - tuning.STARVED_SECONDS, s.pool.untimed
-    slots: Counter[User] = Counter()
+    slots: Counter[User | Graph] = Counter()
     for name in list(untimed):
         g = s.graphs.get(name)
         if g is None or g.profile.typical or g.share.served_at < since:
             del untimed[name]
         else:
-            slots[g.user] += sum([min(x.runs, s.workers[n].slots) for n, x in g.loads.items()])
+            slots[g] = sum([min(x.runs, s.workers[n].slots) for n, x in g.loads.items()])
+            slots[g.user] += slots[g]
     users = dict.fromkeys(g.user for g in s.runnable.values())
-    weights = sum([user.weight for user in users])
-    full = {x for x in users if slots[x] >= max(w.slots, s.slots * x.weight / weights)}
-    return [g for g in graphs if g.user in full and len(users) > 1 and not g.profile.typical]
+    per_weight = s.slots / sum([user.weight for user in users])
+    return [
+        g
+        for g in (graphs if len(users) > 1 else ())
+        if not g.profile.typical
+        and slots[g.user] - slots[g] >= max(w.slots, per_weight * g.user.weight)
+    ]
 
 
 def _ranks(tolls: dict[Graph, float]) -> dict[Graph, fairness.Rank]:
