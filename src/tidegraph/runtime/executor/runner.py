@@ -10,12 +10,13 @@ from typing import Any, Final, NoReturn
 
 from xxhash import xxh3_64_intdigest
 
-from tidegraph.graph.recipes import fencing, listings
+from tidegraph.graph.recipes import fencing, listings, unlisted
 from tidegraph.graph.recipes.environment import MODULES_BLOB, Environment, unpack_preamble
 from tidegraph.graph.recipes.interpreter import Interpreter, RecipeError, is_private
 from tidegraph.protocol.names import NONE_SIZE, client_of, fencing_token
 from tidegraph.runtime.executor import heap, libraries
 from tidegraph.runtime.executor.absent_arrays import AbsentArrays
+from tidegraph.runtime.executor.cached_copies import CachedCopies
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.current import CurrentTask
 from tidegraph.runtime.executor.handed import Handed
@@ -106,6 +107,7 @@ class Runner:
         self.read_ahead = ReadAhead(self._has_inputs, self._is_given_only_literals)
         self.whole_chunks = WholeChunks()
         self.absent_arrays = AbsentArrays()
+        self.cached_copies = CachedCopies()
         heap.tune()
         self.printer = Printer(
             channel.send, lambda: (self._graph.id, self._task, self._graph.allowance)
@@ -178,7 +180,7 @@ class Runner:
             stage, position = _LOADING, -1
             try:
                 if call is None:
-                    call = self._enter(self._graphs[batch.graph]).run
+                    call = self._enter(self._graphs[batch.graph], any(batch.inputs)).run
                 stage = _DECODING
                 met.clear()
                 inputs: list[Any] = []
@@ -276,7 +278,7 @@ class Runner:
                 error.add_note(f"This worker cannot see {unseen}, where relative paths start.")
         return encode_failure(error, stage, position, opened[0].take_trail() if opened else b"")
 
-    def _enter(self, graph: _Graph) -> Interpreter:
+    def _enter(self, graph: _Graph, follows_others: bool) -> Interpreter:
         if graph is not self._graph:
             self._graph = graph
             self.read_ahead.forget()
@@ -287,8 +289,9 @@ class Runner:
             with warnings.catch_warnings():
                 pass  # leaving it makes Python forget which warnings another graph has seen
         fences = graph.environment.fences
-        if graph.opened is None or (fences and fences.has_remote):
+        if graph.opened is None or follows_others or (fences and fences.has_remote):
             listings.forget()  # another process may have written since
+            self.cached_copies.doubt()
         if graph.opened is None:
             preamble, environment = unpack_preamble(graph.preamble)
             name = graph.id
@@ -296,6 +299,8 @@ class Runner:
             interpreter = Interpreter(
                 preamble, lambda blob: self._pull(name, blob), lambda: self._task, self._await_lease
             )
+            if environment.fences and environment.fences.by_folder:
+                unlisted.install()
             if environment.fences and environment.fences.has_zarr:
                 from tidegraph.graph.writes import zarr_fences  # which imports numpy
 
