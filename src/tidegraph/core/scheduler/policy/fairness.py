@@ -72,7 +72,7 @@ def settle(s: Cluster, g: Graph) -> None:
 
 
 def bill_running(s: Cluster) -> None:
-    """At each tick, bill what runs have used beyond their estimates, until their true bills come."""
+    """At each tick, bill what runs have used beyond their estimates, until the true bills come."""
     overrun = dict.fromkeys(s.users.values(), 0.0)
     for _, g, run in s.running():
         seconds = min(run.seconds, s.now - g.submitted_at)
