@@ -6,8 +6,8 @@
 
 **Cause.** As in [T48](bug-t48-other-open-files.md), these pickle as a path, which each executor opens afresh.
 
-**Fix.** An archive is sent by its new name, or copied if it has none. References that were read from a local JSON file are compared with it, once for each version of the file, and travel with the graph if they differ.
+**Fix.** An archive is sent by its new name, or copied if it has none. References that were read from a JSON file, local or remote, are compared with it, once for each version of the file, and travel with the graph if they differ.
 
-**Test.** `tests/bugs/writers/references_and_archives_are_read_from_a_newer_file.py`.
+**Test.** `tests/bugs/writers/references_and_archives_are_read_from_a_newer_file.py`, and `remote_references_are_read_from_a_newer_file.py` beside it.
 
-**Cost.** The client reads such a JSON file twice.
+**Cost.** The client reads such a JSON file twice, and asks for its details for each graph.

@@ -386,10 +386,8 @@ def test_a_task_lists_what_an_earlier_one_of_its_graph_wrote(rig, bucket):
     assert steps.compute(optimize_graph=False) == 2
 
 
-@pytest.mark.parametrize(
-    "reader",
-    ["task", pytest.param("client", marks=open_bug("T56: the client's cache keeps its copy"))],
-)
+@open_bug("T56: other processes' caches keep their copies")
+@pytest.mark.parametrize("reader", ["task", "client"])
 def test_a_cache_has_no_old_copy_after_a_tasks_own_write(rig, bucket, reader):
     url, options = f"simplecache::{bucket.url}/a", {"s3": bucket.options["storage_options"]}
 

@@ -1,10 +1,12 @@
 """In an executor, keep the running graph's fences out of the listings that its tasks make.
 
 A listing by descriptor has everything, since that is how ``shutil.rmtree`` empties a folder.
+One that seems empty can be removed.
 """
 
 import functools
 import os
+import shutil
 import sys
 from collections.abc import Iterator
 from typing import Any, Self
@@ -14,7 +16,7 @@ from tidegraph.graph.recipes import fencing
 
 @functools.cache
 def install() -> None:
-    listdir, scandir = os.listdir, os.scandir
+    listdir, scandir, rmdir = os.listdir, os.scandir, os.rmdir
 
     @functools.wraps(listdir)
     def names(path: Any = None) -> Any:
@@ -26,8 +28,17 @@ def install() -> None:
         found, hidden = scandir(path), _fence_in(path)
         return _Entries(found, hidden) if hidden else found
 
-    for original, wrapper in ((listdir, names), (scandir, entries)):
-        os.supports_fd.add(wrapper)
+    @functools.wraps(rmdir)
+    def remove(path: Any, *, dir_fd: int | None = None) -> None:
+        if dir_fd is None and _fence_in(path) and not os.path.islink(path) and not names(path):
+            for name in listdir(folder := os.fsdecode(path)):
+                if name.startswith(".tidegraph-"):  # and nothing that has come meanwhile
+                    shutil.rmtree(os.path.join(folder, name), ignore_errors=True)
+        rmdir(path, dir_fd=dir_fd)
+
+    os.supports_fd.update((names, entries))
+    os.supports_dir_fd.add(remove)
+    for original, wrapper in ((listdir, names), (scandir, entries), (rmdir, remove)):
         for module in (os, sys.modules[os.name]):  # a pickle names the second
             setattr(module, original.__name__, wrapper)
 

@@ -14,7 +14,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Final
 
-from tidegraph.graph.writes import addresses, claims, cleanup, skeletons, staging
+from tidegraph.graph.writes import claims, skeletons, staging
 
 _Inode = tuple[int, int]
 
@@ -23,6 +23,7 @@ _BLOCK: Final = 1 << 20
 _PART: Final = re.compile(
     r'(?i)(?:netcdf|hdf5|gpkg):"?([^":]+)"?:.+'
 )  # of a file, as GDAL names it
+_SIGNS: Final = ("size", "ino", "mtime", "ETag", "etag", "Last-Modified")  # of a change
 _GONE: Final = " (deleted)"
 
 _opened: Final[dict[tuple[int, str], _Inode]] = {}  # by the id of a handle, and its name
@@ -110,16 +111,23 @@ def _reduce_references(own: Any) -> Any:
         named = next(iter(own.storage_args), own.storage_options.get("fo"))
         if not (isinstance(named, str) and type(own.references) is dict):
             return NotImplemented
-        if not addresses.is_local(path := addresses.of(named)):
-            return NotImplemented
-        if own.storage_options.get("target_protocol") not in (None, "file", "local"):
-            return NotImplemented
-        now = cleanup.signature(path)
+        now = _version_of(named, own.storage_options)
         if getattr(own, "_tidegraph_compared", [()])[0] != now:
             own._tidegraph_compared = now, _has_same_references(own)
         if not own._tidegraph_compared[1]:
             return _reopened(own, own.references)
     return NotImplemented
+
+
+def _version_of(named: str, options: dict[str, Any]) -> list[Any] | None:
+    from fsspec.core import url_to_fs
+
+    given = options.get("ref_storage_args") or options.get("target_options") or {}
+    with contextlib.suppress(Exception):  # it may have gone
+        file_system, path = url_to_fs(named, **given, protocol=options.get("target_protocol"))
+        file_system.invalidate_cache(path)
+        return list(map(file_system.info(path).get, _SIGNS))
+    return None
 
 
 def _has_same_references(own: Any) -> bool:

@@ -86,7 +86,6 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
     once.forbid()
     kernels.share(runner.kernel)
     runner.absent_arrays.install()
-    runner.cached_copies.install()
     runner.read_ahead.install()
     runner.whole_chunks.install()
 

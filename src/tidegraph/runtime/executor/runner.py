@@ -16,7 +16,6 @@ from tidegraph.graph.recipes.interpreter import Interpreter, RecipeError, is_pri
 from tidegraph.protocol.names import NONE_SIZE, client_of, fencing_token
 from tidegraph.runtime.executor import heap, libraries
 from tidegraph.runtime.executor.absent_arrays import AbsentArrays
-from tidegraph.runtime.executor.cached_copies import CachedCopies
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.current import CurrentTask
 from tidegraph.runtime.executor.handed import Handed
@@ -107,7 +106,6 @@ class Runner:
         self.read_ahead = ReadAhead(self._has_inputs, self._is_given_only_literals)
         self.whole_chunks = WholeChunks()
         self.absent_arrays = AbsentArrays()
-        self.cached_copies = CachedCopies()
         heap.tune()
         self.printer = Printer(
             channel.send, lambda: (self._graph.id, self._task, self._graph.allowance)
@@ -291,7 +289,6 @@ class Runner:
         fences = graph.environment.fences
         if graph.opened is None or follows_others or (fences and fences.has_remote):
             listings.forget()  # another process may have written since
-            self.cached_copies.doubt()
         if graph.opened is None:
             preamble, environment = unpack_preamble(graph.preamble)
             name = graph.id
