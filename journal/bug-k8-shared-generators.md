@@ -8,7 +8,7 @@
 
 **Fix.** There are three checks (`values/randomness.py`, `graph/recipes/draws.py`). None refuses a task that only holds, copies or reseeds its generator.
 
-- The first task of a graph or a `map` to be given a generator directly may draw. Later ones get a copy that raises if it is drawn from as it is. The first one's is watched, as below, among all its client's graphs and calls, so a loop of `compute`s no longer repeats its numbers.
+- The first task of a graph or a `map` to be given a generator directly may draw. Later ones get a copy that raises if it is drawn from as it is. The first one's is watched, as below, among all its client's graphs and calls if it is a call of `delayed` or `map` ([N55](bug-n55-second-look-is-refused.md)), so a loop of `compute`s no longer repeats its numbers.
 - Anywhere else a copy is *watched*: inside an object, in a collection, in a task's result, in scattered data, or in a call that is submitted singly ([V22](bug-v22-calls-repeat-random-numbers.md)). At its first draw the task asks the scheduler whether another has drawn from that state of that generator, and raises if so. A rerun of the same task may. The scheduler remembers 32,768 states for each user and saves none, but after a restart workers remind it of their latest.
 - A global of one of the analyst's own modules is replaced by a watched copy when the module has been run (`runtime/executor/module_generators.py`). Draws during an import do not count, since every process rightly repeats them. Afterwards only one of a client's processes may draw from that state.
 

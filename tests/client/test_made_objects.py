@@ -193,7 +193,7 @@ with tidegraph.Client(sys.argv[1]) as client:
     assert use(fitted.result()) == client.submit(use, fitted).result() == [7] * 3
 
     assert "LARGE has changed" in str(client.submit(use, old).exception())
-    assert client.submit(len, old).result() == 1
+    assert client.submit(len, client.submit(list, old)).result() == 1
     assert client.submit(use, client.submit(lambda: [large])).result() == [6]
 
     class Unloadable:

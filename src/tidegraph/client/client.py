@@ -389,9 +389,10 @@ class Client:
 
         def keep(dsk: Any, keys: Any) -> Any:
             sent: set[type] = set()
+            inherited = kept_classes.holds()
             with classes.noting(sent):
                 job = self._start(dsk, keys, options)._lighten()
-            kept_classes.note_kept(sent)
+            job._kinds = inherited | kept_classes.note_kept(sent)
             if job._plan.answer.client_tasks is not None:
                 return job.result()  # values that were made here stay here
             outputs = PersistedOutputs(job)

@@ -84,6 +84,7 @@ class Job:
         self._connection = connection
         self._remote = remote
         self._plan = plan
+        self._kinds: frozenset[Any] = frozenset()  # if it is persisted: see ``kept_classes``
         self._compiled = compiled  # None if another process submitted the graph
         # The persisted graphs and the futures that it reads, whose errors are its own.
         owners = compiled.owners if compiled is not None else []

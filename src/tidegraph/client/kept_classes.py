@@ -25,7 +25,23 @@ _digests: Final["weakref.WeakKeyDictionary[Any, bytes]"] = weakref.WeakKeyDictio
 _too_large: Final[dict[scripts.Global, bytes]] = {}  # the stamp that it then had
 
 
-Kinds = frozenset["weakref.ref[type]"]
+Kinds = frozenset[Any]
+"""Weak references to classes and globals, and the ``_Hold`` of each global."""
+
+
+class _Hold:
+    """While this lives, so may a kept function that names its global. Others are not looked at."""
+
+
+def _hold(name: scripts.Global) -> object:
+    if (hold := name.holders()) is None:
+        name.holders = weakref.ref(hold := _Hold())
+    return hold
+
+
+def holds() -> Kinds:
+    """Of every global that kept data may name, for other data that is made from some."""
+    return frozenset(filter(None, (x.holders() for x in list(scripts.Global.known.values()))))
 
 
 def note_kept(sent: set[Any]) -> Kinds:
@@ -37,7 +53,8 @@ def note_kept(sent: set[Any]) -> Kinds:
                 digest = b"=" + kind.stamp if is_global else _digest(_encoded(kind, set()))
                 if _digests.setdefault(kind, digest) != digest:
                     _digests[kind] = b""
-    return frozenset(map(weakref.ref, sent))
+        held = [_hold(kind) for kind in sent if isinstance(kind, scripts.Global)]
+    return frozenset([*map(weakref.ref, sent), *held])
 
 
 def changed(among: Kinds | None = None) -> tuple[bytes, ...]:
@@ -70,6 +87,8 @@ def changed(among: Kinds | None = None) -> tuple[bytes, ...]:
 
 
 def _is_new(name: scripts.Global, digest: bytes) -> bool:
+    if name.holders() is None:
+        return False
     if b"=" + name.look() != digest:
         _digests[name] = b""
     return bool(name.stamp) and not _digests[name]

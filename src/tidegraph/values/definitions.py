@@ -33,15 +33,16 @@ def _reduce_cached(cached: Any) -> Any:
     """With what it has cached, which calling it again might not give."""
     if _is_importable(cached):
         return NotImplemented
-    function, recalling = cached.__wrapped__, vars(cached).get("_recalling")
-    entries = _entries_of(cached) if recalling is None else recalling.entries
+    function, entries = cached.__wrapped__, entries_of(cached)
     own = "cache_parameters", "cache_clear", "_recalling"
     state = entries, {name: value for name, value in vars(cached).items() if name not in own}
     return _make_cached, (function, cached.cache_parameters()), state, None, None, _fill_cached
 
 
-def _entries_of(cached: Any) -> list[tuple[Any, Any]]:
-    """Only the collector can see them."""
+def entries_of(cached: Any) -> list[tuple[Any, Any]]:
+    """Only the collector can see them. A copy has those that it came with."""
+    if "_recalling" in vars(cached):
+        return list(cached._recalling.entries)
     _, _, bound, size = cached.cache_info()
     parts = gc.get_referents(cached)[1:]
     links = 0 if bound is None else 3 * size
@@ -72,7 +73,7 @@ class _Recalling:
         if self.entries:
             key: Any = functools._make_key(arguments, keywords, self._is_typed, (_KEYWORDS,))
             if (key := tuple(key) if isinstance(key, list) else key) in self._known:
-                return self._known[key]
+                return self._known.pop(key)  # which the new cache may then evict
         return self._function(*arguments, **keywords)
 
 

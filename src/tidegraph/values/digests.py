@@ -13,6 +13,7 @@ import cloudpickle
 from xxhash import xxh3_128
 
 from tidegraph.values import arrays, definitions, randomness
+from tidegraph.values.foreign import reduce_foreign
 
 _counter: Final = itertools.count()
 _numbers: Final = weakref.WeakKeyDictionary[Any, int]()  # since an id may be used again
@@ -33,7 +34,7 @@ class Digest:
             self.value = reader.sink.state.digest()
         except Exception as error:
             self.is_large = isinstance(error, _TooLarge)
-        self.functions = reader.functions
+        self.functions, self.buffers = reader.functions, reader.sink.buffers
 
 
 def ids_within(value: Any, of_objects: float) -> set[int]:
@@ -51,6 +52,7 @@ class _TooLarge(Exception):
 class _Sink:
     def __init__(self, of_objects: float, of_arrays: float) -> None:
         self.state = xxh3_128()
+        self.buffers: set[bytes] = set()  # a digest of each
         self._for_objects, self.for_arrays = of_objects, of_arrays
 
     def write(self, data: Any) -> None:
@@ -63,7 +65,8 @@ class _Sink:
         self.for_arrays -= len(data := buffer.raw())
         if self.for_arrays < 0:
             raise _TooLarge
-        self.state.update(data)
+        self.buffers.add(digest := xxh3_128(data).digest())
+        self.state.update(digest)
 
 
 class _Reader(pickle.Pickler):
@@ -81,10 +84,12 @@ class _Reader(pickle.Pickler):
         if obj is int:
             return NotImplemented
         if kind is definitions.CACHED:
-            return int, (obj.__wrapped__,)
+            return int, (obj.__wrapped__,), definitions.entries_of(obj)
         if issubclass(kind, type | types.FunctionType | types.ModuleType):
             self.functions += [obj] * (kind is types.FunctionType)
-            return int, (_numbers.setdefault(obj, next(_counter)),)
+            registry = vars(obj).get("registry") if kind is types.FunctionType else None
+            dispatched = dict(registry) if type(registry) is types.MappingProxyType else None
+            return int, (_numbers.setdefault(obj, next(_counter)),), dispatched
         if issubclass(kind, getattr(sys.modules.get("numpy"), "ndarray", ())):
             if not (self._reads_arrays or obj.dtype.hasobject):
                 return int, ()
@@ -93,4 +98,4 @@ class _Reader(pickle.Pickler):
             return arrays.reduce_array(obj)
         if randomness.is_generator(obj) or randomness.is_copy(obj):
             return int, (randomness.save(obj),)
-        return NotImplemented
+        return reduce_foreign(obj) if kind.__module__ == "h5py._hl.dataset" else NotImplemented

@@ -36,8 +36,13 @@ class Borrower:
         read = [index for index, each in enumerate(self.generators) if each._is_read]
         if self._was_stopped():  # though the call may have caught that
             return Returned(None, read, {}, was_stopped=True)
-        after = enumerate(map(randomness.save, self.generators))
-        return Returned(results, read, {index: x for index, x in after if x != before[index]})
+        states = {
+            index: state
+            for index, each in enumerate(self.generators)
+            if (state := randomness.save(each)) != before[index]
+            or not randomness.name_of_untouched(each)  # it may have been seeded to where it was
+        }
+        return Returned(results, read, states)
 
     def _was_stopped(self) -> bool:
         pairs = zip(self.generators, self.are_early, strict=True)

@@ -337,8 +337,9 @@ def _subclass(kind: Any) -> Any:
         for name, method in inspect.getmembers(kind, callable)
         if not name.startswith("_")
     }
-    if hasattr(kind, "bit_generator"):
-        methods["bit_generator"] = methods["_bit_generator"] = property(bits)
+    for name in "bit_generator", "_bit_generator":
+        if hasattr(kind, name):
+            methods[name] = property(bits)
     state = {"_untouched": b"", "_children": 0, "_name": "", "_is_open": False}
     state |= {"_is_read": False, "_was_refused": False, "_scope": ""}
     unguarded = type(

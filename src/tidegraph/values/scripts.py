@@ -11,7 +11,6 @@ import contextlib
 import functools
 import gc
 import itertools
-import operator
 import secrets
 import sys
 import types
@@ -29,6 +28,7 @@ _ATOMS: Final = frozenset({int, float, bool, complex, type(None), str, bytes})
 _DEFINITIONS: Final = (types.ModuleType, type, types.FunctionType, types.BuiltinFunctionType)
 _MOST_ITEMS: Final = 1000
 _LONGEST_TEXT: Final = 4096
+_ERA: Final = 8  # bytes
 _MOST_PICKLED: Final = 1 << 20  # bytes of a global's objects that are looked at
 _MOST_STAMPED: Final = 64 << 20  # and of its arrays, by a client, which does so for every reader
 
@@ -55,20 +55,30 @@ class Global:
     def __init__(self, name: str) -> None:
         self.name = name
         self.stamp = b""  # when it was last looked at
-        self.is_large: Callable[[Any], bool] | None = None  # knows it, if it was too large for that
+        self.is_large = False
+        self.holders: Callable[[], object] = lambda: None  # what kept data that may name it holds
+        self._is_same: Callable[[Any], bool] = lambda _: False
+        self._buffers: set[bytes] = set()
+        self._era = 0
 
     def look(self) -> bytes:
-        """A stamp that changes with it, or only when it is bound again if it is very large.
+        """A stamp that changes with it, or only when it is bound again if it has no digest.
 
-        It is empty if it has been deleted, or cannot be pickled.
+        Reading may fill caches that show in a digest, so it begins with an era, which changes only
+        if the name is bound again or an array is overwritten. It is empty if the name is deleted.
         """
         now = vars(sys.modules["__main__"])
         if self.name not in now:
-            self.stamp, self.is_large = b"", None
-        elif not (self.is_large and self.is_large(now[self.name])):
-            digest = digests.Digest(value := now[self.name], _MOST_PICKLED, _MOST_STAMPED)
-            self.is_large = _recogniser(value) if digest.is_large else None
-            self.stamp = b"%d" % next(_counter) if digest.is_large else digest.value or b""
+            self.stamp, self._is_same = b"", lambda _: False
+        elif not ((is_same := self._is_same(value := now[self.name])) and self.is_large):
+            digest = digests.Digest(value, _MOST_PICKLED, _MOST_STAMPED)
+            if digest.value is None:
+                self._era += not is_same
+            elif digest.value != self.stamp[_ERA:]:
+                self._era += not (is_same and self._buffers <= digest.buffers)
+            self.is_large, self._buffers = digest.is_large, digest.buffers
+            self._is_same = _recogniser(value)
+            self.stamp = self._era.to_bytes(_ERA) + (digest.value or b"")
         return self.stamp
 
 
@@ -77,9 +87,13 @@ def _recogniser(value: Any) -> Callable[[Any], bool]:
     try:
         reference = weakref.ref(value)
     except TypeError:
-        marks = id(value), type(value), operator.length_hint(value)
-        return lambda other: marks == (id(other), type(other), operator.length_hint(other))
+        marks = _marks(value)
+        return lambda other: marks == _marks(other)
     return lambda other: other is not None and other is reference()
+
+
+def _marks(value: Any) -> tuple[Any, ...]:
+    return id(value), type(value), len(value) if type(value) in (list, dict, tuple) else 0
 
 
 class Changed:
@@ -93,14 +107,20 @@ class Changed:
 
 
 def _changed(name: str, stamp: bytes, make: Callable[[], Any] | None) -> None:
-    classes.Namespace.current.globals[name] = stamp, functools.partial(_made, name, make)
+    classes.Namespace.current.globals[name] = stamp, make
 
 
-def _made(name: str, make: Callable[[], Any] | None) -> Any:
-    with contextlib.suppress(Exception):  # the function that names it may never be called
-        if make is not None:
-            return make()
-    return _Outdated(name)
+def _bring_up_to_date(sent: dict[str, Any], stamps: dict[str, bytes]) -> None:
+    for name, (stamp, make) in classes.Namespace.current.globals.items():
+        own = stamps.get(name, b"")
+        if name not in sent or own == stamp or (stamp[_ERA:] and own[_ERA:] == stamp[_ERA:]):
+            continue
+        with contextlib.suppress(Exception):  # the function that names it may never be called
+            if make is not None:
+                sent[name], stamps[name] = make(), stamp
+                continue
+        if own[:_ERA] != stamp[:_ERA]:
+            sent[name], stamps[name] = _Outdated(name), stamp
 
 
 class _Outdated:
@@ -111,6 +131,12 @@ class _Outdated:
 
     def __reduce__(self) -> Any:
         return _Outdated, (self._name,)
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> Any:
+        """For ``isinstance``. Picklers must still be able to pass it on."""
+        package = str(sys._getframe(1).f_globals.get("__name__")).partition(".")[0]
+        return _Outdated if package in ("tidegraph", "cloudpickle") else self._refuse()
 
     def _refuse(self, *_: Any, **__: Any) -> NoReturn:
         raise RuntimeError(
@@ -209,8 +235,7 @@ def attach(
 
 
 def _note(sent: dict[str, Any]) -> dict[str, bytes]:
-    names = [name for name, value in sent.items() if not isinstance(value, types.ModuleType)]
-    known = [Global.known.setdefault(name, Global(name)) for name in names]
+    known = [Global.known.get(name) or Global.known.setdefault(name, Global(name)) for name in sent]
     for each in known:
         if not classes.is_noted(each):
             each.look()
@@ -256,9 +281,8 @@ def _fill(function: Any, definition: tuple[str, int, bool, dict[str, bytes], Any
         set_state(function, (attributes, slots | {"__globals__": {}}))
         named["__builtins__"] = builtins  # in place of its dictionary
         return
-    for name, (stamp, make) in classes.Namespace.current.globals.items() if is_value else ():
-        if name in sent and stamps.get(name) != stamp:
-            sent[name], stamps[name] = make(), stamp
+    if is_value:
+        _bring_up_to_date(sent, stamps)
     _, looks, known = named.setdefault(_SENT, _Sent(script, {}, {}))
     for name, value in sent.items():
         if name not in looks or named.get(name) is not value:

@@ -65,6 +65,7 @@ class RecipeWriter:
 
     def __init__(self, scan: Scan, protected: set[int], private: Mask) -> None:
         self.pool = LiteralPool()
+        self.pool.users.named = lambda node: (scan.keys[node], scan.tasks[node])
         self.outputs: set[int] = set()  # the literals among them, which may be lost and remade
         self._scan = scan
         self._protected = protected
@@ -103,7 +104,7 @@ class RecipeWriter:
 
     def begin(self, node: int) -> None:
         """Say whose literals the pool is about to be given."""
-        self.pool.users.task, self.pool.users.key = node, self._scan.keys[node]
+        self.pool.users.task = node
 
     def unpicklable(self, node: int, error: Exception) -> GraphError:
         key = self._scan.keys[node]

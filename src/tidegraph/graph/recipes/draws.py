@@ -4,19 +4,20 @@ The first task to be given a generator to draw from gets a copy, like any litera
 get a refusing one. Where it is only part of an object or of a collection, nobody can tell which
 tasks will draw, so all get a watched one. See ``values.randomness``.
 
-That first task's copy is watched too, among all its client's graphs and calls, or a loop of graphs
-would repeat its numbers. A task with the same key is the same collection computed again, and may.
+A ``delayed`` call's copy is watched too, among all its client's graphs and calls, or a loop of them
+would repeat its numbers. One with the same key is the same collection computed again, and may.
 """
 
 import contextlib
 import functools
 import itertools
+import re
 import secrets
 import sys
 import threading
 import types
 from collections import deque
-from collections.abc import Hashable, Iterable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from typing import Any, Final
 
 from tidegraph.graph.recipes import entangled, frozen
@@ -26,6 +27,7 @@ from tidegraph.values.randomness import is_generator
 
 _FUTURE: Final = "tidegraph.client.futures.future", "Future"
 _FEW: Final = 256
+_OF_A_CALL: Final = re.compile(r"-[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$")
 
 MOST_LASTING: Final = 64
 """Of one graph's or map's generators. Each task may have its own, and a first draw is slow."""
@@ -64,6 +66,12 @@ def forget(generator: Any) -> None:
     """Let later tasks draw from states that earlier ones have drawn from."""
     with _naming:
         _known.pop(id(generator), None)
+
+
+def _lasting_key(key: Hashable, task: Any) -> str | None:
+    """That of a ``delayed`` call by itself. Dask names a fused task after whatever reads it."""
+    is_fused = getattr(getattr(task, "func", None), "__name__", "") == "_execute_subgraph"
+    return key if isinstance(key, str) and not is_fused and _OF_A_CALL.search(key) else None
 
 
 def _name_unless_repeated(generator: Any, key: Hashable) -> str | None:
@@ -139,7 +147,7 @@ class Users:
 
     def __init__(self) -> None:
         self.task: Hashable = None  # whose literals are being encoded
-        self.key: Hashable = None  # and its key
+        self.named: Callable[[Any], tuple[Hashable, Any]] = lambda _: (None, None)  # key and task
         self._lasting: dict[int, tuple[str | None, object]] = {}  # names, by id
         self._firsts: dict[int, tuple[Hashable, object]] = {}  # by id
         self._offered: dict[int, object] = {}  # by id
@@ -157,7 +165,8 @@ class Users:
             name = self._names.setdefault(id(generator), (secrets.token_hex(8), generator))[0]
             return randomness.reduce_watched(generator, name, bits)
         if id(generator) not in self._lasting and len(self._lasting) < MOST_LASTING:
-            self._lasting[id(generator)] = _name_unless_repeated(generator, self.key), generator
+            key = _lasting_key(*self.named(self.task))
+            self._lasting[id(generator)] = key and _name_unless_repeated(generator, key), generator
         lasting, _ = self._lasting.get(id(generator), (None, None))
         return randomness.reduce_watched(generator, lasting, bits, frozen.SUBMITTED)
 
