@@ -145,13 +145,15 @@ def own_network():
 
 def run(script, arguments, seconds):
     """Gives the script's status, or None if it took too long, and its output."""
+    # Slurm's daemons do not start where there is only loopback.
+    network = [] if script.name.startswith("slurm_") else own_network()
     # Not tmp_path, which is too long for the sockets that a cluster puts under it.
     with (
         tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder,
         tempfile.TemporaryFile("w+", errors="replace") as output,
     ):
         process = subprocess.Popen(
-            [*own_network(), sys.executable, script, *arguments],
+            [*network, sys.executable, script, *arguments],
             cwd=folder,
             env=os.environ | {"PATH": PATH, "PYTHONDONTWRITEBYTECODE": "1"},
             stdin=subprocess.DEVNULL,
