@@ -8,6 +8,6 @@
 
 **Fix.** A user's untimed graphs are served last once the untimed runs of their other graphs fill that user's share, for 10 s at most. No queue is topped up for a debtor while somebody else ranks higher (`policy/crews.py`). Either change alone made it worse: the first left that user with seven slots for good, and the second gave swings of 30 s. With both, and [H47](bug-h47-short-tasks-get-one-slot.md)'s billing, the worst 30 s had 3.1 slots of a share of 4.
 
-**Test.** `tests/bugs/core/many_jobs_swing_the_shares.py`.
+**Test.** `tests/bugs/core/many_jobs_swing_the_shares.py`, expected to fail. **Still open:** the fix is partial. A later run had just under 2.5 slots over its worst 30 s, and none for 11 s.
 
 **Cost.** On a shared cluster, a new graph can wait up to 10 s behind other users' work, if its user's share is full of other new graphs.
