@@ -39,7 +39,7 @@ test-slow: $(VENV)/.dev ## The tests that `make test` leaves out, except those o
 # It times 200 workers, and so runs by itself.
 ALONE = tests/bugs/test_scripts.py::test_the_system_behaves[H12-busy_scheduler_does_not_read_uploads]
 test-bugs: $(VENV)/.dev ## Show that each known bug is still open, or still fixed
-	$(BIN)/pytest -n $$(( $(CORES) < 4 ? 2 : $(CORES) > 32 ? 16 : $(CORES) / 2 )) --maxschedchunk 1 -m slow tests/bugs --deselect '$(ALONE)' $(ARGS)
+	$(BIN)/pytest -n $$(( $(CORES) < 4 ? 2 : $(CORES) > 32 ? 16 : $(CORES) / 2 )) --maxschedchunk 1 -m slow tests/bugs $(or $(ARGS),--deselect '$(ALONE)')
 	$(if $(ARGS),,$(BIN)/pytest -m slow '$(ALONE)')
 
 test-dask: $(VENV)/.dev ## Run Dask's own array, bag and dataframe tests (ARGS=--quick for a part)

@@ -11,3 +11,5 @@
 **Test.** `tests/bugs/client/loop_of_persists_is_run_again_in_the_client.py`.
 
 **Cost.** That pass is given up after 2 GiB of results, and the divisions may then differ, as V4 says.
+
+**Since then** [V4](bug-v4-divisions.md) has another fix, and nothing is made again in the client. That cost has gone with it.

@@ -10,4 +10,4 @@
 
 **Test.** `tests/bugs/operating/storage_mounted_late_loses_saved_results.py`.
 
-**Cost.** Results that really are gone are not made again if the whole folder was replaced, or if its file system does not keep inode numbers. Collecting them raises until the job is cancelled or expires.
+**Cost.** Results that really are gone are not made again if `--checkpoint-dir` itself was replaced, or if its file system does not keep inode numbers. Collecting them raises until the job is cancelled or expires.

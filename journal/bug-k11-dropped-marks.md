@@ -8,8 +8,8 @@
 
 **Fix.** The annotation becomes a mark in the tasks before Dask optimises them, and on the functions that are given to a dataframe (`client/kept_marks.py`). That now holds from the moment that `tidegraph` is imported, whether or not a client is open (`client/mark_hooks.py`).
 
-**Still open** for what is built before that import. Nothing of ours has run by then, and Dask has left no trace of the annotation in the graph, so no fix is possible short of changing every Python process at its start.
+That left what was built before the import, of whose annotation Dask keeps no trace. But Dask loads its `sizeof` plugins as it is imported, before anything can be built. One of ours (`tidegraph_dask_plugin`) now imports `tidegraph` then. It is a package of its own, because a plugin that cannot be loaded makes `import dask` fail.
 
-**Test.** `tests/client/test_kept_marks.py`, `test_an_annotated_task_starts_at_most_once` and `test_an_annotation_outlasts_to_delayed_before_any_client`, which is expected to fail without the import.
+**Test.** `tests/client/test_kept_marks.py`, `test_an_annotated_task_starts_at_most_once` and `test_an_annotation_outlasts_to_delayed_before_any_client`, with and without the import.
 
-**Cost.** Importing `tidegraph` wraps some of Dask's functions.
+**Cost.** Wherever Tidegraph is installed, importing Dask imports it too, which takes a few milliseconds, and wraps some of Dask's functions. They change only what has that annotation. A copy of the source that is merely on the path has no plugin, and must be imported first.

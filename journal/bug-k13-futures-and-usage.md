@@ -13,8 +13,8 @@
 
 **Fix.** A job of futures of which a call failed ends as failed. A detached job's record ends when it is done. Its plan carries the names of the futures that it reads. Ending a batch fails only the calls that read it, by the fix of [J1](bug-j1-source-destroys-finished-job.md).
 
-**Still open,** with no fix tried. The readers of a dropped future get an error that names it, but lacks its exception, if it raises when it is computed again: exceptions go only to the graph's own client, which has closed that batch. That a large `at_most_once` result is freed only with its batch was not reproduced.
+The readers of a dropped future that raised when it was computed again lacked its exception, since the client had closed that batch. It now listens for such exceptions while any reader lives. A large `at_most_once` result was freed only with its batch. It now goes once it has no future and no graph refers to it.
 
-**Test.** In `tests/bugs/test_admitted_waits.py`: `test_the_history_shows_that_a_call_raised`, `test_usage_counts_a_detached_job_that_is_done`, `test_ending_a_batch_spares_calls_that_do_not_read_it` and `test_any_client_is_told_which_future_a_detached_job_lost`. `test_a_reader_is_told_what_a_dropped_future_raised_when_it_ran_again` is expected to fail.
+**Test.** In `tests/bugs/test_admitted_waits.py`: `test_the_history_shows_that_a_call_raised`, `test_usage_counts_a_detached_job_that_is_done`, `test_ending_a_batch_spares_calls_that_do_not_read_it` and `test_any_client_is_told_which_future_a_detached_job_lost`. Also `test_a_reader_is_told_what_a_dropped_future_raised_when_it_ran_again` and `test_an_unrepeatable_result_goes_with_its_future_and_its_readers`.
 
-**Cost.** None that we know of.
+**Cost.** Freeing such a result waits for a sync of the state.

@@ -17,6 +17,14 @@ py-spy runs in a read-only copy of its executor's namespace, with no other proce
 - Without mount namespaces py-spy is unconfined. Only Landlock could keep it from files there, and Landlock forbids tracing any process outside the domain. For the same lack, new paths stay open to running tasks: a domain cannot be tightened from outside.
 - A new file is open for about a second. Hiding an empty file first and filling it later does not help, since a task can open the empty one and keep it. Nor does renaming a finished file into place, which undoes the mount that hides the name. Only a folder that was hidden beforehand is safe, and the administrator chooses the folder.
 
-**Test.** `tests/bugs/test_admitted_gaps.py`, where `test_the_profiler_is_confined` is expected to fail without mounts.
+**Tried since,** on real processes and mounts:
+
+| Attempt | Outcome |
+|---|---|
+| Hide an empty file, and fill it only if a write lease shows that nobody has it open | The lease finds an ordinary descriptor, but not one opened with `O_PATH`. The task opened that again through `/proc/self/fd`, and read the secret |
+| Hide an empty file, and rename the real one over it | The mount went with the old name, and the task read the secret |
+| Read an executor's memory from a Landlock domain that encloses its own | That works, and the executor cannot read back. So py-spy could be confined without mounts, but only by a second process that is forked with every executor and lives as long. That was not built, for a gap that needs a flaw in py-spy |
+
+**Test.** `tests/bugs/test_admitted_gaps.py`, where `test_a_running_task_has_no_moment_in_which_to_read_a_new_file` is expected to fail, and so is `test_the_profiler_is_confined` without mounts.
 
 **Cost.** Each worker starts one short process when a file is issued or a protected path changes, and one more Python for each flame graph.

@@ -14,3 +14,5 @@
 **Test.** `test_the_headline_is_in_its_table`, in `tests/docs/test_results.py`. The rest was checked by reading, and the steps for systemd have not been run.
 
 **A second reading** checked every link, flag, path, metric and name of a test in the README and `docs/` against the code. `UnsavedResultsWarning` could not be imported as the other warnings can. Four tests were said to be in the wrong folder, a silence was 3 s on one page and 4 s on another, and a hung spill disk's 45 s depend on the lease. The pages on deploying promised an upgrade under running graphs that this release refuses, and the site's first page did not lead to the known issues. All are mended.
+
+**A third reading,** after the later fixes, checked links, flags, paths and names by script, and found none wrong. It read every page but the tutorial, the changelog and those of figures. The guarantees did not lead to the known issues, and said nothing of V4. Two pages had a large future on one worker, where it has two copies. The architecture left out the mirror, and the table of errors the refusal of a shared random generator. All are mended.

@@ -12,10 +12,12 @@
 - A computed local Zarr target is changed out of a folder beside the chunk, which any later graph's write of that chunk takes away.
 - On S3, through s3fs, a run notes the object's ETag, checks its lease, and writes or deletes on that condition.
 - On a file system with a rename of its own, a chunk or a new file is made in a folder that any later write of it takes away, and then renamed. This was tested on a folder behind fsspec, and on no server.
-- `to_sql` checks its lease before each statement, and before the commit. A run that is frozen after that holds its transaction's locks, so a newer graph cannot replace the table under it.
+- `to_sql` checks its lease before each statement, and before the commit. A run that is frozen after that holds its transaction's locks, so a newer graph cannot replace the table under it. SQLite's `DROP TABLE` and `CREATE TABLE` are put in a transaction for that.
+- `to_hdf` checks once it has the file open under HDF5's lock, and empties it only after that.
+- An append, or any other write in place, opens its file and locks a byte of it before it checks (`in_place.py`). A newer graph that replaces the file leaves it the old one. One that writes in place waits 10 s for that lock, and then raises. Other programs' locks are not waited for.
 
-**Still open.** A condition does not help if the newer graph has left the object as it was, or on a server that ignores it. Appends and empty files have none. A store with neither a condition nor a rename obeys any request whenever it arrives, so no fence is possible there. A statement that commits by itself, such as SQLite's `DROP TABLE`, and the opening of a file by `to_hdf`, follow their check unguarded. An append in place checks its lease before each megabyte, and a worker can be frozen just after that. To copy the file and rename it would lose what other programs append meanwhile, which is worse. A proxy or a firewall can still pass for a death, which then lets a lease outlast its worker.
+**Still open.** A condition does not help if the newer graph has left the object as it was, or on a server that ignores it. Appends and empty files have none. A store with neither a condition nor a rename obeys any request whenever it arrives, so no fence is possible there. Nor is one for a statement that the server commits by itself, as MySQL does `DROP TABLE`, since nothing is held between the check and the statement. A write in place is stopped only by locks, so not where the file system has none or takes them from a silent machine. To copy the file and rename it would lose what other programs append meanwhile, which is worse. A proxy or a firewall can still pass for a death, which then lets a lease outlast its worker.
 
-**Test.** In `tests/faults/test_remote_writers.py`: `test_a_request_that_was_under_way_cannot_replace_a_newer_graphs`. In `tests/bugs/test_admitted_losses.py`: `test_a_late_write_does_not_replace_a_newer_graphs`, whose `bucket` case is expected to fail, and `test_late_rows_do_not_reach_a_newer_graphs_table`.
+**Test.** In `tests/faults/test_remote_writers.py`: `test_a_request_that_was_under_way_cannot_replace_a_newer_graphs`. In `tests/bugs/test_admitted_losses.py`: `test_a_late_write_does_not_replace_a_newer_graphs`, whose `bucket` case is expected to fail, `test_late_rows_do_not_reach_a_newer_graphs_table`, and the three that begin `test_a_late_` after it.
 
-**Cost.** A `HEAD` request for each object written to S3. A remote file is made in memory, or past 64 MB in a temporary file, before it is sent. A write by a rename takes about seven more requests.
+**Cost.** A `HEAD` request for each object written to S3. A remote file is made in memory, or past 64 MB in a temporary file, before it is sent. A write by a rename takes about seven more requests. A write in place fails while a frozen worker holds its file.

@@ -10,6 +10,8 @@
 
 **Still open** after the loss of both workers, or of a lone one, for values that do differ. `masked_all` is one: its `data` is whatever was in memory, and a reader can see it. Blanking what lies under a mask would change the many arrays that have real data there. Nothing that can tell a changed value from the lost one can accept it.
 
+We tried having glibc fill all new memory (`M_PERTURB`), in a plain process. `masked_all` of 5,000 and of 500,000 elements then had the same bytes in two runs, but not of 100, since NumPy reuses small blocks by itself. It also made arithmetic on chunks of 1 MB and 24 MB about a sixth slower, for every task. So it was left out.
+
 **Test.** `tests/values/test_stable_pickles.py` and `test_an_object_of_a_class_that_its_task_defines_survives_one_death`. `test_a_value_with_unwritten_memory_survives_its_only_worker` is expected to fail.
 
 **Cost.** None that we know of.

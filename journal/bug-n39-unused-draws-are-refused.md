@@ -6,8 +6,14 @@
 
 **Cause.** The fix of V22 refuses the second call to draw from one state.
 
-**Fix.** Open. The other parts of the report are mended by [V28](bug-v28-draws-through-the-bits.md): a draw between `get_state` and `set_state`, and draws that went unseen. Nothing outside a task can tell whether a draw was used, and with `selection="random"` the same call gives another answer than a serial run. Undoing V22's fix would make that silent. Running joblib's batches in turn, each with the state that the last left, would be right, and was not built.
+**Fix.** Nothing outside a task can tell whether a draw was used, so joblib's batches now get the serial numbers (`client/futures/relay.py`). All start at once, since most never draw. Each reports which generators it read and where it left them. They are judged in order: one that read a state which an earlier one changed is run again, and each end state is put in the caller's generator. Later batches then start one at a time. A call marked `at_most_once` raises instead of running again, as does one whose caller draws meanwhile.
 
-**Test.** `tests/bugs/client/watched_generators_refuse_lassocv_and_miss_qmc.py` and `tests/bugs/client/reseeded_generator_and_lda_are_refused.py`, expected to fail.
+For `submit`, the client marks a generator in a way that seeding undoes and no draw shows, and takes one that has lost its mark for a new one. A `RandomState` gets `-0.0` as its unused spare number, and a `random.Random` a stand-in for `seed` and `setstate`.
 
-**Cost.** None that we know of.
+Other parts of the report are mended by [V28](bug-v28-draws-through-the-bits.md).
+
+**Still open** for `submit`, `map` and graphs. Their tasks cannot advance the caller's generator, which is in use while they run, so an unused draw is still refused. A `Generator` has no field for a mark that leaves its `state` equal, and a `RandomState`'s saved state takes the mark with it, so setting those back looks like leaving them alone.
+
+**Test.** `test_joblibs_calls_get_the_serial_numbers`, `test_one_that_is_seeded_again_between_calls_is_not_refused`, `tests/bugs/client/watched_generators_refuse_lassocv_and_miss_qmc.py` and `tests/bugs/client/reseeded_generator_and_lda_are_refused.py`. `test_a_generator_may_be_set_back_between_calls` is expected to fail.
+
+**Cost.** joblib's calls that draw from one generator run one at a time, about 12 ms a batch, and the first few are started twice. `get_state` shows the `-0.0`, which `==` takes for `0.0`, but a hash and `numpy.testing.assert_equal` do not.

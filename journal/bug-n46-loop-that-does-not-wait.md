@@ -6,8 +6,8 @@
 
 **Cause.** Each generation has released some chunks before it is complete, so `policy/generations.py` does not insure it. This is what is left of N11.
 
-**Fix.** Open, and no fix has been tried. A round of saving would have to take the finished chunks of unfinished generations too.
+**Fix.** A round of saving takes whatever is live of every generation that is linked to the loop, finished or not, which together is a cut. A generation that has released chunks can now begin one. It still gets no extra backups on workers, so without `--checkpoint-dir` only its two copies protect such a loop.
 
-**Test.** `tests/bugs/liveness/loop_that_does_not_wait_is_never_checkpointed.py`, expected to fail.
+**Test.** `tests/bugs/liveness/loop_that_does_not_wait_is_never_checkpointed.py`.
 
-**Cost.** None that we know of.
+**Cost.** Such loops now write to checkpoint storage.

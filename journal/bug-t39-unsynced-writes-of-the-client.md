@@ -6,7 +6,7 @@
 
 **Cause.** The client writes both itself, and synced only variables that had no chunks.
 
-**Fix.** It syncs those too, and any local array that its own tasks have stored to. Icechunk's commit and the closing of a `ZipStore` are the libraries' own, and so is a save that has no lazy data.
+**Fix.** It syncs those too, and any local array that its own tasks have stored to. A save that has no lazy data is the library's own. For Icechunk and `ZipStore`, see [T49](bug-t49-unsynced-icechunk-and-archives.md).
 
 **Test.** `tests/bugs/writers/power_cut_loses_text_variable_of_a_zarr_save.py`.
 

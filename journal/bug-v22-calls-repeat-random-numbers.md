@@ -6,8 +6,8 @@
 
 **Cause.** Calls were compared only within one submission.
 
-**Fix.** A generator in a call that is submitted singly is watched, as in [K8](bug-k8-shared-generators.md), among all such calls of its client. The second to draw from one state raises. A loop of `compute`s, and a shared `BitGenerator` or `SeedSequence`, which the tester also named, stay open under K8.
+**Fix.** A generator in a call that is submitted singly is watched, as in [K8](bug-k8-shared-generators.md), among all such calls of its client. The second to draw from one state raises. A loop of `compute`s, and a shared `BitGenerator` or `SeedSequence`, which the tester also named, are under K8.
 
 **Test.** `test_nor_do_two_calls_that_are_submitted_singly` and `tests/bugs/client/joblib_and_submit_repeat_random_numbers.py`.
 
-**Cost.** Such a call's first draw waits for the scheduler. Setting one generator back to the same state between two calls is refused, since that cannot be told from leaving it alone: make a new one.
+**Cost.** Such a call's first draw waits for the scheduler. It refused some right code: see [N39](bug-n39-unused-draws-are-refused.md), since which joblib's calls take turns.

@@ -8,8 +8,14 @@
 
 **Fix.** A function that comes back to its client is the one that was sent, if that has a name, or else is rebuilt over the script's globals (`values/scripts.py`). In kept data it is given the small and plain globals that have changed since.
 
-**Still open** if it travelled with a global that is not small and plain, such as an array or a model. The task may have changed that in place, and then the copy is what a serial run would have, so attaching every function would make right code wrong. Nor does kept data see a helper function that was defined again. These are listed under K9.
+At first that left out any function with a global that is not small and plain, such as an array or a model, since its task may have changed that in place. Now an executor takes a digest of such a global when it arrives (`values/digests.py`), and again if a function that can reach it leaves in a result. The client takes one too, so kept data is given arrays, models and helper functions that have changed. One that does not fit in 2 MiB is replaced by an object that raises when it is used.
 
-**Test.** `test_a_scripts_function_in_a_value_has_its_globals_as_they_are` and `tests/bugs/client/notebook_functions_come_back_as_copies.py`.
+**Still open** in three cases:
 
-**Cost.** Sending a script's function looks through the small globals that it names.
+- A global with over 1 MiB of Python objects. A digest takes about as long as loading it, and every call would pay that for the few that return a function.
+- In kept data, a change in place to that or to over 64 MiB of arrays. The client cannot tell which data holds a function, so it would read them all for every graph that reads any. Binding the name again is seen.
+- A global that the result also holds. The function keeps that copy, so that a change through the result still reaches it.
+
+**Test.** `test_a_scripts_function_in_a_value_has_its_globals_as_they_are`, `test_so_it_has_those_that_are_arrays_models_or_functions` and `tests/bugs/client/notebook_functions_come_back_as_copies.py`. `test_a_function_that_comes_back_sees_a_very_large_global` is expected to fail.
+
+**Cost.** A script's function is slower to send and to load, by a digest of its globals. In one run, each call of a `map` that named a forest of 50 trees took 4 ms and not 1.6, and one with a 16 MB array 3.3 ms and not 2.8. A graph that reads kept data waits while the client looks at such globals: 7 ms with those two and four more.

@@ -10,10 +10,19 @@
 
 - Its keys are Dask's own. Frames are optimised together as `dask.persist` would, and only then fused. That holds with `wait=False` too.
 - The workers digest its partitions as Dask would. A shuffle now gives its outputs the blocks that pandas would.
-- The digest of text covers the whole Arrow buffer that the column is a slice of. So a frame with text is made again in the client by Dask's own tasks, if it comes of `from_pandas` (up to 256 MiB) and of no function of the user's (`graph/dask/replays.py`).
+- The order of fused steps depends on their names, so a frame's steps are fused again once the names of the frames that it read are known.
+- A frame from `from_dask_array` is named after its tasks, and Dask fuses persisted chunks into those. So Dask builds it again, on the digests of the chunks.
+- The digest of text covers each Arrow chunk, and the whole of each buffer that the chunk is a slice of. So in a graph that persists a frame, a column that travels keeps its token (`values/arrow_tokens.py`): it keeps its chunks, and a buffer that was cut ends with the digest of the whole. Its shuffles take Dask's route, and send slices of what Dask would slice.
 
-**Still open** for other text that is serially a slice: text from files that was then shuffled, merged or repartitioned, and text from `from_pandas` that is larger or went through the user's function. Digesting on the workers was tried on 88 combinations of source and operation. It gives the serial divisions for all 44 without text, and not for 7 of the 22 with text from files. There the serial name is a hash of other partitions' bytes, as they lay in the buffers of Dask's intermediate steps. Only running those steps in one process gives it, and a frame that needs a cluster does not fit in one. The rows are all there and in order, but partitions end elsewhere. The same can happen with Dask 2025.4, whose own `persist` fetches copies of the partitions to the client.
+That last rule replaced an earlier fix, which made a frame again in the client. That served only small frames from `from_pandas` with no function of the user's, and an independent tester found that a merge with a persisted table escaped it too. It also caused [H33](bug-h33-loop-of-persists-is-replayed.md) and [N48](bug-n48-frame-keeps-its-inputs.md). The new rule was compared with serial runs on 11 sources and 28 operations: files, `from_map`, nulls, nested types, shuffles in stages, merges and repartitions.
 
-**Test.** `test_set_index_chooses_the_serial_divisions`, of which one case is expected to fail. The fuzzer sorts merged frames.
+**Still open.** The rows are all there and in order, but partitions may end elsewhere:
 
-**Cost.** A merge sends its frames' indexes again: in the test of that, 40 MB for 32 MB of columns, and 52 MB above 32 partitions. A shuffle's piece has a byte more for each column, and its output is copied once more. `set_index` of a persisted frame reads it once more, or makes it again in the client, which keeps its pandas source for that. See also [H29](bug-h29-persisting-a-part-digests-the-whole.md).
+- After a cast of a slice between Arrow's `string` and `large_string`. Of 25 operations on 8 types, it alone gave another digest. Arrow fills the new offsets with a zero for each earlier row of the whole, and counts from the whole's first byte, so only a copy as large as the whole gives the same.
+- For other frames that are named after a graph of tasks, where ours is not Dask's. If the array went through an exchange, the serial name is a digest of Dask's own tasks for it. For a permutation of 400 chunks, building those and the frame took the client 34 s and 316,000 tasks, against 1.5 s and 1,601, and that grows with the square of the chunks. A persisted bag's items are parsed as tasks, so no digest can stand for a partition as one does for a chunk: that was not tried. An array or a `dask.optimize` of a persisted frame has that frame's name in all its keys, which are fixed before the digests are known.
+- For a frame made from text that `compute` returned. Seals would serve, if the client's own `tokenize` read them. But Dask's token leaves out where a slice begins, so two equally long slices of one column would then be one frame to Dask, as they are serially. That gives wrong rows, which is worse.
+- With Dask 2025.4, whose own `persist` fetches copies of the partitions to the client.
+
+**Test.** `test_set_index_chooses_the_serial_divisions`, whose open forms are expected to fail, `tests/values/test_arrow_tokens.py`, and `tests/bugs/client/text_merged_with_persisted_numbers_divides_otherwise.py`. The fuzzer sorts merged frames.
+
+**Cost.** A merge sends its frames' indexes again: in the test of that, 40 MB for 32 MB of columns, and 52 MB above 32 partitions. A shuffle's piece has a byte more for each column, and its output is copied once more. `set_index` of a persisted frame or array reads it once more, and so does dropping one while a persisted frame that was made from it lives. A persisted shuffle of text pickles its pieces, and above 32 partitions sends them once for each stage. With 3 million rows on two workers, one run each, that took 0.85 s for 0.66 at 16 partitions, 1.9 for 2.0 at 100, and 6.4 for 5.9 at 400. See also [H29](bug-h29-persisting-a-part-digests-the-whole.md).

@@ -981,3 +981,15 @@ Judged, by reading, by an independent reviewer who wrote none of them: every exi
 | Spells of a full disk: a refusal during a restart | Kept. The old check contradicted promise 5 |
 | The slot cap's mutants and audit, graphs that begin again, holds, three spill stalls | Outdated, and as strict |
 | A lost source, the slow inputs of the dashboard, and waits for a set-up | As strict, or stricter |
+
+## The checks that a longer soak changed
+
+Judged by an independent reviewer, who ran the old checks and the new on the seeds that are in `tests/sim/test_old_seeds.py`.
+
+| Check | Verdict |
+|---|---|
+| Simulator: an idle worker that a task has outgrown is not blamed | The old check was wrong. The new one was **too wide; narrowed** as the reviewer asked, to while a larger worker exists |
+| Simulator: an importer that this step removes waits for nothing | Right, and as strict |
+| Simulator: a pruned graph will free no room | Right, and as strict |
+| Simulator: `at_most_once` runs are judged against the slot cap as they ask to start | Right, and stricter. It caught two seeded bugs, but few seeds reach it |
+| H12's script runs by itself | Right as CI runs it. But it needs a dozen cores for its 200 workers, where it asked for two, so smaller machines skip it. With `ARGS` it never ran, which is mended |

@@ -15,3 +15,18 @@ commit in turn. The figures are the median and range, in milliseconds.
 Only the fourth and the last are clearly outside the earlier range. Over a real network, copies and round trips will cost more.
 A small calm night (`real-night --users 24 --scale 0.25 --keep-state`, with six of the workloads) took 7.6 s (7.2 to 8.1) before, and 8.4 s (7.7 to 9.4) at a676818.
 The published benchmarks are from before these fixes.
+
+## The second batch
+
+The same figures were taken for 133b7ef and b15a20e, three times each in turn, on a noisier machine. The night had another mix of six workloads.
+
+| | 133b7ef | b15a20e |
+|---|---|---|
+| One task | 10.9 (8.2 to 12.1) | 8.5 (7.9 to 8.8) |
+| Persist 800 MB, and sum it | 391 (353 to 562) | 415 (378 to 432) |
+| A detached job of 80 MB | 399 (387 to 424) | 425 (376 to 443) |
+| Zarr, 200 chunks of 4 MB | 1,087 (831 to 1,195) | 799 (767 to 834) |
+| Zarr, 4,000 chunks of 8 kB | 6,215 (5,013 to 6,227) | 5,143 (4,643 to 6,708) |
+| A small calm night, in seconds | 21.8 (16.7 to 22.8) | 22.4 (18.6 to 23.1) |
+
+Every pair of ranges overlaps. Costs on other paths, and in memory, are in each bug's own file.

@@ -90,8 +90,6 @@ Downloaded data is made up, and the largest arrays are shrunk. One page failed a
 - The simulator draws neither separate calls nor `in_order`. `tests/scheduler/test_calls.py` runs the former under the simulator's audit, but with
   made-up workers, and without silence, restarts or storage. The chaos clients use no futures; `tests/faults/` does.
 - If a whole batch is ended, by an operator or for want of room, every unfinished call of a batch that reads it fails too.
-- If a dropped future raises when it is computed again, and its batch has closed, its readers' error names it but lacks the exception.
 - A detached job that loses a future which it reads raises `GraphLost` in any client but its submitter, since only that has the call's name.
-- A large `at_most_once` result is freed only with the rest of its batch.
 - Each batch is a job in the history, so a slow loop of `submit` makes many.
 - A graph with `resources` or `priority` annotations is compiled the slow way.

@@ -71,10 +71,13 @@ def test_the_readers_of_a_generator_draw_different_numbers(client):
         expect(len(set(drawn)) == 2, f"they drew {drawn}")
 
 
-@open_bug("K8: each process draws the same numbers from a module's generator")
-def test_tasks_draw_different_numbers_from_a_modules_generator(rig, tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "more",
+    ["", pytest.param("; held = [generator]", marks=open_bug("K8: it has another holder"))],
+)
+def test_tasks_draw_different_numbers_from_a_modules_generator(rig, tmp_path, monkeypatch, more):
     (module := tmp_path / "code" / "with_a_generator.py").parent.mkdir()
-    module.write_text("import random; generator = random.Random(0)")
+    module.write_text("import random; generator = random.Random(0)" + more)
     monkeypatch.syspath_prepend(module.parent)
     meet = meeting(tmp_path)
 
@@ -86,6 +89,16 @@ def test_tasks_draw_different_numbers_from_a_modules_generator(rig, tmp_path, mo
     with contextlib.suppress(*LOUD):
         drawn = rig.client.gather(rig.client.map(draw, range(2)))
         expect(len(set(drawn)) == 2, f"they drew {drawn}")
+
+
+@open_bug("N39: it looks as if it was left alone")
+def test_a_generator_may_be_set_back_between_calls(client):
+    generator = np.random.default_rng(0)
+    state = generator.bit_generator.state
+    for _ in range(2):
+        generator.bit_generator.state = state
+        error = client.submit(generator.random).exception()
+        expect(error is None, str(error))
 
 
 @open_bug("N1: memory that was never written differs, and it had no copy")
@@ -137,6 +150,15 @@ def test_an_object_in_two_results_is_one_to_their_reader(client, kind):
     assert same.compute(scheduler="sync")
     with contextlib.suppress(*LOUD):
         expect(same.compute(), "the reader was given two objects")
+
+
+@open_bug("V24: a global with so many objects is not looked at")
+def test_a_function_that_comes_back_sees_a_very_large_global(client, monkeypatch):
+    script = vars(sys.modules["__main__"])
+    monkeypatch.setitem(script, "NUMBERS", list(range(500_000)))
+    (first,) = client.submit(list, [eval("lambda: NUMBERS[0]", script)]).result()
+    script["NUMBERS"][0] = 7
+    expect(first() == 7, "it has an old copy")
 
 
 def test_a_delayed_future_is_not_taken_for_a_delayed_of_its_name(client):
@@ -222,13 +244,7 @@ print(len(compile_graph(*Arguments(marked, True).graph()).at_most_once))
 """
 
 
-@pytest.mark.parametrize(
-    "line",
-    [
-        "import tidegraph",
-        pytest.param("", marks=open_bug("K11: nothing of ours has been imported")),
-    ],
-)
+@pytest.mark.parametrize("line", ["import tidegraph", ""])
 def test_an_annotation_outlasts_to_delayed_before_any_client(line):
     command = [sys.executable, "-c", BUILT_EARLY.format(line)]
     expect(int(subprocess.check_output(command, timeout=240)), "no task is marked")

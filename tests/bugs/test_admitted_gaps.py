@@ -17,6 +17,7 @@ from tests.bugs.marks import expect, open_bug
 from tests.cli.test_cli_confinement import call, skip_unless_confinable, started
 from tests.faults.rig import PATIENCE
 from tests.support.waiting import eventually, is_running
+from tidegraph.net.auth.users import add_user, write_issued
 from tidegraph.runtime import confinement
 from tidegraph.runtime.worker import profiler
 
@@ -57,6 +58,47 @@ def readable_after(lab, change, pattern):
 def test_a_running_task_cannot_read_a_newly_issued_file(lab):
     found = readable_after(lab, lambda: lab.shell.succeed("user", "add", "bob"), "bob.json")
     expect(not found, f"it read {found}")
+
+
+@open_bug("K16: a new file is open to running tasks until their worker has heard of it")
+def test_a_running_task_has_no_moment_in_which_to_read_a_new_file(lab):
+    (signs := lab.shell.folder / "signs").mkdir()
+    issued = lab.shell.folder / "bob.json"
+
+    def look():
+        (signs / "started").write_text(str(os.getppid()))
+        while not (signs / "go").exists():
+            time.sleep(0.01)
+        with contextlib.suppress(OSError):
+            (signs / "read").write_bytes(issued.read_bytes())
+        (signs / "looked").touch()
+
+    with lab.client("eve") as eve:
+        job = eve.submit({"look": (look,)}, "look")
+        started = signs / "started"
+        worker = psutil.Process(int(eventually(lambda: started.exists() and started.read_text())))
+        worker.suspend()  # so that the task wins the race
+        try:
+            write_issued(add_user(lab.shell.cluster_file, "bob"), issued, lab.shell.cluster_file)
+            (signs / "go").touch()
+            eventually((signs / "looked").exists)
+        finally:
+            worker.resume()
+        job.result(PATIENCE)
+    expect(not (signs / "read").exists(), "it read the file")
+
+
+@open_bug("I4: a running task can take a placeholder's name once that has been removed")
+def test_a_running_task_cannot_take_a_name_that_is_tidied_away(tmp_path):
+    """The worker would set the file aside within a second, but a Python may start before that."""
+    skip_unless_confinable()
+    (name := tmp_path / "lib" / "python311.zip").mkdir(parents=True)
+    if not (policy := confinement.probe()[0]).mounts:
+        pytest.skip("without mounts, nothing can be added to the folders above")
+    with executor(replace(policy, read_only=(str(name),))) as task:
+        name.rmdir()
+        task.communicate(f"import os; os.system('touch {name}')\n".encode())
+    expect(not name.is_file(), "the task has made the file")
 
 
 def test_a_running_task_cannot_read_a_moved_state_folder(lab):

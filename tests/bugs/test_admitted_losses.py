@@ -9,6 +9,7 @@ import sys
 import dask
 import dask.array as da
 import numpy as np
+import pandas as pd
 import pytest
 import zarr
 from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
@@ -117,6 +118,84 @@ def test_late_rows_do_not_reach_a_newer_graphs_table(rig):
     wake(executor)
     with contextlib.closing(sqlite3.connect(path)) as connection:
         assert connection.execute("select distinct n from t").fetchall() == [(2,)]
+
+
+def stopping(marker, where):
+    """Make an executor stop itself, after a look at its lease and just before it writes."""
+
+    def stop():
+        if not marker.exists():
+            marker.write_text(str(os.getpid()))
+            signal.raise_signal(signal.SIGSTOP)
+
+    def profile(frame, event, function):
+        name = function.__qualname__ if event == "c_call" else frame.f_code.co_qualname
+        if event in ("call", "c_call") and where(name, frame.f_locals):
+            stop()
+
+    return lambda: sys.setprofile(profile)
+
+
+def frozen_write(rig, write):
+    """On a cluster of one worker, so that all of it runs where ``stopping`` has."""
+    job = rig.client.submit(write)
+    executor = paused(rig.folder / "marker")
+    rig.add_worker()
+    with contextlib.suppress(TaskError, ClusterError):
+        job.result(PATIENCE)
+    return executor
+
+
+@pytest.mark.filterwarnings("ignore:serializing objects")
+@pytest.mark.parametrize("mode", ["w", "a"])
+def test_a_late_to_hdf_does_not_open_a_newer_graphs_file(rig, mode):
+    rig.start(1, BRIEF)
+    stop = stopping(rig.folder / "marker", lambda name, _: name == "HDFStore.open")
+    path = str(rig.folder / "a.h5")
+    executor = frozen_write(rig, frame(1, stop).to_hdf(path, "t", mode=mode, compute=False))
+    frame(2).to_hdf(path, "t", mode="w")
+    wake(executor)
+    assert pd.read_hdf(path, "t").n.tolist() == [2] * SIZE
+
+
+def test_a_late_statement_does_not_drop_a_newer_graphs_table(rig):
+    def drops(name, known):
+        return name.endswith(".do_execute") and "DROP" in known["statement"]
+
+    rig.start(1, BRIEF)
+    frame(0).to_sql("t", uri := f"sqlite:///{rig.folder / 'db'}")
+    write = frame(1).to_sql("t", uri, if_exists="replace", compute=False)
+    rig.client.submit(stopping(rig.folder / "marker", drops)).result(PATIENCE)
+    executor = frozen_write(rig, write)
+    try:
+        frame(2).to_sql("t", uri, if_exists="replace")
+    except TaskError as error:
+        assert "locked" in str(error)
+        return
+    wake(executor)
+    assert pd.read_sql("select n from t", uri).n.tolist() == [2] * SIZE
+
+
+@pytest.mark.parametrize("newer", ["w", "a"])
+def test_a_late_append_does_not_reach_a_newer_graphs_file(rig, newer):
+    def appends(name, known):
+        return name == "BufferedWriter.write" and "piece" in known
+
+    rig.start(1, BRIEF)
+    options = {"single_file": True, "header": False, "index": False}
+    frame(0).to_csv(path := rig.folder / "a.csv", **options)
+    os.link(path, rig.folder / "other name")  # so that it is overwritten in place
+    stop = stopping(rig.folder / "marker", appends)
+    executor = frozen_write(rig, frame(1, stop).to_csv(path, mode="a", compute=False, **options))
+    try:
+        frame(2).to_csv(path, mode=newer, **options)
+    except TaskError as error:
+        assert "end that worker" in str(error)
+        executor.kill()
+        frame(2).to_csv(path, mode=newer, **options)
+    else:
+        wake(executor)
+    assert path.read_text() == "0\n" * SIZE * (newer == "a") + "2\n" * SIZE
 
 
 @open_bug("K6: a path that a task works out is not seen")

@@ -17,7 +17,7 @@ from tests.cli.test_cli_confinement import skip_unless_confinable
 from tests.faults.rig import AMPLE, PATIENCE
 from tests.scheduler.stepping import Stepper
 from tests.support.waiting import eventually
-from tidegraph import ClusterError, TaskError, wait
+from tidegraph import ClusterError, TaskError, at_most_once, wait
 from tidegraph.net.sockets import split_address
 from tidegraph.protocol import control
 from tidegraph.protocol import scheduler_io as io
@@ -63,7 +63,23 @@ def test_ending_a_batch_spares_calls_that_do_not_read_it(rig):
     expect(not other.exception(PATIENCE), "a call that read nothing of the batch failed")
 
 
-@open_bug("K13: the exception of a dropped future does not reach its readers")
+def test_an_unrepeatable_result_goes_with_its_future_and_its_readers(rig):
+    def held():
+        return sum(user.held_bytes for user in rig.client.status().cluster.users) // 1_000_000
+
+    rig.start(2)
+    futures = rig.client.map(at_most_once(lambda n: os.urandom(n)), [1_000_000] * 6)
+    reader = rig.client.submit(lambda x: x[:100_000], futures[1])
+    wait([*futures, reader])
+    del futures[1:]
+    gc.collect()
+    eventually(lambda: held() == 2)
+    del reader
+    gc.collect()
+    eventually(lambda: held() == 1)
+    assert len(futures[0].result(PATIENCE)) == 1_000_000
+
+
 def test_a_reader_is_told_what_a_dropped_future_raised_when_it_ran_again(rig):
     diary = rig.diary
 
@@ -182,6 +198,17 @@ def join_while_it_hangs(rig, store, *options):
 def test_storage_that_is_no_longer_used_holds_up_no_worker(rig, store):
     with join_while_it_hangs(rig, store, f"--checkpoint-dir={rig.folder / 'other'}") as job:
         assert job.result(PATIENCE) == 1
+
+
+def test_a_worker_that_hung_storage_holds_up_leaves_its_tasks_to_others(rig, store):
+    with join_while_it_hangs(rig, store) as job:
+        held_up = rig.workers[-1]
+        eventually(lambda: (x := rig.view(held_up)) and (x.assigned or x.state == "paused"))
+        other = rig.add_worker()
+        assert job.result(60) == 1
+        assert rig.view(held_up).state == "paused"
+    other.kill()
+    assert rig.connect().submit({"x": (abs, -2)}, "x").result(PATIENCE) == 2
 
 
 @open_bug("K15: a worker that joins while checkpoint storage hangs runs nothing")

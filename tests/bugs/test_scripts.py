@@ -68,10 +68,12 @@ NEEDS = [
             "second_copies_",
             "short_spill_",
             "slow_spill_",
+            "small_loop_rewrites_",
             "ended_graphs_",
             "hung_home_",
         ),
     ),
+    ("root and Slurm", lambda: not os.geteuid() and shutil.which("sbatch"), ("slurm_output_",)),
     (
         "a network namespace",
         lambda: may_unshare("--net") and succeeds("ip", "-V"),
@@ -92,12 +94,17 @@ NEEDS = [
             "one_upload_",
             "submit_confirms_",
             "cancel_and_revoke_",
+            "interrupted_start_",
             "storage_mounted_",
             "mirror_mounted_",
             "hung_mirror_",
             "state_disk_mounted_",
+            "cluster_file_mounted_",
+            "second_mount_",
             "small_results_fill_",
             "spool_on_the_",
+            "event_logs_fill_",
+            "deleted_files_are_",
         ),
     ),
     (
@@ -138,13 +145,15 @@ def own_network():
 
 def run(script, arguments, seconds):
     """Gives the script's status, or None if it took too long, and its output."""
+    # Slurm's daemons do not start where there is only loopback.
+    network = [] if script.name.startswith("slurm_") else own_network()
     # Not tmp_path, which is too long for the sockets that a cluster puts under it.
     with (
         tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder,
         tempfile.TemporaryFile("w+", errors="replace") as output,
     ):
         process = subprocess.Popen(
-            [*own_network(), sys.executable, script, *arguments],
+            [*network, sys.executable, script, *arguments],
             cwd=folder,
             env=os.environ | {"PATH": PATH, "PYTHONDONTWRITEBYTECODE": "1"},
             stdin=subprocess.DEVNULL,

@@ -1,6 +1,7 @@
 """A source or a target changes between the call that opens it and the graph that uses it."""
 
 import os
+import shutil
 import subprocess
 import sys
 import uuid
@@ -18,6 +19,7 @@ import rioxarray
 import xarray as xr
 import zarr
 
+from tests.bugs.marks import expect, open_bug
 from tests.faults.rig import PATIENCE
 from tests.support.s3 import Bucket, s3_server
 from tests.support.waiting import eventually
@@ -150,6 +152,55 @@ def test_the_next_client_puts_back_what_a_dead_machine_displaced(cluster, client
     if use == "added to":
         days(20, 2).rename(v="w").to_netcdf(path, mode="a")
     assert (xr.load_dataset(path).v == 9).all() and os.listdir(tmp_path) == ["a.nc"]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("compute", [True, False])
+def test_a_file_that_a_dead_machine_was_writing_in_place_is_refused(
+    cluster, client, tmp_path, compute
+):
+    script = f"""if True:
+        import os, dask, tidegraph
+        from tests.client.test_changed_targets import days
+        from tidegraph.graph.writes import cleanup, pieces
+        die = lambda *_: (cleanup._child.kill(), os._exit(7))
+        if {compute}:  # its draft is being copied over the file
+            cleanup.overwrite = lambda _, path: die(os.truncate(path, 100))
+        else:
+            pieces.receive = die
+        client = tidegraph.Client({str(cluster.cluster_file)!r})
+        dask.compute(days(20, 1).to_netcdf({str(path := tmp_path / "a.nc")!r}, compute={compute}))
+    """
+    days(20, 9).to_netcdf(path)
+    os.link(path, tmp_path / "other name")
+    assert subprocess.run([sys.executable, "-c", script]).returncode == 7
+    with pytest.raises(OSError, match="may be half written"):
+        xr.load_dataset(path)
+    (previous,) = tmp_path.glob("*/copy-of-previous")
+    path.write_bytes(previous.read_bytes())
+    assert (xr.load_dataset(path).v == 9).all()
+    days(20, 2).to_netcdf(path)
+    assert (xr.load_dataset(path).v == 2).all()
+
+
+def test_a_task_lists_no_fence_of_its_graph_and_may_remove_the_folder(client, tmp_path):
+    def publish(folder, _):
+        listed = [path.name for path in folder.iterdir()], os.listdir(bytes(folder))
+        shutil.copytree(folder, tmp_path / "copy")
+        shutil.rmtree(folder)
+        return listed
+
+    rows = dd.from_pandas(pd.DataFrame({"n": [1]}))
+    writes = rows.to_csv(f"{tmp_path}/a/*.csv", compute=False)
+    assert dask.delayed(publish)(tmp_path / "a", writes).compute() == (["0.csv"], [b"0.csv"])
+    assert os.listdir(tmp_path) == ["copy"] and os.listdir(tmp_path / "copy") == ["0.csv"]
+
+
+@open_bug("T44: another program that a task runs sees the fence")
+def test_a_program_that_a_task_runs_lists_no_fence(client, tmp_path):
+    writes = dd.from_pandas(pd.DataFrame({"n": [1]})).to_csv(f"{tmp_path}/*.csv", compute=False)
+    listed = dask.delayed(lambda _: subprocess.check_output(["ls", "-A", tmp_path]))(writes)
+    expect(listed.compute() == b"0.csv\n", "it is listed")
 
 
 @pytest.mark.parametrize("names", [None, lambda number: f"rows-{number + 100}.parquet"])

@@ -12,6 +12,7 @@ import pytest
 
 from tidegraph import GraphError, TaskError
 from tidegraph.graph.recipes import entangled
+from tidegraph.graph.recipes.literals import LiteralPool
 
 SCRIPT = """
 history, count = [], 0
@@ -207,3 +208,34 @@ def test_a_write_to_a_copy_of_a_mapped_file_fails(client, tmp_path):
             dask.delayed(operator.setitem)(target, 0, 1).compute()
     assert dask.delayed(operator.iadd)(mapped.copy(), 1).compute().sum() == 4
     assert (da.from_array(mapped, 2) + 1).sum().compute() == 4
+
+
+VIEWS = {
+    "a part": lambda x: (x, x[:5000]),
+    "a small part": lambda x: (x, x[5:9]),
+    "overlapping": lambda x: (x[:-1], x[5:]),
+    "in columns": lambda x: (x.reshape(100, -1).T, x[::7]),
+}
+
+
+@pytest.mark.parametrize("way", VIEWS)
+def test_large_views_in_one_argument_stay_together(client, way):
+    def step(_, model):
+        model.views[0][...] += 1
+        return model.views[1].tolist()
+
+    def model():
+        return types.SimpleNamespace(views=VIEWS[way](np.arange(10_000.0)))
+
+    given = model()
+    steps = [dask.delayed(step)(i, given) for i in range(3)]
+    assert client.compute(*steps) == (step(0, model()),) * 3
+
+
+@pytest.mark.parametrize("way", VIEWS)
+def test_their_memory_is_sent_once_for_many_objects(way):
+    memory, pool = np.arange(100_000.0), LiteralPool()
+    views = VIEWS[way](memory)
+    for number in range(20):
+        pool.literal(types.SimpleNamespace(views=views, number=number))
+    assert pool.pending_bytes < 3 * memory.nbytes

@@ -17,6 +17,7 @@ import dask.dataframe as dd
 import numpy as np
 import pandas as pd
 import pytest
+from dask.delayed import Delayed
 
 import tidegraph
 from tests.support.tasks import Gate, count_run, fail_once, runs
@@ -334,3 +335,27 @@ def test_a_loop_over_large_results_asks_the_scheduler_about_once_for_each(client
     before = client.status().driver.received.get("Find", 0)
     assert [len(future.result()) for future in as_completed(futures)] == [9000] * 200
     assert client.status().driver.received["Find"] - before < 300
+
+
+HOLDERS = {
+    "frame": lambda futures: __import__("dask.dataframe").dataframe.from_delayed(
+        futures, meta={"n": "int64"}
+    ),
+    "bag": lambda futures: __import__("dask.bag").bag.from_delayed(futures).map(len),
+    "delayed": lambda futures: dask.delayed(max)(futures[0], [{"other": futures[1]}]),
+    "optimised": lambda futures: dask.optimize(dask.delayed(len)(dask.delayed(list)(futures)))[0],
+    "tuples": lambda futures: Delayed("sum", {"sum": (max, futures[0], [futures[1].key])}),
+}
+
+
+@pytest.mark.parametrize("kind", HOLDERS)
+def test_wait_finds_the_futures_that_a_collections_tasks_read(client, kind):
+    futures = client.map(time.sleep, [0.1, 0.1])
+    assert wait(HOLDERS[kind](futures)).done == set(futures)
+
+
+def test_the_futures_that_a_graph_reads_are_sealed_before_it_starts(client):
+    futures = client.map(bytes, [100_000] * 2)
+    job = client.submit(dask.delayed(len)(futures))
+    assert all(future.key.call.outcome.is_sealed for future in futures)
+    assert job.result() == 2

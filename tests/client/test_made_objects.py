@@ -117,3 +117,103 @@ def test_slots_and_an_enumerations_attributes_travel(client):
 
     made = client.submit(lambda: (Point(Planet.EARTH.mass), Planet.EARTH))
     assert made.result() == (Point(6), Planet.EARTH)
+
+
+RELABELLED = """
+import sys, tidegraph
+
+def model(x: list[int] | None = None):
+    return 1
+
+def outer():
+    return model.__name__
+
+def change(function, name, value):
+    setattr(function, name, value)
+    return function
+
+model.__doc__ = "long" * 5000
+with tidegraph.Client(sys.argv[1]) as client:
+    assert client.submit(lambda: model).result() is model
+    for name in "__name__", "__qualname__", "__doc__", "__module__":
+        assert getattr(client.submit(change, model, name, "new").result(), name) == "new", name
+    assert client.submit(change, model, "__code__", (lambda x: 2).__code__).result()() == 2
+    noted = client.submit(lambda: model.__annotations__.update(x=int) or model).result()
+    assert noted.__annotations__ == {"x": int}
+    assert client.submit(lambda: change(model, "__name__", "new") and outer).result()() == "new"
+"""
+
+
+def test_a_scripts_function_comes_back_as_a_task_has_labelled_it(cluster):
+    command = [sys.executable, "-c", RELABELLED, cluster.cluster_file]
+    subprocess.run(command, check=True, timeout=240)
+
+
+NOT_PLAIN = """
+import sys, types, dask, numpy as np, pandas as pd, tidegraph
+WEIGHTS, TABLE = np.ones(3), pd.DataFrame({"x": [1], "name": ["a"]})
+MODEL, LARGE = types.SimpleNamespace(weights=np.ones(1)), np.ones(1_000_000)
+
+def helper():
+    return 1
+
+def weigh(extra=np.zeros(1)):
+    return WEIGHTS[0] + extra[0]
+
+def large():
+    return LARGE[0]
+
+def fit():
+    MODEL.weights[0] = 7
+    return [lambda: MODEL.weights[0], predict, lambda: predict()]
+
+def predict():
+    return MODEL.weights[0]
+
+def use(functions):
+    return [function() for function in functions]
+
+with tidegraph.Client(sys.argv[1]) as client:
+    held = [weigh, lambda: TABLE.x[0], lambda: predict(), lambda: helper()]
+    back = dask.delayed(list)(held).compute()
+    persisted = dask.delayed(list)(held).persist()
+    kept = [persisted, *client.scatter([held]), client.submit(list, held)]
+    fitted, old = client.submit(fit), client.submit(lambda: [large])
+    assert back[0] is weigh and old.result() == [large]
+
+    WEIGHTS = WEIGHTS * 2
+    TABLE.loc[0, "x"], MODEL.weights[0], LARGE[0] = 3, 4, 6
+    def helper():
+        return 5
+
+    assert use(back) == [2, 3, 4, 5]
+    assert [dask.delayed(use)(each).compute() for each in kept] == [[2, 3, 4, 5]] * 3
+    assert client.gather(client.map(use, kept[1:])) == [[2, 3, 4, 5]] * 2
+    assert use(client.submit(list, kept[2]).result()) == [2, 3, 4, 5]
+    assert use(fitted.result()) == client.submit(use, fitted).result() == [7] * 3
+
+    assert "LARGE has changed" in str(client.submit(use, old).exception())
+    assert client.submit(len, client.submit(list, old)).result() == 1
+    assert client.submit(use, client.submit(lambda: [large])).result() == [6]
+
+    class Unloadable:
+        def __reduce__(self):
+            return int, ("no number",)
+    TABLE = Unloadable()
+    assert client.submit(len, kept[2]).result() == 4
+    assert "TABLE has changed" in str(client.submit(use, kept[2]).exception())
+
+    RNG = np.random.default_rng(0)
+    draws = client.submit(lambda: [lambda: RNG.random()])
+    RNG.random()
+    assert client.submit(use, draws).result() == np.random.default_rng(0).random(2)[1]
+    assert "random generator" in str(client.submit(use, draws).exception())
+
+    model, function = client.submit(lambda: (MODEL, predict)).result()
+    model.weights[0] = 8
+    assert function() == 8
+"""
+
+
+def test_so_it_has_those_that_are_arrays_models_or_functions(cluster):
+    subprocess.run([sys.executable, "-c", NOT_PLAIN, cluster.cluster_file], check=True, timeout=240)

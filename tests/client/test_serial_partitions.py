@@ -9,17 +9,23 @@ import time
 import weakref
 
 import dask
+import dask.array as da
+import dask.bag as db
 import dask.dataframe as dd
 import numpy as np
 import pandas as pd
 import pytest
+import xarray as xr
 from dask._expr import Expr
 
 from tests.bugs.marks import expect, open_bug
 from tests.rewrites.comparing import exchanging
 from tests.support.waiting import eventually
 
-SLICED = open_bug("V4: a persisted frame's name depends on text that no worker has")
+CAST = open_bug("V4: Arrow's cast of a slice shows where the slice began")
+FUSED = open_bug("V4: a frame is named after tasks that are not Dask's own")
+COMPUTED = open_bug("V4: text that was computed lies otherwise in memory")
+SCRAMBLED = np.random.default_rng(0).permutation(4000)
 
 
 def frame(*columns, **given):
@@ -34,6 +40,44 @@ def merged(**given):
 
 def texts():
     return frame("t", name="oslo")
+
+
+def load(index):
+    random = np.random.default_rng(index)
+    names = pd.Series(random.integers(0, 99, 999)).astype(str).where(random.random(999) > 0.1)
+    return pd.DataFrame({"k": random.permutation(999), "t": random.random(999), "name": names})
+
+
+def numbers(chunks=4):
+    return da.random.default_rng(0).random(4000, chunks=4000 // chunks)
+
+
+def column(array):
+    return dd.from_dask_array(array, "t").to_frame()
+
+
+def grid():
+    table = numbers().reshape(80, 50)
+    return xr.Dataset({"t": (("x", "y"), table), "u": (("x", "y"), table * 2)})
+
+
+def records():
+    return db.from_sequence([{"t": float(t)} for t in SCRAMBLED], npartitions=4)
+
+
+def loaded():
+    return dd.from_map(load, range(4))
+
+
+def widened(df):
+    for number in range(30):
+        df = df.assign(**{f"c{number}": df.t * number + df.k})
+    return df
+
+
+def branching(df):
+    name = df.name
+    return df.assign(u=name.str.upper(), v=name + "a", w=name.fillna("z"), x=df.k + 1, y=df.t * 2)
 
 
 def own(partition):
@@ -64,7 +108,31 @@ def own(partition):
         pytest.param(lambda: (texts().persist().assign(u=1.0)).persist(), id="text twice"),
         pytest.param(lambda: frame("t").persist().partitions[1:].persist(), id="a part"),
         pytest.param(lambda: merged().map_partitions(pd.DataFrame.abs).persist(), id="mapped"),
-        pytest.param(lambda: texts().map_partitions(own).persist(), id="own", marks=SLICED),
+        pytest.param(lambda: texts().map_partitions(own).persist(), id="own"),
+        pytest.param(lambda: texts().merge(frame("u").persist(), on="k").persist(), id="table"),
+        pytest.param(lambda: loaded().shuffle("k").persist(), id="loaded and shuffled"),
+        pytest.param(lambda: loaded().shuffle("k", max_branch=2).persist(), id="in stages"),
+        pytest.param(lambda: loaded().repartition(npartitions=9).persist(), id="split"),
+        pytest.param(lambda: loaded().persist().repartition(npartitions=2).persist(), id="joined"),
+        pytest.param(lambda: branching(loaded().shuffle("k").persist()).persist(), id="branching"),
+        pytest.param(
+            lambda: texts().astype({"name": "large_binary[pyarrow]"}).persist(), id="cast"
+        ),
+        pytest.param(
+            lambda: texts().astype({"name": "binary[pyarrow]"}).persist(), id="narrow", marks=CAST
+        ),
+        pytest.param(lambda: widened(frame("t").persist()).persist(), id="many paths"),
+        pytest.param(lambda: column(numbers().persist()), id="array"),
+        pytest.param(lambda: column(numbers().persist()[1000:] * 2), id="part of an array"),
+        pytest.param(lambda: (column(numbers().persist()) + 1).persist(), id="array and frame"),
+        pytest.param(lambda: grid().persist().to_dask_dataframe(), id="xarray"),
+        pytest.param(lambda: records().persist().to_dataframe(), id="bag", marks=FUSED),
+        pytest.param(lambda: column(numbers(20)[SCRAMBLED]), id="exchange", marks=FUSED),
+        pytest.param(
+            lambda: dd.from_pandas(texts().head(999), 4),
+            id="computed",
+            marks=COMPUTED,
+        ),
     ],
 )
 def test_set_index_chooses_the_serial_divisions(client, build):
@@ -95,6 +163,15 @@ def test_persisting_a_part_does_not_wait_for_the_rest(client, tmp_path):
         (tmp_path / "open").touch()
 
 
+def test_a_persisted_frame_frees_the_array_that_it_was_made_from(client):
+    array = numbers().persist()
+    hold = weakref.ref(next(iter(array.dask.values())).key.owner._hold)
+    kept = column(array).persist()
+    del array
+    eventually(lambda: gc.collect() >= 0 and not hold())
+    assert kept.set_index("t").known_divisions
+
+
 def test_a_loop_of_persisted_frames_frees_the_earlier_ones(client):
     holds, kept = [], frame("t").persist()
     for _ in range(4):
@@ -103,14 +180,40 @@ def test_a_loop_of_persisted_frames_frees_the_earlier_ones(client):
     eventually(lambda: gc.collect() >= 0 and not any(hold() for hold in holds))
 
 
+def test_a_loop_of_persists_that_do_not_wait_starts_no_thread_for_each(client, tmp_path):
+    def gated(partition):
+        while not (tmp_path / "open").exists():
+            time.sleep(0.01)
+        return partition
+
+    holds, kept = [], frame("t")
+    kept = client.persist(kept.map_partitions(gated, meta=kept._meta), wait=False)
+    before = threading.active_count()
+    try:
+        for _ in range(20):
+            owner = next(iter(kept.expr.operand("layer").values())).key.owner
+            holds.append(weakref.ref(owner._hold))
+            kept = client.persist(kept + 1, wait=False)
+        del owner
+        eventually(lambda: gc.collect() >= 0 and not any(hold() for hold in holds))
+        assert threading.active_count() < before + 10
+    finally:
+        (tmp_path / "open").touch()
+    assert kept.set_index("t").known_divisions
+
+
 def test_no_other_thread_works_on_expressions(client, monkeypatch):
-    threads, original = set(), Expr.substitute
+    threads = set()
 
-    def substitute(*arguments):
-        threads.add(threading.current_thread())
-        return original(*arguments)
+    def watched(original):
+        def method(*arguments, **keywords):
+            threads.add(threading.current_thread())
+            return original(*arguments, **keywords)
 
-    monkeypatch.setattr(Expr, "substitute", substitute)
+        return method
+
+    for name in ("substitute", "__new__"):
+        monkeypatch.setattr(Expr, name, watched(getattr(Expr, name)))
     kept = frame("t").persist()
     hold = weakref.ref(next(iter(kept.expr.operand("layer").values())).key.owner._hold)
     kept = (kept + 2).persist()

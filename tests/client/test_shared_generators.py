@@ -1,8 +1,12 @@
 """Tasks that share a random generator never draw the same numbers in silence."""
 
+import concurrent.futures
+import contextlib
 import copy
 import functools
 import random
+import threading
+import time
 import types
 
 import dask
@@ -12,7 +16,7 @@ import numpy as np
 import pytest
 
 from tests.graph.serial_runner import get
-from tidegraph import TaskError
+from tidegraph import TaskError, at_most_once
 
 kinds = pytest.mark.parametrize(
     "kind", [np.random.default_rng, np.random.RandomState, random.Random]
@@ -228,6 +232,10 @@ def test_the_only_task_to_draw_from_a_state_may(client, way):
     assert ours == serial
 
 
+def calling(methods):
+    return each(lambda _, methods: methods[0](0, 1), methods)
+
+
 TWO_DRAW = {
     "a result": lambda _: each(draw, made()),
     "in a result": lambda _: each(lambda _, m: m.noise(), dask.delayed(Model)(made())),
@@ -235,6 +243,10 @@ TWO_DRAW = {
     "in a delayed object": lambda m: each(lambda _, x: x.noise(), dask.delayed(m)),
     "through its bits": lambda _: each(lambda _, g: g.bit_generator.random_raw(), made()),
     "spawning": lambda _: each(lambda _, g: g._bit_generator.seed_seq.spawn(1), made()),
+    "a kept method": lambda _: calling(dask.delayed(lambda: [np.random.default_rng(0).normal])()),
+    "a kept method of Python's": lambda _: calling(
+        dask.delayed(lambda: [random.Random(0).gauss])()
+    ),
     "two kinds": lambda m: [dask.delayed(m.noise)(), dask.delayed(lambda x: x.noise())(m)],
     "one of a list": lambda m: each(lambda _, gs: pick(0, gs), [m.generator, m.spare]),
 }
@@ -285,3 +297,197 @@ def test_a_call_that_is_run_again_may_draw_again(client, tmp_path):
         return drawn
 
     assert client.submit(flaky, random.Random(0), retries=1).result() == random.Random(0).random()
+
+
+@pytest.mark.parametrize("kind", [np.random.RandomState, random.Random])
+def test_one_that_is_seeded_again_between_calls_is_not_refused(client, kind):
+    generator = kind(0)
+    get, put = ("getstate", "setstate") if kind is random.Random else ("get_state", "set_state")
+    state = getattr(generator, get)()
+    for reset, given in [("seed", 0), (put, state)] * 2:
+        getattr(generator, reset)(given)
+        assert client.submit(draw, 0, generator).result() == kind(0).random()
+        with pytest.raises(TaskError, match="give each task a seed"):
+            client.submit(draw, 0, generator).result()
+    assert normal(0, generator) == normal(0, kind(0))
+
+
+def normal(_, generator):
+    return generator.gauss(0, 1) if isinstance(generator, random.Random) else generator.normal()
+
+
+def forgiving(i, generator):
+    with contextlib.suppress(Exception):
+        return draw(i, generator)
+
+
+def late_first(i, generator):
+    time.sleep(0.2 * (i == 0))
+    return draw(i, generator)
+
+
+CALLS = {
+    "draws": draw,
+    "keeps a spare number": normal,
+    "catches errors": forgiving,
+    "the first is late": late_first,
+    "some draw": lambda i, g: i % 4 == 1 and g.random(),
+    "some copy": lambda i, g: (copy.deepcopy(g) if i % 2 else g).random(),
+    "some seed": lambda i, g: (i % 3 or not hasattr(g, "seed") or g.seed(i), g.random()),
+    "spawns": lambda _, g: (g.spawn(1)[0] if hasattr(g, "spawn") else g).random(),
+    "fails on other numbers": lambda i, g: 1 / (g.random() != type_of(g)(0).random() or not i),
+    "only holds": lambda i, _: i,
+}
+
+
+def type_of(generator):
+    return np.random.default_rng if hasattr(generator, "spawn") else type(generator)
+
+
+def through_joblib(backend, function, arguments):
+    joblib = pytest.importorskip("joblib")
+    with joblib.parallel_config(backend=backend, n_jobs=1 if backend == "sequential" else 3):
+        return joblib.Parallel()(joblib.delayed(function)(*row) for row in arguments)
+
+
+@kinds
+@pytest.mark.parametrize("way", CALLS)
+def test_joblibs_calls_get_the_serial_numbers(client, kind, way):
+    def answers(backend):
+        rows = [(i, generator) for generator in [kind(0)] for i in range(15)]
+        return [through_joblib(backend, CALLS[way], rows) for _ in range(2)], normal(*rows[0])
+
+    assert answers("tidegraph") == answers("sequential")
+
+
+@pytest.mark.parametrize("way", ["holds", "picks", "seeds"])
+def test_joblibs_calls_that_need_not_take_turns_run_once_and_together(client, tmp_path, way):
+    def meet(i, generators):
+        if way == "seeds":
+            generators[0].seed(i)
+        drawn = way != "holds" and generators[i * (way == "picks")].random()
+        (tmp_path / str(i)).touch(exist_ok=False)
+        while len(list(tmp_path.iterdir())) < 2:
+            time.sleep(0.01)
+        return drawn
+
+    generators = [random.Random(0), random.Random(1)]
+    drawn = through_joblib("tidegraph", meet, [(i, generators) for i in range(2)])
+    assert drawn == [way != "holds" and random.Random(i).random() for i in range(2)]
+
+
+def test_one_of_joblibs_calls_that_is_marked_is_not_run_again(client, tmp_path):
+    @at_most_once
+    def marked(i, generator):
+        (tmp_path / str(i)).touch(exist_ok=False)
+        drawn = generator.random()
+        while not (tmp_path / "1").exists():
+            time.sleep(0.01)
+        return drawn
+
+    with pytest.raises(RuntimeError, match="give each task a seed"):
+        through_joblib("tidegraph", marked, enumerate([random.Random(0)] * 2))
+
+
+def test_joblib_does_not_repeat_what_a_submitted_call_drew(client):
+    client.submit(draw, 0, generator := random.Random(0)).result()
+    with pytest.raises(RuntimeError, match="give each task a seed"):
+        through_joblib("tidegraph", draw, enumerate([generator] * 3))
+
+
+def test_nor_what_its_caller_draws_meanwhile(client, tmp_path):
+    joblib, generator = pytest.importorskip("joblib"), random.Random(0)
+
+    def gated():
+        while not (tmp_path / "open").exists():
+            time.sleep(0.01)
+        return generator.random()
+
+    with joblib.parallel_config(backend="tidegraph", n_jobs=2):
+        results = joblib.Parallel(return_as="generator")([joblib.delayed(gated)()])
+        generator.random()
+        (tmp_path / "open").touch()
+        with pytest.raises(RuntimeError, match="its caller was drawing"):
+            list(results)
+
+
+MODULE = """
+import random, numpy as np
+generator = {}(0)
+FIRST = generator.random()
+def reseeded(seed):
+    if hasattr(generator, "seed"):
+        generator.seed(seed)
+    else:
+        generator.bit_generator.state = np.random.PCG64(seed).state
+    return generator.random()
+"""
+
+
+@pytest.mark.parametrize(
+    "kind", ["np.random.default_rng", "np.random.RandomState", "random.Random"]
+)
+@pytest.mark.parametrize("way", ["draws", "seeds", "imports"])
+def test_a_modules_generator_is_watched_once_it_has_been_imported(
+    client, tmp_path, monkeypatch, kind, way
+):
+    (code := tmp_path / "code").mkdir()
+    (code / "seeded.py").write_text(MODULE.format(kind))
+    (code / "table.py").write_text("from seeded import generator; SECOND = generator.random()")
+    monkeypatch.syspath_prepend(code)
+
+    def use(i):
+        (tmp_path / f"met-{i}").touch()
+        while not (tmp_path / f"met-{1 - i}").exists():
+            time.sleep(0.01)
+        seeded, table = __import__("seeded"), __import__("table")
+        if way == "imports":
+            return [seeded.FIRST, table.SECOND]
+        return seeded.reseeded(i) if way == "seeds" else seeded.generator.random()
+
+    futures = client.map(use, range(2))
+    if way == "draws":
+        with pytest.raises(TaskError, match="give each task a seed"):
+            client.gather(futures)
+    else:
+        first = (make := eval(kind))(0)
+        expected = [[first.random(), first.random()]] * 2
+        serial = expected if way == "imports" else [make(i).random() for i in range(2)]
+        assert client.gather(futures) == serial
+
+
+def test_the_threads_of_one_task_may_share_a_watched_generator(client):
+    def draw_at_once(generator):
+        barrier = threading.Barrier(4)
+        with concurrent.futures.ThreadPoolExecutor(4) as pool:
+            return sorted(pool.map(lambda _: draw(barrier.wait(), generator), range(4)))
+
+    drawn = client.submit(draw_at_once, np.random.default_rng(0)).result()
+    assert drawn == sorted(np.random.default_rng(0).random(4))
+
+
+AGAIN = {
+    "argument": lambda _, g: dask.delayed(draw)(0, g).compute(),
+    "closure": lambda _, g: dask.delayed(lambda: g.random())().compute(),
+    "map": lambda client, g: client.gather(client.map(lambda i: i or g.random(), range(2)))[0],
+    "submit": lambda client, g: client.submit(draw, 0, g).result(),
+}
+
+
+@kinds
+@pytest.mark.parametrize("first", AGAIN)
+def test_a_later_graph_or_map_does_not_repeat_the_numbers_of_a_generator(client, kind, first):
+    generator = kind(0)
+    assert dask.delayed(bool)(generator).compute()
+    assert AGAIN[first](client, generator) == kind(0).random()
+    for way in AGAIN.values():
+        with pytest.raises(TaskError, match="give each task a seed"):
+            way(client, generator)
+    if hasattr(generator, "seed"):
+        generator.seed(0)
+        assert AGAIN[first](client, generator) == kind(0).random()
+
+
+def test_but_one_collection_may_be_computed_again(client):
+    drawn = dask.delayed(draw)(0, np.random.default_rng(0))
+    assert drawn.compute() == (drawn + 0).compute() == drawn.persist().compute()

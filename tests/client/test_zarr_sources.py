@@ -247,3 +247,20 @@ def test_metadata_may_be_only_consolidated(client, tmp_path, version, name):
     sparse.to_zarr(tmp_path / "a", zarr_format=version)
     os.unlink(tmp_path / "a" / "v" / name)
     assert xr.open_zarr(tmp_path / "a", consolidated=True).v.sum() == 3
+
+
+def test_a_zip_store_is_read_while_it_is_open_to_write(client, tmp_path):
+    def spoil(array):
+        array[0] = -1
+
+    for mode in "wa":
+        with zarr.storage.ZipStore(path := tmp_path / f"{mode}.zip", mode=mode) as store:
+            array = zarr.create_array(store, name="a", data=VALUES, chunks=(4,))
+            lazy = da.from_array(array, chunks=4, name=False)
+            np.testing.assert_array_equal(lazy.compute(), VALUES)
+            with pytest.raises(ValueError, match="read-only"):
+                client.submit(spoil, array).result()
+            zarr.create_array(store, name="b", data=VALUES)
+        with zarr.storage.ZipStore(path) as store:
+            for name in "ab":
+                np.testing.assert_array_equal(zarr.open_array(store, path=name, mode="r"), VALUES)

@@ -133,7 +133,7 @@ def test_a_preempted_job_drains_during_its_notice(cluster, client):
         subprocess.run(["sbatch", *urgent, "--wrap=true"], check=True)
         await_drained(client, 1)
         # Slurm signals again once the notice is over, but then it also says so in the output.
-        for output in cluster.cluster_file.parent.glob("*-jobs/*.out"):
+        for output in cluster.cluster_file.parent.glob("*.private/slurm-jobs/*.out"):
             assert "DUE TO PREEMPTION" not in output.read_text()
         np.testing.assert_array_equal(kept.compute(), before)
         workers.wait(2, timeout=120)
@@ -147,7 +147,7 @@ def test_a_job_hands_over_to_its_successor_before_its_walltime(cluster, client):
         before = kept.compute()
         await_drained(client, 1)
         np.testing.assert_array_equal(kept.compute(), before)
-        for output in cluster.cluster_file.parent.glob("*-jobs/*.out"):
+        for output in cluster.cluster_file.parent.glob("*.private/slurm-jobs/*.out"):
             assert "DUE TO TIME LIMIT" not in output.read_text()
 
 

@@ -7,9 +7,10 @@ import pytest
 
 from tests.support.waiting import eventually
 from tidegraph import LocalCluster
-from tidegraph.deploy import SlurmJob, fleet, slurm
+from tidegraph.deploy import SlurmJob, SlurmWorkers, fleet, slurm
 from tidegraph.deploy.demand import Demand
 from tidegraph.deploy.slurm import SlurmError, parse_duration
+from tidegraph.net.auth.clusterfile import private_folder
 from tidegraph.protocol.views import ClusterView, GraphView
 
 
@@ -74,7 +75,7 @@ def test_graphs_that_have_not_begun_are_taken_to_be_like_the_others():
     assert [gauge.jobs(now, view) for now in (0, 24)] == [1, 10]
 
 
-@pytest.mark.parametrize(("saved", "jobs"), [(False, 2), (True, 1)])
+@pytest.mark.parametrize(("saved", "jobs"), [(False, 2), (True, 0)])
 def test_results_that_are_not_on_disk_keep_a_second_job(saved, jobs):
     assert demand().jobs(0, cluster("done", held_bytes=1, detached=True, saved=saved)) == jobs
 
@@ -102,3 +103,13 @@ def test_jobs_are_submitted_as_soon_as_slurm_answers_again(monkeypatch):
             eventually(lambda: submitted)
         finally:
             jobs.close()
+
+
+def test_jobs_output_goes_where_tasks_can_leave_no_link(monkeypatch):
+    folders = []
+    monkeypatch.setattr(slurm, "queued", lambda _: [])
+    monkeypatch.setattr(slurm, "submit", lambda _, __, folder, ___: folders.append(folder) or "1")
+    monkeypatch.setattr(slurm, "check", lambda *_: None)
+    monkeypatch.setattr(slurm, "cancel_all", lambda *_: None)
+    with LocalCluster(0, dashboard_address=None) as local, SlurmWorkers(local, min_jobs=1):
+        assert eventually(lambda: folders)[0].parent == private_folder(Path(local.cluster_file))

@@ -43,6 +43,8 @@ class VirtualSlot(_Processless):
 
     client = 0
 
+    stalled = False
+
     def __init__(self, witness, index, store, pool, post, *_, **__):
         self.generation = 0
         pool.slots.append(self)

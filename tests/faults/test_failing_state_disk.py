@@ -17,6 +17,7 @@ from tests.faults.rig import AMPLE, PATIENCE, Rig, Stencil, is_served
 from tests.faults.tasks import blend
 from tests.support.waiting import eventually
 from tidegraph import ClusterError, GraphLost, SchedulerUnavailable, at_most_once
+from tidegraph.client.remote_graph import RemoteGraph
 
 pytestmark = pytest.mark.slow
 
@@ -337,3 +338,28 @@ def test_a_small_detached_job_fits_on_a_large_disk_that_is_nearly_full(small_dis
         job = rig.client.submit({"x": (bytes, 100_000)}, "x", detach=True)
         assert collect(rig, job.id) == bytes(100_000)
         assert "only on workers" not in rig.messages()
+
+
+@pytest.mark.parametrize("then", ["mended", "given up"])
+def test_a_submission_says_so_if_the_disk_fails_as_its_job_begins(rig, monkeypatch, caplog, then):
+    def start(remote):
+        if remote.tentative:
+            limit_files(rig, LIMIT)
+        original(remote)
+
+    rig.start(2)
+    ballast, _ = gated(rig, "gate")
+    client = rig.connect(outage_timeout=PATIENCE if then == "mended" else 1)
+    original = RemoteGraph._start
+    monkeypatch.setattr(RemoteGraph, "_start", start)
+    with ThreadPoolExecutor(1) as pool:
+        submitting = pool.submit(client.submit, {"x": (abs, -1)}, "x", detach=True)
+        try:
+            eventually(lambda: "waits to be saved" in caplog.text or submitting.done(), 20)
+            if then == "given up":
+                assert "had begun" in str(submitting.exception(PATIENCE))
+        finally:
+            mend_disk(rig)
+    if then == "mended":
+        assert collect(rig, submitting.result().id) == 1
+    rig.client.job(ballast).cancel()

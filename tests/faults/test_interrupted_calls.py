@@ -140,6 +140,7 @@ def test_no_interrupt_keeps_a_later_write_waiting(rig, saver):
     rig.start(1, AMPLE)
     stride, kept = int(os.environ.get("INTERRUPT_STRIDE", 7)), []
     threads = ThreadPoolExecutor(1)
+    earlier = set(claims._held)  # another test's failed write keeps its claim for a lease
     for step in itertools.count(0, stride):
         path = rig.folder / f"out-{step}"
         try:
@@ -160,4 +161,4 @@ def test_no_interrupt_keeps_a_later_write_waiting(rig, saver):
         read = xr.load_dataset(path) if saver == "netcdf" else pd.read_parquet(path)
         assert set(read.n.to_numpy().tolist()) == {2}
     threads.shutdown()
-    assert len(kept) > 20 and not claims._held and not skeletons._claimed
+    assert len(kept) > 20 and set(claims._held) <= earlier and not skeletons._claimed

@@ -37,8 +37,8 @@ def recording(log, fsync=os.fsync):
 
     def record(descriptor):
         fsync(descriptor)
-        with open(log, "a") as file:
-            print(json.dumps(state_of(descriptor)), file=file)
+        with open(log, "ab", buffering=0) as file:  # one write, since several processes append
+            file.write(json.dumps(state_of(descriptor)).encode() + b"\n")
 
     return record
 
@@ -73,6 +73,25 @@ def test_every_file_and_name_is_synced_before_the_write_returns(client, out, mon
     for path in out.rglob("c/*" if "task" in name else "*"):
         assert [path.parent.stat().st_ino, path.name] in synced, path
         assert path.is_dir() or state_of(path)[0] in synced, path
+
+
+def test_workers_sync_icechunks_chunks(client, out):
+    icechunk = pytest.importorskip("icechunk")
+    from icechunk.dask import store_dask
+
+    def values(block, log=str(out.parent / "log")):
+        os.fsync = recording(log)
+        return np.random.default_rng(0).random(block.shape)
+
+    repository = icechunk.Repository.create(icechunk.local_filesystem_storage(str(out)))
+    fork = repository.writable_session("main").fork()
+    target = zarr.create_array(fork.store, shape=4000, chunks=1000, dtype="f8")
+    store_dask(
+        sources=[da.ones(4000, chunks=1000).map_blocks(values, meta=np.ones(0))], targets=[target]
+    )
+    lines = (out.parent / "log").read_text().splitlines()
+    synced = [state for line in lines for state in json.loads(line)]
+    assert sum(state_of(path)[0] in synced for path in (out / "chunks").iterdir()) == 4
 
 
 def test_a_name_that_is_drawn_is_drawn_in_the_client(client, out):

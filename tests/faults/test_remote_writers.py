@@ -19,6 +19,7 @@ import pytest
 import xarray as xr
 import zarr
 
+from tests.bugs.marks import expect, open_bug
 from tests.faults.rig import AMPLE, BRIEF, PATIENCE
 from tests.faults.test_turns import elsewhere
 from tests.faults.test_two_writers import SIZE, filled, frame, paused, slowly, wake
@@ -332,3 +333,83 @@ def test_a_paused_clients_request_cannot_replace_a_newer_calls(rig, bucket):
     written = bucket.contents()
     script.thaw()
     assert script.process.wait(PATIENCE) == 0 and bucket.contents() == written
+
+
+@pytest.mark.parametrize(
+    "compared",
+    ["n/c/0", pytest.param("n/zarr.json", marks=open_bug("T25: an object is written as it was"))],
+)
+def test_a_paused_clients_deletion_spares_a_newer_calls_objects(rig, bucket, compared):
+    def save(value, url=f"{bucket.url}/z", options=bucket.options):
+        import xarray
+
+        xarray.Dataset({"n": ("t", [value] * 4)}).to_zarr(url, mode="w", **options)
+
+    def first(_, marker=rig.folder / "marker"):
+        from aiobotocore.client import AioBaseClient
+
+        async def call(self, method, given, original=AioBaseClient._make_api_call):
+            if method == "DeleteObjects" and not marker.exists():
+                marker.touch()
+                signal.raise_signal(signal.SIGSTOP)
+            return await original(self, method, given)
+
+        AioBaseClient._make_api_call = call
+        with pytest.raises(GraphLost):
+            save(1)
+
+    rig.start(1, BRIEF)
+    save(3)
+    script = elsewhere(rig, first)
+    eventually(lambda: psutil.Process(script.process.pid).status() == "stopped", PATIENCE)
+    save(2)
+    script.thaw()
+    assert script.process.wait(PATIENCE) == 0
+    expect(any(name.endswith(compared) for name in bucket.contents()), "it has been deleted")
+
+
+def test_a_task_lists_what_an_earlier_one_of_its_graph_wrote(rig, bucket):
+    def count(*_, name=bucket.name, options=bucket.options["storage_options"]):
+        return len(fsspec.filesystem("s3", **options).ls(name))
+
+    def write(_, name=bucket.name, options=bucket.options["storage_options"]):
+        fsspec.filesystem("s3", **options).pipe(f"{name}/b", b"b")
+
+    bucket.files().pipe(f"{bucket.name}/a", b"a")
+    rig.start(0, AMPLE)
+    for resource in "xy":
+        rig.add_worker(f"--resources={resource}=1")
+    steps = None
+    for function, resource in ((count, "x"), (write, "y"), (count, "x")):
+        with dask.annotate(resources={resource: 1}):
+            steps = dask.delayed(function)(steps)
+    assert steps.compute(optimize_graph=False) == 2
+
+
+@open_bug("T56: other processes' caches keep their copies")
+@pytest.mark.parametrize("reader", ["task", "client"])
+def test_a_cache_has_no_old_copy_after_a_tasks_own_write(rig, bucket, reader):
+    url, options = f"simplecache::{bucket.url}/a", {"s3": bucket.options["storage_options"]}
+
+    def use(mode, *data):
+        with fsspec.open(url, mode, **options) as file:
+            return file.write(*data) if data else file.read()
+
+    def at(resource, *given):
+        return rig.client.submit(use, *given, resources={resource: 1}).result(PATIENCE)
+
+    rig.start(0, AMPLE)
+    for resource in "xy":
+        rig.add_worker(f"--resources={resource}=1")
+    for day in (b"1", b"2"):
+        at("x", "wb", day)
+        expect((at("y", "rb") if reader == "task" else use("rb")) == day, "it read the old copy")
+
+
+def test_an_open_object_that_has_been_replaced_is_not_read_in_its_place(client, bucket):
+    (files := bucket.files()).pipe(path := f"{bucket.name}/a", b"old")
+    with files.open(path) as file:
+        assert client.submit(lambda own: own.read(), file).result() == b"old"
+        files.pipe(path, b"new")
+        with pytest.raises(TaskError, match="no longer exists"):
+            client.submit(lambda own: own.read(), file).result()

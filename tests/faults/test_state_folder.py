@@ -18,6 +18,7 @@ from tests.support.waiting import eventually
 from tidegraph import ClusterError, GraphLost, TaskError, at_most_once
 from tidegraph.eventlog.frames import FrameReader
 from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.net.auth.users import add_user, list_users, revoke_user, users_path
 from tidegraph.protocol.job_ids import parse_job_id
 from tidegraph.runtime.scheduler.state.files import About
 from tidegraph.runtime.scheduler.state.folder import StateFolder
@@ -267,3 +268,24 @@ def test_tasks_cannot_reach_the_state_wherever_it_has_moved(rig, tmp_path_factor
             with pytest.raises(TaskError, match=r"PermissionError|FileNotFoundError|Read-only"):
                 rig.client.get({"x": (attempt,)}, "x")
     assert rig.count("workers joined") == 1
+
+
+@pytest.mark.parametrize("running", [True, False])
+def test_an_old_list_of_users_revokes_nobody(rig, running):
+    rig.start(1)
+    add_user(rig.cluster_file, "eve")
+    old = (listed := users_path(rig.cluster_file)).read_bytes()
+    revoke_user(rig.cluster_file, "eve")
+    add_user(rig.cluster_file, "ada").write(rig.folder / "ada.json")
+    with rig.connect(rig.folder / "ada.json") as ada:
+        job = ada.submit({"x": (abs, -1)}, "x", detach=True)
+    if not running:
+        rig.scheduler.kill()
+    listed.write_bytes(old)
+    if running:
+        eventually(lambda: [user.name for user in list_users(rig.cluster_file)] == ["ada"])
+    else:
+        rig.start_scheduler()
+    rig.client = rig.connect(user="ada")
+    (kept := rig.client.job(job.id)).result(PATIENCE)
+    kept.cancel()

@@ -1,5 +1,6 @@
 """A state that is lost, damaged or old catches up from its mirror."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -8,9 +9,11 @@ import pytest
 
 from tests.faults.rig import AMPLE, PATIENCE
 from tests.faults.tasks import blend
-from tests.faults.test_failing_state_disk import collect
+from tests.faults.test_failing_state_disk import collect, gated
 from tests.support.waiting import eventually
 from tidegraph import ClusterError, at_most_once
+from tidegraph.runtime.scheduler.state import files
+from tidegraph.runtime.scheduler.state.ledger import Ledger
 
 pytestmark = pytest.mark.slow
 
@@ -61,7 +64,7 @@ HARMS = {
 
 @pytest.mark.parametrize("harm", HARMS)
 def test_confirmed_jobs_outlast_the_state_and_every_worker(rig, diary, harm):
-    def gated():
+    def waiting():
         data = os.urandom(500_000)
         graph = {"end": (blend, "label", 32, data, "wait"), "wait": (diary.wait, "open", b"")}
         return rig.client.submit(graph, "end", detach=True).id, blend("label", 32, data)
@@ -74,12 +77,12 @@ def test_confirmed_jobs_outlast_the_state_and_every_worker(rig, diary, harm):
     rig.start_scheduler()
     rig.client = rig.connect()
     worker = rig.add_worker()
-    expected = dict([(drawn.id, drawn.result(PATIENCE)), gated()])
+    expected = dict([(drawn.id, drawn.result(PATIENCE)), waiting()])
     stop_cleanly(rig)  # which files that data
     rig.start_scheduler()
     rig.client.close()
     rig.client = rig.connect()
-    expected.update([gated()])
+    expected.update([waiting()])
     rig.client.close()
     worker.kill()
     rig.scheduler.kill()
@@ -144,3 +147,76 @@ def test_a_standby_with_a_state_folder_of_its_own_takes_over_through_the_mirror(
     assert job.result(PATIENCE) == 7
     job.cancel()
     assert len(diary.runs("x")) == 1
+
+
+def files_of_jobs(folder):
+    """Their contents by name, in a state or in a mirror."""
+    found = [*folder.glob("**/epoch-*/user-data-*"), *folder.glob("**/epoch-*/results-*")]
+    with contextlib.suppress(FileNotFoundError):
+        return {path.name: path.read_bytes() for path in found}
+
+
+def leave_two_jobs(rig):
+    """One is finished and one waits, and only the disks have anything of them."""
+    start(rig)
+    drawn = rig.client.submit({"x": (at_most_once(rig.diary.draw), 600_000)}, "x", detach=True)
+    expected = dict([(drawn.id, drawn.result(PATIENCE)), gated(rig, "open")])
+    rig.client.close()
+    rig.workers[0].kill()
+    stop_cleanly(rig)
+    return expected
+
+
+def collect_all(rig, jobs):
+    rig.client = rig.connect()
+    rig.add_worker()
+    rig.diary.open("open")
+    return {job: collect(rig, job) for job in jobs}
+
+
+def interrupt_start(mirror):
+    """As a start leaves it that has copied the state, and taken no step."""
+    (copy,) = mirror.glob("*/epoch-*")
+    copy.rename(copy.with_name(f"epoch-{int(copy.name.split('-')[1]) + 1}"))
+
+
+@pytest.mark.parametrize(
+    "before",
+    [interrupt_start, lambda mirror: next(mirror.glob("*/epoch-*/about.json")).unlink()],
+    ids=["interrupted", "missed a step"],
+)
+def test_damaged_files_are_mended_from_any_sound_copy(rig, before):
+    expected = leave_two_jobs(rig)
+    before(rig.folder / "mirror")
+    HARMS["data and results"](rig)
+    rig.start_scheduler()
+    assert collect_all(rig, expected) == expected
+
+
+@pytest.mark.parametrize("harmed", ["mirror", PRIVATE])
+def test_a_start_makes_both_copies_sound(rig, harmed):
+    expected = leave_two_jobs(rig)
+    sound = files_of_jobs(rig.folder / harmed)
+    for name in sound:
+        next((rig.folder / harmed).rglob(name)).write_bytes(sound[name][:-9] + b"is rotten")
+    rig.start_scheduler()
+    eventually(lambda: files_of_jobs(rig.folder / harmed) == sound)
+    assert collect_all(rig, expected) == expected
+
+
+@pytest.mark.parametrize("harm", ["about", "snapshot"])
+def test_a_state_that_gives_way_to_its_mirror_keeps_the_results_which_that_lacks(rig, harm):
+    expected = leave_two_jobs(rig)
+    next(rig.folder.glob("mirror/*/epoch-*/results-*")).unlink()
+    if harm == "about":
+        HARMS[harm](rig)
+    else:
+        rot(rig, "s[np]a*")
+    rig.start_scheduler()
+    assert collect_all(rig, expected) == expected
+
+
+def test_a_file_of_the_same_name_from_another_history_mends_nothing(tmp_path):
+    files.file_user_data({tmp_path / "file": [b"data"]}, 7, 100)
+    for steps, is_ours in ({7: 100, 8: 1}, True), ({7: 99, 8: 500}, False), ({8: 500}, False):
+        assert files.is_intact(tmp_path / "file", 1, Ledger(7, steps)) == is_ours

@@ -13,12 +13,13 @@ from dask.utils import funcname
 
 from tidegraph import unsupported
 from tidegraph.client import calls, current, dask_defaults, kept_classes, notices, submission
+from tidegraph.client.call_state import Held
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.environment import Module, archive_modules
 from tidegraph.client.futures import waiting
 from tidegraph.client.futures.dispatcher import Dispatcher
 from tidegraph.client.futures.executor import ClientExecutor
-from tidegraph.client.futures.future import Deadline, Future, as_settled
+from tidegraph.client.futures.future import Deadline, Future, as_settled, seal_values
 from tidegraph.client.job import Job, PersistedOutputs, Plan
 from tidegraph.client.local import LocalCluster
 from tidegraph.client.remote_graph import RemoteGraph
@@ -181,11 +182,10 @@ class Client:
         options = self._options(retries, timeout, speculate, priority, modules, name)
         return self._start(dsk, keys, options).result()
 
-    def _get_unnoticed(self, dsk: Any, keys: Any) -> Any:
+    def _start_unnoticed(self, dsk: Any, keys: Any) -> Job:
         """For a graph that the user did not ask for, and is not waiting for."""
         options = self._options(None, None, None, 0, (), None, is_asked_for=False)
-        (job := self._start(dsk, keys, options))._done.wait()
-        return job.result()
+        return self._start(dsk, keys, options)._lighten()
 
     def compute(
         self,
@@ -292,7 +292,8 @@ class Client:
     def gather(self, futures: Any, errors: str = "raise", direct: bool | None = None) -> Any:
         """The values of futures, which may be nested in lists, tuples, sets and dictionaries.
 
-        The first error is raised, or with ``errors="skip"`` its future is left out.
+        The first error is raised, or with ``errors="skip"`` its future is left out. A set gives
+        a list if its values cannot be hashed.
         """
         return waiting.gather(futures, errors)
 
@@ -388,9 +389,10 @@ class Client:
 
         def keep(dsk: Any, keys: Any) -> Any:
             sent: set[type] = set()
+            inherited = kept_classes.holds()
             with classes.noting(sent):
                 job = self._start(dsk, keys, options)._lighten()
-            kept_classes.note_kept(sent)
+            job._kinds = inherited | kept_classes.note_kept(sent)
             if job._plan.answer.client_tasks is not None:
                 return job.result()  # values that were made here stay here
             outputs = PersistedOutputs(job)
@@ -469,6 +471,9 @@ class Client:
         if not isinstance(dsk, dict) or len(dsk) > SMALL_GRAPH:
             connection.ask(AskProgress, 0)  # refuse now, rather than after a long compile
         compiled = _compile(dsk, keys, options.persist)
+        if held := [x for x in compiled.owners if isinstance(x, Held) and not x.is_sealed]:
+            connection.ask(AskProgress, 0)  # refuse, rather than wait for the scheduler
+            seal_values(held, self._dispatcher)
         reads.await_earlier_writers(dsk, compiled.files, opaque=(Client, Future, Job))
         if names := ", ".join(sorted(compiled.ignored_annotations)):
             notices.warn_ignored(f"Tidegraph ignores these annotations: {names}")

@@ -80,7 +80,7 @@ class Connection:
         outage_timeout: float = OUTAGE_TIMEOUT,
     ) -> None:
         self.waiting = False  # for a scheduler to resume the session
-        self._outage_timeout = outage_timeout
+        self.outage_timeout = outage_timeout
         self.cluster_file = os.path.realpath(cluster_file)
         self.numbering = threading.Lock()  # graphs must be posted in the order of their numbers
         self.editions = Editions(None)
@@ -199,7 +199,7 @@ class Connection:
             runner.run(self._serve())
 
     async def _serve(self) -> None:
-        self._dialer = client_dialer(self.cluster_file, self, self._outage_timeout)
+        self._dialer = client_dialer(self.cluster_file, self, self.outage_timeout)
         await self._stop.wait()
         for remote in list(self._session.graphs.values()) if self._session else []:
             remote.abandon()
@@ -245,7 +245,7 @@ class Connection:
             self.waiting = True
             logger.warning(
                 "Tidegraph's scheduler is away; waiting up to %g s for it to come back (%s).",
-                self._outage_timeout,
+                self.outage_timeout,
                 error,
             )
 

@@ -9,6 +9,7 @@ do not know builds its own tasks instead. They must leave a dataframe's expressi
 its name seeds the sample from which ``set_index`` and ``sort_values`` choose their divisions.
 """
 
+import functools
 import inspect
 from contextvars import ContextVar
 from typing import Any, Final
@@ -16,7 +17,6 @@ from typing import Any, Final
 import dask.config
 
 from tidegraph.graph.dask.releases import installed_is_known
-from tidegraph.graph.dask.shuffles import wants_dasks_own
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
 
 _may_exchange: Final = ContextVar("may_exchange", default=False)
@@ -112,7 +112,7 @@ def _lower_shuffle(original: Any, shuffle: Any) -> Any:
 
 
 def _shuffle_layer(original: Any, shuffle: Any) -> Any:
-    if wants_dasks_own.get() or not installed_is_known():
+    if not installed_is_known():
         return original(shuffle)
     from tidegraph.graph.rewrites.shuffle import can_exchange, shuffle_layer
 
@@ -125,6 +125,25 @@ def _calculate_divisions(original: Any, frame: Any, column: Any, *others: Any, *
 
         column = as_named_serially(column)
     return original(frame, column, *others, **named)
+
+
+def _from_dask_array(
+    original: Any, x: Any, columns: Any = None, index: Any = None, meta: Any = None
+) -> Any:
+    frame = original(x, columns, index, meta)
+    if index is None and installed_is_known():
+        from tidegraph.graph.dask.serial_names import note_made_from
+
+        note_made_from(x, functools.partial(original, columns=columns, meta=meta), frame.expr)
+    return frame
+
+
+def _from_graph(original: Any, *operands: Any, **named: Any) -> Any:
+    from tidegraph.graph.dask.serial_names import Named, wants_token
+
+    if wants_token.get():
+        raise Named(*operands)
+    return original(*operands, **named)
 
 
 def _group_bag(original: Any, *arguments: Any, **keywords: Any) -> Any:
@@ -160,7 +179,11 @@ _BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
     "dask.array._shuffle": {"_shuffle": _reorder},
     "dask.utils": {"get_default_shuffle_method": _default_method},
     "dask.dataframe.dask_expr._util": {"get_specified_shuffle": _specified_method},
-    "dask.dataframe.dask_expr._collection": {"FrameBase.shuffle": _shuffle_frame},
+    "dask.dataframe.dask_expr._collection": {
+        "FrameBase.shuffle": _shuffle_frame,
+        "from_graph": _from_graph,
+    },
+    "dask.dataframe.io.io": {"from_dask_array": _from_dask_array},
     "dask.dataframe.dask_expr._merge": {"Merge._lower": _lower_merge},
     "dask.dataframe.dask_expr._shuffle": {
         "Shuffle._lower": _lower_shuffle,

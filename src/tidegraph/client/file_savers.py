@@ -29,6 +29,7 @@ from tidegraph.graph.writes import (
     caches,
     durability,
     file_targets,
+    icechunk_files,
     interrupts,
     locks,
     own_writes,
@@ -57,6 +58,7 @@ def protect_files(wanted: bool) -> None:
     foreign.by_name.update(sources.REDUCERS | caches.REDUCERS)
     if wanted:
         sources.note_open()
+        icechunk_files.install()
 
 
 @interrupts.contextmanager
@@ -418,7 +420,10 @@ _hooks: Final = Hooks(
         "xarray.backends.file_manager": {
             "CachingFileManager._acquire_with_cache_info": sources.acquire
         },
-        "fsspec.implementations.cached": {"LocalTempFile.commit": caches.commit},
+        "fsspec.implementations.cached": {
+            "LocalTempFile.commit": caches.commit,
+            "CachingFileSystem.pop_from_cache": caches.evict,
+        },
         "xarray.backends.writers": {
             "to_netcdf": _to_netcdf,
             "_datatree_to_netcdf": _to_netcdf,

@@ -63,7 +63,7 @@ class Submitter(Protocol):
 
     def get(self, dsk: Any, keys: Any) -> Any: ...
 
-    def _get_unnoticed(self, dsk: Any, keys: Any) -> Any: ...
+    def _start_unnoticed(self, dsk: Any, keys: Any) -> "Job": ...
 
 
 class Job:
@@ -84,6 +84,7 @@ class Job:
         self._connection = connection
         self._remote = remote
         self._plan = plan
+        self._kinds: frozenset[Any] = frozenset()  # if it is persisted: see ``kept_classes``
         self._compiled = compiled  # None if another process submitted the graph
         # The persisted graphs and the futures that it reads, whose errors are its own.
         owners = compiled.owners if compiled is not None else []
@@ -342,9 +343,11 @@ class PersistedOutputs:
         """Keeps the outputs too, but lets it be seen when this one is dropped."""
         return copy.copy(self)
 
-    def get(self, dsk: Any, keys: Any, aloud: bool) -> Any:
-        client = self.job._client
-        return client.get(dsk, keys) if aloud else client._get_unnoticed(dsk, keys)
+    def get(self, dsk: Any, keys: Any) -> Any:
+        return self.job._client.get(dsk, keys)
+
+    def start_unnoticed(self, dsk: Any, keys: Any) -> Job:
+        return self.job._client._start_unnoticed(dsk, keys)
 
     def fetch(self, handle: Persisted) -> Any:
         return self.job._client.get({"fetch": handle}, "fetch")

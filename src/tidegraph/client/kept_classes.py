@@ -2,10 +2,12 @@
 
 A notebook's class travels by value, with the globals that its methods name. Serially, an object
 that was made earlier sees what they have since become. So a graph that reads kept data is given
-each class that has changed since such data was made, and each small and plain global of the script
-that a function names (``values.scripts``).
+each class that has changed since such data was made, and likewise each global of the script that a
+function names (``values.scripts``).
 """
 
+import functools
+import sys
 import threading
 import weakref
 from typing import Any, Final
@@ -13,34 +15,54 @@ from typing import Any, Final
 from xxhash import xxh3_128
 
 from tidegraph.client import notices
-from tidegraph.values import classes
-from tidegraph.values.codec import Parts, ValuePickler, encode
+from tidegraph.values import classes, randomness, scripts
+from tidegraph.values.codec import Parts, ValuePickler, decode, encode
 
 _MOST_BYTES: Final = 2 << 20  # of them all, since they travel in the preamble
 
 _lock: Final = threading.RLock()
-_digests: Final["weakref.WeakKeyDictionary[type, bytes]"] = weakref.WeakKeyDictionary()
+_digests: Final["weakref.WeakKeyDictionary[Any, bytes]"] = weakref.WeakKeyDictionary()
+_too_large: Final[dict[scripts.Global, bytes]] = {}  # the stamp that it then had
 
 
-Kinds = frozenset["weakref.ref[type]"]
+Kinds = frozenset[Any]
+"""Weak references to classes and globals, and the ``_Hold`` of each global."""
 
 
-def note_kept(sent: set[type]) -> Kinds:
+class _Hold:
+    """While this lives, so may a kept function that names its global. Others are not looked at."""
+
+
+def _hold(name: scripts.Global) -> object:
+    if (hold := name.holders()) is None:
+        name.holders = weakref.ref(hold := _Hold())
+    return hold
+
+
+def holds() -> Kinds:
+    """Of every global that kept data may name, for other data that is made from some."""
+    return frozenset(filter(None, (x.holders() for x in list(scripts.Global.known.values()))))
+
+
+def note_kept(sent: set[Any]) -> Kinds:
     """After pickling these for whatever may stay on the cluster."""
     with _lock:
         for kind in sent:
             if _digests.get(kind) != b"":
-                digest = _digest(_encoded(kind, set()))
+                is_global = isinstance(kind, scripts.Global)
+                digest = b"=" + kind.stamp if is_global else _digest(_encoded(kind, set()))
                 if _digests.setdefault(kind, digest) != digest:
                     _digests[kind] = b""
-    return frozenset(map(weakref.ref, sent))
+        held = [_hold(kind) for kind in sent if isinstance(kind, scripts.Global)]
+    return frozenset([*map(weakref.ref, sent), *held])
 
 
 def changed(among: Kinds | None = None) -> tuple[bytes, ...]:
     found, room = [], _MOST_BYTES
     with _lock:
-        for kind, digest in list(_digests.items()):
-            if among is not None and weakref.ref(kind) not in among:
+        known = [x for x in list(_digests.items()) if among is None or weakref.ref(x[0]) in among]
+        for kind, digest in known:
+            if isinstance(kind, scripts.Global):
                 continue
             named: set[type] = set()
             if _digest(encoded := _encoded(kind, named)) == digest:
@@ -55,11 +77,47 @@ def changed(among: Kinds | None = None) -> tuple[bytes, ...]:
                     f"class {kind.__qualname__} has changed, but cannot be sent again, so its "
                     "objects that are kept on the cluster may run as they did. Make them again"
                 )
+        names = [x for x, digest in known if isinstance(x, scripts.Global) and _is_new(x, digest)]
+        for name, encoded in sorted(zip(names, map(_value_of, names), strict=True), key=_size):
+            fits = 0 < len(encoded) <= room
+            make = functools.partial(decode, encoded) if fits else None
+            found.append(bytes(encode(scripts.Changed(name.name, name.stamp, make))))
+            room -= len(encoded) * fits
     return tuple(found)
+
+
+def _is_new(name: scripts.Global, digest: bytes) -> bool:
+    if name.holders() is None:
+        return False
+    if b"=" + name.look() != digest:
+        _digests[name] = b""
+    return bool(name.stamp) and not _digests[name]
+
+
+def _value_of(name: scripts.Global) -> bytes:
+    """Nothing if it is too large. That is remembered, since every reader would find it again."""
+    if name.is_large or _too_large.get(name) == name.stamp:
+        return b""
+    named: set[type] = set()
+    encoded = _encoded(vars(sys.modules["__main__"]).get(name.name), named)
+    if len(encoded) > _MOST_BYTES:
+        _too_large[name] = name.stamp
+        return b""
+    classes.note_sent(named)
+    return bytes(encoded)
+
+
+def _size(pair: tuple[scripts.Global, bytes]) -> int:
+    return len(pair[1])
 
 
 class _Pickler(ValuePickler):
     redefines_classes = names_sentinels = True
+
+    def reducer_override(self, obj: Any) -> Any:
+        if randomness.is_generator(obj):  # every reader gets a copy
+            return randomness.reduce_watched(obj, f"kept-{id(obj)}", self.bits)
+        return super().reducer_override(obj)
 
 
 def _encoded(kind: Any, named: set[type]) -> bytes | Parts:

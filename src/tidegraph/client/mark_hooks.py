@@ -1,7 +1,7 @@
 """Where Dask would lose ``at_most_once``: see ``kept_marks``.
 
-A graph may be built before any client is open, so these act once ``tidegraph`` is imported.
-That must not import Dask.
+A graph may be built before any client is open, so these act once ``tidegraph`` is imported,
+which Dask does through ``tidegraph_dask_plugin``. That must not import Dask.
 """
 
 from typing import Any, Final

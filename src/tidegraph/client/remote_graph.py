@@ -13,6 +13,7 @@ from tidegraph.client.notices import unmet_need, unsaved
 from tidegraph.client.session import Session
 from tidegraph.client.upload import Upload
 from tidegraph.errors import ClusterError, GraphLost, JobCancelled
+from tidegraph.graph.recipes import listings
 from tidegraph.protocol.job_ids import format_job_id
 from tidegraph.protocol.jobs import (
     Admitted,
@@ -219,6 +220,7 @@ class RemoteGraph:
 
     def _announced(self, chunk: Outputs) -> None:
         if self.persisted:
+            listings.forget()
             self.accepted.set()
             self.settled.set()
             return
@@ -309,5 +311,6 @@ class RemoteGraph:
             self._gathering.cancel()
         if known and not self.detached:
             self.session.send(Close(self.graph))
+        listings.forget()  # any task may have written
         self.accepted.set()
         self.settled.set()

@@ -8,6 +8,7 @@ Everything here runs on the connection's event loop.
 
 import asyncio
 import itertools
+import weakref
 from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import Any, Protocol
@@ -16,6 +17,7 @@ from tidegraph.client.gather import Gatherer
 from tidegraph.errors import ClusterError, SchedulerUnavailable
 from tidegraph.net.stream.dialer import Dialer
 from tidegraph.protocol import wire
+from tidegraph.protocol.jobs import CallFailed
 from tidegraph.protocol.wire import Answer, BlobPiece, PullBlob, Query, SchedulerToClient
 
 
@@ -40,6 +42,8 @@ class Session:
         self.address = dialer.cluster.address
         self.gatherer = Gatherer(dialer.cluster, welcome.origin, self.send)
         self.graphs: dict[int, Listener] = {}
+        # Closed ones whose tasks may yet run again, and raise, for those that read them.
+        self.spent: weakref.WeakValueDictionary[int, Listener] = weakref.WeakValueDictionary()
         self.jobs = itertools.count(1)
         self.worker_versions: deque[dict[str, str]] = deque()  # not yet compared with ours
         self.ended: ClusterError | None = None
@@ -132,7 +136,10 @@ class Session:
         elif isinstance(message, BlobPiece):
             if not (owed := self._pulls.popleft()[1]).done():
                 owed.set_result(message)
-        elif (remote := self.graphs.get(message.graph)) is not None:
+        elif (remote := self.graphs.get(message.graph)) is not None or (
+            isinstance(message, wire.Uploaded | CallFailed)
+            and (remote := self.spent.get(message.graph))
+        ):
             remote.received(message)
 
     def end(self, reason: str) -> None:

@@ -1,6 +1,7 @@
 """Hand a compiled graph to the scheduler, or find a detached one. Runs in the caller's thread."""
 
 import itertools
+import logging
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -33,7 +34,10 @@ from tidegraph.values.classes import OfScript
 from tidegraph.values.codec import SuppliedPickler, decode, encode
 from tidegraph.version import environment_of, library_versions
 
+logger = logging.getLogger(__name__)
+
 _PLAN_BLOB: Final = 2
+_ASK_SECONDS: Final = 3.0
 
 
 @dataclass(frozen=True)
@@ -211,6 +215,13 @@ def _stream(connection: Connection, remote: RemoteGraph, parcels: Iterable[uploa
     connection.post(queue.pump)
 
 
+def _state_error(connection: Connection) -> str:
+    try:
+        return connection.status().driver.state_error
+    except ClusterError:
+        return ""
+
+
 def _await_delivery(connection: Connection, remote: RemoteGraph) -> None:
     """Wait until this process is free to exit, however long the graph must queue."""
     while remote.upload.pending:
@@ -218,9 +229,24 @@ def _await_delivery(connection: Connection, remote: RemoteGraph) -> None:
         remote.upload.moved.clear()
     arrived = threading.Event()
     connection.post(remote.confirm, arrived)
+    began = asked_at = time.monotonic()
+    warned = False
     # Having its answer already is no reason to stop: the caller may mean to collect it elsewhere.
     while not arrived.wait(TICK) and remote.failure is None:
         if remote.settled.is_set() and remote.session.ended is not None:
             raise GraphLost(f"job {remote.id} ran, but the scheduler was lost before it was kept")
+        if remote.tentative or remote.session.ended or time.monotonic() < asked_at + _ASK_SECONDS:
+            continue
+        # It may be running, so it can no longer be refused. This is as in an outage.
+        if why := _state_error(connection):
+            if time.monotonic() > began + connection.outage_timeout and not arrived.is_set():
+                raise GraphLost(
+                    f"job {remote.id} had begun when the scheduler's disk failed ({why}). "
+                    "It is cancelled, unless this client ends before that is mended"
+                )
+            if not warned:
+                logger.warning("Job %s has begun, and waits to be saved: %s.", remote.id, why)
+                warned = True
+        asked_at = time.monotonic()
     if isinstance(error := remote.refusal or remote.failure, Exception):
         raise error

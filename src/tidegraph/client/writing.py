@@ -8,7 +8,7 @@ from typing import Any
 
 from tidegraph.client.job import Job
 from tidegraph.errors import ClusterError, GraphLost, JobCancelled
-from tidegraph.graph.writes import addresses, durability
+from tidegraph.graph.writes import addresses, durability, file_targets
 from tidegraph.graph.writes.file_writes import FileWrites
 
 
@@ -75,6 +75,8 @@ class WritingJob(Job):
         with self._files.claims.enclosing():  # a task here may read what the graph has written
             began = time.time()
             self._assemble()
+        for target, path in self._files.handles:
+            file_targets.sync_open(target, path)
         if self._files.claims.has_zarr:
             arrays = list(filter(addresses.is_local, self._files.claims.addresses))
             durability.sync_trees(arrays, began)

@@ -33,7 +33,7 @@ class Demand:
         elif not active:
             self._usual = 0.0
         slots = sum(self._useful_slots(now, g) for g in active)
-        held = sum(g.held_bytes for g in cluster.graphs)
+        held = sum(g.held_bytes for g in cluster.graphs if not g.saved)
         needed = math.ceil(max(bool(active), slots / self._slots, held / self._room))
         if any(g.detached and g.held_bytes and not g.saved for g in cluster.graphs):
             needed = max(needed, 2)  # or one death would lose its results

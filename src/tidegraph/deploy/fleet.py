@@ -20,7 +20,7 @@ from tidegraph.deploy import slurm
 from tidegraph.deploy.demand import Demand
 from tidegraph.deploy.slurm import Queued, SlurmError, SlurmJob
 from tidegraph.errors import ClusterError
-from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.net.auth.clusterfile import ClusterFile, make_folders, private_folder
 from tidegraph.protocol.views import WorkerView
 from tidegraph.protocol.wire import StatusReport
 
@@ -113,7 +113,8 @@ class _Fleet:
         self.trouble = ""
         self._job, self._demand, self._sizes, self._poll_seconds = job, demand, sizes, poll_seconds
         self._script = job.script(cluster_file)
-        self._folder = cluster_file.with_name(f"{cluster_file.stem}-jobs")
+        # Slurm opens a job's output unconfined, and would follow a link that a task had left.
+        self._folder = private_folder(cluster_file) / "slurm-jobs"
         self._queue = slurm.queued(self.name)
         self._unproven: set[str] = set()  # jobs of ours that no worker has joined from yet
         self._retired: set[str] = set()
@@ -124,7 +125,7 @@ class _Fleet:
 
         ClusterFile.read(cluster_file)
         slurm.check(self._script, job.sbatch_options)
-        self._folder.mkdir(exist_ok=True)
+        make_folders(self._folder, 0o700)
         self._connection = Connection(cluster_file)
         self._stop = threading.Event()
         self._thread = threading.Thread(target=self._run, name="tidegraph-slurm", daemon=True)

@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Final
 
+_CHECK_BYTES: Final = 256 << 10
 _RETRY_SECONDS: Final = 0.25
 _SLICE_SECONDS: Final = 0.02  # of catching up at a time, since the caller has other work
 
@@ -18,10 +19,12 @@ class Appender:
     at any moment it is whole frames and at most a torn tail.
     """
 
-    def __init__(self, create: Callable[[], int]) -> None:
+    def __init__(self, create: Callable[[], int], check: Callable[[], object] = bool) -> None:
+        """``check`` is called now and then, and raises if the disk is to count as full."""
         self.held = 0  # bytes
         self.error: OSError | None = None  # set for as long as any are
-        self._create = create
+        self._create, self._check = create, check
+        self._unchecked = _CHECK_BYTES
         self._fd: int | None = None
         self._frames: deque[bytes] = deque()
         self._retry_at = 0.0
@@ -57,6 +60,9 @@ class Appender:
     def _write_oldest(self) -> bool:
         frames = self._frames
         try:
+            if self._unchecked >= _CHECK_BYTES:
+                self._check()
+                self._unchecked = 0
             if self._fd is None:
                 self._fd = self._create()
             while (size := os.write(self._fd, frames[0])) < len(frames[0]):
@@ -67,6 +73,7 @@ class Appender:
             self._retry_at = time.monotonic() + _RETRY_SECONDS
             return False
         self.held -= size
+        self._unchecked += size
         frames.popleft()
         if not frames:
             self.error = None

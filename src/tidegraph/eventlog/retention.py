@@ -1,12 +1,14 @@
 """Keep logs within their size limit. The oldest go first, and what is left always replays."""
 
 import contextlib
+import errno
 import fcntl
 import math
 import os
 import shutil
 from collections.abc import Mapping
 from pathlib import Path
+from typing import Final
 
 from tidegraph.eventlog import snapshots
 from tidegraph.eventlog.layout import (
@@ -17,6 +19,33 @@ from tidegraph.eventlog.layout import (
     segment_file,
     segment_numbers,
 )
+
+_BESIDE_STATE: Final = ".beside-state"
+_STATE_BYTES: Final = 2 << 30  # or half of a smaller disk
+
+
+def note_state(folder: Path, state: Path | None) -> None:
+    """Tell all who log to this folder whether its disk is the state's, which comes first."""
+    with contextlib.suppress(OSError):
+        folder.mkdir(parents=True, exist_ok=True)
+        if state is not None and state.stat().st_dev == folder.stat().st_dev:
+            (folder / _BESIDE_STATE).touch()
+        else:
+            (folder / _BESIDE_STATE).unlink(missing_ok=True)
+
+
+def room_in(folder: Path) -> float:
+    """How much more the logs there may take without crowding the state."""
+    with contextlib.suppress(OSError):
+        if (folder / _BESIDE_STATE).exists() and (disk := os.statvfs(folder)).f_blocks:
+            spare = min(_STATE_BYTES, disk.f_blocks * disk.f_frsize // 2)
+            return disk.f_bavail * disk.f_frsize - spare
+    return math.inf
+
+
+def require_room(folder: Path) -> None:
+    if room_in(folder) < 0:
+        raise OSError(errno.ENOSPC, "what is left of the disk is kept for the scheduler's state")
 
 
 def claim(log: Path) -> int:

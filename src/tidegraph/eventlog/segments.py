@@ -31,6 +31,7 @@ from tidegraph.version import VERSION
 logger = logging.getLogger(__name__)
 
 _SEGMENTS_PER_LIMIT: Final = 8
+_LEAST_LIMIT: Final = 4 << 20
 _FIRST_RETRY_SECONDS: Final = 1.0
 _LAST_RETRY_SECONDS: Final = 60.0
 _CLOSE_SECONDS: Final = 2.0
@@ -59,6 +60,9 @@ class Segments:
         self._core_settings = core_settings
         self._kind = layout.kind_of(core_settings)
         self._limit = settings.limit or layout.DEFAULT_LIMITS[self._kind]
+        # So that on a small disk it keeps its newest steps, and does not stop at its oldest.
+        room = max(retention.room_in(self.path.parent) / 2, _LEAST_LIMIT)
+        self._limit = int(min(self._limit, room))
         self._buffer = settings.buffer or layout.DEFAULT_BUFFERS[self._kind]
         self._segment = 0
         self._origin = resumed.origin if resumed else 0
@@ -200,7 +204,8 @@ class Segments:
             self._lock = retention.claim(self.path)
 
     def _appender(self, segment: int, suffix: str) -> Appender:
-        return Appender(functools.partial(self._create, segment, suffix))
+        check = functools.partial(retention.require_room, self.path.parent)
+        return Appender(functools.partial(self._create, segment, suffix), check)
 
     def _create(self, segment: int, suffix: str) -> int:
         self._claim()

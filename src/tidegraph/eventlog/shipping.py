@@ -87,6 +87,7 @@ class Shipper:
             return False
         with source:
             if os.fstat(source.fileno()).st_size > self._shipped.get(path.name, 0):
+                retention.require_room(self._copy.parent)
                 with (self._copy / path.name).open("ab") as target:
                     source.seek(target.tell())
                     shutil.copyfileobj(source, target)

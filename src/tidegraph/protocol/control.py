@@ -148,10 +148,11 @@ class Retract(Record):
 
     ticket: int
     whole: bool = False  # give back all of it
+    sparing: bool = False  # but for runs whose inputs are arriving, or have just arrived
 
 
 class Preempt(Record):
-    """If this run is executing, kill it. Hand it back once it is dead, and the whole queue now."""
+    """If this run is executing, kill it. Hand it back once dead, and the queue now, sparingly."""
 
     assignment: int
 
@@ -187,6 +188,7 @@ class Pong(Record):
     links_tried: dict[int, bool] = {}  # by peer, since the last one: whether it was reached
     unreached: list[int] = []  # peers for which it has turned to the relay since then
     fetched: dict[int, tuple[int, int]] = {}  # by peer: bytes and microseconds of large fetches
+    gathering: list[int] = []  # graphs with a run whose inputs are arriving, or have just arrived
 
 
 class TaskReport(Record):

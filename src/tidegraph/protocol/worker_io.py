@@ -128,6 +128,7 @@ class MemorySampled(Record):
     overhead: int
     executors: list[int]
     generations: list[int]
+    stalled: bool = False  # new executors hang as they start
 
 
 class DrainRequested(Record):

@@ -9,6 +9,7 @@ import abc
 import collections
 import contextlib
 import enum
+import operator
 import sys
 import weakref
 from collections.abc import Callable, Iterator
@@ -20,6 +21,7 @@ from cloudpickle import cloudpickle
 from tidegraph.values import makers
 
 _HEAP_TYPE: Final = 1 << 9
+_PLAIN_BASES: Final = (object, int, float, complex, str, bytes, tuple)
 
 _defined: Final["weakref.WeakSet[type]"] = weakref.WeakSet()
 _current: Final["weakref.WeakSet[type]"] = weakref.WeakSet()  # as a recipe has them
@@ -58,6 +60,10 @@ def is_noting() -> bool:
     return _sent.get() is not None
 
 
+def is_noted(kind: Any) -> bool:
+    return kind in (_sent.get() or ())
+
+
 def note_sent(kinds: set[Any]) -> None:
     if (sent := _sent.get()) is not None:
         sent |= kinds
@@ -72,7 +78,12 @@ def guard(kind: type, reduced: tuple[Any, ...], *, redefine: bool) -> tuple[Any,
     make, arguments, state, _, _, set_state = reduced
     state[0].pop("__slotnames__", None)  # a cache, there once an instance has been pickled
     if isinstance(kind, enum.EnumType):
-        set_state, state = _set_enum_state, (set_state, state, _members_own(kind))
+        own = _members_own(kind)
+        if (members := _members_as_made(kind, own)) is not None:
+            make, arguments = _make_enum, (*arguments[:3], members, *arguments[4:])
+            for alias in members:
+                state[0].pop(alias, None)
+        set_state, state = _set_enum_state, (set_state, state, own)
     elif state[0].get("__slots__") and type(kind) in (type, abc.ABCMeta):
         arguments[3]["__slots__"] = state[0]["__slots__"]  # or its objects would pickle otherwise
     made = cloudpickle._get_or_create_tracker_id(kind), make, arguments
@@ -82,9 +93,60 @@ def guard(kind: type, reduced: tuple[Any, ...], *, redefine: bool) -> tuple[Any,
 def _members_own(kind: Any) -> dict[str, dict[str, Any]]:
     """What an enumeration's ``__init__`` gave them, which cloudpickle does not run."""
     return {
-        name: {k: v for k, v in vars(member).items() if not k[0] == k[-1] == "_" and _pickles(v)}
+        name: {key: value for key, value in _attributes(member).items() if _pickles(value)}
         for name, member in kind.__members__.items()
     }
+
+
+def _attributes(member: Any) -> dict[str, Any]:
+    return {key: value for key, value in vars(member).items() if not key[0] == key[-1] == "_"}
+
+
+def _members_as_made(kind: Any, own: dict[str, dict[str, Any]]) -> dict[str, Any] | None:
+    """The value of each, and the number or text that it is, if those and ``own`` are all it has.
+
+    Cloudpickle makes them from their values, which need not be what ``__new__`` was given.
+    """
+    native = next(base for base in kind.__mro__ if not base.__flags__ & _HEAP_TYPE)
+    if native not in _PLAIN_BASES or any(vars(x).get("__slots__") for x in kind.__mro__):
+        return None
+    members = kind.__members__
+    if not members or any(len(own[name]) < len(_attributes(x)) for name, x in members.items()):
+        return None
+    return {
+        name: (member._value_, native, () if native is object else native.__getnewargs__(member))
+        for name, member in members.items()
+    }
+
+
+def _make_enum(
+    bases: Any, name: str, qualname: str, members: dict[str, Any], module: str, tracker: str, _: Any
+) -> Any:
+    def new(kind: Any, value: Any, native: Any, arguments: Any) -> Any:
+        member = native.__new__(kind, *arguments)
+        object.__setattr__(member, "_value_", value)
+        return member
+
+    meta: Any = type(bases[-1])
+    body = meta.__prepare__(name, bases)
+    # A member is the one argument of a tuple's ``__new__``.
+    body["__new__"] = lambda kind, *made: new(kind, *(made if made[1:] else made[0]))
+    body["__init__"] = lambda *_: None
+    for each, made in members.items():
+        body[each] = made
+    kind = meta.__new__(meta, name, bases, body)
+    del kind.__init__, kind.__new_member__
+    kind.__module__, kind.__qualname__ = module, qualname
+    return cloudpickle._lookup_class_or_track(tracker, kind)
+
+
+def reduce_member(member: Any) -> Any:
+    """By its name, if a copy of its value might not be equal to that."""
+    kind: Any = type(member)
+    if type(member._value_) in (int, str) or kind.__reduce_ex__ is not enum.Enum.__reduce_ex__:
+        return NotImplemented
+    is_named = kind.__members__.get(member._name_) is member
+    return (operator.getitem, (kind, member._name_)) if is_named else NotImplemented
 
 
 def _pickles(value: Any) -> bool:

@@ -20,6 +20,7 @@ The first byte tells the layout:
     The value of an exchange's split: see ``pieces``.
 """
 
+import enum
 import functools
 import io
 import marshal
@@ -35,6 +36,7 @@ import cloudpickle
 from tidegraph.values import (
     arrays,
     classes,
+    definitions,
     frames,
     makers,
     nans,
@@ -98,6 +100,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.from_arrow: list[Any] = []  # buffers
         self.origin_of: origins.OriginOf | None = None
         self.bits: set[int] = set()  # see ``randomness``
+        self.departure = scripts.Departure()
         self._traced = 0
         self._globals: sentinels.Globals | None = None
         self._cells: dict[int, tuple[Any, Any]] = {}  # by id, each with its stand-in
@@ -118,7 +121,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if type(obj) is object:
             self._globals = self._globals or sentinels.Globals()
             return sentinels.reduce_sentinel(obj, self._globals, invent=self.names_sentinels)
-        if type(obj) is types.MethodType and randomness.is_copy(obj.__self__):
+        if randomness.is_method(obj):
             return obj.__reduce__()  # by its name
         if id(obj) in self.bits:
             return randomness.reduce_bits(obj)
@@ -134,6 +137,11 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.from_pandas.append(obj)
             return frames.reduce_pandas(obj)
         if (reduced := reduce_foreign(obj)) is not NotImplemented:
+            return reduced
+        if isinstance(type(obj), enum.EnumType):
+            return classes.reduce_member(obj)
+        reduce = definitions.REDUCERS.get(id(type(obj)))
+        if reduce and (reduced := reduce(obj)) is not NotImplemented:
             return reduced
         if not self.names_sentinels:  # it is a task's result, and may be made again
             if (reduced := reduce_without_ids(obj)) is not NotImplemented:
@@ -151,7 +159,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return classes.guard(obj, reduced, redefine=self.redefines_classes)
         if reduced is not NotImplemented and type(obj) is types.FunctionType:
             reduced = self._sharing_cells(obj, *reduced) if obj.__closure__ else reduced
-            return scripts.attach(obj, reduced, is_value=not self.redefines_classes)
+            return scripts.attach(obj, reduced, self.departure, is_value=not self.redefines_classes)
         return reduced
 
     def _sharing_cells(self, function: Any, make: Any, arguments: Any, *rest: Any) -> Any:
@@ -236,6 +244,7 @@ def encode(
     found: list[pickle.PickleBuffer] = []
     first = pickler(*extra, file, 5, found.append)
     first.origin_of = None if sharing.is_pandas(value) else origin_of
+    first.departure = scripts.Departure(value)
     first.dump(value)
     pickled, layout = file.getvalue(), BUFFERED
     shared = sharing.find_shared(first, functools.partial(_outside_pandas, value, pickler, extra))
@@ -245,6 +254,7 @@ def encode(
         file, found = io.BytesIO(), []
         second = pickler(*extra, file, 5, found.append)
         second.shared, second.origin_of = shared, first.origin_of
+        second.departure = first.departure
         second.dump(value)
         pickled = file.getvalue()
     elif not found:

@@ -3,16 +3,18 @@
 import contextlib
 import functools
 import gc
+import importlib
 import io
 import operator
 import os
 import pkgutil
 import sys
+import types
 from collections.abc import Callable
 from typing import Any, Final, NoReturn
 
 from tidegraph.errors import GraphError
-from tidegraph.values import memory_stores, units
+from tidegraph.values import memory_stores, units, zip_stores
 
 # ``random.random`` and ``numpy.random.normal`` are methods of one generator in each process. Given
 # a copy of the client's, every task would draw the same numbers.
@@ -44,6 +46,19 @@ def reduce_foreign(obj: Any) -> Any:
     elif kind.__name__ == "FsspecStore" and kind.__module__.startswith("zarr."):
         if contents := memory_stores.contents(obj):
             return memory_stores.rebuild, (contents, kind, vars(obj))
+    elif kind.__name__ == "ZipStore" and kind.__module__.startswith("zarr."):
+        if (reduced := zip_stores.reduce(obj)) is not NotImplemented:
+            return reduced
+    elif kind.__name__ == "ZipFileSystem" and kind.__module__.startswith("fsspec."):
+        if obj.mode != "r":
+            raise GraphError(
+                "a zip archive that is open for writing cannot be written from another process. "
+                "Write to a folder, or call compute() first and write the result from here"
+            )
+    elif kind.__name__ == "S3File" and kind.__module__.startswith("s3fs."):
+        # Its own pickle has neither the version that was opened, nor the condition that tells it.
+        names = "version_id", "read_kw", "req_kw"
+        return *obj.__reduce__()[:2], {k: v for k, v in vars(obj).items() if k in names}
     elif kind.__module__ == "h5py._hl.dataset" and kind.__name__ == "Dataset":
         file = obj.file
         if file.mode == "r" and file.driver == "sec2":  # an ordinary file, which nobody changes
@@ -57,14 +72,15 @@ def reduce_foreign(obj: Any) -> Any:
             position, _, text = obj.tell(), obj.seek(0), obj.read()
             obj.seek(position)
             return _FileCopy, (text, position, getattr(obj, "name", None))
-    elif kind.__name__ in by_name:
-        return by_name[kind.__name__](obj)
+    elif issubclass(kind, types.ModuleType) and kind is not types.ModuleType:
+        if sys.modules.get(name := obj.__name__) is obj and kind.__reduce__ is object.__reduce__:
+            return importlib.import_module, (name,)
     elif kind.__name__ == "Quantity" and hasattr(kind, "_REGISTRY") and "pint" in sys.modules:
         make, arguments = obj.__reduce__()
         travels = obj._REGISTRY is sys.modules["pint"].get_application_registry().get()
         redefined = {} if travels else units.redefined(obj._REGISTRY)
         return _checked_quantity, (make, arguments, _in_base_units(obj), redefined)
-    return NotImplemented
+    return by_name[kind.__name__](obj) if kind.__name__ in by_name else NotImplemented
 
 
 class _FileCopy(io.StringIO):

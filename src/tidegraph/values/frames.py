@@ -15,7 +15,7 @@ import sys
 from types import SimpleNamespace
 from typing import Any, Final
 
-from tidegraph.values import arrays
+from tidegraph.values import arrays, arrow_tokens
 
 _TESTED_WITH: Final = "3."
 _USUAL_STATE: Final = {"_mgr", "_attrs", "_flags"}
@@ -38,6 +38,8 @@ def reduce_pandas(obj: Any) -> Any:
         return twin.__reduce_ex__(5)
     if isinstance(obj, pandas.api.extensions.ExtensionDtype):
         return _without_cache(obj.__reduce_ex__(5))
+    if arrow_tokens.are_kept.get() and isinstance(obj, pandas.arrays.ArrowExtensionArray):
+        return arrow_tokens.reduce_column(obj)
     if kind is pandas.arrays.ArrowExtensionArray and obj._pa_array.num_chunks > 1:
         # Pandas would join the chunks, but Arrow adds up each one separately.
         pyarrow = sys.modules["pyarrow"]

@@ -8,9 +8,13 @@ A generator in a task's result is always watched.
 
 import functools
 import inspect
+import os
 import pickle
 import random
+import sys
+import threading
 import types
+import weakref
 from collections.abc import Callable
 from typing import Any, Final
 
@@ -26,7 +30,7 @@ _KINDS: Final = frozenset(
 _OURS: Final = "_is_watching"
 _LOOKS: Final = ("getstate", "get_state")
 _SEEDS: Final = ("seed", "setstate", "set_state")
-_REFUSAL: Final = (
+REFUSAL: Final = (
     "this task drew from a random generator that other tasks were given too. Each has a copy, so "
     "they would all draw the same numbers: give each task a seed, or a generator from spawn()"
 )
@@ -40,6 +44,8 @@ scope = ""
 opened: Final[list[tuple[Any, str]]] = []
 """The copies whose state the running task has looked at, each with its scope: see ``settle``."""
 
+_asking = threading.RLock()
+
 
 def is_generator(obj: Any) -> bool:
     """Other than those behind ``random.random`` and its like, of which each process has its own."""
@@ -49,7 +55,7 @@ def is_generator(obj: Any) -> bool:
 
 def is_method(obj: Any) -> bool:
     """A generator's, which must be looked up by its name for a copy to be able to refuse."""
-    return type(obj) is types.MethodType and is_generator(obj.__self__)
+    return type(obj) is types.MethodType and (is_generator(obj.__self__) or is_copy(obj.__self__))
 
 
 def reduce_refusing(generator: Any, bits: set[int]) -> tuple[Any, ...]:
@@ -58,12 +64,15 @@ def reduce_refusing(generator: Any, bits: set[int]) -> tuple[Any, ...]:
     return _guarded, (_Plain(generator),)
 
 
-def reduce_watched(generator: Any, name: str | None, bits: set[int]) -> Any:
-    """A reduction, or ``NotImplemented``. ``name`` is that of the object, whatever its state."""
+def reduce_watched(generator: Any, name: str | None, bits: set[int], among: str = "") -> Any:
+    """A reduction, or ``NotImplemented``. ``name`` is that of the object, whatever its state.
+
+    ``among`` takes the place of the running task's ``scope``.
+    """
     if not name:
         return NotImplemented
     _note_bits(generator, bits)
-    return _watch, (_Plain(generator), name)
+    return _watch, (_Plain(generator), name, among)
 
 
 def reduce_bits(bits: Any) -> tuple[Any, ...]:
@@ -84,9 +93,88 @@ def refusing(value: Any) -> Any:
     return _guarded(value) if is_copy(value) or is_generator(value) else value
 
 
+def of_module(generator: Any, name: str) -> Any:
+    """A copy to ``arm``. A module outlasts its graphs, so all its client's tasks are compared."""
+    _note_bits(generator, numpys := set[int]())
+    if numpys and sys.getrefcount(_bits(generator)) == 2:  # its own, and the argument
+        generator = type(generator)(_watch_bits(_bits(generator)))
+    made = _guarded(generator, name, "modules")
+    disarm(made)
+    return made
+
+
+def disarm(generator: Any) -> bool:
+    """Gives whether it was still as it came."""
+    was_armed, generator._untouched = name_of_untouched(generator) is not None, b""
+    return was_armed
+
+
+def arm(generator: Any) -> None:
+    generator._untouched, generator._children = state_of(generator), _spawned(generator)
+    if _is_new(generator) and hasattr(_bits(generator), "is_seeded"):
+        _bits(generator).is_seeded = False
+
+
 def state_of(generator: Any) -> bytes:
     is_python = isinstance(generator, random.Random)
     return pickle.dumps(random.Random.getstate(generator) if is_python else _bits(generator).state)
+
+
+def save(generator: Any) -> bytes:
+    """All of its state, with any spare normal number. A copy does not notice."""
+    if isinstance(generator, random.Random):
+        return state_of(generator)
+    if _is_new(generator):
+        return pickle.dumps((_bits(generator).state, _spawned(generator)))
+    state = _base(generator).get_state(generator, legacy=False)
+    return pickle.dumps(state | {"gauss": state["gauss"] + 0.0})  # less the mark of ``mark``
+
+
+def restore(generator: Any, saved: bytes) -> None:
+    state = pickle.loads(saved)
+    if isinstance(generator, random.Random):
+        generator.setstate(state)
+    elif _is_new(generator):
+        _bits(generator).state, children = state
+        if children > _spawned(generator):
+            _bits(generator)._seed_seq.spawn(children - _spawned(generator))
+    else:
+        generator.set_state(state)
+
+
+def mark(generator: Any) -> bool:
+    """Leave a mark that seeding removes, and no draw shows. Gives whether it had none.
+
+    Otherwise one that was seeded again would look just like one that was left alone. A
+    ``Generator`` has no room for a mark, but no ``seed`` either.
+    """
+    if isinstance(generator, random.Random):
+        is_bare = vars(generator).keys().isdisjoint(("seed", "setstate"))
+        for name in ("seed", "setstate") if is_bare else ():
+            setattr(generator, name, _Unmarking(generator, name))
+        return is_bare
+    if _is_new(generator):
+        return False
+    state = generator.get_state(legacy=False)
+    if is_bare := not state["has_gauss"] and repr(state["gauss"]) != "-0.0":
+        generator.set_state(state | {"gauss": -0.0})  # which is not in use
+    return is_bare
+
+
+class _Unmarking:
+    """Stands for a method of one generator until it is called."""
+
+    def __init__(self, generator: Any, name: str) -> None:
+        self._generator, self.__name__ = weakref.ref(generator), name
+
+    def __call__(self, *arguments: Any, **keywords: Any) -> None:
+        if (generator := self._generator()) is not None:
+            for name in "seed", "setstate":
+                vars(generator).pop(name, None)
+            getattr(generator, self.__name__)(*arguments, **keywords)
+
+    def __reduce__(self) -> Any:
+        return getattr, (self._generator(), self.__name__)
 
 
 def settle() -> None:
@@ -105,14 +193,29 @@ def forget() -> None:
 
 
 def _draw(generator: Any, among: str) -> None:
-    state = generator._name.encode() + generator._untouched
-    if not generator._name or not (claim is None or claim(among, state)):
-        raise RuntimeError(_REFUSAL)
-    generator._untouched = b""
+    with _asking:
+        if not generator._untouched:  # another of the task's threads has asked
+            return
+        state = generator._name.encode() + generator._untouched
+        generator._is_read = True
+        if not generator._name or not (claim is None or claim(generator._scope or among, state)):
+            generator._was_refused = True
+            raise RuntimeError(REFUSAL)
+        generator._untouched = b""
+
+
+def _after_fork() -> None:
+    """A task's child must not use its executor's link, and would have a copy serially too."""
+    global claim, _asking
+    claim, _asking = None, threading.RLock()
+
+
+os.register_at_fork(after_in_child=_after_fork)
 
 
 def _open(generator: Any) -> None:
     """Its state may be put back after a draw, and compiled code draws from its bits directly."""
+    generator._is_read |= _is_armed(generator)
     if _is_new(generator) and not hasattr(_bits(generator), "is_seeded") and generator._name:
         generator._untouched = b""  # something else had its bits first, so seeding is not seen
     if generator._untouched and not generator._is_open and claim is not None:
@@ -160,11 +263,11 @@ class _Plain:
         return self._value.__reduce__()
 
 
-def _watch(plain: Any, name: str) -> Any:
-    return plain if claim is None else _guarded(plain, name)
+def _watch(plain: Any, name: str, among: str = "") -> Any:
+    return plain if claim is None else _guarded(plain, name, among)
 
 
-def _guarded(plain: Any, name: str = "") -> Any:
+def _guarded(plain: Any, name: str = "", among: str = "") -> Any:
     """With a name it is watched, and otherwise refusing."""
     kind = _subclass(_base(plain))
     if isinstance(plain, random.Random):
@@ -175,6 +278,7 @@ def _guarded(plain: Any, name: str = "") -> Any:
         if not _is_new(plain):  # so it has a spare normal number too
             made.set_state(_base(plain).get_state(plain, legacy=False))
     made._untouched, made._children, made._name = state_of(made), _spawned(made), name
+    made._scope = among
     return made
 
 
@@ -219,6 +323,7 @@ def _subclass(kind: Any) -> Any:
         return call
 
     def reduce(self: Any) -> Any:
+        self._is_read |= _is_armed(self)
         if kind is random.Random:
             return kind, (), kind.getstate(self)
         return kind.__reduce__(kind(_bits(self)) if _is_new(self) else self)
@@ -232,9 +337,11 @@ def _subclass(kind: Any) -> Any:
         for name, method in inspect.getmembers(kind, callable)
         if not name.startswith("_")
     }
-    if hasattr(kind, "bit_generator"):
-        methods["bit_generator"] = methods["_bit_generator"] = property(bits)
+    for name in "bit_generator", "_bit_generator":
+        if hasattr(kind, name):
+            methods[name] = property(bits)
     state = {"_untouched": b"", "_children": 0, "_name": "", "_is_open": False}
+    state |= {"_is_read": False, "_was_refused": False, "_scope": ""}
     unguarded = type(
         kind.__name__, (kind,), {**state, "__reduce__": reduce, "__module__": __name__}
     )

@@ -7,16 +7,20 @@ model, say, and then the copy is the one that a serial run would have.
 """
 
 import builtins
-import copy
+import contextlib
+import functools
 import gc
 import itertools
 import secrets
 import sys
 import types
 import weakref
-from typing import Any, Final
+from collections.abc import Callable
+from typing import Any, Final, NamedTuple, NoReturn
 
-from tidegraph.values import classes
+from cloudpickle import cloudpickle
+
+from tidegraph.values import classes, digests
 
 _SCRIPT: Final = secrets.token_hex(8)  # this process's
 _SENT: Final = "__tidegraph_sent__"  # among copied globals: whose they are, and what they were
@@ -24,48 +28,219 @@ _ATOMS: Final = frozenset({int, float, bool, complex, type(None), str, bytes})
 _DEFINITIONS: Final = (types.ModuleType, type, types.FunctionType, types.BuiltinFunctionType)
 _MOST_ITEMS: Final = 1000
 _LONGEST_TEXT: Final = 4096
+_ERA: Final = 8  # bytes
+_MOST_PICKLED: Final = 1 << 20  # bytes of a global's objects that are looked at
+_MOST_STAMPED: Final = 64 << 20  # and of its arrays, by a client, which does so for every reader
+
+_Look = list[Any] | bytes | None  # all of a plain value, a digest of another, or else nothing
 
 _counter: Final = itertools.count(1)
 _numbers: Final = weakref.WeakKeyDictionary[Any, int]()  # of this script's functions
 _numbered: Final = weakref.WeakValueDictionary[int, Any]()
-_copies: Final = weakref.WeakKeyDictionary[Any, tuple[int, list[Any] | None]]()
-"""Of a script's functions: the number of each, and how its own state looked when it came."""
+_copies: Final = weakref.WeakKeyDictionary[Any, tuple[int, _Look, list[Any]]]()
+"""Of a script's functions: the number of each, and its own state and labels when it came."""
+
+
+class _Sent(NamedTuple):
+    script: str
+    looks: dict[str, _Look]
+    stamps: dict[str, bytes]  # the client's
 
 
 class Global:
-    """Stands for one of the script's among the classes of kept data. It pickles as it now is."""
+    """Stands for one of the script's among the classes of kept data."""
 
     known: Final[dict[str, "Global"]] = {}
 
     def __init__(self, name: str) -> None:
-        self.name = self.__qualname__ = name
+        self.name = name
+        self.stamp = b""  # when it was last looked at
+        self.is_large = False
+        self.holders: Callable[[], object] = lambda: None  # what kept data that may name it holds
+        self._is_same: Callable[[Any], bool] = lambda _: False
+        self._buffers: set[bytes] = set()
+        self._era = 0
+
+    def look(self) -> bytes:
+        """A stamp that changes with it, or only when it is bound again if it has no digest.
+
+        Reading may fill caches that show in a digest, so it begins with an era, which changes only
+        if the name is bound again or an array is overwritten. It is empty if the name is deleted.
+        """
+        now = vars(sys.modules["__main__"])
+        if self.name not in now:
+            self.stamp, self._is_same = b"", lambda _: False
+        elif not ((is_same := self._is_same(value := now[self.name])) and self.is_large):
+            digest = digests.Digest(value, _MOST_PICKLED, _MOST_STAMPED)
+            if digest.value is None:
+                self._era += not is_same
+            elif digest.value != self.stamp[_ERA:]:
+                self._era += not (is_same and self._buffers <= digest.buffers)
+            self.is_large, self._buffers = digest.is_large, digest.buffers
+            self._is_same = _recogniser(value)
+            self.stamp = self._era.to_bytes(_ERA) + (digest.value or b"")
+        return self.stamp
+
+
+def _recogniser(value: Any) -> Callable[[Any], bool]:
+    """It does not keep the value alive."""
+    try:
+        reference = weakref.ref(value)
+    except TypeError:
+        marks = _marks(value)
+        return lambda other: marks == _marks(other)
+    return lambda other: other is not None and other is reference()
+
+
+def _marks(value: Any) -> tuple[Any, ...]:
+    return id(value), type(value), len(value) if type(value) in (list, dict, tuple) else 0
+
+
+class Changed:
+    """Tells an executor what a global has become. ``make`` gives a copy, if one could be sent."""
+
+    def __init__(self, name: str, stamp: bytes, make: Callable[[], Any] | None) -> None:
+        self._arguments = name, stamp, make
 
     def __reduce__(self) -> Any:
-        now = vars(sys.modules["__main__"])
-        is_plain = self.name in now and _look(now[self.name]) is not None
-        return _changed, ({self.name: now[self.name]} if is_plain else {},)
+        return _changed, self._arguments
 
 
-def _changed(values: dict[str, Any]) -> None:
-    classes.Namespace.current.globals.update(values)
+def _changed(name: str, stamp: bytes, make: Callable[[], Any] | None) -> None:
+    classes.Namespace.current.globals[name] = stamp, make
 
 
-def attach(function: Any, reduced: tuple[Any, ...], *, is_value: bool) -> tuple[Any, ...]:
+def _bring_up_to_date(sent: dict[str, Any], stamps: dict[str, bytes]) -> None:
+    for name, (stamp, make) in classes.Namespace.current.globals.items():
+        own = stamps.get(name, b"")
+        if name not in sent or own == stamp or (stamp[_ERA:] and own[_ERA:] == stamp[_ERA:]):
+            continue
+        with contextlib.suppress(Exception):  # the function that names it may never be called
+            if make is not None:
+                sent[name], stamps[name] = make(), stamp
+                continue
+        if own[:_ERA] != stamp[:_ERA]:
+            sent[name], stamps[name] = _Outdated(name), stamp
+
+
+class _Outdated:
+    """In place of a global that has changed, and could not be sent again. Any use raises."""
+
+    def __init__(self, name: str) -> None:
+        self._name = name
+
+    def __reduce__(self) -> Any:
+        return _Outdated, (self._name,)
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> Any:
+        """For ``isinstance``. Picklers must still be able to pass it on."""
+        package = str(sys._getframe(1).f_globals.get("__name__")).partition(".")[0]
+        return _Outdated if package in ("tidegraph", "cloudpickle") else self._refuse()
+
+    def _refuse(self, *_: Any, **__: Any) -> NoReturn:
+        raise RuntimeError(
+            f"the global {self._name} has changed since a function that names it was kept on the "
+            "cluster, and could not be sent again. Make what holds that function again"
+        )
+
+    __getattr__ = __call__ = __array__ = __getitem__ = __setitem__ = __iter__ = __len__ = _refuse
+    __add__ = __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = __matmul__ = _refuse
+    __truediv__ = __rtruediv__ = __rmatmul__ = __eq__ = __str__ = __repr__ = _refuse
+
+
+class Departure:
+    """What is known of the functions in one value, as it is pickled."""
+
+    def __init__(self, value: Any = None) -> None:
+        self._value = value
+        self._digests: dict[int, digests.Digest] = {}  # by id
+
+    def is_as_sent(self, function: Any) -> bool:
+        """Its globals. Those that are not plain are looked at only if it can reach them."""
+        named, met = function.__globals__, list[Any]()
+        looks = named[_SENT].looks
+        for name, value in list(named.items()):
+            if name.startswith("__") and name.endswith("__"):  # such as ``__warningregistry__``
+                continue
+            if name not in looks:
+                return False
+            if type(looks[name]) is list and looks[name] != _look(value, met):
+                return False
+        return self.is_unchanged(met) and self._reaches_no_change(function)
+
+    def is_unchanged(self, functions: list[Any]) -> bool:
+        """Whether the copies among these, and any that they hold, have their state as it came."""
+        seen = set()
+        for function in functions:  # which grows
+            if function not in seen and function in _copies:
+                seen.add(function)
+                _, look, labels = _copies[function]
+                if look is None or look != _whole_look(_state(function), functions):
+                    return False
+                if list(map(id, labels)) != list(map(id, _labels(function))):
+                    return False
+        return True
+
+    def _reaches_no_change(self, function: Any) -> bool:
+        functions, seen = [function], set()
+        for each in functions:  # which grows
+            if each in seen or _SENT not in (named := each.__globals__):
+                continue
+            seen.add(each)
+            _look(_state(each), functions)
+            for name in named.keys() & cloudpickle._extract_code_globals(each.__code__):
+                if not (name.startswith("__") and name.endswith("__")):
+                    met: list[Any] = []
+                    if not self._is_same(named[name], named[_SENT].looks.get(name), met):
+                        return False
+                    functions += met
+                    if not self.is_unchanged(met):
+                        return False
+        return True
+
+    def _is_same(self, value: Any, look: _Look, met: list[Any]) -> bool:
+        """One that the value holds too must stay the function's, if it can be changed."""
+        if type(look) is not bytes:
+            return look is not None and look == _look(value, met)
+        if id(value) not in self._digests:
+            self._digests[id(value)] = digests.Digest(value, _MOST_PICKLED)
+        met += (digest := self._digests[id(value)]).functions
+        may_change = getattr(type(value), "__hash__", None) in (None, object.__hash__)
+        return look == digest.value and not (may_change and id(value) in self._held)
+
+    @functools.cached_property
+    def _held(self) -> set[int]:
+        return digests.ids_within(self._value, _MOST_PICKLED)
+
+
+def attach(
+    function: Any, reduced: tuple[Any, ...], departure: Departure, *, is_value: bool
+) -> tuple[Any, ...]:
     """Amend cloudpickle's reduction of a function. A recipe's copy is current, unlike a value's."""
     make, arguments, state, _, _, set_state = reduced
-    named, script = function.__globals__, _SCRIPT
-    if is_own := named is vars(sys.modules["__main__"]):
-        if classes.is_noting():
-            sent = state[1]["__globals__"].items()
-            plain = [name for name, value in sent if _look(value) is not None]
-            classes.note_sent({Global.known.setdefault(name, Global(name)) for name in plain})
-    elif _SENT in named and _is_as_sent(named):
-        script = named[_SENT][0]
+    named, sent = function.__globals__, state[1]["__globals__"]
+    if named is vars(sys.modules["__main__"]):
+        script, number = _SCRIPT, _number_of(function)
+        stamps = _note(sent) if classes.is_noting() else {}
+    elif _SENT in named and departure.is_as_sent(function):
+        script, _, known = named[_SENT]
+        is_same = function in _copies and departure.is_unchanged([function])
+        number = _copies[function][0] if is_same else 0
+        stamps = {name: known[name] for name in sent if name in known}
     else:
         return reduced
-    number = _number_of(function) if is_own else _number_if_unchanged(function)
-    filling = script, number, is_value, set_state, state
+    filling = script, number, is_value, stamps, set_state, state
     return _make, (script, number, is_value, make, arguments), filling, None, None, _fill
+
+
+def _note(sent: dict[str, Any]) -> dict[str, bytes]:
+    known = [Global.known.get(name) or Global.known.setdefault(name, Global(name)) for name in sent]
+    for each in known:
+        if not classes.is_noted(each):
+            each.look()
+    classes.note_sent(set(known))
+    return {each.name: each.stamp for each in known}
 
 
 def _number_of(function: Any) -> int:
@@ -77,33 +252,16 @@ def _number_of(function: Any) -> int:
     return number
 
 
-def _number_if_unchanged(function: Any) -> int:
-    return _copies[function][0] if function in _copies and _is_unchanged([function]) else 0
-
-
-def _is_as_sent(named: dict[str, Any]) -> bool:
-    looks, met = named[_SENT][1], list[Any]()
-    return all(
-        (look := looks.get(name)) is not None and look == _look(value, met)
-        for name, value in list(named.items())
-        if not (name.startswith("__") and name.endswith("__"))  # such as ``__warningregistry__``
-    ) and _is_unchanged(met)
-
-
-def _is_unchanged(functions: list[Any]) -> bool:
-    """Whether the copies among these, and any that they hold, have their own state as it came."""
-    seen = set()
-    for function in functions:  # which grows
-        if function not in seen and function in _copies:
-            seen.add(function)
-            if (look := _copies[function][1]) is None or look != _look(_state(function), functions):
-                return False
-    return True
-
-
 def _state(function: Any) -> list[Any]:
     cells = [gc.get_referents(cell) for cell in function.__closure__ or ()]  # some are empty
     return [function.__defaults__, function.__kwdefaults__, vars(function), cells]
+
+
+def _labels(function: Any) -> list[Any]:
+    """The rest that a task can change. These may not be plain, so are compared by identity."""
+    names = "__name__", "__qualname__", "__module__", "__doc__", "__code__"
+    annotations = function.__annotations__
+    return [*(getattr(function, name) for name in names), *annotations, *annotations.values()]
 
 
 def _make(script: str, number: int, is_value: bool, make: Any, arguments: tuple[Any, ...]) -> Any:
@@ -114,8 +272,8 @@ def _make(script: str, number: int, is_value: bool, make: Any, arguments: tuple[
     )
 
 
-def _fill(function: Any, definition: tuple[str, int, bool, Any, Any]) -> None:
-    script, number, is_value, set_state, (attributes, slots) = definition
+def _fill(function: Any, definition: tuple[str, int, bool, dict[str, bytes], Any, Any]) -> None:
+    script, number, is_value, stamps, set_state, (attributes, slots) = definition
     named, sent = function.__globals__, slots["__globals__"]
     if function in _numbers:
         return
@@ -124,12 +282,22 @@ def _fill(function: Any, definition: tuple[str, int, bool, Any, Any]) -> None:
         named["__builtins__"] = builtins  # in place of its dictionary
         return
     if is_value:
-        now = classes.Namespace.current.globals
-        sent.update({name: copy.deepcopy(now[name]) for name in sent.keys() & now.keys()})
-    looks = named.setdefault(_SENT, (script, {}))[1]
-    looks.update({name: _look(value, []) for name, value in sent.items()})
+        _bring_up_to_date(sent, stamps)
+    _, looks, known = named.setdefault(_SENT, _Sent(script, {}, {}))
+    for name, value in sent.items():
+        if name not in looks or named.get(name) is not value:
+            looks[name] = _whole_look(value, [])
+    known.update(stamps)
     set_state(function, (attributes, slots))
-    _copies[function] = number, _look(_state(function), [])
+    look = (_whole_look if number else _look)(_state(function), [])  # a closure is often large
+    _copies[function] = number, look, _labels(function)
+
+
+def _whole_look(value: Any, met: list[Any]) -> _Look:
+    if (look := _look(value, met)) is not None:
+        return look
+    met += (digest := digests.Digest(value, _MOST_PICKLED)).functions
+    return digest.value
 
 
 def _look(value: Any, met: list[Any] | None = None) -> list[Any] | None:

@@ -13,7 +13,6 @@ import gc
 import io
 import itertools
 import mmap
-import pickle
 import sys
 from collections.abc import Callable, Hashable, Iterator
 from typing import Any, Final, NamedTuple
@@ -47,13 +46,10 @@ class Memory:
     def __reduce__(self) -> Any:
         if self._whole is None:
             return blank, (self._end - self._start, self._used)
-        return arrays.reduce_array(self._whole.ravel("K").view("u1"))
+        return _flat, (Apart(self._whole),)
 
     def reduce_view(self, array: Any) -> Any:
-        own = None
-        if self._whole is None:
-            header, elements = arrays.flatten(arrays.without_repeats(array))
-            own = header, pickle.PickleBuffer(elements)
+        own = Apart(array) if self._whole is None else None
         place = array.shape, array.dtype, self, address(array) - self._start, array.strides
         return _view, (place, own, arrays.is_writeable(array))
 
@@ -80,10 +76,12 @@ class ReadOnly:
     """For views that cannot stay together. Each is a copy that refuses writes."""
 
     def reduce_view(self, array: Any) -> Any:
-        return _read_only, (_Apart(array),)
+        return _read_only, (Apart(array),)
 
 
-class _Apart(NamedTuple):
+class Apart(NamedTuple):
+    """Pickles as a copy of an array that shares nothing."""
+
     array: Any
 
     def __reduce__(self) -> Any:
@@ -247,13 +245,17 @@ def is_pandas(obj: Any) -> bool:
     return str(type(obj).__module__).startswith("pandas")
 
 
-def _view(place: tuple[Any, ...], own: tuple[arrays.Header, Any] | None, writeable: bool) -> Any:
+def _view(place: tuple[Any, ...], own: Any, writeable: bool) -> Any:
     import numpy
 
     view = numpy.ndarray(*place)
     if own is not None:
-        arrays.copy_fields(arrays.without_repeats(view), arrays.rebuild(*own))
+        arrays.copy_fields(arrays.without_repeats(view), arrays.without_repeats(own))
     return view if writeable else _read_only(view)
+
+
+def _flat(array: Any) -> Any:
+    return array.ravel("K").view("u1")
 
 
 def _read_only(array: Any) -> Any:

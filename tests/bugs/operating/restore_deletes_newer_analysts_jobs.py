@@ -42,8 +42,9 @@ def shows_bug():
         say("in the mirror:", saved())
         newer = users.read_bytes()
         cluster.stop_scheduler(signal.SIGKILL)
-        shutil.rmtree(lab)
-        shutil.copytree(backup, lab)
+        lab.rename(cluster.folder / "lost")  # the workers may make their log folder again
+        shutil.rmtree(cluster.folder / "lost", ignore_errors=True)
+        shutil.copytree(backup, lab, dirs_exist_ok=True)
         started = cluster.start_scheduler()
         time.sleep(3)
         say(started.log.read_text().strip())

@@ -15,6 +15,7 @@ from tidegraph.client.gather import Blob
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.errors import FutureCancelled, GraphLost, JobCancelled
 from tidegraph.graph.dask.fusion import Fusion
+from tidegraph.graph.recipes import listings
 from tidegraph.protocol.control import Peer
 from tidegraph.protocol.jobs import (
     KEPT,
@@ -137,6 +138,7 @@ class Batch(RemoteGraph):
         return self._explain(failed, self._names[failed.task], self._raised.get(failed.task))
 
     def _made(self, made: Made) -> None:
+        listings.forget()  # any call may have written
         for task, assignment, size in zip(made.tasks, made.assignments, made.sizes, strict=True):
             blob = self.blobs.pop(assignment, _NONE)
             if (call := self.pending.pop(task, None)) is None:
@@ -153,6 +155,7 @@ class Batch(RemoteGraph):
         self._close_if_spent()
 
     def _call_failed(self, failed: GraphFailed) -> None:
+        listings.forget()
         blob = self.blobs.pop(failed.assignment, None)
         if blob is not None and failed.task in self._names:
             self._raised[failed.task] = blob
@@ -190,6 +193,8 @@ class Batch(RemoteGraph):
 
     def _close_if_spent(self) -> None:
         if not (self.pending or self._handles or self._unwanted):
+            if self._names:
+                self.session.spent[self.graph] = self
             self.cancel()
 
     async def _secure(self, tasks: list[int], fetch: bool) -> dict[int, Blob]:

@@ -2,11 +2,9 @@
 
 import copy
 import functools
-import itertools
 import secrets
-import sys
-import threading
 from collections.abc import Callable, Iterable, Iterator
+from contextvars import ContextVar
 from typing import Any, Final, NamedTuple
 
 from tidegraph.client.futures.future import Future, Key
@@ -15,10 +13,10 @@ from tidegraph.graph.recipes import draws, entangled, frozen
 from tidegraph.values import origins, randomness
 from tidegraph.values.codec import ATOMS, ValuePickler, encode
 
-_FEW: Final = 256
-_names: Final[dict[int, tuple[str, object]]] = {}  # of generators, by id
-_numbers: Final = itertools.count()
-_naming: Final = threading.RLock()
+Lender = Callable[[Any, str], str]
+
+lender: Final[ContextVar[Lender | None]] = ContextVar("lender", default=None)
+"""Is told of each generator in a call, and of its name. It gives the name to watch it by."""
 
 
 class Frozen(NamedTuple):
@@ -93,17 +91,6 @@ def _supplied(value: object) -> bytes | None:
     return None if inputs else bytes(encoded)
 
 
-def _name_of(generator: Any) -> str:
-    """The same in every call. Generators have no weak references, so those held only here go."""
-    with _naming:
-        if id(generator) not in _names:
-            if (number := next(_numbers)) % (_FEW + len(_names) // _FEW * _FEW) == 0:
-                for key in [key for key, pair in _names.items() if sys.getrefcount(pair[1]) == 2]:
-                    del _names[key]
-            _names[id(generator)] = f"submitted-{number}", generator
-        return _names[id(generator)][0]
-
-
 class _Generators:
     """The random generators that the calls of a ``map`` are given, in each state: see ``draws``."""
 
@@ -113,6 +100,7 @@ class _Generators:
         self._common = functools.cache(lambda: draws.to_choose_from(*common))
         self._row: tuple[Any, ...] = ()
         self._choices: set[int] | None = None  # of the row
+        self._lasting: set[int] = set()  # ids
         self._firsts: dict[tuple[int, bytes], tuple[int, object]] = {}
 
     @functools.cached_property
@@ -130,6 +118,11 @@ class _Generators:
         if self._firsts.setdefault(name, (self._calls, generator))[0] == self._calls:
             return False
         return not self.is_a_choice(generator)
+
+    def has_room_for(self, generator: Any) -> bool:
+        if len(self._lasting) < draws.MOST_LASTING:
+            self._lasting.add(id(generator))
+        return id(generator) in self._lasting
 
     def is_a_choice(self, generator: Any) -> bool:
         if self._choices is None:
@@ -150,8 +143,6 @@ class _Pickler(ValuePickler):
         self._inputs = inputs
 
     def reducer_override(self, obj: Any) -> Any:
-        if randomness.is_method(obj):
-            return obj.__reduce__()
         if randomness.is_generator(obj):
             return self._reduce_generator(obj)
         if not isinstance(obj, Future):
@@ -164,11 +155,15 @@ class _Pickler(ValuePickler):
         given = self._given
         if given.is_late(generator):
             return randomness.reduce_refusing(generator, self.bits)
-        is_watched = not given.is_map or given.is_a_choice(generator)
-        reduced = randomness.reduce_watched(
-            generator, _name_of(generator) if is_watched else None, self.bits
-        )
-        return reduced if reduced is NotImplemented else self._in_map(*reduced)
+        if given.is_map and given.is_a_choice(generator):
+            name = draws.name_of(generator)
+            return self._in_map(*randomness.reduce_watched(generator, name, self.bits))
+        if given.is_map and not given.has_room_for(generator):
+            return NotImplemented
+        name = draws.name_since_seeded(generator)
+        if lend := lender.get():
+            name = lend(generator, name)
+        return randomness.reduce_watched(generator, name, self.bits, frozen.SUBMITTED)
 
     def _in_map(self, make: Any, arguments: tuple[Any, ...]) -> Any:
         given = self._given

@@ -244,6 +244,11 @@ def seal(keys: Iterable[Key], deadline: Deadline) -> None:
         _secure(held, False, deadline.at_least(_GLANCE_SECONDS), pairs[0][0].owner)
 
 
+def seal_values(held: list[Held], owner: Owner) -> None:
+    """Before a graph that reads them starts, since it may overwrite what they were made from."""
+    _secure(held, False, Deadline(None), owner)
+
+
 def begin_to_seal(calls: Iterable[Call]) -> None:
     """All at once, since each request waits for the scheduler's disk. This does not wait."""
     wanted: dict[Graph, list[int]] = {}

@@ -12,6 +12,8 @@ from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
 from xxhash import xxh3_128
 
 from tidegraph.client import notices
+from tidegraph.client.futures import freezing
+from tidegraph.client.futures.relay import Relay
 from tidegraph.graph.recipes import settings
 from tidegraph.values import Parts, encode
 
@@ -32,6 +34,7 @@ class TidegraphBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[
         self._client = client
         self._executor = client.get_executor()
         self._executor.awaited = set()  # joblib may have abandoned its calls
+        self._relay = Relay()
         self._running: set[concurrent.futures.Future[Any]] = set()
         self._met: dict[int, tuple[weakref.ref[Any], bytes, Any]] = {}  # by id: a digest, a future
 
@@ -50,7 +53,9 @@ class TidegraphBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[
         if (known := context.get(_caller)) is None or known[0] != call:
             context.run(_caller.set, (call, settings.capture(notices.warn_ignored)))
         try:
-            future = context.copy().run(self._submit, func)
+            own = context.copy()
+            own.run(self._prepare, func)
+            future = self._relay.submit(func, lambda *lent: own.copy().run(self._start, *lent))
         except Exception as error:  # in a callback's thread, nobody would hear of it
             future = concurrent.futures.Future()
             future.set_exception(error)
@@ -72,7 +77,7 @@ class TidegraphBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[
     def terminate(self) -> None:
         self.reset_batch_stats()
 
-    def _submit(self, batch: Any) -> Any:
+    def _prepare(self, batch: Any) -> None:
         settings.pinned.set(_caller.get()[1])
         given = {id(v): v for _, args, named in batch.items for v in (*args, *named.values())}
         sent = {name: self._shared(value) for name, value in given.items()}
@@ -80,7 +85,10 @@ class TidegraphBackend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[
             (called, tuple(sent[id(v)] for v in args), {k: sent[id(v)] for k, v in named.items()})
             for called, args, named in batch.items
         ]
-        return self._executor.submit(batch)
+
+    def _start(self, borrower: Any, lend: freezing.Lender) -> Any:
+        freezing.lender.set(lend)
+        return self._executor.submit(borrower)
 
     def _shared(self, value: Any) -> Any:
         """A future for it, if an earlier batch had the same object with the same contents."""

@@ -1,5 +1,6 @@
 """Wait for many futures, or for whatever holds them."""
 
+import contextlib
 import copy
 import queue
 import threading
@@ -23,7 +24,9 @@ from tidegraph.client.futures.future import (
 from tidegraph.client.job import Job, PersistedOutputs
 from tidegraph.client.progress import Progress, open_bar
 from tidegraph.errors import FutureCancelled
-from tidegraph.graph.dask.persisted import Persisted, PersistedKey
+from tidegraph.graph.dask.persisted import OutsideKey, Persisted, PersistedKey
+from tidegraph.graph.dask.task_spec import DataNode, GraphNode, TaskRef
+from tidegraph.values.codec import ATOMS
 from tidegraph.values.computed import AMBIGUOUS, Computed, ComputedList
 
 _CONTAINERS: Final = (dict, list, tuple, set, frozenset, Iterator, KeysView, ValuesView)
@@ -79,12 +82,30 @@ def _leaves(holder: Any) -> Iterator[Future | Job | Chunk]:
         for item in holder.values() if isinstance(holder, dict) else holder:
             yield from _leaves(item)
     elif is_dask_collection(holder):
-        for task in holder.__dask_graph__().values():
-            if isinstance(task, Future):
-                yield task
-            for key in getattr(task, "dependencies", None) or [getattr(task, "key", None)]:
-                if isinstance(key, PersistedKey) and isinstance(key.owner, PersistedOutputs):
-                    yield Chunk(key)
+        yield from _read_by(list(holder.__dask_graph__().values()))
+
+
+def _read_by(parts: list[Any]) -> Iterator[Future | Chunk]:
+    """Dask's tasks keep only a handle's key."""
+    seen = set()
+    for part in parts:  # which grows
+        if isinstance(part, Future):
+            yield part
+        elif isinstance(part, Key):
+            yield Future(part)
+        elif isinstance(part, PersistedKey):
+            if isinstance(part.owner, PersistedOutputs):
+                yield Chunk(part)
+        elif isinstance(part, TaskRef):
+            parts.append(part.key)
+        elif isinstance(part, DataNode):
+            parts += [part.value] * isinstance(part.value, TaskRef)
+        elif isinstance(part, GraphNode):
+            parts += (key for key in part.dependencies if isinstance(key, OutsideKey))
+        elif type(part) in (tuple, list, dict) and id(part) not in seen:  # of an older task
+            seen.add(id(part))
+            items = part.values() if type(part) is dict else part
+            parts += (item for item in items if type(item) not in ATOMS)
 
 
 def _job_of(item: Job | Chunk) -> Job:
@@ -201,7 +222,10 @@ def _like(holder: Any, items: list[Any]) -> Any:
         return listed
     if isinstance(holder, tuple) and hasattr(holder, "_make"):
         return holder._make(items)
-    return type(holder)(items) if isinstance(holder, tuple | set | frozenset) else items
+    if isinstance(holder, set | frozenset):
+        with contextlib.suppress(TypeError):  # as for the arrays of the futures in ``wait().done``
+            return type(holder)(items)
+    return type(holder)(items) if isinstance(holder, tuple) else items
 
 
 class as_completed:

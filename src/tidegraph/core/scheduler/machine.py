@@ -191,7 +191,7 @@ class SchedulerCore(Cluster):
             self.admission_due |= bool(self.admitting)
             for g in self.graphs.values():
                 repair.look_again_at_lingering(self, g)
-                if g.copies.awaited and g.failure is None and not self.returning:
+                if g.copies.awaited and g.failure is None:
                     doubling.tick(self, g)
                 if g.lending.holding and not self.returning:
                     imports.review_holds(self, g)

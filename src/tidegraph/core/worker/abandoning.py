@@ -35,6 +35,7 @@ from tidegraph.protocol.control import (
 
 # A new executor must import the user's libraries again, so a cancelled run gets a moment to end.
 CANCEL_GRACE: Final = 0.25
+GATHERED_GRACE: Final = 10.0
 
 
 def abandon(w: WorkerState, runs: Iterable[Run]) -> list[Run]:
@@ -97,8 +98,14 @@ def fail(w: WorkerState, run: Run, failure: Failure, amount: int) -> None:
     w.reports.extend(as_returned(other for other in abandon(w, [run]) if other is not run))
 
 
-def hand_back_queue(w: WorkerState) -> None:
-    hand_back(w, [run for run in w.runs.values() if run.state != RUNNING])
+def hand_back_queue(w: WorkerState, sparing: bool = False) -> None:
+    queue = [run for run in w.runs.values() if run.state != RUNNING]
+    hand_back(w, [run for run in queue if not (sparing and is_gathering(w, run))])
+
+
+def is_gathering(w: WorkerState, run: Run) -> bool:
+    """Or was so lately that it has had no fair chance of a slot. Moving it would waste that."""
+    return run.state <= READY and w.now < run.gathering_at + GATHERED_GRACE
 
 
 def stop_keeping(w: WorkerState, values: Iterable[Value]) -> None:
@@ -136,7 +143,7 @@ def on_retract(w: WorkerState, retract: Retract) -> None:
     ]
     spare = len(movable) - sum(slot.free for slot in w.slots)
     if retract.whole:
-        hand_back_queue(w)
+        hand_back_queue(w, retract.sparing)
     elif spare > 0:
         hand_back(w, movable[-((spare + 1) // 2) :])
     w.reports.append(Retracted(retract.ticket))

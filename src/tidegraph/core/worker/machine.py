@@ -155,6 +155,7 @@ def _on_ping(w: WorkerState, ping: control.Ping) -> None:
     until = ping.heard + w.settings.lease
     if until > w.lease_until:
         w.lease_until = until
+        pong.gathering = running.gathering(w)
         if w.settings.durable:
             rejoining.settle(w, ping)
         w.instructions.append(worker_io.ExtendLease(until, w.settled))

@@ -4,6 +4,7 @@ As memory fills, the worker drops surplus replicas, then spills the least recent
 of the client that has most in memory, so that one client's data does not push out a smaller one's.
 If that is not fast enough it is *throttled*: it starts and fetches nothing until a spill ends.
 Throttled for a second, it pauses and hands back its queue. It serves its data throughout.
+It also pauses while new executors hang, so that its runs go to other workers.
 
 Being throttled needs a spill in progress or a failing disk. When spilling has done all it can,
 waiting would free nothing, so work goes on and an executor that passes the limit is stopped.
@@ -76,7 +77,7 @@ def regulate(w: WorkerState) -> bool:
     ) and w.memory_in_use() + w.incoming > THROTTLED_ABOVE * limit
     if not throttled:
         w.throttled_since = NEVER
-        _set_status(w, Status.ACTIVE)
+        _set_status(w, Status.PAUSED if w.stalled else Status.ACTIVE)
         return True
     w.throttled_since = min(w.throttled_since, w.now)
     if w.now >= w.throttled_since + PAUSE_AFTER or (pleading and stuck):
@@ -283,6 +284,10 @@ def _lose_spilled(w: WorkerState, values: list[Value]) -> None:
 
 def on_memory_sampled(w: WorkerState, sample: MemorySampled) -> None:
     w.overhead = sample.overhead
+    if sample.stalled != w.stalled:
+        w.stalled = sample.stalled
+        if w.throttled_since == NEVER or w.status == Status.ACTIVE:
+            _set_status(w, Status.PAUSED if w.stalled else Status.ACTIVE)
     for slot, size, generation in zip(w.slots, sample.executors, sample.generations, strict=True):
         if generation == slot.generation:
             slot.memory = size

@@ -5,7 +5,14 @@ from itertools import islice
 from typing import Final
 
 from tidegraph.core.worker import bundles, crowding, grouping, memory
-from tidegraph.core.worker.abandoning import abandon, fail, hand_back, hand_back_queue
+from tidegraph.core.worker.abandoning import (
+    GATHERED_GRACE,
+    abandon,
+    fail,
+    hand_back,
+    hand_back_queue,
+    is_gathering,
+)
 from tidegraph.core.worker.grouping import SOLITARY
 from tidegraph.core.worker.holdings import STAGING_SHARE, arrive, let_go, make_ready, stage
 from tidegraph.core.worker.state import (
@@ -59,6 +66,7 @@ STARVED_AFTER: Final = 0.5
 BATCH_MICROS: Final = 3000
 BULKY_BATCH_MICROS: Final = 15_000  # handing segments over makes each batch cost more
 BATCH_RUNS: Final = 256
+_COMING: Final = WANTED, FETCHING, LOADING
 
 
 def on_assign(w: WorkerState, assign: Assign) -> None:
@@ -441,7 +449,7 @@ def on_preempt(w: WorkerState, preempt: Preempt) -> None:
         if harmless and preempt.assignment == next(iter(slot.batch), 0):
             w.counters["runs preempted"] += 1
             memory.kill(w, slot)
-            hand_back_queue(w)
+            hand_back_queue(w, sparing=True)
 
 
 def in_progress(w: WorkerState) -> list[Running]:
@@ -451,6 +459,19 @@ def in_progress(w: WorkerState) -> list[Running]:
         for slot in w.slots
         for run in islice(slot.batch.values(), 1)
     ]
+
+
+def gathering(w: WorkerState) -> list[int]:
+    """At each ping. Only a fetch that is seen at two in a row is long enough to count."""
+    before, w.gathering, graphs = w.gathering, set(), set()
+    for run in w.runs.values() if w.incoming or w.now < w.gathering_at + GATHERED_GRACE else ():
+        if run.state == GATHERING and any(x.state in _COMING for x in run.inputs):
+            w.gathering.add(run.name)
+            if run.name in before:
+                run.gathering_at = w.gathering_at = w.now
+        if is_gathering(w, run):
+            graphs.add(run.lane.graph)
+    return sorted(graphs)
 
 
 def _too_large_to_start(slot: Slot) -> int:

@@ -154,6 +154,7 @@ class Run:
     __slots__ = (
         "arguments",
         "flags",
+        "gathering_at",
         "gathers",
         "inputs",
         "lane",
@@ -182,6 +183,7 @@ class Run:
         self.state = DEFERRED
         self.missing = 0
         self.timeout = 0.0
+        self.gathering_at = -NEVER  # the last ping at which its inputs were arriving
         self.gathers: dict[int, list[int]] | None = None  # of a merge, as in ``Execute``
 
 
@@ -292,6 +294,8 @@ class WorkerState:
         self.transfers: dict[int, Transfer] = {}
         self.oversized: list[Value] = []  # bundles that proved large, and wait for memory
 
+        self.gathering: set[int] = set()  # runs whose inputs were arriving at the last ping
+        self.gathering_at = -NEVER  # the latest of any run's
         self.stored = 0  # bytes of values in memory
         self.incoming = 0  # bytes wanted, being fetched or being loaded
         self.pinned = 0
@@ -304,6 +308,7 @@ class WorkerState:
         self.loads: dict[int, list[Value]] = {}
         self.spill_retry_at = NEVER  # set while the disk is failing
         self.throttled_since = NEVER
+        self.stalled = False  # new executors hang as they start
         self.pleading_since = NEVER  # over its limit, with a failing disk, and perhaps with backups
         self.starved_at = NEVER  # when deferred runs will have kept a slot idle for too long
 

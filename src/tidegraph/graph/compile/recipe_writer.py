@@ -65,6 +65,7 @@ class RecipeWriter:
 
     def __init__(self, scan: Scan, protected: set[int], private: Mask) -> None:
         self.pool = LiteralPool()
+        self.pool.users.named = lambda node: (scan.keys[node], scan.tasks[node])
         self.outputs: set[int] = set()  # the literals among them, which may be lost and remade
         self._scan = scan
         self._protected = protected

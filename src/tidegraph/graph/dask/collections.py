@@ -17,6 +17,7 @@ from dask.core import flatten
 from dask.delayed import Delayed
 
 from tidegraph.graph.dask.releases import installed_is_known
+from tidegraph.values import arrow_tokens
 
 _unpack_as_found: Final[Callable[..., Any]] = dask.base.unpack_collections
 
@@ -63,8 +64,13 @@ class Arguments:
                 collections[place] = new_collection(frames[place].fuse())  # type: ignore[no-untyped-call]
             elif _is_expression(collection):
                 collections[place] = collection.optimize()
+
+        def keep_with_tokens(*arguments: Any) -> Any:
+            with arrow_tokens.keeping(bool(frames)):
+                return keep(*arguments)
+
         persisted = dask.base.persist(  # type: ignore[no-untyped-call]
-            *collections, traverse=False, optimize_graph=self._optimize, scheduler=keep
+            *collections, traverse=False, optimize_graph=self._optimize, scheduler=keep_with_tokens
         )
         for place, optimized in frames.items():
             from tidegraph.graph.dask.serial_names import note_persisted  # which needs pandas

@@ -2,8 +2,9 @@
 
 Dask seeds its sample of a column with the column's name. Serially, a persisted frame is named after
 its keys and its partitions' contents, and here after their handles. So the contents are digested
-where they are, once. A frame's keys are named after any persisted frame that it read, which is
-therefore digested before it is freed.
+where they are, once, and as if they had never travelled (see ``arrow_tokens``).
+A frame's keys are named after any persisted frame that it read, which is therefore digested
+before it is freed. A frame that is made from persisted arrays is named after their chunks too.
 """
 
 # mypy: allow-untyped-calls
@@ -15,18 +16,29 @@ import threading
 import uuid
 import weakref
 from collections.abc import Callable, Iterator
-from typing import Any, Final
+from contextvars import ContextVar
+from typing import Any, Final, NamedTuple
 
+from dask._expr import Expr
 from dask._task_spec import Task
-from dask.tokenize import normalize_token
+from dask.core import flatten
+from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
+from dask.tokenize import tokenize
 from dask.utils import key_split
 
 from tidegraph.errors import ClusterError, SchedulerUnavailable, TaskError
-from tidegraph.graph.dask import replays
 from tidegraph.graph.dask.persisted import Persisted
+from tidegraph.values import arrow_tokens
 
 _frames: Final["weakref.WeakKeyDictionary[Any, dict[str, _Frame]]"] = weakref.WeakKeyDictionary()
 """By the owner of their handles, and then by name."""
+
+wants_token: Final = ContextVar("wants_token", default=False)
+"""True while ``from_graph`` is to raise ``Named``, so that Dask keeps no such expression."""
+
+
+class Named(Exception):
+    """With the operands of an expression."""
 
 
 class _Digested(Persisted):
@@ -41,6 +53,16 @@ class _Digested(Persisted):
         return _Text(self._digest)
 
 
+class _Chunk:
+    """Dask fuses and tokenizes this as it would the chunk."""
+
+    def __init__(self, digest: str) -> None:
+        self._digest = digest
+
+    def __dask_tokenize__(self) -> Any:
+        return _Text(self._digest)
+
+
 class _Text(str):
     __slots__ = ()
 
@@ -48,21 +70,37 @@ class _Text(str):
         return str.__str__(self)
 
 
+class _Origin(NamedTuple):
+    """What a frame's keys are named after, with stand-ins for the persisted frames in it."""
+
+    expression: Any
+    sources: list["_Frame"]
+    fuses: bool
+
+
 class _Frame:
     """What the serial name of a persisted frame is made of. It may outlive the frame."""
 
-    def __init__(self, source: Any) -> None:
+    def __init__(self, source: Any, handles: list[Any]) -> None:
         self.keys, self.prefix = list(source.operand("keys")), source.operand("name_prefix")
-        self.replay: Any = None  # see ``replays``
         self.heirs = weakref.WeakSet[_Frame]()  # whose keys wait for this one's name
-        self.origin: tuple[Any, list[_Frame]] | None = None  # what its own keys wait for
+        self.origin: _Origin | None = None  # what its own keys wait for
         # The frame without its data, and the data without keeping the frame.
         blank = {"layer": dict.fromkeys(self.keys), "name_prefix": uuid.uuid4().hex}
         self.stand_in = source.substitute_parameters(blank)
-        owner = (handles := _handles(source))[0].key.owner.twin()
-        self._handles: list[Any] = [Persisted(x.key.graph, x.key.task, owner) for x in handles]
+        twins = {owner: owner.twin() for owner in {x.key.owner for x in handles}}
+        self._handles: list[Any] = [
+            Persisted(x.key.graph, x.key.task, twins[x.key.owner]) for x in handles
+        ]
+        for owner in twins:
+            weakref.finalize(owner, _dropped, self.heirs).atexit = False
         self._digests: list[str] = []
+        self._asked: Any = None  # the job that makes those
         self._lock = threading.Lock()
+
+    def computable(self, source: Any) -> Any:
+        self.resolve(_handles(source))
+        return self.named_serially(_handles(source))
 
     def named_serially(self, handles: list[Persisted] | None = None) -> Any:
         """Without ``handles`` it cannot be computed. It must have been resolved."""
@@ -75,74 +113,133 @@ class _Frame:
             found.update(layer)
         return twin
 
-    def resolve(self, handles: list[Persisted] | None = None) -> None:
+    def resolve(self, handles: list[Any] | None = None) -> None:
         """Learn its keys, after those of the frames behind it, and with ``handles`` its digests."""
-        self._replay(itself=bool(handles))
         pending = [self]
         while pending:
             origin = (frame := pending[-1]).origin
-            if behind := [x for x in (origin[1] if origin else ()) if x.origin]:
+            if behind := [x for x in (origin.sources if origin else ()) if x.origin]:
                 pending += behind
                 continue
             if origin:
                 with _unless_gone():  # the frame may need nothing of what cannot be read
-                    frame._name_after(*origin, aloud=bool(handles))
+                    frame._name_after(origin)
                 frame.origin = None
             pending.pop()
-        if handles:
-            self._digest(handles, aloud=True)
-
-    def replay_by(self, replay: Any) -> None:
-        """Its data need then not be kept."""
-        if replay is not None:
-            self.replay, self._handles = replay, []
+        if handles and not self._digests:
+            self._digests = list(handles[0].key.owner.get(*_digesting(handles)))
+            self._handles = []
 
     def behind(self) -> list["_Frame"]:
         """Those whose digests its keys wait for."""
         frames, met = [self], {self}
         for frame in frames:  # which grows
-            frames += (more := set((frame.origin or (None, []))[1]) - met)
+            origin = frame.origin  # which another thread may clear
+            frames += (more := set(origin.sources if origin else ()) - met)
             met |= more
         return frames[1:]
 
-    def digest_behind(self) -> None:
-        """Any thread may, since it touches no expression. Two that did could deadlock in Dask."""
-        for frame in self.behind():
-            with _unless_gone():
-                frame._digest(frame._handles, aloud=False)
+    def ask_for_digests(self) -> None:
+        """Any thread may, since it touches no expression. Two that did could deadlock in Dask.
+
+        It does not wait, since a partition may still be being made.
+        """
+        with self._lock:
+            if handles := self._handles:
+                self._asked = handles[0].key.owner.start_unnoticed(*_digesting(handles))
+                self._handles = []
 
     def resolve_if_ready(self) -> None:
         """So that a loop of persists does not keep all its expressions."""
-        if all(frame._digests for frame in self.behind()):
+        if all(frame._is_ready() for frame in self.behind()):
             self.resolve()
 
-    def _replay(self, itself: bool) -> None:
-        """All at once, since each has the steps of those behind it."""
-        frames = [self, *self.behind()]
-        asked = [(x, x.replay) for x in frames[not itself :] if not x._digests]
-        if asked := [(frame, replay) for frame, replay in asked if replay is not None]:
-            found = replays.run([replay for _, replay in asked], digest_of)
-            for (frame, replay), digests in zip(asked, found, strict=True):
-                frame._digests, frame.replay = (
-                    digests or frame._digests,
-                    replay if digests else None,
-                )
+    def _is_ready(self) -> bool:
+        return not self._handles and ((asked := self._asked) is None or asked.done())
 
-    def _name_after(self, expression: Any, sources: list["_Frame"], aloud: bool) -> None:
+    def _name_after(self, origin: _Origin) -> None:
+        expression, sources, fuses = origin
         for source in sources:
-            source._digest(source._handles, aloud)
-            if not source._digests:  # it was too large to be made again
+            source._await_digests()
+            if not source._digests:  # it could not be read
                 return
-            expression = expression.substitute(source.stand_in, source.named_serially())
-        self.keys = expression.__dask_keys__()
+        expression = _replaced(expression, {x.stand_in._name: x.named_serially() for x in sources})
+        self.keys = (expression.fuse() if fuses else expression).__dask_keys__()
 
-    def _digest(self, handles: list[Any], aloud: bool) -> None:
-        with self._lock:
-            if handles and not self._digests:
-                keys = [("tokenize", place) for place in range(len(handles))]
-                graph = {k: Task(k, digest_of, h) for k, h in zip(keys, handles, strict=True)}
-                self._digests = list(handles[0].key.owner.get(graph, keys, aloud))
-            self._handles = []
+    def _await_digests(self) -> None:
+        self.ask_for_digests()
+        if (asked := self._asked) is not None:
+            asked._done.wait()  # Ctrl-C must not cancel it, since it cannot be asked for again
+            try:
+                self._digests = self._digests or list(asked.result())
+            finally:
+                self._asked = None
+
+
+class _FromArray(_Frame):
+    """Its name is that of its tasks, into which Dask would have fused the persisted chunks."""
+
+    def __init__(self, source: Any, array: Any, build: Callable[[Any], Any]) -> None:
+        graph, kept = array.dask, _kept_layers(array)
+        needed = graph.cull(set(flatten(array.__dask_keys__()))).get_all_external_keys()
+        self._places = {name: [key for key in x if key in needed] for name, x in kept.items()}
+        super().__init__(source, [kept[x][key] for x, keys in self._places.items() for key in keys])
+        self._layers = {name: layer for name, layer in graph.layers.items() if name not in kept}
+        self._needs = graph.dependencies
+        self._array = type(array), array.name, array.chunks, array.dtype, array._meta
+        self._build, self._token = build, ""
+
+    def computable(self, source: Any) -> Any:
+        self.resolve(self._handles)
+        self._await_digests()
+        if not self._digests:
+            return source
+        twin = self.named_serially()
+        if vars(twin).get("_is_twin"):  # Dask gives any expression of that name that is alive
+            twin.operands = list(source.operands)
+        return twin
+
+    def named_serially(self, handles: list[Persisted] | None = None) -> Any:
+        self._token = self._token or self._serial_token()
+        *blank, _ = self.stand_in.operands
+        twin = _from_graph()(*blank, self.prefix, _determ_token=self._token)
+        if twin.operands[0] is blank[0]:
+            vars(twin)["_is_twin"] = True
+        return twin
+
+    def _serial_token(self) -> str:
+        chunks = map(_Chunk, self._digests)
+        layers = {name: {key: next(chunks) for key in keys} for name, keys in self._places.items()}
+        kind, *arguments = self._array
+        before = wants_token.set(True)
+        try:
+            self._build(kind(HighLevelGraph(self._layers | layers, self._needs), *arguments))
+        except Named as named:
+            return tokenize(_from_graph(), *named.args)
+        finally:
+            wants_token.reset(before)
+        return str(self.stand_in.deterministic_token)
+
+
+def _kept_layers(array: Any) -> dict[str, Any]:
+    return {
+        name: layer
+        for name, layer in getattr(array.dask, "layers", {}).items()
+        if type(layer) is MaterializedLayer and all(type(x) is Persisted for x in layer.values())
+    }
+
+
+def note_made_from(array: Any, build: Callable[[Any], Any], expression: Any) -> None:
+    """``build(array)`` gave a frame with this expression."""
+    if any(_kept_layers(array).values()):
+        for source in expression.find_operations(_from_graph()):
+            if "_serial_name" not in vars(source):
+                vars(source)["_serial_name"] = _FromArray(source, array, build)
+
+
+def _digesting(handles: list[Any]) -> tuple[dict[Any, Any], list[Any]]:
+    keys = [("tokenize", place) for place in range(len(handles))]
+    return {key: Task(key, digest_of, x) for key, x in zip(keys, handles, strict=True)}, keys
 
 
 @contextlib.contextmanager
@@ -166,21 +263,20 @@ def _handles(source: Any) -> list[Any]:
 def _persisted_in(expression: Any) -> list[tuple[Any, _Frame]]:
     found = []
     for source in expression.find_operations(_from_graph()):
-        if handles := _handles(source):
+        if frame := vars(source).get("_serial_name"):
+            found.append((source, frame))
+        elif handles := _handles(source):
             known = _frames.setdefault(handles[0].key.owner, {})
             if source._name not in known:
-                known[source._name] = frame = _Frame(source)
-                weakref.finalize(handles[0].key.owner, _dropped, frame.heirs).atexit = False
+                known[source._name] = _Frame(source, handles)
             found.append((source, known[source._name]))
     return found
 
 
 def as_named_serially(expression: Any) -> Any:
     """Keep it briefly: Dask would take it for any other expression of that name."""
-    for source, frame in _persisted_in(expression):
-        frame.resolve(_handles(source))
-        expression = expression.substitute(source, frame.named_serially(_handles(source)))
-    return expression
+    twins = {source._name: frame.computable(source) for source, frame in _persisted_in(expression)}
+    return _replaced(expression, twins) if twins else expression
 
 
 def note_persisted(given: Any, optimized: Any, persisted: Any) -> None:
@@ -194,19 +290,41 @@ def note_persisted(given: Any, optimized: Any, persisted: Any) -> None:
             other.resolve_if_ready()
             if source is given:  # whose own name is not the serial one
                 frame.prefix = key_split(f"{other.prefix}-{source.deterministic_token}")
-        frame.replay_by(replays.of(optimized, [(source, x.replay) for source, x in sources]))
         if not sources:
             return
-        for source, other in sources:
-            optimized = optimized.substitute(source, other.stand_in)
-            if other.replay is None:
-                other.heirs.add(frame)
-        frame.origin = optimized, [other for _, other in sources]
+        # The order of fused steps depends on their names, so they are fused once those are known.
+        plain = _replaced(optimized, {}, unfuse=True)
+        leaves = sum(not step.dependencies() for step in plain.walk())
+        fuses = plain is not optimized and plain.fuse()._name == optimized._name
+        stand_ins = {source._name: other.stand_in for source, other in sources}
+        expression = _replaced(plain if fuses else optimized, stand_ins)
+        for _, other in sources:
+            other.heirs.add(frame)
+        frame.origin = _Origin(expression, [other for _, other in sources], fuses)
         later = _in_background()
-        if frame.replay is None and sum(map(replays.is_leaf, replays.steps_of(optimized))) > len(
-            sources
-        ):
+        if leaves > len(sources):
             later(weakref.WeakSet([frame]))  # so that it can let go of its other inputs sooner
+
+
+def _replaced(step: Any, by_name: dict[str, Any], unfuse: bool = False) -> Any:
+    """Like Dask's ``substitute``, which rebuilds a step once for every path that leads to it.
+
+    ``by_name`` has the replacements, and gains every answer.
+    """
+    if step._name not in by_name:
+        is_fused = type(step).__name__ == "Fused"
+        if is_fused and unfuse:
+            by_name[step._name] = _replaced(step.exprs[0], by_name, unfuse)
+            return by_name[step._name]
+        operands, changed = list(step.operands), False
+        for place, operand in enumerate(operands):
+            if isinstance(operand, Expr):
+                operands[place] = _replaced(operand, by_name, unfuse)
+                changed |= operands[place]._name != operand._name
+        if is_fused and changed:
+            operands[0] = [_replaced(inner, by_name) for inner in step.exprs]
+        by_name[step._name] = type(step)(*operands) if changed else step
+    return by_name[step._name]
 
 
 def _dropped(heirs: "weakref.WeakSet[_Frame]") -> None:
@@ -220,8 +338,8 @@ def _in_background() -> Callable[["weakref.WeakSet[_Frame]"], None]:
     asked = queue.SimpleQueue[weakref.WeakSet[_Frame]]()
 
     def serve() -> None:
-        while True:  # each by itself, since one may wait for a partition that is still being made
-            threading.Thread(target=_digest_behind, args=[asked.get()], daemon=True).start()
+        while True:
+            _digest_behind(asked.get())
 
     threading.Thread(target=serve, name="tidegraph-names", daemon=True).start()
     return asked.put
@@ -230,11 +348,13 @@ def _in_background() -> Callable[["weakref.WeakSet[_Frame]"], None]:
 def _digest_behind(frames: "weakref.WeakSet[_Frame]") -> None:
     with contextlib.suppress(Exception):  # it is tried again if divisions are chosen
         for frame in list(frames):
-            frame.digest_behind()
+            for source in frame.behind():
+                with _unless_gone():
+                    source.ask_for_digests()
 
 
 def digest_of(partition: Any) -> str:
-    return repr(normalize_token(partition))
+    return repr(arrow_tokens.normalized(partition))
 
 
 def _from_graph() -> Any:

@@ -3,9 +3,6 @@
 With one open they are built as exchanges, whichever method is asked for.
 """
 
-import contextlib
-from collections.abc import Iterator
-from contextvars import ContextVar
 from typing import Final
 
 from tidegraph.errors import GraphError
@@ -41,16 +38,3 @@ def refuse_unsupported(calls: list[Call]) -> None:
     for call in calls:
         if reason := objection(call.name):
             raise GraphError(f"task {call.key!r} {reason}", call.key)
-
-
-wants_dasks_own: Final = ContextVar("wants_dasks_own", default=False)
-
-
-@contextlib.contextmanager
-def as_dask_would() -> Iterator[None]:
-    """Meanwhile, this thread builds a dataframe's shuffles of Dask's own tasks."""
-    before = wants_dasks_own.set(True)
-    try:
-        yield
-    finally:
-        wants_dasks_own.reset(before)

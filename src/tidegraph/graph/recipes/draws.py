@@ -3,21 +3,85 @@
 The first task to be given a generator to draw from gets a copy, like any literal, and later ones
 get a refusing one. Where it is only part of an object or of a collection, nobody can tell which
 tasks will draw, so all get a watched one. See ``values.randomness``.
+
+A ``delayed`` call's copy is watched too, among all its client's graphs and calls, or a loop of them
+would repeat its numbers. One with the same key is the same collection computed again, and may.
 """
 
 import contextlib
 import functools
+import itertools
+import re
 import secrets
+import sys
+import threading
 import types
 from collections import deque
-from collections.abc import Hashable, Iterable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from typing import Any, Final
 
-from tidegraph.graph.recipes import entangled
+from tidegraph.graph.recipes import entangled, frozen
+from tidegraph.values import randomness
 from tidegraph.values.codec import ATOMS
 from tidegraph.values.randomness import is_generator
 
 _FUTURE: Final = "tidegraph.client.futures.future", "Future"
+_FEW: Final = 256
+_OF_A_CALL: Final = re.compile(r"-[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$")
+
+MOST_LASTING: Final = 64
+"""Of one graph's or map's generators. Each task may have its own, and a first draw is slow."""
+
+
+class _Known:
+    def __init__(self, generator: Any, number: int) -> None:
+        self.generator, self.name = generator, f"submitted-{number}"
+        self.first: tuple[bytes, Hashable] = b"", None  # a state, and the key first given it
+
+
+_known: Final[dict[int, _Known]] = {}  # by the generator's id
+_numbers: Final = itertools.count()
+_naming: Final = threading.RLock()
+
+
+def name_of(generator: Any) -> str:
+    """The same in every call. Generators have no weak references, so those held only here go."""
+    with _naming:
+        if id(generator) not in _known:
+            if (number := next(_numbers)) % (_FEW + len(_known) // _FEW * _FEW) == 0:
+                for key in [key for key, x in _known.items() if sys.getrefcount(x.generator) == 2]:
+                    del _known[key]
+            _known[id(generator)] = _Known(generator, number)
+        return _known[id(generator)].name
+
+
+def name_since_seeded(generator: Any) -> str:
+    with _naming:
+        if randomness.mark(generator):
+            forget(generator)
+        return name_of(generator)
+
+
+def forget(generator: Any) -> None:
+    """Let later tasks draw from states that earlier ones have drawn from."""
+    with _naming:
+        _known.pop(id(generator), None)
+
+
+def _lasting_key(key: Hashable, task: Any) -> str | None:
+    """That of a ``delayed`` call by itself. Dask names a fused task after whatever reads it."""
+    is_fused = getattr(getattr(task, "func", None), "__name__", "") == "_execute_subgraph"
+    return key if isinstance(key, str) and not is_fused and _OF_A_CALL.search(key) else None
+
+
+def _name_unless_repeated(generator: Any, key: Hashable) -> str | None:
+    with _naming:
+        name, state = name_since_seeded(generator), randomness.state_of(generator)
+        if (known := _known[id(generator)]).first[0] != state:
+            known.first = state, key
+        elif known.first[1] == key:
+            return None
+        return name
 
 
 def is_meant_for(holder: Any, generator: Any) -> bool:
@@ -83,6 +147,8 @@ class Users:
 
     def __init__(self) -> None:
         self.task: Hashable = None  # whose literals are being encoded
+        self.named: Callable[[Any], tuple[Hashable, Any]] = lambda _: (None, None)  # key and task
+        self._lasting: dict[int, tuple[str | None, object]] = {}  # names, by id
         self._firsts: dict[int, tuple[Hashable, object]] = {}  # by id
         self._offered: dict[int, object] = {}  # by id
         self._names: dict[int, tuple[str, object]] = {}  # by id
@@ -93,11 +159,16 @@ class Users:
         firsts = (self._firsts.setdefault(id(each), (self.task, each)) for each in meant)
         return [id(each) for task, each in firsts if task != self.task]
 
-    def name_to_watch(self, holder: Any, generator: Any) -> str | None:
-        """None if it is given to be drawn from, as a generator for each task usually is."""
-        if self._is_meant(holder, generator):
-            return None
-        return self._names.setdefault(id(generator), (secrets.token_hex(8), generator))[0]
+    def reduce(self, holder: Any, generator: Any, bits: set[int]) -> Any:
+        """For a copy that is not refusing."""
+        if not self._is_meant(holder, generator):
+            name = self._names.setdefault(id(generator), (secrets.token_hex(8), generator))[0]
+            return randomness.reduce_watched(generator, name, bits)
+        if id(generator) not in self._lasting and len(self._lasting) < MOST_LASTING:
+            key = _lasting_key(*self.named(self.task))
+            self._lasting[id(generator)] = key and _name_unless_repeated(generator, key), generator
+        lasting, _ = self._lasting.get(id(generator), (None, None))
+        return randomness.reduce_watched(generator, lasting, bits, frozen.SUBMITTED)
 
     def offer(self, values: Iterable[Any]) -> None:
         """The literal nodes that one task reads, which Dask may have taken out of a list."""

@@ -14,7 +14,7 @@ from tidegraph.values.codec import Verbatim, decode, recode
 SUPPLIED: Final = b"="
 """In place of a function: the call's value is its arguments, encoded as the client sent them."""
 
-_SUBMITTED: Final = "submitted"  # one scope for all the calls that were submitted singly
+SUBMITTED: Final = "submitted"  # one scope for all the calls that were submitted singly
 
 _inputs: Final[ContextVar[list[Any]]] = ContextVar("inputs")
 
@@ -35,7 +35,7 @@ def run(
     if origins.current is not None and origins.current.met:
         origins.current.admit_undecoded(imported)
         origins.current.join(inputs, recode)
-    token, randomness.scope = _inputs.set(inputs), _SUBMITTED
+    token, randomness.scope = _inputs.set(inputs), SUBMITTED
     try:
         try:
             called: Any = function and decode(function)

@@ -16,7 +16,7 @@ from xxhash import xxh3_128
 from tidegraph.graph.recipes import blobs, draws, entangled
 from tidegraph.graph.recipes import instructions as op
 from tidegraph.graph.recipes.interpreter import has_state, load_copy, load_shared
-from tidegraph.values import nans, randomness
+from tidegraph.values import nans, randomness, sharing
 from tidegraph.values.arrays import is_plain
 from tidegraph.values.codec import SCALARS, Parts, SuppliedPickler, ValuePickler, Verbatim, encode
 from tidegraph.values.origins import literal_place, new_name
@@ -325,15 +325,19 @@ class _Pickler(ValuePickler):
             if reduced is NotImplemented:
                 self._pool.importable[id(obj)] = obj
             return reduced
-        elif obj is not self._root and is_plain(obj) and obj.nbytes > _PAGED_BYTES:
-            return load_shared, (self._pool.share(obj),)
-        elif randomness.is_method(obj):
-            return obj.__reduce__()
+        elif obj is not self._root and _is_large(obj):
+            if not (self.shared and sharing.identity(obj) in self.shared):
+                self.arrays.append(obj)
+                return load_shared, (self._pool.share(obj),)
+        elif type(obj) is sharing.Apart and _is_large(obj.array):  # the memory behind views
+            return load_shared, (self._pool.share(obj.array),)
         elif randomness.is_generator(obj):
             self._pool.meet(obj)
             if id(obj) in self._refused:
                 return randomness.reduce_refusing(obj, self.bits)
-            return randomness.reduce_watched(
-                obj, self._pool.users.name_to_watch(self._root, obj), self.bits
-            )
+            return self._pool.users.reduce(self._root, obj, self.bits)
         return super().reducer_override(obj)
+
+
+def _is_large(value: Any) -> bool:
+    return is_plain(value) and value.nbytes > _PAGED_BYTES

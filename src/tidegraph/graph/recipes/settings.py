@@ -15,7 +15,7 @@ from typing import Any, Final, NamedTuple
 
 import cloudpickle
 
-from tidegraph.values import set_keys, units
+from tidegraph.values import arrow_tokens, set_keys, units
 
 Values = dict[str, Any]
 
@@ -113,6 +113,14 @@ def _dataframes_applied(dataframes: Any, _: Values) -> Any:
     return set_keys.settling(dataframes)
 
 
+def _read_arrow(_: Any) -> Values:
+    return {"keeps_tokens": True} if arrow_tokens.are_kept.get() else {}
+
+
+def _arrow_applied(*_: Any) -> Any:
+    return arrow_tokens.keeping()
+
+
 def _read_numpy(numpy: Any) -> Values:
     now = {"errors": numpy.geterr(), "call": numpy.geterrcall(), "buffer": numpy.getbufsize()}
     changed = {name: value for name, value in now.items() if value != _NUMPY_DEFAULTS[name]}
@@ -189,6 +197,7 @@ def _time_applied(time: Any, values: Values) -> Iterator[None]:
 LIBRARIES: Final = {
     "dask": Library(_read_dask, _config_applied),
     "dask.dataframe": Library(_read_dataframes, _dataframes_applied),
+    "pyarrow": Library(_read_arrow, _arrow_applied, per_thread=True),
     "zarr": Library(_read_zarr, _config_applied),
     "numpy": Library(_read_numpy, _numpy_applied, per_thread=True),
     "pandas": Library(_read_pandas, _pandas_applied),

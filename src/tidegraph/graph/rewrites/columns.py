@@ -54,7 +54,7 @@ def sections(column: Any, rows: Offsets, counts: Offsets) -> list[Section] | Non
         flat = [values.codes]
     elif type(values) in _MASKED and values._data.dtype == dtype.numpy_dtype:
         flat = [values._data, values._mask]
-    elif _is_arrow(dtype):
+    elif is_arrow(dtype):
         chunked = values.take(rows).__arrow_array__()
         if is_arrow_number(dtype) and chunked.num_chunks > 1:
             return None  # a piece would lose the edges of its chunks
@@ -85,7 +85,7 @@ def assemble(dtype: Any, counts: Offsets, read: Reader) -> Any:
         return pd.array(numbers(f"M8[{dtype.unit}]")).tz_localize("UTC").tz_convert(dtype.tz)
     if type(dtype) is pd.CategoricalDtype:
         return pd.Categorical.from_codes(numbers(_codes_type(dtype)), dtype=dtype, validate=False)
-    if _is_arrow(dtype):
+    if is_arrow(dtype):
         return _assemble_arrow(dtype, counts, read)
     return dtype.construct_array_type()(numbers(dtype.numpy_dtype), numbers(bool))
 
@@ -125,7 +125,7 @@ def _fixed(array: NDArray[Any], counts: Offsets) -> Section:
     return as_bytes(array), counts * array.itemsize
 
 
-def _is_arrow(dtype: Any) -> bool:
+def is_arrow(dtype: Any) -> bool:
     return type(dtype) is pd.ArrowDtype or (
         type(dtype) is pd.StringDtype and dtype.storage == "pyarrow"
     )

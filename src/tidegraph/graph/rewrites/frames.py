@@ -22,6 +22,7 @@ from tidegraph.graph.exchange.pieces import Gathered, Pieces
 from tidegraph.graph.rewrites import buffers, columns
 from tidegraph.graph.rewrites.buffers import Bytes, Offsets
 from tidegraph.graph.rewrites.stages import Stages
+from tidegraph.values import arrow_tokens
 from tidegraph.values.codec import decode
 
 TARGETS: Final = "_partitions"  # the column in which Dask has put each row's output
@@ -52,6 +53,12 @@ class _Joined(NamedTuple):
 
 def has_arrow_numbers(frame: Any) -> bool:
     return any(map(columns.is_arrow_number, frame.dtypes))
+
+
+def must_keep_tokens(frame: Any) -> bool:
+    """Then its pieces must be slices of what Dask's would be: see ``arrow_tokens``."""
+    is_asked = arrow_tokens.are_kept.get()
+    return is_asked and any(map(columns.is_arrow, [*frame.dtypes, frame.index.dtype]))
 
 
 def schema_of(frame: Any, keeps_index: bool, is_final: bool = True) -> bytes:
@@ -117,7 +124,7 @@ def _sections(
 ) -> list[columns.Section] | None:
     if type(frame) is not pd.DataFrame or frame.attrs or not frame.flags.allows_duplicate_labels:
         return None
-    if _layout(frame) != _BY_COLUMNS:
+    if _layout(frame) != _BY_COLUMNS or must_keep_tokens(frame):
         return None
     sent = [column for _, column in frame.items()]
     if plan.keeps_index:

@@ -6,7 +6,8 @@ of Dask's stages. So one exchange can do the work of them all, and ``frames`` se
 Two things depend on the other rows that a row met on its way: whether an index is regular (a
 ``RangeIndex``, or times with a ``freq``), and where an Arrow column's chunks end, which decides
 the last bits of its sum. So an index that is kept follows Dask's route, with exchanges for each
-stage, and rejoins its columns at the end. A frame with Arrow numbers goes that way whole.
+stage, and rejoins its columns at the end. A frame with Arrow numbers goes that way whole,
+and so does one with text on its way to being persisted.
 """
 
 # mypy: allow-untyped-calls
@@ -39,7 +40,7 @@ def shuffle_layer(shuffle: Any) -> Layer:
     """The tasks of one of Dask's ``TaskShuffle`` expressions."""
     layer: Layer = {}
     meta, stages = shuffle.frame._meta, _stages(shuffle)
-    if stages and frames.has_arrow_numbers(meta):
+    if stages and (frames.has_arrow_numbers(meta) or frames.must_keep_tokens(meta)):
         for i, key in enumerate(_add_stages(layer, shuffle, stages, meta, frames.cut)):
             layer[shuffle._name, i] = Alias((shuffle._name, i), key)
     elif stages and _index_shows(shuffle, stages):

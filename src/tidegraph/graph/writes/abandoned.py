@@ -2,9 +2,13 @@
 
 While a skeleton waits to be filled, a *notice* beside it says whose it is. Whoever is to deal with
 the previous file first renames that notice into the folder that holds it, so only one does.
+
+A file that is being written in place has a notice too. Nothing can prove what its dead writer has
+left there, so it is not put back, but refused.
 """
 
 import contextlib
+import filecmp
 import functools
 import json
 import os
@@ -28,7 +32,8 @@ _touching: Final = threading.Lock()
 
 class Notice(NamedTuple):
     folder: str
-    skeleton: list[int]  # its size and time, since two machines need not agree on its inode
+    # Its size and time, since two machines need not agree on its inode. None while it is written.
+    skeleton: list[int] | None
     host: str
     boot: str
     namespace: str
@@ -39,9 +44,10 @@ class Notice(NamedTuple):
         return self[2:] == (*_machine(), os.getpid())
 
 
-def post(path: str, folder: str) -> None:
+def post(path: str, folder: str, *, is_filling: bool = False) -> None:
     with contextlib.suppress(OSError):  # its folder may be read-only
-        notice = Notice(folder, (cleanup.signature(path) or [])[1:], *_machine(), os.getpid())
+        skeleton = None if is_filling else (cleanup.signature(path) or [])[1:]
+        notice = Notice(folder, skeleton, *_machine(), os.getpid())
         with open(draft := staging.temporary(folder), "w") as file:
             json.dump(notice, file)
         staging.commit(rivals.show(draft), cleanup.notice_of(path))
@@ -75,6 +81,13 @@ def settle(path: str, *, replacing: bool) -> Notice | None:
     """Undo another process's skeleton, if that has died or we are replacing it. Else give it."""
     if (notice := read(path)) is None or notice.is_ours:
         return None
+    if notice.skeleton is None:
+        if not replacing and (kept := _if_half_written(path, notice)):
+            raise OSError(
+                f"{path} may be half written, since its writer has died. What it held before is "
+                f"{kept}: copy that back, or remove that folder to use the file as it is"
+            )
+        return None
     is_unfilled = (cleanup.signature(path) or [])[1:] == notice.skeleton
     with contextlib.suppress(OSError):
         if replacing or _has_died(path, notice):
@@ -88,11 +101,27 @@ def settle(path: str, *, replacing: bool) -> Notice | None:
     return notice if is_unfilled else None
 
 
+def _if_half_written(path: str, notice: Notice) -> str | None:
+    """The previous file, if the writer has died and nobody has written since."""
+    with contextlib.suppress(OSError):
+        last_seen = os.stat(cleanup.notice_of(path)).st_mtime
+        is_its_work = os.stat(path).st_mtime < last_seen + 2 * _TOUCH_SECONDS
+        if is_its_work and _has_died(path, notice) and not _is_a_strangers(notice.folder, path):
+            for name in (cleanup.COPY, cleanup.PREVIOUS):
+                if os.path.isfile(kept := os.path.join(notice.folder, name)):
+                    return None if filecmp.cmp(kept, path, shallow=False) else kept
+    return None
+
+
+def _is_a_strangers(folder: str, path: str) -> bool:
+    return os.stat(folder).st_uid not in (os.stat(path).st_uid, os.geteuid()) and bool(
+        os.stat(os.path.dirname(path)).st_mode & stat.S_ISVTX
+    )
+
+
 def _may_restore(folder: str, path: str) -> bool:
     """Anybody who can write beside the file could have made the folder, and listed any paths."""
-    if os.stat(folder).st_uid not in (os.stat(path).st_uid, os.geteuid()) and (
-        os.stat(os.path.dirname(path)).st_mode & stat.S_ISVTX
-    ):
+    if _is_a_strangers(folder, path):
         return False
     listed = [name for names in cleanup.sidecars_in(folder) for name in names]
     is_beside = all(os.path.dirname(name) == os.path.dirname(path) for name in listed)

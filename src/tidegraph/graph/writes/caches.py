@@ -33,7 +33,7 @@ def note(file_system: Any, path: str) -> None:
 
 def drop(file_system: Any, path: str) -> None:
     """An append would add to the copy, and send all of that."""
-    if is_cached(file_system):
+    if is_cached(file_system) and not _has_blocks(_bare(file_system)):
         with contextlib.suppress(FileNotFoundError):
             os.unlink(_copy_of(_bare(file_system), path))
 
@@ -46,6 +46,11 @@ def commit(original: Any, file: Any) -> Any:
     return result
 
 
+def evict(original: Any, cache: Any, path: str) -> Any:
+    note(cache, path)
+    return original(cache, path)
+
+
 def _copy_of(cache: Any, path: str) -> str:
     return os.path.join(cache.storage[-1], str(cache._mapper(cache._strip_protocol(path))))
 
@@ -53,6 +58,11 @@ def _copy_of(cache: Any, path: str) -> str:
 def _bare(file_system: Any) -> Any:
     is_wrapper = "AsyncFileSystemWrapper" in class_names(file_system)
     return file_system.sync_fs if is_wrapper else file_system
+
+
+def _has_blocks(cache: Any) -> bool:
+    """If its copy were removed, it would go on trusting its list of blocks, and read zeros."""
+    return "WholeFileCacheFileSystem" not in class_names(cache)
 
 
 def _is_temporary(cache: Any) -> bool:
@@ -74,6 +84,12 @@ def _rebuild(
     if _written or (heard := _heard.get(folder := cache.storage[-1], 0.0)) >= latest:
         return cache
     _heard[folder] = latest
+    if _has_blocks(cache):
+        if _is_temporary(cache):  # a new one has a new folder
+            type(cache)._cache.pop(cache._fs_token, None)
+            cache = make(*arguments)
+            _heard[cache.storage[-1]] = latest
+        return cache
     if _is_temporary(cache):
         with contextlib.suppress(OSError):  # this process's own, and may have an array's chunks
             for name in set(os.listdir(folder)) - {_INDEX}:

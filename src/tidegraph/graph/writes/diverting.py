@@ -21,7 +21,7 @@ from fsspec.core import OpenFile
 
 from tidegraph.graph.dask.calls import class_names
 from tidegraph.graph.recipes.fencing import await_lease, fence_over, is_late
-from tidegraph.graph.writes import durability, fences, staging, uploads
+from tidegraph.graph.writes import durability, fences, in_place, staging, uploads
 
 _BLOCK: Final = 1 << 20
 
@@ -76,7 +76,8 @@ def write_now(route: Route, function: Any, /, *args: Any, **named: Any) -> Any:
             return _open_for(replacement.file, target)
         fences.require_turn(target)
         steps.append(functools.partial(durability.sync_in_place, target))
-        return None
+        is_plain = mode in ("wb", "ab") and os.path.isdir(os.path.dirname(target))
+        return in_place.open_file(target, mode) if is_plain else None
 
     def open_remote(file_system: Any, path: str, mode: str) -> IO[bytes] | None:
         upload = stack.enter_context(contextlib.closing(uploads.Upload(file_system, path)))
@@ -188,13 +189,12 @@ def _put_in_place(piece: Piece, is_open: bool) -> None:
         staging.copy_access(target, file)
         os.replace(file, target)
         return
-    with open(file, "rb") as reading:
-        fences.require_turn(target)
-        with open(target, "ab" if mode == "a" else "wb") as writing:
-            while data := reading.read(_BLOCK):
-                fences.require_turn(target)  # no rename can do this, so no fence can stop it
-                writing.write(data)
-                writing.flush()
+    own = "ab" if mode == "a" else "wb"
+    with open(file, "rb") as reading, in_place.open_file(target, own) as writing:
+        while data := reading.read(_BLOCK):
+            fences.require_turn(target)  # no rename can do this, so no fence can stop it
+            writing.write(data)
+            writing.flush()
     staging.sync(target)
 
 

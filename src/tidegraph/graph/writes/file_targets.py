@@ -10,6 +10,7 @@ import os
 import sys
 import threading
 import traceback
+import zipfile
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any, Final
@@ -18,8 +19,8 @@ import numpy as np
 
 from tidegraph.errors import GraphError
 from tidegraph.graph.dask.calls import class_names
-from tidegraph.graph.writes import skeletons
-from tidegraph.graph.writes.zarr_identity import arrays_within, is_zarr, layers
+from tidegraph.graph.writes import durability, skeletons
+from tidegraph.graph.writes.zarr_identity import arrays_within, innermost, is_zarr, layers
 
 Opener = Callable[[str], contextlib.AbstractContextManager[Any]]
 
@@ -97,6 +98,36 @@ def open_path(target: Any) -> str | None:
         if package == "netCDF4":
             return local_path(target.group().filepath())
     return None
+
+
+def sync_open(target: Any, path: str) -> None:
+    """Keep what has been stored through such a handle."""
+    if open_path(target) is not None:  # a later task may have closed it
+        if isinstance(target, np.memmap):
+            target.flush()
+        elif type(target).__module__.startswith("h5py"):
+            target.file.flush()
+        else:
+            target.group().sync()
+    durability.sync_in_place(path)
+
+
+def sync_when_closed(target: Any) -> None:
+    """For an array in a ``ZipStore``, which has no list of its files until then."""
+    archive: Any = getattr(innermost(target.store), "_zf", None) if is_zarr(target) else None
+    if type(archive) is zipfile.ZipFile and archive.filename is not None:
+        lasting: Any = archive
+        lasting.__class__, lasting.path = _LastingArchive, os.path.realpath(archive.filename)
+
+
+class _LastingArchive(zipfile.ZipFile):
+    path: str
+
+    def close(self) -> None:
+        was_open = self.fp is not None
+        super().close()
+        if was_open and not sys.is_finalizing():
+            durability.sync_in_place(self.path)
 
 
 def local_path(path: Any) -> str | None:

@@ -19,6 +19,7 @@ class FileWrites:
         self.stopping = threading.Event()  # once set, no more of those tasks start
         self.withdrawn: list[skeletons.Claim] = []  # files that a worker will replace
         self.in_place: list[skeletons.Claim] = []  # files that the client will fill
+        self.handles: list[tuple[Any, str]] = []  # the caller's own, each with its file
         self.folders: list[str] = []  # staging folders that last as long as the graph
         self.claims = Claims()
         self.targets: dict[str, list[Any]] = {}  # by path
@@ -108,7 +109,7 @@ class FileWrites:
         skeletons.release(self)
         self._forget_remote()
         self.claims.let_go()
-        self.targets, self.premises, self.on_launch = {}, [], []
+        self.targets, self.handles, self.premises, self.on_launch = {}, [], [], []
 
     def _forget_remote(self) -> None:
         """What this process knows of remote files is from before the workers wrote them."""

@@ -35,6 +35,10 @@ _IN_MEMORY: Final = (
     "writes to a file system in memory, but a worker would fill only its own copy. Write to shared "
     "storage, or call compute() first and write the result from here"
 )
+_IN_TRANSACTION: Final = (
+    "writes to a file system that is in a transaction, which a worker cannot join. Write outside "
+    "it, or call compute() first and write the result from here"
+)
 
 
 class _Write(NamedTuple):
@@ -145,6 +149,9 @@ def _read(call: Call, names: _ParquetNames) -> list[_Write]:
         return []
     if "MemoryFileSystem" in class_names(write.file_system, getattr(write.file_system, "fs", None)):
         raise GraphError(f"task {call.key!r} {_IN_MEMORY}", call.key)
+    layers = write.file_system, getattr(write.file_system, "fs", None)
+    if any(getattr(layer, "_intrans", False) for layer in layers):
+        raise GraphError(f"task {call.key!r} {_IN_TRANSACTION}", call.key)
     return [_resolved(write)]
 
 

@@ -5,7 +5,8 @@ import errno
 import fcntl
 import json
 import os
-from typing import Final
+from collections.abc import Iterator
+from typing import IO, Final
 
 from tidegraph.graph.writes import cleanup, staging
 
@@ -24,6 +25,24 @@ def require_free(path: str) -> None:
             raise BlockingIOError(errno.EAGAIN, reason, path) from None
         except OSError:  # not every file system has locks
             pass
+
+
+def are_used_by_hdf5() -> bool:
+    return os.environ.get("HDF5_USE_FILE_LOCKING") not in ("FALSE", "0")
+
+
+@contextlib.contextmanager
+def holding(path: str) -> Iterator[IO[bytes]]:
+    """Open it to append, under the lock that HDF5 would take."""
+    with open(path, "ab") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            reason = "unable to lock file, which another process has open"
+            raise BlockingIOError(errno.EAGAIN, reason, path) from None
+        except OSError:  # not every file system has locks
+            pass
+        yield file
 
 
 def note_basis(folder: str, path: str) -> None:

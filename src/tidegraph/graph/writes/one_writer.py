@@ -89,7 +89,10 @@ class _Planner:
         for uses in by_target.values():
             by_path[file_targets.skeleton_path(uses[0].known["out"])].append(uses)
         for uses in by_path.pop(None, []):
-            self._write_here(uses, file_targets.open_path(uses[0].known["out"]))
+            file_targets.sync_when_closed(target := uses[0].known["out"])
+            if (path := file_targets.open_path(target)) is not None:
+                self.writes.handles.append((target, path))
+            self._write_here(uses, path)
         for path, groups in by_path.items():
             self._write_file(str(path), groups)
         for use in closes:

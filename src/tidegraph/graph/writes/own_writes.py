@@ -184,6 +184,16 @@ async def _checked_later(original: Any, *args: Any, **named: Any) -> Any:
     return await _checked(original, *args, **named)
 
 
+async def _bulk_delete(original: Any, s3: Any, paths: list[str], **named: Any) -> Any:
+    if _turns.get() and paths and not named and _turn_over(address := addresses.of(paths[0], s3)):
+
+        def require() -> None:
+            fence_of(address)
+
+        paths = await uploads.delete_objects(s3, paths, require)
+    return await _checked(original, s3, paths, **named)
+
+
 def _of_store(kind: str) -> dict[str, Hook]:
     changes: dict[str, Hook] = {"set": _set, "delete": _delete, "delete_dir": _delete_dir}
     changes |= dict.fromkeys(("clear", "set_if_not_exists"), _checked_later)
@@ -197,5 +207,5 @@ HOOKS: Final[dict[str, dict[str, Hook]]] = {
     "fsspec.asyn": {"AsyncFileSystem._rm": _checked_later},
     "fsspec.implementations.local": {"LocalFileSystem.rm": _remove_files},
     "fsspec.implementations.arrow": {"ArrowFSWrapper.rm": _remove_files},
-    "s3fs.core": {"S3FileSystem._bulk_delete": _checked_later},
+    "s3fs.core": {"S3FileSystem._bulk_delete": _bulk_delete},
 }

@@ -154,6 +154,8 @@ def displacing(path: str, saving: Saving, *, in_place: bool) -> Iterator[None]:
             os.symlink(saving.fence, os.path.join(kept.folder, FENCE))
     cleanup.watch(kept.folder, path)
     try:
+        if kept.is_copy:
+            abandoned.post(path, kept.folder, is_filling=True)
         if not earlier:
             if os.path.exists(previous):
                 staging.sync(kept.folder)
@@ -179,7 +181,12 @@ def displacing(path: str, saving: Saving, *, in_place: bool) -> Iterator[None]:
     if is_unfilled:
         _record(path, kept)
     else:  # all its data was in memory, or has been computed: it is a result
-        close_folder(kept.folder)
+        _let_go(path, kept)
+
+
+def _let_go(path: str, kept: _Kept) -> None:
+    abandoned.withdraw(path, kept.folder)
+    close_folder(kept.folder)
 
 
 def _keep_previous(path: str, *, in_place: bool) -> str:
@@ -253,13 +260,17 @@ def _restore(path: str, kept: _Kept) -> None:
         with contextlib.suppress(Exception):
             kept.saving.close()
     cleanup.watch(kept.folder, path, None if kept.is_copy else [])  # a rename is not done twice
-    cleanup.restore(kept.folder, path)
+    try:
+        cleanup.restore(kept.folder, path)
+    finally:
+        abandoned.withdraw(path, kept.folder)
     close_folder(kept.folder)
 
 
 def _record(path: str, kept: _Kept) -> None:
     if os.path.islink(fence := os.path.join(kept.folder, FENCE)):
         if not os.path.exists(fence):
+            abandoned.withdraw(path, kept.folder)
             return  # what is at the path may be another writer's, and no skeleton
         os.unlink(fence)
     with contextlib.suppress(OSError):  # a write within one tick of the disk's clock must show too
@@ -273,6 +284,8 @@ def note_saved(path: str, *, appended: bool) -> None:
     """A call has saved it whole, perhaps over a skeleton that is yet to be filled."""
     if not appended:
         _take_displaced(path, is_replaced=True)
+        if (notice := abandoned.read(path)) is not None and notice.skeleton is None:
+            cleanup.withdraw_notice(notice.folder, path)
     elif (notice := abandoned.read(path)) is not None:
         with contextlib.suppress(OSError):
             open(os.path.join(notice.folder, abandoned.ADDED), "w").close()
@@ -324,6 +337,8 @@ class Claim:
         self._before = signature(path)
         if kept is not None:
             cleanup.watch(kept.folder, path)  # half filled, it is still no result
+            if not withdraw:
+                abandoned.post(path, kept.folder, is_filling=True)
         if withdraw:
             open_folder(self.folder)
             if kept is None:
@@ -356,9 +371,9 @@ class Claim:
                     _restore(self.path, kept)
                 raise
             if kept is not None:
-                close_folder(kept.folder)
+                _let_go(self.path, kept)
         elif kept is not None and is_ousted and signature(self.path) != self._before:
-            close_folder(kept.folder)
+            _let_go(self.path, kept)
         elif kept is not None:
             _restore(self.path, kept)
         if unfilled:

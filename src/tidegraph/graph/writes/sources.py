@@ -11,6 +11,7 @@ import sys
 import tempfile
 import threading
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, Final
 
 from tidegraph.graph.writes import claims, skeletons, staging
@@ -22,6 +23,7 @@ _BLOCK: Final = 1 << 20
 _PART: Final = re.compile(
     r'(?i)(?:netcdf|hdf5|gpkg):"?([^":]+)"?:.+'
 )  # of a file, as GDAL names it
+_SIGNS: Final = ("size", "ino", "mtime", "ETag", "etag", "Last-Modified")  # of a change
 _GONE: Final = " (deleted)"
 
 _opened: Final[dict[tuple[int, str], _Inode]] = {}  # by the id of a handle, and its name
@@ -78,6 +80,68 @@ def _reduce_opener(file: Any) -> Any:
     if file.mode not in ("r", "rb") or _inode(file.path) == _inode(descriptor):
         return NotImplemented
     return _blank, (type(file),), file.__getstate__() | {"path": _place_of(descriptor, file.path)}
+
+
+def _reduce_zip_store(store: Any) -> Any:
+    try:
+        descriptor = store._zf.fp.fileno()
+    except (AttributeError, ValueError):  # it is not open
+        return NotImplemented
+    if store._zmode != "r" or _inode(store.path) == _inode(descriptor):
+        return NotImplemented
+    path = Path(_place_of(descriptor, str(store.path)))
+    return _blank, (type(store),), store.__getstate__() | {"path": path}
+
+
+def _reduce_archive(archive: Any) -> Any:
+    """One of fsspec's file systems, if it was given a local file."""
+    try:
+        file = archive.of.fobjects[0]
+        descriptor = file.f.fileno()
+    except (AttributeError, IndexError, OSError, ValueError):
+        return NotImplemented
+    if type(file).__name__ != "LocalFileOpener" or _inode(file.path) == _inode(descriptor):
+        return NotImplemented
+    return _reopened(archive, _place_of(descriptor, file.path))
+
+
+def _reduce_references(own: Any) -> Any:
+    """It read its JSON whole as it opened. That is sent only if the file now says otherwise."""
+    with contextlib.suppress(AttributeError):  # another library's class of the same name
+        named = next(iter(own.storage_args), own.storage_options.get("fo"))
+        if not (isinstance(named, str) and type(own.references) is dict):
+            return NotImplemented
+        now = _version_of(named, own.storage_options)
+        if getattr(own, "_tidegraph_compared", [()])[0] != now:
+            own._tidegraph_compared = now, _has_same_references(own)
+        if not own._tidegraph_compared[1]:
+            return _reopened(own, own.references)
+    return NotImplemented
+
+
+def _version_of(named: str, options: dict[str, Any]) -> list[Any] | None:
+    from fsspec.core import url_to_fs
+
+    given = options.get("ref_storage_args") or options.get("target_options") or {}
+    with contextlib.suppress(Exception):  # it may have gone
+        file_system, path = url_to_fs(named, **given, protocol=options.get("target_protocol"))
+        file_system.invalidate_cache(path)
+        return list(map(file_system.info(path).get, _SIGNS))
+    return None
+
+
+def _has_same_references(own: Any) -> bool:
+    make, arguments = own.__reduce__()
+    with contextlib.suppress(Exception):  # whatever is there now may be anything
+        return bool(make(*arguments).references == own.references)
+    return False
+
+
+def _reopened(file_system: Any, source: Any) -> Any:
+    make, (kind, arguments, options) = file_system.__reduce__()
+    if arguments:
+        return make, (kind, (source, *arguments[1:]), options)
+    return make, (kind, (), options | {"fo": source})
 
 
 def _blank(kind: Any) -> Any:
@@ -152,7 +216,7 @@ def _name(arguments: tuple[Any, ...]) -> str | None:
     return None if "://" in name else name
 
 
-def _inode(path: str | int) -> _Inode | None:
+def _inode(path: str | Path | int) -> _Inode | None:
     try:
         status = os.stat(path)
     except (OSError, ValueError):
@@ -175,4 +239,8 @@ REDUCERS: Final[dict[str, Callable[[Any], Any]]] = {
     "CachingFileManager": _reduce,
     "URIManager": _reduce,
     "LocalFileOpener": _reduce_opener,
+    "ZipStore": _reduce_zip_store,
+    "ZipFileSystem": _reduce_archive,
+    "TarFileSystem": _reduce_archive,
+    "ReferenceFileSystem": _reduce_references,
 }

@@ -3,14 +3,19 @@
 import contextlib
 import functools
 import os
+import re
+import shutil
+import tempfile
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterator
-from typing import Any
+from typing import Any, Final
 
 from tidegraph.graph.dask.calls import Call, name_of
 from tidegraph.graph.dask.editing import Edits, wrapped
-from tidegraph.graph.writes import addresses, durability, fences, writers
+from tidegraph.graph.writes import addresses, durability, fences, locks, writers
 from tidegraph.graph.writes.claims import Claims
+
+_COMMITS_ITSELF: Final = re.compile(r"\s*(DROP|CREATE) (TABLE|INDEX)")  # in Python's SQLite
 
 
 def plan_tables(calls: list[Call], edits: Edits, claims: Claims) -> None:
@@ -39,11 +44,34 @@ def _write(paths: list[str], cwd: str | None, function: Any, /, *args: Any, **na
             fences.require_turn(path)
 
     check()
+    if name_of(function) == writers.HDF:
+        args = functools.partial(_to_hdf, check, args[0]), *args[1:]
     with contextlib.chdir(cwd) if cwd else contextlib.nullcontext(), _checking(function, check):
         result = function(*args, **named)
     for path in paths:
         durability.sync_in_place(path)
     return result
+
+
+def _to_hdf(
+    check: Callable[[], None], write: Any, frame: Any, path: str, *args: Any, **named: Any
+) -> None:
+    """Check once the file is open. HDF5's lock then holds others off, unless they replace it."""
+    from pandas import HDFStore
+
+    packing = {name: named.get(name) for name in ("complevel", "complib")}
+    if (mode := named.get("mode", "a")) == "w" and locks.are_used_by_hdf5():
+        # To open it so would empty it before the check.
+        with tempfile.NamedTemporaryFile() as empty:
+            HDFStore(empty.name, mode, **packing).close()
+            with locks.holding(os.path.expanduser(path)) as file:
+                check()
+                file.truncate(0)
+                shutil.copyfileobj(empty, file)
+        mode = "a"
+    with HDFStore(path, mode, **packing) as store:
+        check()
+        write(frame, store, *args, **named)
 
 
 @contextlib.contextmanager
@@ -54,14 +82,21 @@ def _checking(function: Any, check: Callable[..., None]) -> Iterator[None]:
         return
     from sqlalchemy import Engine, event
 
-    moments = "before_cursor_execute", "commit"
-    for moment in moments:
-        event.listen(Engine, moment, check)
+    def before(connection: Any, cursor: Any, statement: str, *_: Any) -> None:
+        if connection.dialect.driver == "pysqlite" and _COMMITS_ITSELF.match(statement):
+            own = cursor.connection
+            if own.isolation_level is not None and not own.in_transaction:
+                cursor.execute("BEGIN IMMEDIATE")
+        check()
+
+    moments: dict[str, Callable[..., None]] = {"before_cursor_execute": before, "commit": check}
+    for moment, action in moments.items():
+        event.listen(Engine, moment, action)
     try:
         yield
     finally:
-        for moment in moments:
-            event.remove(Engine, moment, check)
+        for moment, action in moments.items():
+            event.remove(Engine, moment, action)
 
 
 def _file_of(call: Call) -> str | None:

@@ -7,6 +7,7 @@ been given up never gets past the check. The last try is plain, for servers that
 """
 
 import contextlib
+import os
 import shutil
 import tempfile
 from collections.abc import Callable
@@ -110,6 +111,32 @@ async def change_object(
             return True
     check()
     return False
+
+
+async def delete_objects(s3: Any, paths: list[str], check: Callable[[], None]) -> list[str]:
+    """Of one bucket, in one request. Gives those that are left for a plain one."""
+    by_key, bucket = {s3.split_path(path)[1]: path for path in paths}, s3.split_path(paths[0])[0]
+    prefix = os.path.commonprefix(list(by_key))  # noqa: RUF071 (S3 has no folders)
+    asked = {"Prefix": prefix, "StartAfter": min(by_key)[:-1]}
+    tags: dict[str, str] = {}
+    with contextlib.suppress(OSError):
+        while True:
+            page = await s3._call_s3("list_objects_v2", Bucket=bucket, **asked)
+            found = {about["Key"]: about.get("ETag") for about in page.get("Contents", ())}
+            tags |= {key: tag for key, tag in found.items() if key in by_key and tag}
+            if not page.get("NextContinuationToken") or max(found, default="") >= max(by_key):
+                break
+            asked["ContinuationToken"] = page["NextContinuationToken"]
+    check()
+    if tags:
+        objects = [{"Key": key, "ETag": tag} for key, tag in tags.items()]
+        with contextlib.suppress(Exception):  # an older server or botocore knows no such condition
+            answer = await s3._call_s3("delete_objects", Bucket=bucket, Delete={"Objects": objects})
+            for about in answer.get("Deleted", ()):
+                by_key.pop(about["Key"], None)
+        s3.invalidate_cache()
+        check()
+    return list(by_key.values())
 
 
 def _condition(about: dict[str, Any]) -> dict[str, str]:

@@ -13,7 +13,7 @@ from typing import Any
 
 from tidegraph.graph.dask.calls import class_names
 from tidegraph.graph.recipes.fencing import await_lease, current, fence_over, is_late
-from tidegraph.graph.writes import durability, fences, renames, uploads
+from tidegraph.graph.writes import durability, fences, icechunk_files, renames, uploads
 from tidegraph.graph.writes.zarr_identity import absolute, local_root
 
 
@@ -21,6 +21,7 @@ from tidegraph.graph.writes.zarr_identity import absolute, local_root
 def install() -> None:
     import zarr.storage
 
+    icechunk_files.install()
     for kind in ("LocalStore", "FsspecStore", "ObjectStore"):
         for name in ("set", "delete", "set_sync", "delete_sync"):
             if original := getattr(store := getattr(zarr.storage, kind, None), name, None):

@@ -166,6 +166,11 @@ def make_private_folder(cluster_file: Path) -> None:
                 sync_folder(folder)
 
 
+def aliases_list(cluster_file: Path) -> Path:
+    """The paths under which files were issued, where those lead through symbolic links."""
+    return private_folder(cluster_file) / "issued-as"
+
+
 def issued_list(cluster_file: Path) -> Path:
     """Says where the files issued from this one were written, so that they are hidden too."""
     return private_folder(cluster_file) / "issued"

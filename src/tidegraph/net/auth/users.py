@@ -2,6 +2,9 @@
 
 The list is a file in the scheduler's private folder. It holds no secrets, and can be changed
 whether or not the scheduler is running: a running one notices within a second.
+
+A revoked analyst stays in it, without a name. So an old copy of the list, which merely lacks
+somebody, revokes nobody, and two copies can be merged.
 """
 
 import contextlib
@@ -10,13 +13,14 @@ import math
 import os
 import re
 import secrets
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import msgspec
 
 from tidegraph.net.auth.clusterfile import (
     ClusterFile,
+    aliases_list,
     issued_list,
     make_private_folder,
     private_folder,
@@ -52,6 +56,28 @@ def list_users(cluster_file: Path) -> list[User]:
 
 
 def read_users(path: Path) -> list[User]:
+    return [user for user in read_entries(path) if user.name]
+
+
+def revoked_in(entries: Iterable[User]) -> set[int]:
+    return {user.serial for user in entries if not user.name}
+
+
+def merged(older: list[User], newer: list[User]) -> list[User]:
+    """Every addition and revocation of both. Of two entries for one name, the newer."""
+    revoked = revoked_in([*older, *newer])
+    named = {user.name: user for user in (*older, *newer) if user.serial not in revoked}
+    return [*named.values(), *(User("", serial, 0.0) for serial in sorted(revoked))]
+
+
+def mend_list(cluster_file: Path, known: list[User], is_newer: bool = False) -> None:
+    """Give the list what it lacks of these entries."""
+    with _as_owner(cluster_file), _locked(cluster_file) as entries:
+        entries[:] = merged(entries, known) if is_newer else merged(known, entries)
+
+
+def read_entries(path: Path) -> list[User]:
+    """With the revoked."""
     try:
         return msgspec.json.decode(path.read_bytes(), type=list[User])
     except msgspec.DecodeError as error:
@@ -99,6 +125,11 @@ def write_issued(issued: ClusterFile, path: Path, cluster_file: Path) -> None:
     name = bytes(path.resolve())
     # After an edit, the scheduler tells every worker to look again.
     with editing(cluster_file), issued_list(cluster_file).open("ab") as listing:
+        if path.absolute() != path.resolve():
+            with aliases_list(cluster_file).open("ab") as aliases:
+                aliases.write(bytes(path.absolute()) + b"\n")
+                aliases.flush()
+                os.fsync(aliases.fileno())
         listing.write(name + b"\n")
         listing.flush()
         os.fsync(listing.fileno())
@@ -124,17 +155,23 @@ def _as_owner(cluster_file: Path) -> Iterator[None]:
 
 @contextlib.contextmanager
 def editing(cluster_file: Path) -> Iterator[dict[str, User]]:
-    with _as_owner(cluster_file), _locked(cluster_file) as users:
+    """Whoever is taken out is revoked."""
+    with _as_owner(cluster_file), _locked(cluster_file) as entries:
+        users = {user.name: user for user in entries if user.name}
         yield users
+        gone = {user.serial for user in entries} - {user.serial for user in users.values()}
+        entries[:] = merged([User("", serial, 0.0) for serial in gone], [*users.values()])
 
 
 @contextlib.contextmanager
-def _locked(cluster_file: Path) -> Iterator[dict[str, User]]:
+def _locked(cluster_file: Path) -> Iterator[list[User]]:
     make_private_folder(cluster_file)
     # Without the lock, an addition could overwrite a revocation made at the same moment.
     path = users_path(cluster_file)
     with open(os.open(f"{path}.lock", os.O_WRONLY | os.O_CREAT, 0o600), "wb") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        users = {user.name: user for user in list_users(cluster_file)}
-        yield users
-        write_private(path, list(users.values()))
+        entries = []
+        with contextlib.suppress(FileNotFoundError):
+            entries = read_entries(path)
+        yield entries
+        write_private(path, entries)

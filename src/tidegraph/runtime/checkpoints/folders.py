@@ -12,7 +12,7 @@ import os
 import re
 import shutil
 import stat
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Final
 
@@ -34,14 +34,14 @@ def root_of(storage: Path, key: bytes) -> Path:
     return storage.absolute() / f"tidegraph-{name}"
 
 
-async def make_root(root: Path, in_use: Collection[Path] = ()) -> Path:
+async def make_root(root: Path, is_missed: Callable[[Path], bool] | None = None) -> Path:
     """Make a cluster's own folder, and give its real path. Raises ``OSError``.
 
     It must exist before any worker joins, because only what exists can be hidden from tasks.
     """
 
     def make() -> Path:
-        if root.resolve() in in_use and not root.exists():
+        if is_missed and not root.exists() and is_missed(root.resolve()):
             raise OSError(f"{root} has detached jobs' results, but is not there")
         root.parent.mkdir(parents=True, exist_ok=True)
         _make_private(root)

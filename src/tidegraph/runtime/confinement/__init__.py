@@ -23,6 +23,7 @@ from typing import Final
 import msgspec
 
 from tidegraph.runtime.confinement import landlock, mounts, privileges
+from tidegraph.runtime.confinement.paths import other_names
 
 NOWHERE: Final = "/proc/self/ns"
 """A working folder with no data, in which nobody can make a file."""
@@ -59,10 +60,15 @@ class Policy(msgspec.Struct, frozen=True):
 
     def to_hide(self) -> list[Path]:
         hidden = filter(self._leads_safely, self.hidden)
-        return _outermost([*hidden, *filter(self.can_protect, self.listed())])
+        return self._by_every_name([*hidden, *filter(self.can_protect, self.listed())])
 
     def to_freeze(self) -> list[Path]:
-        return _outermost(filter(self._leads_safely, self.read_only))
+        return self._by_every_name(filter(self._leads_safely, self.read_only))
+
+    def _by_every_name(self, paths: Iterable[str]) -> list[Path]:
+        named = _outermost(paths)
+        others = filter(self.can_protect_real, map(Path, other_names(map(str, named))))
+        return _outermost(map(str, [*named, *extra])) if (extra := list(others)) else named
 
     def _leads_safely(self, path: str) -> bool:
         real = os.path.realpath(path)
@@ -117,7 +123,8 @@ def apart(policy: Policy, work: Callable[[], None]) -> None:
 
     def confined() -> None:
         privileges.drop()
-        landlock.enter(policy.landlock, policy.to_hide(), policy.to_freeze())
+        # What it maps keeps the rules alive for as long as the process.
+        landlock.enter(policy.landlock, policy.to_hide(), policy.to_freeze(), largest=4 << 20)
         work()
         done.set()
 

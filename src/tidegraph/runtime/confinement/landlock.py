@@ -9,6 +9,7 @@ neighbour of the folders above it. Nothing can then be added to those folders or
 """
 
 import contextlib
+import math
 import os
 import stat
 import struct
@@ -45,17 +46,25 @@ def version() -> int:
     return found if found >= _RENAMES_FROM else 0
 
 
-def enter(version: int, hidden: Sequence[Path] = (), read_only: Sequence[Path] = ()) -> None:
-    """The paths must have no symbolic links in them."""
+def enter(
+    version: int,
+    hidden: Sequence[Path] = (),
+    read_only: Sequence[Path] = (),
+    largest: float = math.inf,
+) -> None:
+    """The paths must have no symbolic links in them.
+
+    A rule keeps its file from being freed. So a neighbour over ``largest`` bytes gets none.
+    """
     rights = _MOVE | (_OVER_A_FILE | _ADD_AND_REMOVE if hidden or read_only else 0)
     scopes = _ABSTRACT_SOCKETS_AND_SIGNALS if version >= SCOPES_FROM else 0
     governed = struct.pack("QQQ", rights | _MAKE_DEVICES, 0, scopes)
     ruleset = call("syscall", _CREATE_RULESET, governed, len(governed), 0)
     try:
         for path in _all_but(hidden):
-            _allow(ruleset, path, rights & _READ)
+            _allow(ruleset, path, rights & _READ, largest)
         for path in _all_but([*hidden, *read_only]):
-            _allow(ruleset, path, rights & ~_READ)
+            _allow(ruleset, path, rights & ~_READ, largest)
         call("syscall", _RESTRICT_SELF, ruleset, 0)
     finally:
         os.close(ruleset)
@@ -76,13 +85,15 @@ def _all_but(paths: Sequence[Path]) -> Iterator[Path]:
             pending += path.iterdir()
 
 
-def _allow(ruleset: int, path: Path, rights: int) -> None:
+def _allow(ruleset: int, path: Path, rights: int, largest: float) -> None:
     try:
         fd = os.open(path, os.O_PATH | os.O_NOFOLLOW)
     except OSError:  # it has gone, or was never within our reach
         return
     try:
-        if rights := rights if stat.S_ISDIR(os.fstat(fd).st_mode) else rights & _OVER_A_FILE:
+        if not stat.S_ISDIR((status := os.fstat(fd)).st_mode):
+            rights &= _OVER_A_FILE if status.st_size <= largest else 0
+        if rights:
             call("syscall", _ADD_RULE, ruleset, _PATH_BENEATH, struct.pack("=Qi", rights, fd), 0)
     finally:
         os.close(fd)

@@ -18,7 +18,9 @@ from tidegraph.runtime.confinement import Policy, mounts, privileges
 
 
 def main() -> None:
-    policy = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=Policy)
+    if not (encoded := sys.stdin.buffer.read()):
+        return  # the worker has been killed
+    policy = msgspec.msgpack.decode(encoded, type=Policy)
     slow = list(filter(None, (policy.storage, *policy.former_storage)))
     _hide_from_all(replace(policy, hidden=tuple(set(policy.hidden) - set(slow))))
     for folder in slow:  # last, since storage may hang

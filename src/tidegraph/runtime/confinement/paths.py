@@ -1,10 +1,14 @@
 """What a path leads through, and whether it still leads to the same thing."""
 
+import contextlib
 import ctypes
+import functools
 import os
+import re
 import struct
+from collections.abc import Iterable
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 from tidegraph.runtime.confinement.kernel import call
 
@@ -12,7 +16,58 @@ _MOST_LINKS: Final = 40  # as many as the kernel follows
 _AT_CWD, _BIRTH_TIME = -100, 0x800  # of statx
 _BIRTH_AT: Final = 80  # in its answer
 
+_KERNELS: Final = "/proc/", "/sys/"
+
 Identity = tuple[int, int, bytes] | None
+
+
+class Mount(NamedTuple):
+    device: str
+    root: str  # the part of that file system which it shows
+    point: str
+
+
+def mount_table() -> tuple[Mount, ...]:
+    """Bind mounts too, which ``os.path.ismount`` misses."""
+    return _parse_mounts(Path("/proc/self/mountinfo").read_bytes())
+
+
+@functools.lru_cache(1)
+def _parse_mounts(table: bytes) -> tuple[Mount, ...]:
+    def unescaped(name: bytes) -> str:
+        return os.fsdecode(re.sub(rb"\\(\d{3})", lambda code: bytes([int(code[1], 8)]), name))
+
+    return tuple(Mount(*map(unescaped, line.split()[2:5])) for line in table.splitlines())
+
+
+def other_names(real: Iterable[str]) -> set[str]:
+    """Where other mounts show these paths, or parts of them. It looks at those that have any."""
+    table, found = mount_table(), set()
+    at = {mount.point: mount for mount in table}
+    for path in real:
+        own = next((at[x] for x in (path, *map(str, Path(path).parents)) if x in at), None)
+        if own is None or own.root == "/null" or f"{path}/".startswith(_KERNELS):
+            continue  # a container may have covered it with ``/dev/null``
+        inner = os.path.normpath(os.path.join(own.root, os.path.relpath(path, own.point)))
+        for other in table:
+            if other.device != own.device or other == own:
+                continue
+            if (rest := _below(inner, other.root)) is not None:
+                same = path, os.path.normpath(os.path.join(other.point, rest))
+            elif (rest := _below(other.root, inner)) is not None:
+                same = os.path.join(path, rest), other.point
+            else:
+                continue
+            with contextlib.suppress(OSError):  # another mount may be in the way
+                if same[1] != path and os.path.samefile(*same):
+                    found.add(same[1])
+    return {path for path in found if not path.startswith(_KERNELS)}
+
+
+def _below(path: str, folder: str) -> str | None:
+    """What is left of a path that is this folder, or is in it."""
+    start = folder.rstrip("/") + "/"
+    return path[len(start) :] if f"{path}/".startswith(start) else None
 
 
 def links_in(path: str) -> set[str]:

@@ -33,6 +33,7 @@ class Shelter:
 
     def __init__(self) -> None:
         self.is_hung = False
+        self._is_sheltered = False  # the next executor starts from the kept namespace
         self._kept: tuple[str, list[int]] = "", []  # a folder, and a namespace that hides it
         self._waiting: dict[str, socket.socket] = {}  # by folder, for a helper's answer
 
@@ -43,19 +44,21 @@ class Shelter:
             for folder in policy.former_storage
             if self._ask(folder, _look, FORMER_SECONDS) is None
         }
-        self.is_hung = False
-        if policy.mounts and (folder := policy.storage):
-            if (namespace := self._ask(folder, _hide, _ACTIVE_SECONDS)) is not None:
+        self.is_hung = self._is_sheltered = False
+        if policy.protects_paths and (folder := policy.storage):
+            namespace = self._ask(folder, _hide if policy.mounts else _look, _ACTIVE_SECONDS)
+            self.is_hung = namespace is None
+            if namespace is not None:
                 _close(self._kept[1])
                 self._kept = folder, namespace
             elif self._kept[0] == folder and self._kept[1]:
-                self.is_hung = True
+                self._is_sheltered = True
                 silent.add(folder)
         return replace(policy, hidden=tuple(path for path in policy.hidden if path not in silent))
 
     def enter(self) -> None:
         """In a new executor, which must keep none of these descriptors."""
-        if self.is_hung:
+        if self._is_sheltered:
             mounts.join(*self._kept[1])
         _close(self._kept[1])
         for answer in self._waiting.values():

@@ -7,6 +7,7 @@ such as two analysts who each have a ``utils.py``. It is not a sandbox.
 """
 
 import contextlib
+import itertools
 import linecache
 import os
 import pkgutil
@@ -25,7 +26,7 @@ import msgspec
 from tidegraph.graph.recipes.environment import Environment
 from tidegraph.graph.recipes.sources import EarlierSource, Version, earlier_source, version_of
 from tidegraph.runtime.confinement import NOWHERE
-from tidegraph.runtime.executor import libraries
+from tidegraph.runtime.executor import libraries, module_generators
 from tidegraph.values.segments import write_at
 
 _KEPT: Final = 8
@@ -133,13 +134,21 @@ class Modules:
     def find_spec(
         self, name: str, path: Sequence[str] | None, target: ModuleType | None = None
     ) -> ModuleSpec | None:
-        """Find only what has a home or has been edited. But note any file's version first."""
+        """Find only what is private, as the other finders would unless it has a home or an edit."""
         if path is None and name in self._homes:
             edited = self._as_it_was(self._note(name, [self._homes[name]]), target)
-            return edited or PathFinder.find_spec(name, [self._homes[name]])
-        if path is None or self._is_private(name.partition(".")[0]):
-            return self._as_it_was(self._note(name, path), target)
-        return None
+            spec = edited or PathFinder.find_spec(name, [self._homes[name]])
+        elif (path is None or self._is_private(name.partition(".")[0])) and (
+            noted := self._note(name, path)
+        ):
+            later = list(itertools.dropwhile(lambda x: x is not self, sys.meta_path))[1:]
+            found = (x.find_spec(name, path, target) for x in later if hasattr(x, "find_spec"))
+            spec = self._as_it_was(noted, target) or next(filter(None, found), None)
+        else:
+            return None
+        if spec is not None:
+            module_generators.watch(spec)
+        return spec
 
     def _as_it_was(self, spec: ModuleSpec | None, reloaded: ModuleType | None) -> ModuleSpec | None:
         """A task that imports a module again gets what is there now, which it may have written."""

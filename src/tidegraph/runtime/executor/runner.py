@@ -10,7 +10,7 @@ from typing import Any, Final, NoReturn
 
 from xxhash import xxh3_64_intdigest
 
-from tidegraph.graph.recipes import fencing, listings
+from tidegraph.graph.recipes import fencing, listings, unlisted
 from tidegraph.graph.recipes.environment import MODULES_BLOB, Environment, unpack_preamble
 from tidegraph.graph.recipes.interpreter import Interpreter, RecipeError, is_private
 from tidegraph.protocol.names import NONE_SIZE, client_of, fencing_token
@@ -178,7 +178,7 @@ class Runner:
             stage, position = _LOADING, -1
             try:
                 if call is None:
-                    call = self._enter(self._graphs[batch.graph]).run
+                    call = self._enter(self._graphs[batch.graph], any(batch.inputs)).run
                 stage = _DECODING
                 met.clear()
                 inputs: list[Any] = []
@@ -276,7 +276,7 @@ class Runner:
                 error.add_note(f"This worker cannot see {unseen}, where relative paths start.")
         return encode_failure(error, stage, position, opened[0].take_trail() if opened else b"")
 
-    def _enter(self, graph: _Graph) -> Interpreter:
+    def _enter(self, graph: _Graph, follows_others: bool) -> Interpreter:
         if graph is not self._graph:
             self._graph = graph
             self.read_ahead.forget()
@@ -287,7 +287,7 @@ class Runner:
             with warnings.catch_warnings():
                 pass  # leaving it makes Python forget which warnings another graph has seen
         fences = graph.environment.fences
-        if graph.opened is None or (fences and fences.has_remote):
+        if graph.opened is None or follows_others or (fences and fences.has_remote):
             listings.forget()  # another process may have written since
         if graph.opened is None:
             preamble, environment = unpack_preamble(graph.preamble)
@@ -296,6 +296,8 @@ class Runner:
             interpreter = Interpreter(
                 preamble, lambda blob: self._pull(name, blob), lambda: self._task, self._await_lease
             )
+            if environment.fences and environment.fences.by_folder:
+                unlisted.install()
             if environment.fences and environment.fences.has_zarr:
                 from tidegraph.graph.writes import zarr_fences  # which imports numpy
 

@@ -9,12 +9,13 @@ import time
 from collections.abc import Callable, Mapping
 from contextlib import AbstractAsyncContextManager
 from functools import partial
+from pathlib import Path
 
 import msgspec
 import psutil
 
 from tidegraph.core.scheduler import SchedulerCore, views
-from tidegraph.eventlog import LoggedCore
+from tidegraph.eventlog import LoggedCore, retention
 from tidegraph.eventlog.layout import Resumed
 from tidegraph.net.auth.clusterfile import ClusterFile
 from tidegraph.net.auth.handshake import Door, Identity
@@ -97,6 +98,8 @@ class Driver:
         self.config = config
         self.cluster = cluster
         self.origin = recovered.ledger.origin if recovered else cluster.epoch
+        for logs in filter(None, (config.log.folder, config.log.ship_to)):
+            retention.note_state(Path(logs), state_folder.root if state_folder else None)
         resumed = None
         if recovered is not None:
             resumed = Resumed(recovered.core, self.origin, sum(recovered.ledger.steps.values()))
@@ -199,6 +202,9 @@ class Driver:
             with keeping_it_on_error(recovered.path.parent):
                 await self._restore_graphs(recovered)
             self.turns.restore(recovered.ledger)
+            for user, draws in recovered.ledger.draws.items():
+                for draw in draws.values():
+                    self.graphs.first_to_draw(user, draw)
         await self.state.begin()
         if recovered is not None:
             self._step(self._now(), [Restarted(self.config.settings)])
@@ -210,6 +216,7 @@ class Driver:
         if self.stopped.done():
             self.stopped.result()
         self._shelves.remove_leftovers()
+        self._shelves.check_copies()
 
     async def _restore_graphs(self, recovered: Recovered) -> None:
         entries = list(recovered.ledger.graphs.values())

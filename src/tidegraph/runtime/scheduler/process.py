@@ -37,7 +37,7 @@ from tidegraph.runtime.checkpoints.folders import Folders, make_root, root_of
 from tidegraph.runtime.scheduler import heap, standby
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.driver import Driver, Outdated, Service
-from tidegraph.runtime.scheduler.sessions.shelves import storage_in_use
+from tidegraph.runtime.scheduler.sessions.shelves import may_be_unmounted
 from tidegraph.runtime.scheduler.state import home, recovery, roster
 from tidegraph.runtime.scheduler.state.files import About
 from tidegraph.runtime.scheduler.state.folder import Forestalled, StateError, StateFolder
@@ -68,13 +68,17 @@ async def scheduler(
         last = max(claimed[0] if claimed else 0, last_claim(config.state_mirror, previous))
         cluster = _next_cluster(config, previous, sock, last)
         claimed_at, recovered, mirror = time.monotonic(), None, NoMirror()
-        if state_folder is not None:
+        if state_folder is None:
+            await home.require_named(config.cluster_file, [], About.of(cluster))
+        else:
             if config.state_mirror is not None:
-                mirror = Mirror(config.state_mirror, cluster)
+                check = home.mount_check(config.cluster_file, config.state_mirror)
+                mirror = Mirror(config.state_mirror, cluster, check)
             recovered = _recover(config.cluster_file, state_folder, mirror, previous, cluster)
             homes = [x.absolute() for x in (config.state_dir, config.state_mirror) if x]
             if recovered is None:
                 home.require_mounted(config.cluster_file, homes)
+                await home.require_named(config.cluster_file, homes, About.of(cluster))
             config = replace(config, mirrors=home.remember(config.cluster_file, homes, mirror.root))
             if mirror.root is not None:
                 following = roster.follow(config.cluster_file, mirror.root)
@@ -203,8 +207,10 @@ async def _checkpoint_folders(
     if config.checkpoint_dir is None:
         return None
     wanted = root_of(config.checkpoint_dir, cluster.credential.key)
+    home.require_storage(config.cluster_file, config.checkpoint_dir)
     # If it were made anew where storage is not mounted, the results in it would pass for deleted.
-    root = await make_root(wanted, in_use=storage_in_use(recovered.core) if recovered else ())
+    root = await make_root(wanted, may_be_unmounted(recovered.core) if recovered else None)
+    home.remember_storage(config.cluster_file, config.checkpoint_dir, root)
     ledger = recovered.ledger if recovered else Ledger(cluster.epoch)
     return Folders(root, ledger.origin, config.settings.checkpoint_seconds / 2, ledger.graphs)
 

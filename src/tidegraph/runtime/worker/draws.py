@@ -12,7 +12,7 @@ Waiter = Callable[[Draw], None]
 
 
 class Draws:
-    """Recent answers are kept to remind a scheduler that has been restarted, which saves none."""
+    """Recent answers are kept to remind a restarted scheduler, whose disk may have been failing."""
 
     def __init__(self, send: Callable[[Draw], None]) -> None:
         self._send = send

@@ -560,7 +560,10 @@ class Incarnation:
         free = self._limit - self._core.core.stored - overhead - sum(executors)
         room = free - int(_RESERVED_SHARE * self._limit)
         overhead += self._executors.shrink_to(int(_IDLE_EXECUTORS_SHARE * free), room)
-        sample = io.MemorySampled(overhead, executors, [slot.generation for slot in self._slots])
+        generations = [slot.generation for slot in self._slots]
+        sample = io.MemorySampled(
+            overhead, executors, generations, any(x.stalled for x in self._slots)
+        )
         if differs(sample, self._sample, self._limit):
             self._sample = sample
             self._swollen = 2 * sum(executors) > self._limit

@@ -15,7 +15,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from tidegraph.net.auth.clusterfile import issued_list, private_folder
+from tidegraph.net.auth.clusterfile import aliases_list, issued_list, private_folder
 from tidegraph.net.spawn import working_folder
 from tidegraph.protocol.wire import Welcome
 from tidegraph.runtime import confinement
@@ -68,6 +68,9 @@ class Protection:
         self._needed = working_folder(), os.path.realpath(tempfile.gettempdir())
         self._gaps = ["do all that the worker can (confinement is off)"]
         self._seen: dict[str, paths.Identity] = {}  # as the latest policy was made
+        self._mounted: tuple[paths.Mount, ...] = ()
+        self._protected: list[str] = []
+        self._others: set[str] = set()  # the names that other mounts give those
         self._listed: dict[str, int] = {}  # each list of issued files, and its length
         if config.confine:
             self._available, self._gaps = confinement.probe()
@@ -114,6 +117,8 @@ class Protection:
 
         hidden, exposed = _divide(policy, self._real(to_hide))
         exposed += _divide(policy, issued)[1]  # each executor reads the lists for itself
+        self._mounted, unseen = paths.mount_table(), [*hidden, *filter(policy.can_protect, issued)]
+        exposed += _divide(policy, paths.other_names(unseen))[1]
         packs = welcome.checkpoint_dir
         self._storage.update(
             filter(None, [packs or welcome.storage_setting, *welcome.former_storage])
@@ -128,7 +133,11 @@ class Protection:
         self._ours |= {name for name in self._taken if policy.mounts and not _is_squatted(name)}
         policy = replace(policy, placeholders=tuple(sorted(self._ours)))
         read_only, writable = _divide(policy, self._real(to_freeze))
-        links = sorted(set().union(*map(paths.links_in, [*to_hide, *to_freeze])))
+        writable += _divide(policy, paths.other_names(read_only))[1]
+        self._protected = [*unseen, *read_only]
+        self._others = paths.other_names(self._protected)
+        aliases = [name for file in files for name in _lines(aliases_list(file))]
+        links = sorted(set().union(*map(paths.links_in, [*to_hide, *to_freeze, *aliases])))
         pinned = tuple(
             link for link in links if policy.mounts or policy.can_protect_real(Path(link))
         )
@@ -180,6 +189,11 @@ class Protection:
                 seen[path] = now
             else:
                 changed = True
+        if (mounted := paths.mount_table()) != self._mounted:
+            if paths.other_names(self._protected) - self._others:
+                changed = True
+            else:
+                self._mounted = mounted
         if any(_length(file) != length for file, length in self._listed.items()):
             confinement.Policy(lists=tuple(self._listed)).listed()
             return True
@@ -203,6 +217,13 @@ def _length(file: str) -> int:
         return os.stat(file).st_size
     except OSError:
         return 0
+
+
+def _lines(file: Path) -> list[str]:
+    try:
+        return list(map(os.fsdecode, file.read_bytes().splitlines()))
+    except OSError:
+        return []
 
 
 def _disks() -> list[str]:

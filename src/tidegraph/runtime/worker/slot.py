@@ -116,6 +116,7 @@ class Slot:
         self._harvest: asyncio.TimerHandle | None = None
         self._lease = self._ticked_at = 0.0
         self._false_starts = 0
+        self._starting = 0.0  # seconds for which batches have waited for an executor's confinement
         self._executor: Executor | None = pool.take(NO_CLIENT, self)  # None while it restarts
 
     @property
@@ -194,6 +195,7 @@ class Slot:
         if (executor := self._executor) is None:
             return
         executor.child.check()
+        self._time_start(executor, elapsed)
         if self._out is not None and self._out.timeouts:
             held_up = executor.awaits_blob or now > self._lease
             self._time_run(self._out, 0.0 if held_up else elapsed)
@@ -204,6 +206,20 @@ class Slot:
                 self._take(NO_CLIENT)
             else:
                 executor.rest_if_due(now)
+
+    @property
+    def stalled(self) -> bool:
+        return self._starting > _STUCK_SECONDS
+
+    def _time_start(self, executor: Executor, elapsed: float) -> None:
+        """A path that it must hide may hang. The executor that replaces it shows for how long."""
+        if executor.ready:
+            self._starting = 0.0
+        elif self._out is not None and executor.child.pid and not executor.child.dying:
+            self._starting += elapsed
+            if self.stalled:
+                logger.warning("An executor hangs as it starts, so this worker pauses")
+                executor.child.kill()
 
     def _time_run(self, out: _Out, elapsed: float) -> None:
         """Count a tick against the run in progress. No fault of ours uses up a task's time."""

@@ -4,6 +4,7 @@ This is the worker's side of ``witness``: what it tells the scheduler must be tr
 true until it takes it back. Nothing here reads the core's state.
 """
 
+from collections import Counter
 from itertools import islice
 
 from tidegraph.protocol import control
@@ -230,6 +231,9 @@ class Conduct:
         for name in report.assignments if type(report) is control.MayStart else ():
             self._judge_allotment(name)
             self._asking.add(name)
+        if type(report) is control.Failed and report.failure == control.Failure.OUT_OF_MEMORY:
+            outgrew = worker.scheduler.jobs[report.graph].outgrew
+            outgrew |= Counter(dict.fromkeys(report.tasks, worker.memory_limit))
         if type(report) is control.Finished:
             job = worker.scheduler.jobs[report.graph]
             for task, name, size, fingerprint in zip(

@@ -135,6 +135,12 @@ class History:
                 wanted.update(plan.inputs[task])
         return wanted
 
+    def has_work(self) -> bool:
+        """Once it is closed, it makes only what its importers wait for."""
+        if self.outputs_left and self.job.closed:
+            return not self.wanted_once_closed(again=False) <= self.fingerprints.keys()
+        return bool(self.outputs_left)
+
     def has_yet_to_read(self, task: int) -> bool:
         """Of an import."""
         is_output = task in self.job.plan.outputs
@@ -147,7 +153,7 @@ class History:
     def awaited_imports(self, known: dict[int, set[int]]) -> set[int]:
         """``known`` has the answers so far, or a chain of closed graphs would take for ever."""
         if id(self) not in known:
-            tasks = () if self.job.removed else self.job.plan.imports
+            tasks = () if self.job.removed or self.job.leaving else self.job.plan.imports
             waiting = set(filter(self.has_yet_to_read, tasks))
             if waiting and self.job.closed:
                 waiting &= self.wanted_once_closed(False, known)
@@ -719,7 +725,7 @@ class Witness:
             plans = [h.job.plan for h in inside + newcomers if not h.job.removed]
             size = sum([len(p.inputs) * BYTES_PER_TASK + p.edges * BYTES_PER_EDGE for p in plans])
             fits = size <= self._scheduler.world.conditions.scheduler.memory_budget
-            will_end = any(h.outputs_left and not h.job.plan.imports for h in inside)
+            will_end = any(h.has_work() and not h.job.plan.imports for h in inside)
             check(fits or not will_end, "admitted beyond the memory budget:", plans)
 
     def _judge_hand_over(self, name: int, workers: set[int]) -> None:

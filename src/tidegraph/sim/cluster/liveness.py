@@ -89,7 +89,7 @@ def await_jobs(world: World, last_fault: float) -> None:
     while any(not job.outcome for job in world.jobs.values()):
         world.run_for(pause)
         unused = pause * _slots_idle_for_memory(world)
-        excused += unused
+        excused += max(unused, pause * _slots_kept_from_writes(world))
         world.tally["slot seconds excused for want of memory"] += int(unused)
         pause = min(1.0, 2 * pause)
         if watched_since == NEVER and not cut_off and calm.has_come():
@@ -119,6 +119,20 @@ def _slots_idle_for_memory(world: World) -> int:
     if not any(_may_hold_roots(world, g) for g in world.scheduler.core.graphs.values()):
         workers = [worker for worker in workers if worker.is_saving_memory()]
     return sum(executor.batch is None for worker in workers for executor in worker.executors)
+
+
+def _slots_kept_from_writes(world: World) -> int:
+    """How many slots idle only because a runnable task with side effects may not have them."""
+    workers = [worker for worker in _working(world) if not worker.draining]
+    running = {run for w in workers for e in w.executors if (run := e.running())}
+    idle = sum(executor.batch is None for worker in workers for executor in worker.executors)
+    for g in world.scheduler.core.graphs.values() if idle and running else ():
+        job = world.scheduler.jobs[g.id]
+        if fragile := job.plan.writes | job.plan.at_most_once:
+            waiting = fragile.intersection(_runnable(world, g, job.plan))
+            if any((job, task) not in running for task in waiting) and _is_at_cap(world, g):
+                return min(idle, max(1, sum([w.machine.slots for w in workers]) // 10))
+    return 0
 
 
 def _critical_path(world: World, job: Job, starts_before: list[int]) -> float:
@@ -155,7 +169,7 @@ def _check_no_slot_idles(
     if world.now - max(watched_since, min([since for since, _ in idle])) > _IDLE_SECONDS:
         world.idle_slot_judged |= any(not job.outcome for job in world.jobs.values())
     running = {run for w in workers for e in w.executors if (run := e.running())}
-    waiting = {}
+    waiting, largest = {}, max([worker.memory_limit for worker in workers])
     for g in world.scheduler.core.graphs.values():
         job = world.scheduler.jobs[g.id]
         if _has_no_slot_left(world, job):
@@ -169,7 +183,8 @@ def _check_no_slot_idles(
             size = job.plan.input_bytes(task) if job.plan.inputs[task] else job.plan.sizes[task]
             patience = _IDLE_SECONDS + size / _SLOWEST_RATE
             for idle_since, worker in idle:
-                if not _suits(world, job, worker):
+                outgrown = worker.memory_limit <= job.outgrew[task] < largest
+                if outgrown or not _suits(world, job, worker):
                     continue
                 if world.now - max(since, idle_since) > patience and _has_memory(worker, size):
                     raise Violation(f"{worker.name} idles while {job.plan} task {task} waits")

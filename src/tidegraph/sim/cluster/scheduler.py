@@ -260,6 +260,11 @@ class Scheduler(JudgedScheduler):
         self._cuts[graph] = held[-1], safe
 
     def perform(self, instructions: list[io.SchedulerInstruction]) -> None:
+        gone = []
+        if len(self._graphs) != len(self.core.graphs):
+            gone = [self.jobs[x] for x in self._graphs if x not in self.core.graphs]
+        for job in gone:
+            job.leaving = True
         for instruction in instructions:
             if type(instruction) is io.ToWorker:
                 self._to_worker(instruction.worker, instruction.messages)
@@ -285,6 +290,8 @@ class Scheduler(JudgedScheduler):
                 self.after(seconds, self._shelve, instruction, self.restarts)
             elif type(instruction) is io.Expel:
                 self._expel(self.clients[instruction.client], instruction.reason)
+        for job in gone:
+            job.leaving = False
         if len(self._graphs) != len(self.core.graphs):
             self._judge_removals()
         self.witness.judge_step(not self.core.settings.durable or instructions[:1] == [io.Sync()])

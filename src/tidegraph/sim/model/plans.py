@@ -140,6 +140,7 @@ class Job:
         self.passed_on: dict[int, int] = {}  # values never stored, each with its batch's first run
         self.lent: set[int] = set()  # values given to another graph's task, or kept once done
         self.failure: GraphFailed | None = None
+        self.leaving = False  # this step has removed it, which is judged after the step's orders
         self.removed = False
         self.removed_at = NEVER
         self.closed = False  # its client closed it, or left without it being detached
@@ -154,6 +155,7 @@ class Job:
         self.raised: Counter[int] = Counter()
         self.crashed: Counter[int] = Counter()
         self.overran: Counter[int] = Counter()
+        self.outgrew: Counter[int] = Counter()  # the largest worker that it rightly found too small
         self.interrupted: Counter[int] = Counter()  # its executor died, for whatever reason
         self.stranded: set[int] = set()  # values passed on to a run that its batch never finished
         self.results: dict[int, Datum] = {}  # of outputs, by assignment

@@ -53,6 +53,7 @@ class Worker:
     memory: int = 0
     spilled: int = 0
     running: list[Running] = field(default_factory=list)
+    gathering: list[int] = field(default_factory=list)  # graphs; see ``Pong``
 
     retraction: int = 0  # the ticket of an unanswered ``Retract``
     retracted_at: float = -NEVER  # when it answered the last one
@@ -74,6 +75,9 @@ class Share:
     had_share_at: float = NEVER  # to within a machine, or wanted no more
     waiting: bool = False  # that was so long ago that a slot is being freed for it
     over_cap_ticks: int = 0
+    overrun: float = (
+        0.0  # the part of its clock that is for runs that have outlasted their estimates
+    )
 
 
 @dataclass(eq=False)

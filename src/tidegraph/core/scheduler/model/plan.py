@@ -100,12 +100,14 @@ class Cuts:
     lacking_since: float = NEVER  # while a cut waits for values that never leave their executors
     lineage: "array[float]" = field(default_factory=lambda: array("f"))  # columns, if it is bulky
     made_at: "array[float]" = field(default_factory=lambda: array("f"))
+    spread: tuple[int, ...] = ()  # how things stood when its copies were last seen to be apart
     history: int = -1  # microseconds to replay it from the last insured generation, once complete
     depth: int = 0  # generations up to and including it
     insured: list[int] = field(default_factory=list)  # the outputs that are pinned
     fallbacks: list[int] = field(default_factory=list)  # the nearest earlier insured graphs
     storing: list[int] = field(default_factory=list)  # outputs kept while storage takes them
     store_at: float = NEVER
+    store_again_at: float = 0.0  # after storage has refused them, unless it is retired
     stored: bool = False  # its outputs were sent to storage, and no later round has replaced them
     looping: bool = False
     superseded: bool = False  # and it has packs, which go once it is retired
@@ -160,8 +162,11 @@ class Pool:
     shared_at: float = -NEVER  # when graphs' shares were worked out; see ``policy.crews``
     balance_at: float = NEVER
     speculate_at: float = 0.0
+    # By worker, a number for its machine. 0 if it is not accepting, as in the last place.
+    hosts: "array[int]" = field(default_factory=lambda: array("i", [0]))
+    untimed: dict[int, None] = field(default_factory=dict)  # graphs that may have such runs
     queued: dict[int, None] = field(default_factory=dict)  # graphs; see ``policy.load_control``
-    # By client: the graphs of a round, and those that it replaces. See ``policy.generations``.
+    # By the graph that began it: those of a round, and those that it replaces. See ``generations``.
     store_rounds: dict[int, tuple[list[int], list[int]]] = field(default_factory=dict)
     suspects: set[int] = field(default_factory=set)  # silent for so long that we do without them
     false_alarms: dict[int, list[float]] = field(default_factory=dict)  # when each came back

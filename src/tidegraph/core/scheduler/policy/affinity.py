@@ -7,6 +7,7 @@ worker, or moving them would take a good part of its time, or they are large and
 busy with other graphs. Merges go to the holders of their splits, if those are few.
 """
 
+from array import array
 from bisect import bisect_left
 from heapq import heappush
 
@@ -26,6 +27,12 @@ def make_rings(s: Cluster) -> None:
     pool.members = sorted(s.accepting.values(), key=lambda w: (w.peer.host, w.id))
     pool.positions = {w.id: position for position, w in enumerate(pool.members)}
     pool.equipped = [w for w in pool.members if w.resources]
+    numbers = {
+        host: n for n, host in enumerate(dict.fromkeys(w.peer.host for w in pool.members), 1)
+    }
+    pool.hosts = array("i", [0]) * (len(s.leaving) + 1)
+    for w in pool.members:
+        pool.hosts[w.id] = numbers[w.peer.host]
     pool.rings = {}
     for w in pool.members:
         pool.rings.setdefault(w.environment, []).extend([w.id] * w.slots)

@@ -9,6 +9,7 @@ from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER, Worker
+from tidegraph.core.scheduler.model.tasks import ASSIGNED
 from tidegraph.core.scheduler.policy import (
     blocks,
     crews,
@@ -187,10 +188,21 @@ def even_out(s: Cluster) -> None:
             # Backing off as the stall grows stops a task that nobody else wants from shuttling.
             rested = s.now >= w.retracted_at + min(1.0, (w.retracted_at - w.progress_at) / 4)
             if wait > 2 * BALANCE_SECONDS and rested and not w.retraction and wait > _moving(s, w):
-                commands.retract(s, w)
+                commands.retract(s, w, whole=_may_be_indispensable(s, w))
                 wanted -= 1
     if pool.balance_at == NEVER and ((pool.idle and pool.loaded) or pool.held_back):
         pool.balance_at = s.now + BALANCE_SECONDS
+
+
+def _may_be_indispensable(s: Cluster, w: Worker) -> bool:
+    """Then the part of its queue that it gives back may be just what must return to it."""
+    needing = (g for g in s.graphs.values() if g.attempts.needs_memory and w.id in g.loads)
+    queued = (
+        g.state[x] == ASSIGNED and g.holder[x] == w.id
+        for g in needing
+        for x in g.attempts.needs_memory
+    )
+    return any(queued)
 
 
 def _moving(s: Cluster, w: Worker) -> float:

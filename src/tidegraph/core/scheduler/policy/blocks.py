@@ -247,6 +247,8 @@ class Block:
             self._micros += self._inputs
         commands.assign(s, self.w, g, self.tasks, hold, limits.allotment(s, self.w, g.user))
         g.queues.served.add(self.w.id)
+        if not g.profile.typical and len(s.runnable) > 1:
+            s.pool.untimed[g.id] = None
         g.crew.members.add(self.w.id)
         g.queues.unstoppable.update((x, g.assignment[x]) for x in self._unstoppable)
         edges = count * len(g.inputs) // len(g.state)

@@ -43,16 +43,47 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
                 last_resorts[g] = -backlog
             else:  # no clock lags by more than the head start, so a toll must stay below that
                 tolls[g] = tuning.HEAD_START_MICROS * s.slots * crew / (crew + due)
+    doubtful = _on_credit(s, w, list(tolls)) if s.pool.untimed else []
+    for g in doubtful:
+        del tolls[g]
     ranks = _ranks(tolls)
     graphs = sorted(ranks, key=ranks.__getitem__)
     if idle := w.id in s.pool.idle:
         graphs += sorted(last_resorts, key=last_resorts.__getitem__)
     else:  # it is only adding to its queue, which can wait for work of its own
         users, front = {g.user for g in own}, (True, s.pool.share.front)
+        if graphs:  # but not for a debtor's, since serving one brings everybody else up to them
+            deep = s.pool.share.front + tuning.HEAD_START_MICROS * s.slots
+            users = {x for x in users if x.share.clock <= deep or x is graphs[0].user}
         graphs = [g for g in graphs if g.user in users or ranks[g][:2] <= front]
     if s.pool.queued:
         graphs = load_control.reorder(s, graphs)
-    return [(g, g not in own) for g in graphs] + [(g, True) for g in own if idle]
+    second = [g for g in own if g in tolls] + doubtful
+    return [(g, g not in own) for g in graphs] + [(g, True) for g in second if idle]
+
+
+def _on_credit(s: Cluster, w: Worker, graphs: list[Graph]) -> list[Graph]:
+    """Untimed ones, whose users' other untimed runs fill their shares, and are hardly billed.
+
+    A run that has lasted long does not count, since its slot can be taken back.
+    """
+    since, untimed = s.now - tuning.STARVED_SECONDS, s.pool.untimed
+    slots: Counter[User | Graph] = Counter()
+    for name in list(untimed):
+        g = s.graphs.get(name)
+        if g is None or g.profile.typical or g.share.served_at < since:
+            del untimed[name]
+        else:
+            slots[g] = sum([min(x.runs, s.workers[n].slots) for n, x in g.loads.items()])
+            slots[g.user] += slots[g]
+    users = dict.fromkeys(g.user for g in s.runnable.values())
+    per_weight = s.slots / sum([user.weight for user in users])
+    return [
+        g
+        for g in (graphs if len(users) > 1 else ())
+        if not g.profile.typical
+        and slots[g.user] - slots[g] >= max(w.slots, per_weight * g.user.weight)
+    ]
 
 
 def _ranks(tolls: dict[Graph, float]) -> dict[Graph, fairness.Rank]:

@@ -136,7 +136,7 @@ def _thin_out(s: Cluster, g: Graph) -> None:
             _let_go(s, g, cut)
     cuts.held = staying[::-1]
     if g.copies.packs and len(staying) < before:
-        tasks = np.concatenate([view(cut.tasks) for cut in staying])
+        tasks = np.concatenate([replication.irreplaceable(g), *(view(x.tasks) for x in staying)])
         if cuts.stored:
             tasks = np.concatenate((tasks, view(g.outputs)))
         commands.delete_packs(s, g, set(np.unique(view(g.copies.saved)[tasks]).tolist()))

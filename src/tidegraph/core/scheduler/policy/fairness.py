@@ -71,6 +71,17 @@ def settle(s: Cluster, g: Graph) -> None:
     g.share.clock += micros
 
 
+def bill_running(s: Cluster) -> None:
+    """At each tick, bill what runs have used beyond their estimates, until the true bills come."""
+    overrun = dict.fromkeys(s.users.values(), 0.0)
+    for _, g, run in s.running():
+        seconds = min(run.seconds, s.now - g.submitted_at)
+        overrun[g.user] += max(0.0, 1e6 * seconds - g.charged[run.task]) / g.user.weight
+    for user, micros in overrun.items():
+        user.share.clock += micros - user.share.overrun
+        user.share.overrun = micros
+
+
 def find_starved(s: Cluster) -> None:
     """At each tick, help whoever has ready tasks but has long had no slot at all.
 

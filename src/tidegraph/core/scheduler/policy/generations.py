@@ -45,39 +45,61 @@ def reconsider(s: Cluster, g: Graph) -> None:
         g.cuts.superseded = bool(g.copies.packs)  # some may be in use
 
 
+def _loop_of(g: Graph) -> list[Graph]:
+    """The generations that are linked to this one, finished or not."""
+    linked, pending = {g.id: g}, [g]
+    while pending:
+        lending = pending.pop().lending
+        for x in (*lending.sources.values(), *lending.importers.values()):
+            if x.id not in linked and x.submit.persist and client_of(x.id) == client_of(g.id):
+                linked[x.id] = x
+                pending.append(x)
+    return [x for _, x in sorted(linked.items()) if x.cuts.looping or _is_under_way(x)]
+
+
+def _is_under_way(g: Graph) -> bool:
+    """If a loop does not wait for its steps, what is live of it is spread over several."""
+    return g.running and g.cuts.history < 0 and bool(g.lending.sources) and not g.submit.separate
+
+
 def _store(s: Cluster, g: Graph) -> None:
-    """Begin a *round*, which saves all that is live of this client's loops, and so is a cut."""
-    if (client := client_of(g.id)) in s.pool.store_rounds:
+    """Begin a *round*, which saves all that is live of this one's loop, and so is a cut."""
+    loop = [x for x in _loop_of(g) if x.id in s.graphs and x.failure is None]
+    busy = {name for members, _ in s.pool.store_rounds.values() for name in members}
+    if any(x.id in busy for x in loop):
         return
-    own = [x for x in s.graphs.values() if x.cuts.looping and client_of(x.id) == client]
     members, obsolete = [], []
-    for x in own:
+    for x in loop:
         tasks = replication.held(x, columns.view(x.outputs))
         tasks = tasks[columns.view(x.flags).take(tasks) & OUTPUT != 0]
         if x.cuts.stored and x.lending.retired and not len(tasks):
             obsolete.append(x.id)
-        elif len(tasks) and not (x.cuts.stored or x.failure):
-            x.cuts.history, x.cuts.stored, x.cuts.superseded = 0, True, False
+        if x.cuts.stored and x.copies.saved:
+            tasks = tasks[columns.view(x.copies.saved).take(tasks) == 0]
+        if len(tasks) and (x.lending.retired or s.now >= x.cuts.store_again_at):
+            x.cuts.history, x.cuts.stored, x.cuts.superseded = min(0, x.cuts.history), True, False
             x.cuts.storing = tasks.tolist()
             x.cuts.store_at = x.submitted_at + s.settings.checkpoint_seconds  # it has a folder then
             commands.keep(x, tasks)
             members.append(x.id)
-    s.pool.store_rounds[client] = members, obsolete
+    g.cuts.history = 0
+    s.pool.store_rounds[g.id] = members, obsolete
 
 
 def _on_stored(s: Cluster, g: Graph) -> None:
     tasks, g.cuts.storing = columns.ints(g.cuts.storing), []
     if not (g.copies.saved and columns.view(g.copies.saved).take(tasks).all()):
         g.cuts.stored, g.cuts.superseded = False, True
+        g.cuts.store_again_at = s.now + tuning.MEMORY_SECONDS
     commands.let_go(s, g, tasks)
     end_rounds(s)
 
 
 def end_rounds(s: Cluster) -> None:
-    for client, (names, obsolete) in list(s.pool.store_rounds.items()):
+    for starter, (names, obsolete) in list(s.pool.store_rounds.items()):
         members = [g for g in map(s.graphs.get, names) if g and g.failure is None]
         if not any(g.cuts.storing for g in members):
-            del s.pool.store_rounds[client]
+            del s.pool.store_rounds[starter]
             for g in map(s.graphs.get, obsolete if all(g.cuts.stored for g in members) else ()):
                 if g is not None:
                     g.cuts.stored, g.cuts.superseded = False, True
@@ -102,10 +124,12 @@ def _on_complete(s: Cluster, g: Graph) -> None:
     # In a loop that waits for each step, the generation before this one is not yet retired.
     looping = any(x.lending.retired for y in sources for x in (y, *y.lending.sources.values()))
     g.cuts.looping = looping
-    if not looping or g.lending.released or not _is_worth_insuring(s, g):
+    if not looping or not _is_worth_insuring(s, g):
         return
-    if s.settings.storage:
+    if s.settings.storage and not g.user.share.over_cap_ticks:
         _store(s, g)
+    if g.lending.released or g.user.share.over_cap_ticks:
+        return
     if len(s.workers) < 2 or 2 * g.tally.held_bytes > tuning.CUT_MEMORY_SHARE * s.memory_limit:
         return
     s.counters["generations insured"] += 1
@@ -133,3 +157,13 @@ def _let_go(s: Cluster, g: Graph) -> None:
     if g.failure is None:
         commands.unpin(s, g, g.cuts.insured)
     g.cuts.insured, g.cuts.fallbacks = [], []
+
+
+def give_up(s: Cluster, g: Graph) -> bool:
+    """Make room, if this generation is kept only as a cut. True if it was."""
+    if spare := g.lending.retired and g.failure is None:
+        _let_go(s, g)
+        if g.cuts.storing:
+            g.cuts.store_at = NEVER
+            _on_stored(s, g)
+    return spare

@@ -4,6 +4,7 @@ A task that is known or likely to have side effects is left alone.
 """
 
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -56,32 +57,47 @@ def preempt(s: Cluster) -> None:
         _restart_stragglers(s, [run for run in stoppable if run[0].id not in pool.vacating])
 
 
+def _is_gathering(s: Cluster, user: User, worker: int) -> bool:
+    """Whether one of their runs there waits for a long fetch, and not for a slot."""
+    graphs = filter(None, map(s.graphs.get, s.workers[worker].gathering))
+    return worker in user.runs and any(g.user is user for g in graphs)
+
+
 def _find_waiting(s: Cluster, slots: Counter[User], running: list[_Run]) -> list[Graph]:
-    """A graph of each user who has had tasks to run for a long time, and has run none.
+    """The graphs of each user who has had tasks to run for a long time, and has run none.
 
     One who has had more than anybody is helped only while the cluster has relief to give.
     """
-    unbilled = (g.user.share.clock + 1e6 * run.seconds / g.user.weight for _, g, run in running)
-    front = max([s.pool.share.front, *unbilled])
-    wanting = {
-        g.user: g
+    front = max([s.pool.share.front, *(g.user.share.clock for _, g, _ in running)])
+    wanting = _by_user(
+        g
         for g in s.graphs.values()
         if (g.id in s.runnable or any(load.runs for load in g.loads.values())) and not g.halted
         if _may_use_a_slot(s, g)
-    }
+    )
     for worker, (user, until) in list(s.pool.lent.items()):
         unused = worker in s.pool.idle and worker not in user.runs
         if unused or until <= s.now or user not in wanting or worker not in s.accepting:
             del s.pool.lent[worker]
+        elif _is_gathering(s, user, worker):
+            s.pool.lent[worker] = user, s.now + LOAN_SECONDS
     for user in s.users.values():
         if slots[user] or user not in wanting or user.share.had_slot_at > s.now:
             user.share.had_slot_at = s.now
         since = max(user.share.had_slot_at, user.progress_at)
         owed = user.share.clock <= front or s.pool.relief > 0
-        particular = user in wanting and suiting.has_only_particular(wanting[user])
+        particular = user in wanting and all(map(suiting.has_only_particular, wanting[user]))
         crowded = particular or not s.pool.idle
         user.share.waiting = owed and s.now - since > STARVED_SECONDS and crowded
-    return [g for user, g in wanting.items() if user.share.waiting]
+    return [g for user, graphs in wanting.items() if user.share.waiting for g in graphs]
+
+
+def _by_user(graphs: Iterable[Graph]) -> dict[User, list[Graph]]:
+    """Each user's newest first."""
+    found: dict[User, list[Graph]] = {}
+    for g in graphs:
+        found.setdefault(g.user, []).append(g)
+    return {user: own[::-1] for user, own in found.items()}
 
 
 def _may_use_a_slot(s: Cluster, g: Graph) -> bool:
@@ -113,28 +129,52 @@ def _free_slots(s: Cluster, waiting: list[Graph], slots: Counter[User], runs: li
     users = dict.fromkeys([*slots, *(g.user for g in waiting)])  # a set's order would sway the sum
     weights = sum([user.weight for user in users])
     runs.sort(key=lambda run: run[2].seconds)
+    helped, tried = set[User](), set[tuple[User, object]]()
     for needy in waiting:
-        if needy.user.runs:  # they are queued behind long tasks, and must come back first
-            for worker in needy.user.runs:
-                commands.retract(s, s.workers[worker], whole=True)
+        kind = needy.user, (needy.queues.environment, bool(needy.attempts.interrupted))
+        plain = not (suiting.has_only_particular(needy) or needy.any_flags & SIDE_EFFECTS)
+        if needy.user in helped or (plain and kind in tried):
             continue
-        if _is_held_by_limit(s, needy):
+        tried.update([kind] * plain)
+        for (
+            worker
+        ) in needy.user.runs:  # they are queued behind long tasks, and must come back first
+            commands.retract(s, s.workers[worker], whole=True, sparing=True)
+        if not all(_is_gathering(s, needy.user, worker) for worker in needy.user.runs):
+            helped.add(needy.user)
+            continue
+        idle = needy.user.runs and not (needy.queues.count or stretches.roots_left(needy))
+        if idle or _is_held_by_limit(s, needy):
+            tried.discard(kind)
             continue
         over = {x for x in slots if slots[x] > max(1.0, s.slots * x.weight / weights)}
         useful = (run for run in runs if run[1].user in over and _would_help(s, needy, run))
         victim = next(useful, None)
-        if over and not any(g.user in over for _, g, _ in runs):
-            # All their runs have side effects. Another's has the slot that was kept from those.
+        if not any(g.user in over for _, g, _ in runs):
+            # All their runs have side effects, and another's has the slot that was kept from those.
+            # Or there are more users than slots. Then a victim makes no equal one in turn.
             spare = [run for run in runs if run[2].task not in run[1].attempts.interrupted]
             spare = [run for run in spare if run[2].seconds > STARVED_SECONDS]
+            if not over:
+                rich = {x for x in slots if slots[x] > s.slots * x.weight / weights}
+                most, ties = needy.user.weight, not needy.attempts.interrupted
+                rich = {x for x in rich if x.weight < most or (ties and x.weight == most)}
+                spare = [x for x in spare if x[1].user in rich]
+                spare.sort(key=lambda run: run[1].user.weight)
             victim = next((run for run in spare if _would_help(s, needy, run)), None)
         if victim is not None:
+            helped.add(needy.user)
             _take(s, needy.user, slots, victim)
 
 
 def _is_held_by_limit(s: Cluster, g: Graph) -> bool:
     """Whether it waits behind a task that may not have a slot, so that freeing one is no use."""
-    if not g.any_flags & SIDE_EFFECTS or limits.unstoppable_allowed(s, g.user) > 0:
+    limited = g.any_flags & SIDE_EFFECTS and limits.unstoppable_allowed(s, g.user) <= 0
+    return bool(limited) and _has_unstoppable_ready(s, g)
+
+
+def _has_unstoppable_ready(s: Cluster, g: Graph) -> bool:
+    if not g.any_flags & SIDE_EFFECTS:
         return False
     state = view(g.state)
     ready = ((state == READY) | (state == ROOT)).nonzero()[0][: s.settings.slice_size]
@@ -156,19 +196,24 @@ def _even_shares(s: Cluster, slots: Counter[User], runs: list[_Run]) -> None:
         for g in s.runnable.values()
         if (g.queues.count or stretches.roots_left(g)) and not g.halted
         if g.id not in s.pool.queued and not suiting.has_only_particular(g)
-        if not g.any_flags & SIDE_EFFECTS  # or it may be their limit that holds it back
+        if not _is_held_by_limit(s, g)
     }
     weights = sum([user.weight for user in dict.fromkeys([*slots, *wanting])])
     machine = max([w.slots for w in s.accepting.values()], default=0)
     long = sorted([x for x in runs if x[2].seconds > STARVED_SECONDS], key=lambda x: x[2].seconds)
     for user in s.users.values():
         due = min(s.slots * user.weight / (weights or 1), user.slot_cap or s.slots)
-        lacking = int(due - machine - slots[user] + 0.99) if user in wanting else 0
+        # A brief run has ended by the time that we hear of it.
+        flowing = s.now < user.progress_at + s.tick_seconds
+        used = max(slots[user], min(user.slots, _not_anothers(s, slots, user)) * flowing)
+        lacking = int(due - machine - used + 0.99) if user in wanting else 0
         if lacking <= 0 or s.pool.idle or user.share.had_share_at > s.now:
             user.share.had_share_at = s.now
-        if s.now < user.share.had_share_at + STARVED_SECONDS or not slots[user]:
+        if s.now < user.share.had_share_at + STARVED_SECONDS or not used:
             continue
         user.share.had_share_at = s.now - STARVED_SECONDS / 2  # time for these to show
+        if _has_unstoppable_ready(s, wanting[user]):
+            lacking = min(lacking, limits.unstoppable_allowed(s, user))
         for victim in long:
             _, g, run = victim
             over = slots[g.user] - 1 >= max(1.0, s.slots * g.user.weight / weights)
@@ -176,6 +221,10 @@ def _even_shares(s: Cluster, slots: Counter[User], runs: list[_Run]) -> None:
             if lacking and over and once and _would_help(s, wanting[user], victim):
                 lacking -= 1
                 _take(s, user, slots, victim)
+
+
+def _not_anothers(s: Cluster, slots: Counter[User], user: User) -> int:
+    return s.slots - (slots.total() - slots[user])
 
 
 def _vacate(s: Cluster, w: Worker, g: Graph, run: Running) -> None:

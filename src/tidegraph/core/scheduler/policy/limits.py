@@ -8,7 +8,7 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER, User, Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE
-from tidegraph.core.scheduler.policy import cuts, resources, suiting
+from tidegraph.core.scheduler.policy import cuts, generations, resources, suiting
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import (
     PATIENT_TICKS,
@@ -18,7 +18,7 @@ from tidegraph.core.scheduler.tuning import (
 )
 from tidegraph.protocol.control import Status
 from tidegraph.protocol.jobs import Ending
-from tidegraph.protocol.names import SIDE_EFFECTS
+from tidegraph.protocol.names import AT_MOST_ONCE, SIDE_EFFECTS
 
 _FLOWING_SECONDS: Final = 0.5
 _LEAST_COPY_PAUSE: Final = 5.0
@@ -79,9 +79,12 @@ def _beside_loans(s: Cluster, w: Worker, user: User) -> int:
 
 
 def is_unstoppable(g: Graph, task: int) -> bool:
-    """Whether it may be long, and its slot could not be taken back."""
+    """Whether it may be long, and its slot could not be taken back.
+
+    Writes of chunks are alike. How long a user's function took says nothing of its next call.
+    """
     brief = 0 < g.profile.estimates[g.group[task]] < STARVED_SECONDS * 1e6
-    return bool(g.flags[task] & SIDE_EFFECTS) and not brief
+    return bool(g.flags[task] & (AT_MOST_ONCE if brief else SIDE_EFFECTS))
 
 
 def unstoppable_allowed(s: Cluster, user: User) -> int:
@@ -105,7 +108,7 @@ def unstoppable_allowed(s: Cluster, user: User) -> int:
 
 def enforce(s: Cluster) -> None:
     """Once a tick."""
-    held: Counter[User] = Counter()
+    held: Counter[User] = Counter(dict.fromkeys(s.users.values(), 0))
     for g in s.graphs.values():
         held[g.user] += g.tally.held_bytes
         for task in [*g.queues.oversized, *(heap[0] for heap in g.queues.needy.values())]:
@@ -145,6 +148,7 @@ def _spare_workers(s: Cluster, graphs: Iterable[Graph]) -> bool:
     """
     graphs = list(graphs)
     freed = [commands.end_holds(s, g) for g in graphs if g.lending.holding]
+    freed += [generations.give_up(s, g) for g in graphs if g.cuts.insured or g.cuts.storing]
     saved = [g for g in graphs if g.shelf.saved and g.tally.held_bytes and g.failure is None]
     for g in saved:
         commands.free_workers(s, g)

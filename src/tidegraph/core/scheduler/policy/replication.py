@@ -10,8 +10,8 @@ from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
 from tidegraph.core.scheduler.policy import affinity
 from tidegraph.core.scheduler.safety import commands
-from tidegraph.core.scheduler.tuning import BUDDIES
-from tidegraph.protocol.names import NO_WORKER
+from tidegraph.core.scheduler.tuning import BUDDIES, MAX_STRIKES
+from tidegraph.protocol.names import NO_WORKER, OUTPUT
 
 
 def backups(g: Graph, tasks: Ints, confirmed: bool = False) -> Ints:
@@ -139,12 +139,68 @@ def _back_up_again(s: Cluster, g: Graph, tasks: Ints, turn: int) -> None:
 def top_up(s: Cluster, g: Graph) -> None:
     """Once a tick, try again for whatever found no worker, or has lost its backup."""
     wanted = [columns.ints(sorted(g.copies.pinned))] if g.copies.pinned else []
+    stranded = None
     if g.copies.short and len(s.workers) > 1:
         wanted.append(commands.lacking_copies(g))
     if len(s.accepting) < len(s.workers) and any(map(s.leaving.__getitem__, g.loads)):
         tasks = (view(g.state) == DONE).nonzero()[0]
         wanted.append(tasks[view(s.leaving).take(view(g.holder).take(tasks)) != 0])
+        stranded = wanted[-1]
     if g.copies.saved:
         wanted.append((view(g.state) == RESTORING).nonzero()[0])
     if wanted:
         _place(s, g, columns.distinct(np.concatenate(wanted)))
+    if stranded is not None and s.settings.storage:
+        _save_stranded(s, g, stranded)
+    if g.copies.backed_up and g.cuts.spread != _layout(s, g):
+        _spread_over_machines(s, g)
+
+
+def _layout(s: Cluster, g: Graph) -> tuple[int, ...]:
+    return s.roster, g.copies.moves, not g.tally.outputs_left
+
+
+def _spread_over_machines(s: Cluster, g: Graph) -> None:
+    """Drains, refusals and late joiners can leave both copies on one machine. Move the second."""
+    hosts = view(s.pool.hosts)
+    tasks = held(g, irreplaceable(g)) if hosts.max() > 1 else columns.ints([])
+    tasks = tasks[g.want_backups(tasks)]
+    home = hosts.take(view(g.holder).take(tasks), mode="clip")
+    first, second = (view(column).take(tasks) for column in g.copies.backups)
+    near = [(x > 0) & (hosts.take(x, mode="clip") == home) & (home > 0) for x in (first, second)]
+    lone = tasks[(near[0] & (second == NO_WORKER)) | (near[1] & (first == NO_WORKER))]
+    lone = columns.ints([x for x in lone.tolist() if g.copies.refusals.get(x, 0) < MAX_STRIKES])
+    for holder, part in by_holder(s, g, lone):
+        size = int(view(g.size).take(part).max())
+        far = [w for w in s.pool.members if w.peer.host != holder.peer.host]
+        if far := [w for w in far if w.memory + size <= w.memory_limit]:
+            turn = holder.id + int(s.now / s.tick_seconds)
+            commands.back_up(s, g, holder, far[turn % len(far)], part)
+    for own, is_near, other in (first, near[0], second), (second, near[1], first):
+        there = hosts.take(other, mode="clip")
+        spare = is_near & (other > 0) & (there > 0) & (there != home)
+        spare &= view(g.copies.kept).take(tasks) == 0  # a cut may want three
+        for task, worker in zip(tasks[spare].tolist(), own[spare].tolist(), strict=True):
+            commands.drop_third_copy(s, g, task, worker)
+    if not (len(lone) or (first < 0).any() or (second < 0).any()):
+        g.cuts.spread = _layout(s, g)
+
+
+def irreplaceable(g: Graph) -> Ints:
+    """The values that are kept because a second run is forbidden, or may fail the graph."""
+    outputs = view(g.outputs) if g.submit.persist else columns.ints([])
+    outputs = outputs[view(g.flags).take(outputs) & OUTPUT != 0]
+    return columns.distinct(np.concatenate((outputs, columns.ints(g.copies.pinned))))
+
+
+def _save_stranded(s: Cluster, g: Graph, tasks: Ints) -> None:
+    """These are on draining workers. Storage takes those that no other worker has yet."""
+    tasks = held(g, np.intersect1d(tasks, irreplaceable(g)))
+    for column in g.copies.backups:
+        heirs = np.maximum(view(column).take(tasks), NO_WORKER)
+        tasks = tasks[(heirs == NO_WORKER) | (view(s.leaving).take(heirs) != 0)]
+    if g.copies.saved:
+        tasks = tasks[view(g.copies.saved).take(tasks) == 0]
+    under_way = [task for _, part, _ in g.copies.saving.values() for task in part]
+    for holder, part in by_holder(s, g, tasks[~np.isin(tasks, under_way)]):
+        commands.save(s, g, holder, part)

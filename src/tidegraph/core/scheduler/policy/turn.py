@@ -87,6 +87,7 @@ def _tick(s: Cluster) -> None:
     moving.tick(s)
     lateness.reconsider(s)
     crews.tick(s)
+    fairness.bill_running(s)
     fairness.find_starved(s)
     load_control.reconsider(s)
     reserving.tick(s)

@@ -29,7 +29,7 @@ def on_finished(s: Cluster, g: Graph, tasks: list[int]) -> None:
     flags, holder = g.flags, g.holder
     first = [task for task in tasks if flags[task] & INLINE and task not in g.lending.dropped]
     first = [task for task in first if task not in g.copies.awaited]
-    if keeping.is_stuck_over_cap(g):  # a large value could not be given up, once it is reported
+    if keeping.is_stuck_over_cap(s, g):  # a large value could not be given up, once it is reported
         for task in filter(holder.__getitem__, first):
             s.fail(g, Ending.OVER_CAP, task, amount=g.user.memory_cap)
         first = [task for task in first if not holder[task]]
@@ -90,6 +90,7 @@ def on_forget(s: Cluster, g: Graph, forget: Forget) -> None:
                 repair.review(s, g, task)  # now, or it could still be assigned
     imports.release_unclaimed(s, g, forget.tasks)
     imports.review_holds(s, g)
+    imports.release_unrepeatable(s, g)
 
 
 def _check(g: Graph, tasks: list[int]) -> None:

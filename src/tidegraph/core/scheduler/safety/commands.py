@@ -102,12 +102,12 @@ def recheck(s: Cluster, g: Graph, task: int) -> None:
     s.schedule_review(g, task)
 
 
-def retract(s: Cluster, w: Worker, whole: bool = False) -> None:
+def retract(s: Cluster, w: Worker, whole: bool = False, sparing: bool = False) -> None:
     """Ask for half of a worker's queue back, or all. The answer is owed within its lease."""
     if not w.retraction:
         s.counters["retractions"] += 1
         w.retraction = s.next_ticket()
-        s.outbox(w.id).append(Retract(w.retraction, whole))
+        s.outbox(w.id).append(Retract(w.retraction, whole, sparing))
 
 
 def try_link(s: Cluster, w: Worker, peer: Worker) -> None:
@@ -151,6 +151,13 @@ def back_up(s: Cluster, g: Graph, holder: Worker, target: Worker, tasks: Ints) -
     if len(tasks):
         s.counters["backups ordered"] += len(tasks)
         copies.order(s, g, target, tasks, np.full(len(tasks), holder.id))
+
+
+def drop_third_copy(s: Cluster, g: Graph, task: int, worker: int) -> None:
+    places = {g.holder[task], *(column[task] for column in g.copies.backups)}
+    assert worker != g.holder[task] and sum(x in s.accepting for x in places - {worker}) == 2
+    s.counters["copies moved to another machine"] += 1
+    copies.strike_off(s, g, task, worker)
 
 
 def save(s: Cluster, g: Graph, holder: Worker, tasks: Ints) -> None:

@@ -26,6 +26,13 @@ class Counted:
         self.caught_up: list[int] = []  # a worker, for each of its tasks that is no longer ahead
 
 
+def _count_for_earlier_readers(g: Graph, task: int) -> None:
+    """It has run again. Those that were assigned before that wait for other inputs, not for it."""
+    for reader in g.readers_of(task):
+        if g.state[reader] == AHEAD and g.assignment[reader] < g.assignment[task]:
+            g.missing[reader] += 1
+
+
 def by_loop(s: Cluster, g: Graph, results: Results) -> Counted:
     state, flags, size, fingerprint, holder = g.state, g.flags, g.size, g.fingerprint, g.holder
     inputs, input_start, needed = g.inputs, g.input_start, g.needed
@@ -40,6 +47,8 @@ def by_loop(s: Cluster, g: Graph, results: Results) -> Counted:
         size[task] = task_size
         if flags[task] or fingerprint[task] or not task_size:
             counted.unusual.append((task, fingerprint[task]))
+            if fingerprint[task]:
+                _count_for_earlier_readers(g, task)
         fingerprint[task] = new_fingerprint | 1
 
         for x in inputs[input_start[task] : input_start[task + 1]]:
@@ -72,6 +81,9 @@ def by_numpy(s: Cluster, g: Graph, results: Results) -> Counted:
     old = fingerprint.take(tasks)
     unusual = (old | view(g.flags).take(tasks) | (sizes == 0)).nonzero()[0]
     counted.unusual = list(zip(tasks[unusual].tolist(), old[unusual].tolist(), strict=True))
+    for task, previous in counted.unusual:
+        if previous:
+            _count_for_earlier_readers(g, task)
     fingerprint[tasks] = columns.ints(results.fingerprints, "Q") | 1
 
     inputs, _ = columns.rows(g.input_start, g.inputs, tasks)

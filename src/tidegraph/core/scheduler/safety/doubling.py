@@ -52,6 +52,9 @@ def on_copied(s: Cluster, g: Graph, tasks: list[int]) -> None:
 
 
 def tick(s: Cluster, g: Graph) -> None:
+    if s.returning:  # no copy is ordered meanwhile
+        g.copies.awaited_since = s.now
+        return
     awaited = sorted(g.copies.awaited)
     patient = g.copies.doubled and s.now < g.copies.awaited_since + s.settings.lease
     waiting = set(_exposed(s, g, awaited)) if patient else set()

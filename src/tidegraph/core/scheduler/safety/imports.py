@@ -23,7 +23,7 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.tasks import DONE
 from tidegraph.core.scheduler.safety import copies
 from tidegraph.protocol.jobs import Ending
-from tidegraph.protocol.names import OUTPUT
+from tidegraph.protocol.names import AT_MOST_ONCE, OUTPUT
 
 _EDGES_PER_OUTPUT: Final = 1000
 
@@ -172,3 +172,17 @@ def release_unclaimed(s: Cluster, g: Graph, tasks: Iterable[int]) -> None:
         g.flags[task] &= ~OUTPUT
         g.needed[task] -= 1
     copies.discard_unneeded(s, g, idle)
+
+
+def release_unrepeatable(s: Cluster, g: Graph) -> None:
+    """Free ``at_most_once`` results of calls that have no future, and that no graph refers to."""
+    if not (g.submit.separate and g.any_flags & AT_MOST_ONCE and g.running and g.failure is None):
+        return
+    idle = g.copies.pinned & g.lending.unwanted
+    for importer in g.lending.importers.values() if idle else ():
+        idle -= {output for source, output in importer.lending.imports.values() if source is g}
+    if tasks := sorted(x for x in idle if g.flags[x] & AT_MOST_ONCE):
+        s.must_sync = True  # or a restart could bring back a reader
+        g.copies.pinned.difference_update(tasks)
+        view(g.needed)[tasks] -= 1
+        copies.discard_unneeded(s, g, tasks)

@@ -100,9 +100,13 @@ def end_for_room(s: Cluster, g: Graph, ending: Ending, amount: int) -> None:
         s.fail(g, ending, task, amount=amount)
 
 
-def is_stuck_over_cap(g: Graph) -> bool:
+def is_stuck_over_cap(s: Cluster, g: Graph) -> bool:
     """Whether its user has had the time to come back under their cap, and has not."""
-    return g.user.share.over_cap_ticks >= PATIENT_TICKS
+    user = g.user
+    if user.share.over_cap_ticks < PATIENT_TICKS:
+        return False
+    own = (x for x in s.graphs.values() if x.user is user)  # they may have, since the last tick
+    return 0 < user.memory_cap < sum([x.tally.held_bytes for x in own])
 
 
 def _unfinished_calls(g: Graph) -> list[int]:

@@ -319,7 +319,7 @@ def _announce(s: Cluster, g: Graph) -> None:
     if (
         g.submit.persist
         and g.tally.held_bytes
-        and keeping.is_stuck_over_cap(g)
+        and keeping.is_stuck_over_cap(s, g)
         and keeping.may_be_ended(g)
     ):
         keeping.end_for_room(s, g, Ending.OVER_CAP, g.user.memory_cap)  # it could not be, later
@@ -402,6 +402,8 @@ def _remove(s: Cluster, g: Graph) -> None:
             }
     imports.unclaim(s, g, sorted(g.lending.claiming))
     imports.end_holds(s, g)
+    for source in g.lending.sources.values():
+        imports.release_unrepeatable(s, source)
     g.lending.watchers.clear()  # they would hold a cycle of columns until a full collection
 
     if g.failure is not None and not g.closed:

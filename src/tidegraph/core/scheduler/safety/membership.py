@@ -62,6 +62,7 @@ def on_pong(s: Cluster, w: Worker, pong: Pong) -> None:
     silence, w.silent_ticks = w.silent_ticks, 0
     w.heard = max(w.heard, pong.sent)
     w.memory, w.spilled, w.running = pong.memory, pong.spilled, pong.running
+    w.gathering = pong.gathering
     age = s.now - pong.ping_sent
     # By then the next ping is on its way, so a worker that has caught up shows it at once.
     was_late = bool(w.lag)

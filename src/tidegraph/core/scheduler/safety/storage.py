@@ -25,7 +25,7 @@ from tidegraph.protocol.scheduler_io import DeletePacks
 
 def save(s: Cluster, g: Graph, holder: Worker, tasks: list[int]) -> None:
     if not g.copies.saved:
-        g.copies.saved = array("i", [0]) * len(g.state)
+        g.copies.saved = array("q", [0]) * len(g.state)
     pack, names = s.next_ticket(), [g.assignment[task] for task in tasks]
     g.copies.packs.add(pack)
     g.copies.saving[pack] = holder.id, tasks, names

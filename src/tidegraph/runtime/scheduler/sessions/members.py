@@ -9,7 +9,7 @@ from collections import Counter
 import psutil
 
 from tidegraph.net.auth.credentials import ADMIN, WORKER, Principal, Role
-from tidegraph.net.auth.users import User, read_users, users_path
+from tidegraph.net.auth.users import User, mend_list, merged, read_entries, revoked_in, users_path
 from tidegraph.net.failures import Rejected
 from tidegraph.net.sockets import is_loopback, split_address
 from tidegraph.net.stream.reliable import Open
@@ -18,6 +18,7 @@ from tidegraph.protocol.control import Peer
 from tidegraph.protocol.scheduler_io import CancelRequested, ClientJoined, UserChanged, WorkerJoined
 from tidegraph.protocol.wire import ClientHello, Roster, Welcome, WorkerHello, WorkerVersions
 from tidegraph.runtime.checkpoints.folders import root_of
+from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.sessions.clients import ClientSession
 from tidegraph.runtime.scheduler.sessions.context import Context
@@ -49,6 +50,8 @@ class Members:
         self._client_ids = itertools.count(1)
         self._versions: Counter[_Versions] = Counter()  # living workers that run each set
         self._users: dict[Principal, User] = {}  # the analysts who are not revoked
+        self._entries: list[User] = []  # of every list that there has been
+        self._mender = DaemonPool(1, "tidegraph-users")
         self._users_stamp: tuple[int, int] | None = None
         self._warned = False
         self._probing = Pace()
@@ -202,15 +205,17 @@ class Members:
             stamp = status.st_ino, status.st_mtime_ns
             if stamp == self._users_stamp and not restored:
                 return
-            users = {user.principal: user for user in read_users(path)}
+            listed = read_entries(path)
         except FileNotFoundError:
             return  # revoking never removes it, so nobody has been added yet, or its disk is away
         except OSError as error:
             logger.warning("keeping the old list of users: %s", error)
             return
-        known = {client.principal for client in self.clients.values()}
-        known.update(data.owner for data in self._context.graphs)
-        revoked = {who for who in known if who.role is Role.ANALYST} - users.keys()
+        self._entries = entries = merged(self._entries, listed)
+        if set(entries) != set(listed):
+            logger.warning("the list of users is an old copy, and is given what it lacks")
+            self._mender.submit(mend_list, cluster_file, entries)
+        users = {user.principal: user for user in entries if user.name}
         for user in users.values():
             if user != self._users.get(user.principal):
                 self._context.inbox.post(
@@ -220,10 +225,11 @@ class Members:
         for worker in self.workers.values():
             self._send_roster(worker)
         for client in list(self.clients.values()):
-            if client.principal in revoked:
+            if client.principal.role is Role.ANALYST and client.principal not in users:
                 client.end("its credentials were revoked")
+        revoked = revoked_in(entries)  # and not whoever is merely missing
         for data in self._context.graphs:
-            if data.owner in revoked:
+            if data.owner.role is Role.ANALYST and data.owner.serial in revoked:
                 self._context.inbox.post(CancelRequested(data.id, forget=True))
 
 

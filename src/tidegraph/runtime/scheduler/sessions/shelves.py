@@ -2,13 +2,16 @@
 
 A shelf goes in its graph's checkpoint folder if there is one that works, and otherwise with the
 state. Its values come from the workers through the relay, so they need not see either.
+One that is with the state is in any mirror too, and whichever copy is sound mends the other.
 """
 
 import asyncio
 import contextlib
 import logging
+import math
 import os
 import re
+import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Callable, Coroutine
 from functools import partial
@@ -23,7 +26,9 @@ from tidegraph.runtime.checkpoints.folders import Folders
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.confinement.paths import identity
 from tidegraph.runtime.scheduler.sessions.relay import Relay
-from tidegraph.runtime.scheduler.state.mirror import NoMirror
+from tidegraph.runtime.scheduler.state.files import results_name
+from tidegraph.runtime.scheduler.state.folder import SET_ASIDE, sync_path
+from tidegraph.runtime.scheduler.state.mirror import NoMirror, copy_file
 from tidegraph.runtime.scheduler.state.shelf_files import Damaged, Reader, Writer, check_room
 
 logger = logging.getLogger(__name__)
@@ -33,6 +38,7 @@ _NAME: Final = re.compile(r"results-(\d+)(\.\w+\.part)?")
 _THREADS: Final = 4
 _VALUES_PER_PULL: Final = 4096
 _PAUSE_SECONDS: Final = 0.1
+_RECHECK_SECONDS: Final = 30.0
 _LEASES_OF_PATIENCE: Final = 2  # for workers that hand nothing over, and are not given up either
 
 _T = TypeVar("_T")
@@ -56,11 +62,29 @@ def _folder_of(place: str) -> Path:
 
 
 def _place_of(folder: Path) -> str:
-    """It says which root this is, since a bare mount point can have another of the same name."""
+    """It says which root this is, since a bare mount point can have another of the same name.
+
+    And which folder that is in, if that too proves that the storage is mounted.
+    """
     if (root := identity(str(folder.parent))) is None:
         raise OSError(f"{folder.parent} is not there")
-    _, number, birth = root  # the device's number may change with each mount
-    return f"{folder}#{number}-{birth.hex()}"
+    above = identity(str(folder.parent.parent))
+    proofs = [root, above] if above and above[0] == root[0] and above[2] else [root]
+    # The device's number may change with each mount.
+    return f"{folder}#" + ",".join(f"{number}-{birth.hex()}" for _, number, birth in proofs)
+
+
+def _is_mounted(place: str) -> bool:
+    """This blocks. Either of the folders that it names will do."""
+    root, proofs = _folder_of(place).parent, place.rpartition("#")[2].split(",")
+    now = (identity(str(folder)) for folder in (root, root.parent))
+    return any(x and f"{x[1]}-{x[2].hex()}" == proof for x, proof in zip(now, proofs, strict=False))
+
+
+def may_be_unmounted(core: SchedulerCore) -> Callable[[Path], bool]:
+    """Gives a blocking test of whether a root has results, and no proof that they are deleted."""
+    places = {g.shelf.place for g in core.graphs.values()} - {"", _WITH_STATE}
+    return lambda root: any(_folder_of(x).parent == root and not _is_mounted(x) for x in places)
 
 
 class Shelves:
@@ -89,6 +113,8 @@ class Shelves:
         self._readers: dict[int, tuple[int, Reader]] = {}  # by graph, with the shelf's ticket
         self._saving: dict[int, asyncio.Task[None]] = {}
         self._complained: set[int] = set()
+        self._checker = DaemonPool(1, "tidegraph-mending")
+        self._checked_at: dict[int, float] = {}
 
     def close(self) -> None:
         for task in self._saving.values():
@@ -106,6 +132,7 @@ class Shelves:
     def remove(self, graph: int) -> None:
         self._readers.pop(graph, None)
         self._complained.discard(graph)
+        self._checked_at.pop(graph, None)
         if (task := self._saving.pop(graph, None)) is not None:
             task.cancel()
         for place in self._places.pop(graph, ()):
@@ -117,7 +144,7 @@ class Shelves:
     def _path(self, place: str, graph: int) -> Path:
         folder = self._state if place == _WITH_STATE else _folder_of(place)
         assert folder is not None
-        return folder / f"results-{graph}"
+        return folder / results_name(graph)
 
     async def _on_disk(self, place: str, work: Callable[[], _T]) -> _T:
         call = self._pools[place == _WITH_STATE].run(work)
@@ -146,6 +173,8 @@ class Shelves:
             ways.append((self._folders.root, self._save_to_storage))
         if self._state is not None:
             ways.append((self._state.parent, partial(self._write, _WITH_STATE)))
+        if self._mirror.stands_in:
+            ways.append((self._mirror.root, self._save_to_mirror))
         try:
             for where, way in ways:
                 try:
@@ -174,9 +203,15 @@ class Shelves:
         place = await self._in_time(self._pools[False].run(partial(_place_of, folder)))
         return await self._write(place, order)
 
-    async def _write(self, place: str, order: Shelve) -> str:
+    async def _save_to_mirror(self, order: Shelve) -> str:
+        """It is read from there, as if the state's own copy had been lost."""
+        if await self._on_disk(_WITH_STATE, (own := self._path(_WITH_STATE, order.graph)).exists):
+            await self._on_disk(_WITH_STATE, own.unlink)  # of an earlier attempt
+        return await self._write(_WITH_STATE, order, self._copies(order.graph)[0])
+
+    async def _write(self, place: str, order: Shelve, mirrored: Path | None = None) -> str:
         self._places.setdefault(order.graph, set()).add(place)
-        path = self._path(place, order.graph)
+        path = mirrored or self._path(place, order.graph)
         own, left = place == _WITH_STATE, sum(memoryview(order.sizes).cast("q"))
         writer = Writer(path, self._key, self._origin, order.graph, order.assignments, order.sizes)
         self._promised[own] += left
@@ -188,7 +223,7 @@ class Shelves:
                 self._promised[own] -= len(data)
                 left -= len(data)
             await self._on_disk(place, writer.finish)
-            if own:
+            if own and not mirrored:
                 await self._on_disk(place, partial(self._mirror.keep, path))
         finally:
             self._promised[own] -= left
@@ -244,7 +279,7 @@ class Shelves:
                 return Reader(candidate, self._key, self._origin, graph)
         if place == _WITH_STATE:
             path.parent.stat()  # a successor may have renamed it
-        elif _place_of(path.parent) != place:
+        elif not _is_mounted(place):
             raise OSError(f"{path.parent.parent} is not the folder that it was. Is it mounted?")
         raise Damaged(f"{path} is missing")
 
@@ -257,22 +292,24 @@ class Shelves:
         known, reader = self._readers.get(graph, (0, None))
 
         def read() -> tuple[Reader, tuple[list[int], bytes]]:
-            with contextlib.suppress(FileNotFoundError):
+            with contextlib.suppress(FileNotFoundError, Damaged):
                 if reader and known == ticket:
                     return reader, reader.piece(pull.assignments, pull.offset)
             own = self._open(place, graph)
             return own, own.piece(pull.assignments, pull.offset)
 
-        def read_or_mend() -> tuple[Reader, tuple[list[int], bytes]]:
+        def read_any() -> tuple[Reader, tuple[list[int], bytes]]:
             try:
                 return read()
-            except Damaged:
-                if place != _WITH_STATE or not self._mirror.bring_back(self._path(place, graph)):
-                    raise
-            return read()
+            except OSError:
+                for path in self._copies(graph) if place == _WITH_STATE else ():
+                    with contextlib.suppress(Damaged, FileNotFoundError):
+                        copy = Reader(path, self._key, self._origin, graph)
+                        return copy, copy.piece(pull.assignments, pull.offset)
+                raise
 
         try:
-            reader, contents = await self._on_disk(place, read_or_mend)
+            reader, contents = await self._on_disk(place, read_any)
         except OSError as error:
             job = format_job_id(self._origin, graph)
             logger.error("cannot read the saved results of job %s: %s", job, error)
@@ -281,7 +318,56 @@ class Shelves:
             return RelayRefused(pull.ticket)
         if graph in self._places:
             self._readers[graph] = ticket, reader
+            if place == _WITH_STATE and reader.path.parent != self._state:
+                self._check_soon(graph)
         return RelayPiece(pull.ticket, *contents)
+
+    # Mending.
+
+    def check_copies(self) -> None:
+        """In the background, since a start cannot wait for them all to be read."""
+        for g in self._core.graphs.values():
+            if self._mirror.path and g.shelf.place == _WITH_STATE:
+                self._check_soon(g.id)
+
+    def _check_soon(self, graph: int) -> None:
+        def checked(_: object) -> None:
+            self._checked_at[graph] = time.monotonic()
+            if graph not in self._places:  # a copy may have outlived it
+                self._places[graph] = {_WITH_STATE}
+                self.remove(graph)
+
+        if time.monotonic() > self._checked_at.get(graph, -math.inf) + _RECHECK_SECONDS:
+            self._checked_at[graph] = math.inf
+            self._checker.run(partial(self._mend, graph)).add_done_callback(checked)
+
+    def _copies(self, graph: int) -> list[Path]:
+        """A state that gave way to its mirror may have had what that lacks."""
+        if self._state is None or self._mirror.path is None:
+            return []
+        return [
+            x / results_name(graph) for x in (self._mirror.path, self._state.parent / SET_ASIDE)
+        ]
+
+    def _mend(self, graph: int) -> None:
+        """This blocks."""
+        sound: dict[Path, bytes] = {}
+        own, mirrored, *_ = paths = self._path(_WITH_STATE, graph), *self._copies(graph)
+        for path in paths:
+            with contextlib.suppress(OSError):
+                sound[path] = Reader(path, self._key, self._origin, graph).check()
+        if (best := next(iter(sound), None)) is None:
+            return
+        if sound.get(mirrored) != sound[best]:
+            self._mirror.keep(best)
+        if best != own:
+            try:
+                check_room(own.parent, best.stat().st_size)
+                copy_file(best, own)
+                sync_path(own.parent)
+                logger.warning("took %s from its copy in %s", own.name, best.parent)
+            except OSError as error:
+                logger.error("only %s has a sound copy of %s: %s", best.parent, own.name, error)
 
 
 def _discard(writer: Writer, path: Path) -> None:

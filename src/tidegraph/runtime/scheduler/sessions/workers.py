@@ -5,6 +5,7 @@ import logging
 import math
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import Any, get_args
 
 import msgspec
@@ -53,6 +54,7 @@ from tidegraph.runtime.scheduler.sessions.context import Context
 from tidegraph.runtime.scheduler.sessions.disk_wait import DiskWait
 from tidegraph.runtime.scheduler.sessions.outbox import WINDOW, Party
 from tidegraph.runtime.scheduler.sessions.probe import Pace, Probe
+from tidegraph.runtime.scheduler.state.ledger import Drew
 from tidegraph.runtime.scheduler.storage.spools import missing_piece
 
 logger = logging.getLogger(__name__)
@@ -177,13 +179,25 @@ class WorkerSession(Party):
                 self._context.worker_counters.update(message.counters)
                 self.counters = message.counters
             case Draw():
-                self.send([self._context.graphs.first_to_draw(message)])
+                self._judge(message)
             case PullBlob():
                 self.pull(message)
             case RelayPull():
                 self._context.relay.pull(self, message)
             case RelayPiece() | RelayRefused():
                 self._context.relay.answered(self.id, message)
+
+    def _judge(self, draw: Draw) -> None:
+        """The answer waits for the state, so that no restart lets another task be first too."""
+        context, first = self._context, draw
+        client = context.core.clients.get(client_of(draw.graph))  # a reminder's graph may be gone
+        data = context.graphs.get(draw.graph)
+        user = data.user if data else client.user.name if client else None
+        if user is not None and (first := context.graphs.first_to_draw(user, draw)) is draw:
+            context.inbox.note(Drew(user, draw))
+        context.inbox.post(
+            partial(context.state.once_synced_or_lapsed, partial(self.send, [first]))
+        )
 
     def _keep(self, upload: Uploaded) -> None:
         if len(upload.assignments) != len(upload.values):

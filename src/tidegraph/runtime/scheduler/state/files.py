@@ -10,7 +10,8 @@
 
 Logs and user data are sequences of the event log's checksummed frames. User data goes to the log
 first so that a small graph costs no file, and one sync covers everything. Its files are
-made from the spools, so a snapshot needs nothing from the logs before it.
+made from the spools, so a snapshot needs nothing from the logs before it. Their frames say in
+which epoch and at which step that was, so that a copy can be trusted wherever it is found.
 """
 
 import contextlib
@@ -142,13 +143,39 @@ def read_frames(path: Path, length: int) -> Iterator[frames.Frame]:
         yield frame
 
 
-def file_user_data(unfiled: Mapping[Path, Iterable[object]]) -> None:
+def file_user_data(unfiled: Mapping[Path, Iterable[object]], epoch: int, steps: int) -> None:
     for path, messages in unfiled.items():
         path.unlink(missing_ok=True)  # a predecessor's child may still be writing to it
         with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
             for payload in map(msgspec.msgpack.encode, messages):
-                file.write(frames.encode(USER_DATA, 0, payload))
+                file.write(frames.encode(steps, epoch, payload))
         sync_path(path)
+
+
+def filed_data(ledger: Ledger) -> dict[str, int]:
+    """The files that a restart reads, and how many messages each has."""
+    return {
+        user_data_path(Path(), graph.id, number).name: count
+        for graph in ledger.graphs.values()
+        if graph.whole
+        for number, count in graph.filed.items()
+    }
+
+
+def is_intact(file: Path, count: int, history: Ledger | None = None) -> bool:
+    """Names come again in other states, so a copy must be from a step of this ``history``."""
+    try:
+        for frame in frames.FrameReader(file):
+            if history and not 0 <= frame.time <= history.steps.get(frame.mark, -1):
+                return False
+            count -= 1
+    except (frames.LogError, FileNotFoundError):
+        return False
+    return not count
+
+
+def results_name(graph: int) -> str:
+    return f"results-{graph}"
 
 
 def remove_unneeded(state: Path, snapshot: int, graphs: Mapping[int, GraphEntry]) -> None:

@@ -5,6 +5,7 @@
     lock                held by the scheduler that is running
     epoch-<epoch>/      the state: see ``files``
     set-aside/          the last state that could not be resumed, for an operator to look at
+      cluster-<name>/   one that was another cluster file's, in case that file comes back
 
 The lock is only a courtesy, since a frozen process keeps it and a network file system may ignore
 it. What counts is that a scheduler *claims* the state, by renaming it after its own epoch, before
@@ -28,8 +29,10 @@ from typing import Final
 from tidegraph.net.auth.clusterfile import make_folders
 
 PULSE_SECONDS: Final = 0.25
+SET_ASIDE: Final = "set-aside"
 
 _CLAIM: Final = re.compile(r"epoch-(\d+)")
+_FOREIGN: Final = "cluster-"
 _PULSE: Final = "pulse"
 
 
@@ -131,14 +134,20 @@ class StateFolder:
             reason = f"another scheduler has taken over {self.root}, or it is gone: {error}"
             raise Superseded(reason) from None
 
-    def set_aside(self) -> Path:
+    def foreign(self, cluster: str) -> Path:
+        return self.root / SET_ASIDE / f"{_FOREIGN}{cluster}"
+
+    def set_aside(self, foreign: str = "") -> Path:
         """Empty the state, and say where its files have gone."""
         self.check()
-        aside = self.root / "set-aside"
-        shutil.rmtree(aside, ignore_errors=True)
-        aside.mkdir(0o700)
+        aside = self.foreign(foreign) if foreign else self.root / SET_ASIDE
+        make_folders(aside, 0o700)
+        for earlier in aside.iterdir():
+            if not earlier.name.startswith(_FOREIGN):
+                shutil.rmtree(earlier) if earlier.is_dir() else earlier.unlink()
         for file in sorted(self.path.iterdir()):  # ``about.json`` first
             file.rename(aside / file.name)
+        sync_path(aside)
         sync_path(self.path)
         return aside
 

@@ -1,34 +1,45 @@
-"""Tell a state whose disk is not mounted from one that has been deleted.
+"""Tell a state that has been deleted from one whose disk is not mounted, or that was not named.
 
 Starting afresh makes the real state an old copy, for good. So a file beside the cluster file says
-on which mount the state was last seen, and its mirror.
+where and on which mount the state was last seen, and its mirror.
 """
 
+import asyncio
 import contextlib
 import os
-import re
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Final
 
 import msgspec
 
 from tidegraph.net.auth.clusterfile import private_folder, write_private
+from tidegraph.runtime.checkpoints.threads import DaemonPool
+from tidegraph.runtime.confinement.paths import mount_table
+from tidegraph.runtime.scheduler.state import recovery
+from tidegraph.runtime.scheduler.state.files import About
 from tidegraph.runtime.scheduler.state.folder import StateError
 
 _MOST_MIRRORS: Final = 8
+_LOOK_SECONDS: Final = 5.0  # it may be because the folder hangs that another has been given
 
 
 class _Home(msgspec.Struct):
     mounts: dict[str, str] = {}  # of the state and its mirror, by their paths as they were given
     mirrors: list[str] = []  # the latest that there have been, since they keep their files
+    storage: dict[str, str] = {}  # the mount of the checkpoints, by their path as it was given
 
 
 def remember(cluster_file: Path, folders: list[Path], mirror: Path | None) -> list[str]:
-    """Gives the mirrors that tasks must be kept from."""
+    """Any mirror's folder is the last. Gives the mirrors that tasks must be kept from."""
     home = _read(cluster_file)
     mirrors = [*dict.fromkeys([*([str(mirror)] if mirror else []), *home.mirrors])][:_MOST_MIRRORS]
     with contextlib.suppress(OSError, ValueError):
-        if (now := _Home({str(x): _mount_of(x) for x in folders}, mirrors)) != home:
+        mounts = {str(x): _mount_of(x) for x in folders}
+        if mirror and _is_absent(noted := home.mounts.get(str(folders[-1]))):
+            mounts[str(folders[-1])] = str(noted)
+        if (now := _Home(mounts, mirrors, home.storage)) != home:
             write_private(_path(cluster_file), now)
     return mirrors
 
@@ -37,15 +48,74 @@ def require_mounted(cluster_file: Path, folders: list[Path]) -> None:
     """Before starting afresh."""
     mounts = _read(cluster_file).mounts
     for folder in folders:
-        if (mount := mounts.get(str(folder))) and mount not in _mount_points():
+        if _is_absent(mount := mounts.get(str(folder))):
             raise StateError(
                 f"cannot resume the state in {folder}: it was on {mount}, which is not mounted. "
                 f"Mount that and start again, or delete {_path(cluster_file)} to give its graphs up"
             )
 
 
+def mount_check(cluster_file: Path, folder: Path) -> Callable[[], None]:
+    """For a mirror, which on a bare mount point may be on the state's own disk."""
+    mount = _read(cluster_file).mounts.get(str(folder.absolute())) or _mount_of(folder)
+
+    def check() -> None:
+        if _is_absent(mount):
+            raise OSError(_not_mounted(cluster_file, mount))
+
+    return check
+
+
+def require_storage(cluster_file: Path, folder: Path) -> None:
+    """Results that were saved on a bare mount point would be covered by the mount."""
+    if _is_absent(mount := _read(cluster_file).storage.get(str(folder.absolute()))):
+        raise OSError(_not_mounted(cluster_file, mount))
+
+
+def remember_storage(cluster_file: Path, folder: Path, real: Path) -> None:
+    with contextlib.suppress(OSError):
+        storage = {str(folder.absolute()): _mount_of_real(real)}
+        if (home := _read(cluster_file)).storage != storage:
+            write_private(_path(cluster_file), msgspec.structs.replace(home, storage=storage))
+
+
+def _not_mounted(cluster_file: Path, mount: str | None) -> str:
+    return (
+        f"it was on {mount}, which is not mounted. "
+        f"If it has moved, delete {_path(cluster_file)} and start again"
+    )
+
+
+def _is_absent(mount: str | None) -> bool:
+    return bool(mount) and mount not in _mount_points()
+
+
+async def require_named(cluster_file: Path, folders: list[Path], ours: About) -> None:
+    """Before starting afresh."""
+
+    def states(folder: Path) -> list[Path]:
+        with contextlib.suppress(OSError):
+            if not any(os.path.realpath(folder) == os.path.realpath(x) for x in folders):
+                return [*folder.glob("epoch-*"), *folder.glob(f"state-{ours.cluster}/epoch-*")]
+        return []
+
+    for folder in map(Path, _read(cluster_file).mounts):
+        looking = DaemonPool(1, "state-home").run(partial(states, folder))
+        await asyncio.wait([looking], timeout=_LOOK_SECONDS)
+        if looking.done() and any(recovery.holds_jobs(x, ours) for x in looking.result()):
+            raise StateError(
+                f"the state was last in {folder}, and starting without it would lose its detached "
+                "jobs. Give --state-dir and --state-mirror as before, or delete "
+                f"{_path(cluster_file)} to give them up"
+            )
+
+
 def _mount_of(folder: Path) -> str:
-    return max(filter(Path(os.path.realpath(folder)).is_relative_to, _mount_points()), key=len)
+    return _mount_of_real(Path(os.path.realpath(folder)))
+
+
+def _mount_of_real(folder: Path) -> str:
+    return max(filter(folder.is_relative_to, _mount_points()), key=len)
 
 
 def _path(cluster_file: Path) -> Path:
@@ -60,10 +130,4 @@ def _read(cluster_file: Path) -> _Home:
 
 
 def _mount_points() -> set[str]:
-    """Bind mounts too, which ``os.path.ismount`` misses."""
-
-    def unescaped(name: bytes) -> str:
-        return os.fsdecode(re.sub(rb"\\(\d{3})", lambda code: bytes([int(code[1], 8)]), name))
-
-    lines = Path("/proc/self/mountinfo").read_bytes().splitlines()
-    return {"/", *(unescaped(line.split()[4]) for line in lines)}
+    return {"/", *(mount.point for mount in mount_table())}

@@ -8,9 +8,10 @@ import msgspec
 
 from tidegraph.core.scheduler import SchedulerCore, views
 from tidegraph.net.auth.credentials import Principal
+from tidegraph.protocol.names import client_of
 from tidegraph.protocol.targets import Targets
-from tidegraph.protocol.wire import WorkerHello
-from tidegraph.runtime.scheduler.storage.graphs import UserData
+from tidegraph.protocol.wire import Draw, WorkerHello
+from tidegraph.runtime.scheduler.storage.graphs import MOST_DRAWS, UserData
 
 
 class _Entry(msgspec.Struct, array_like=True, tag=True):
@@ -71,7 +72,14 @@ class TurnEnded(_Entry):
     name: str
 
 
-Entry = WorkerEntry | ClientEntry | GraphEntry | Unsaved | Heard | TurnEntry | TurnEnded
+class Drew(_Entry):
+    """This task was the first to draw from a random generator."""
+
+    user: str
+    draw: Draw
+
+
+Entry = WorkerEntry | ClientEntry | GraphEntry | Unsaved | Heard | TurnEntry | TurnEnded | Drew
 Note = Entry | UserData
 
 
@@ -83,6 +91,7 @@ class Ledger(msgspec.Struct):
     clients: dict[int, ClientEntry] = {}
     graphs: dict[int, GraphEntry] = {}
     turns: dict[str, TurnEntry] = {}
+    draws: dict[str, dict[int, Draw]] = {}  # by user, and then by name
 
     def enter(self, entry: Entry) -> None:
         match entry:
@@ -96,6 +105,11 @@ class Ledger(msgspec.Struct):
                 self.turns[entry.name] = entry
             case TurnEnded():
                 self.turns.pop(entry.name, None)
+            case Drew():
+                draws = self.draws.setdefault(entry.user, {})
+                draws[entry.draw.name] = entry.draw
+                if len(draws) > 2 * MOST_DRAWS:
+                    self.draws[entry.user] = dict(list(draws.items())[MOST_DRAWS:])
             case WorkerEntry():
                 self.workers[entry.id] = entry
             case ClientEntry():
@@ -107,3 +121,8 @@ class Ledger(msgspec.Struct):
         self.workers = {n: entry for n, entry in self.workers.items() if n in core.workers}
         self.clients = {n: entry for n, entry in self.clients.items() if n in core.clients}
         self.graphs = {n: g for n, g in self.graphs.items() if views.owner(core, n) is not None}
+        clients = {*self.clients, *map(client_of, self.graphs)}
+        self.draws = {
+            user: {name: draw for name, draw in draws.items() if client_of(draw.graph) in clients}
+            for user, draws in self.draws.items()
+        }

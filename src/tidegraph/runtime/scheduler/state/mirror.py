@@ -13,6 +13,9 @@ folder of its own, and removes its predecessor's only when that one is whole.
 
 A mirror that fails stops nothing. If it misses a step it loses its ``about.json``, so that it
 cannot pass for current, and the next snapshot that reaches it makes it whole again.
+
+If it is the state's own disk that is full or fails, the mirror *stands in*: the writer puts the
+state straight into its folder, and nothing is copied.
 """
 
 import contextlib
@@ -29,7 +32,7 @@ from typing import Final
 from tidegraph.eventlog import frames
 from tidegraph.net.auth.clusterfile import ClusterFile, make_folders, write_private
 from tidegraph.runtime.scheduler.state import files
-from tidegraph.runtime.scheduler.state.folder import Superseded, require_own, sync_path
+from tidegraph.runtime.scheduler.state.folder import SET_ASIDE, Superseded, require_own, sync_path
 from tidegraph.runtime.scheduler.state.ledger import GraphEntry, Ledger
 
 logger = logging.getLogger(__name__)
@@ -45,7 +48,9 @@ class NoMirror:
     """Only ``log`` and ``begin_log`` are for the event loop. The rest wait for the disk."""
 
     problem = ""
+    stands_in = False
     root: Path | None = None
+    path: Path | None = None  # of this scheduler's copy
     mark_file: Path | None = None
 
     def claim(self) -> None:
@@ -55,11 +60,21 @@ class NoMirror:
         """The last whole copy. Raises ``OSError`` if there is no telling."""
         return None
 
-    def mend(self, state: Path, ledger: Ledger) -> None:
-        """Replace what is damaged of the graphs' data, in a state that is otherwise sound."""
+    def predecessors(self) -> list[Path]:
+        """Their copies, whole or not, the latest first. Raises ``OSError`` as ``earlier`` does."""
+        return []
 
-    def adopt(self, state: Path) -> None:
+    def adopt(self, state: Path, ledger: Ledger) -> None:
         """Begin with a copy of a state that has been resumed."""
+
+    def take(self, copy: Path) -> None:
+        """Begin with a predecessor's copy itself."""
+
+    def stand_in(self, why: str) -> None:
+        """Leave the folder to the writer."""
+
+    def stand_down(self) -> None:
+        """It is whole again after the next snapshot, and keeps what it has until then."""
 
     def begin_log(self, number: int) -> None:
         pass
@@ -82,9 +97,6 @@ class NoMirror:
     def keep(self, file: Path) -> None:
         pass
 
-    def bring_back(self, file: Path) -> bool:
-        return False
-
     def remove(self, name: str) -> None:
         pass
 
@@ -96,13 +108,15 @@ class NoMirror:
 
 
 class Mirror(NoMirror):
-    def __init__(self, root: Path, cluster: ClusterFile) -> None:
+    def __init__(
+        self, root: Path, cluster: ClusterFile, require_mounted: Callable[[], None]
+    ) -> None:
+        self._require_mounted = require_mounted
         self._about, self._epoch = files.About.of(cluster), cluster.epoch
         self._root = self.root = Path(os.path.realpath(_part_of(root, cluster)))
         self._origin = cluster.epoch  # of the state that goes on
-        self._path = self._root / f"epoch-{cluster.epoch}"
+        self._path = self.path = self._root / f"epoch-{cluster.epoch}"
         self.mark_file = self._root / "mark"
-        self._current: Path | None = None  # a predecessor's copy of the very state that goes on
         self._pending: deque[int | bytes] = deque()  # a number begins a log
         self._file: int | None = None  # of the latest log, unless some of it is missing
         self._number = 0
@@ -127,6 +141,7 @@ class Mirror(NoMirror):
     def _make_folder(self) -> None:
         if not self._path.is_dir():
             self._has.clear()
+            self._require_mounted()
             for folder in (self._root.parent, self._root):
                 make_folders(folder, 0o700)
                 require_own(folder)
@@ -152,43 +167,65 @@ class Mirror(NoMirror):
                 return path
         return None
 
-    def mend(self, state: Path, ledger: Ledger) -> None:
-        self._origin = ledger.origin
-        with self._trying():
-            earlier = self.earlier()
-            if earlier is None or (max(ledger.steps), earlier) not in self._ours_and_older():
-                return
-            self._current = earlier
-            for graph in ledger.graphs.values():
-                for number, count in graph.filed.items():
-                    own, other = (
-                        files.user_data_path(x, graph.id, number) for x in (state, earlier)
-                    )
-                    if not _is_intact(own, count) and _is_intact(other, count):
-                        logger.warning("taking %s from the state's mirror", own.name)
-                        copy_file(other, own)
+    def predecessors(self) -> list[Path]:
+        self._require_mounted()
+        found = [path for _, path in reversed(self._ours_and_older()) if path != self._path]
+        if found:
+            require_own(self._root)
+        return found
 
-    def adopt(self, state: Path) -> None:
+    def adopt(self, state: Path, ledger: Ledger) -> None:
+        self._origin = ledger.origin
+        if self.stands_in:
+            with contextlib.suppress(OSError):
+                self._remove_older()
+            return
         with self._trying(vital=True):
             self._make_folder()
-            for name in os.listdir(self._current) if self._current else ():
-                if self._current and _BULKY.fullmatch(name):
-                    with contextlib.suppress(OSError):  # then it is copied below
-                        os.link(self._current / name, self._path / name)
-                        self._has.add(name)
+            for writer, path in reversed(self._ours_and_older()):
+                if writer >= ledger.origin and path != self._path:
+                    self._inherit(path, ledger)
             for name in set(os.listdir(state)) - self._has:
                 if _CORE.fullmatch(name) or _BULKY.fullmatch(name):
                     self._copy(state / name)
             self._declare_whole()
             self._remove_older()
 
+    def _inherit(self, copy: Path, ledger: Ledger) -> None:
+        """Results take too long to check now, and this may be their sound copy. See ``Shelves``."""
+        counts = files.filed_data(ledger)
+        for name in {*counts, *map(files.results_name, ledger.graphs)} - self._has:
+            with contextlib.suppress(OSError):  # then the state's is copied
+                if name not in counts or files.is_intact(copy / name, counts[name], ledger):
+                    link_or_copy(copy / name, self._path / name)
+                    self._has.add(name)
+
+    # Standing in.
+
+    def take(self, copy: Path) -> None:
+        copy.rename(self._path)  # which is empty, if it is there
+        sync_path(self._root)
+
+    def stand_in(self, why: str) -> None:
+        self.close()
+        self._pending.clear()  # none of which has been synced
+        self.stands_in, self._published = True, 0
+        self.problem = f"{why}, so it is only in its mirror in {self._root.parent}"
+
+    def stand_down(self) -> None:
+        self.stands_in = False
+        with contextlib.suppress(OSError):
+            self._has = set(os.listdir(self._path))
+
     # Steps.
 
     def begin_log(self, number: int) -> None:
-        self._pending.append(number)
+        if not self.stands_in:
+            self._pending.append(number)
 
     def log(self, data: bytes) -> None:
-        self._pending.append(data)
+        if not self.stands_in:
+            self._pending.append(data)
 
     def sync(self) -> None:
         for _ in range(count := len(self._pending)):
@@ -209,6 +246,8 @@ class Mirror(NoMirror):
             claims += [claimer for _, claimer, _ in _folders(self._root)]
         if max(claims) > self._epoch:
             raise Superseded(f"the scheduler of epoch {max(claims)} has taken over")
+        if self.stands_in:
+            self._path.stat()  # or the steps have gone to a file that has no name
 
     def _open_log(self, number: int) -> None:
         if self._file is not None:
@@ -234,6 +273,8 @@ class Mirror(NoMirror):
 
     def prepare(self, draft: Path, needed: Iterable[Path], new: Iterable[Path]) -> None:
         self._prepared, failures = None, self._failures
+        if self.stands_in:
+            return
         with self._trying():
             for file in new:
                 self._forget(file.name)
@@ -280,7 +321,7 @@ class Mirror(NoMirror):
     def _remove_older(self) -> None:
         for writer, path in self._ours_and_older():
             if writer < self._origin and (path / files.ABOUT).exists():  # it may be the last copy
-                shutil.rmtree(aside := self._root / "set-aside", ignore_errors=True)
+                shutil.rmtree(aside := self._root / SET_ASIDE, ignore_errors=True)
                 path.rename(aside)
                 logger.warning("the mirror of an earlier state is now in %s", aside)
             elif path != self._path:
@@ -293,14 +334,6 @@ class Mirror(NoMirror):
             self._forget(file.name)
             self._copy(file)
             sync_path(self._path)
-
-    def bring_back(self, file: Path) -> bool:
-        try:
-            copy_file(self._path / file.name, file)
-        except FileNotFoundError:
-            return False
-        logger.warning("took %s from the state's mirror", file.name)
-        return True
 
     def remove(self, name: str) -> None:
         with contextlib.suppress(OSError):
@@ -327,11 +360,27 @@ def last_claim(root: Path | None, cluster: ClusterFile | None) -> int:
     return 0
 
 
-def restore(copy: Path, state: Path) -> None:
-    """Into an empty folder, which is no state until all is there."""
-    for name in os.listdir(copy):
-        if _CORE.fullmatch(name) or _BULKY.fullmatch(name):
-            copy_file(copy / name, state / name)
+def is_results(name: str) -> bool:
+    return bool(_RESULTS.fullmatch(name))
+
+
+def lacking(copy: Path, state: Path) -> list[Path]:
+    names = set(os.listdir(copy)).difference(os.listdir(state))
+    return [copy / name for name in names if _CORE.fullmatch(name) or _BULKY.fullmatch(name)]
+
+
+def size_of(found: Iterable[Path]) -> int:
+    total = 0
+    for file in found:
+        with contextlib.suppress(OSError):
+            total += file.stat().st_size
+    return total
+
+
+def restore(copy: Path, state: Path, bring: Callable[[Path, Path], None]) -> None:
+    """Into a folder with at most some results, which is no state until all is there."""
+    for file in lacking(copy, state):
+        bring(file, state / file.name)
     sync_path(state)
     copy_file(copy / files.ABOUT, state / files.ABOUT)
     sync_path(state)
@@ -347,6 +396,13 @@ def copy_file(source: Path, target: Path) -> None:
         draft.unlink(missing_ok=True)
 
 
+def link_or_copy(source: Path, target: Path) -> None:
+    try:
+        os.link(source, target)
+    except OSError:
+        copy_file(source, target)
+
+
 def _part_of(root: Path, cluster: ClusterFile) -> Path:
     """Clusters may share a folder."""
     return root.absolute() / f"state-{files.About.of(cluster).cluster}"
@@ -359,10 +415,3 @@ def _folders(root: Path) -> list[tuple[int, int, Path]]:
     except FileNotFoundError:
         return []
     return sorted((int(name[1]), int(name[2] or name[1]), root / name[0]) for name in names)
-
-
-def _is_intact(file: Path, count: int) -> bool:
-    try:
-        return sum(1 for _ in frames.FrameReader(file)) == count
-    except (frames.LogError, FileNotFoundError):
-        return False

@@ -6,6 +6,7 @@ says nothing about the state, so it stops the start, and the files stay as they 
 
 import contextlib
 import logging
+import shutil
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -19,12 +20,21 @@ from tidegraph.eventlog.frames import Frame, FrameReader, LogError, encode
 from tidegraph.eventlog.writer import digest
 from tidegraph.protocol.scheduler_io import SchedulerStimulus
 from tidegraph.protocol.wire import Mark
-from tidegraph.runtime.scheduler.state import files
+from tidegraph.runtime.scheduler.state import files, stakes
 from tidegraph.runtime.scheduler.state.files import About, LogFile
-from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder, sync_path
+from tidegraph.runtime.scheduler.state.folder import SET_ASIDE, StateError, StateFolder, sync_path
 from tidegraph.runtime.scheduler.state.ledger import Entry, Ledger
 from tidegraph.runtime.scheduler.state.marks import Marks
-from tidegraph.runtime.scheduler.state.mirror import NoMirror, restore
+from tidegraph.runtime.scheduler.state.mirror import (
+    NoMirror,
+    copy_file,
+    is_results,
+    lacking,
+    link_or_copy,
+    restore,
+    size_of,
+)
+from tidegraph.runtime.scheduler.state.room import Room
 from tidegraph.runtime.scheduler.storage.graphs import UserData
 
 logger = logging.getLogger(__name__)
@@ -88,6 +98,7 @@ def claim_and_recover(
         files.read_about(latest[1], ours)  # so that a refusal changes nothing
     folder.claim(epoch)
     (mirror := mirror or NoMirror()).claim()
+    _change_places(folder, ours)
     state, fault = _load_if_current(folder.path, ours, marks, evidence)
     if state is None:
         folder.check()
@@ -96,12 +107,53 @@ def claim_and_recover(
             copy, why_not = _load_if_current(earlier, ours, marks, evidence)
         if why_not:
             logger.error("cannot use the state's mirror in %s: %s", earlier, why_not)
-        state = _replace(folder, fault, copy)
+        state = _replace(folder, mirror, fault, copy)
     elif copy := _load_if_ahead(mirror, state, ours, marks):
-        state = _replace(folder, "it lacks steps that the mirror has", copy)
-    if state is not None:
-        mirror.mend(state.path, state.ledger)
+        state = _replace(folder, mirror, "it lacks steps that the mirror has", copy)
+    if state is not None and mirror.root is not None:
+        _mend(state, folder, mirror)
     return state
+
+
+def _change_places(folder: StateFolder, ours: About) -> None:
+    """A start that missed its cluster file made another. That must not have cost the state."""
+    about = files.read_about(folder.path, ours)
+    if about is not None and about.cluster != ours.cluster:
+        why = "it belongs to another cluster file, and is taken back if that one is given again"
+        give_up(folder, why, about.cluster)
+    elif about is not None:
+        return
+    if files.read_about(aside := folder.foreign(ours.cluster), ours) is not None:
+        logger.warning("taking back the state that was set aside in %s", aside)
+        for leftover in folder.path.iterdir():
+            leftover.unlink()
+        restore(aside, folder.path, link_or_copy)
+        shutil.rmtree(aside)
+
+
+def holds_jobs(path: Path, ours: About) -> bool:
+    """Whether this is a state of ours with a detached job. It changes nothing."""
+    try:
+        if (about := files.read_about(path, ours)) is None or about.cluster != ours.cluster:
+            return False
+        return bool(stakes.detached_jobs(_read(path, about)[0].core))
+    except StateError:  # another release could tell
+        return True
+    except (OSError, LogError):
+        return False
+
+
+def _mend(state: Recovered, folder: StateFolder, mirror: NoMirror) -> None:
+    """Replace what is damaged of the graphs' data, in a state that is otherwise sound."""
+    for name, count in files.filed_data(state.ledger).items():
+        if files.is_intact(state.path / name, count):
+            continue
+        for other in (folder.root / SET_ASIDE, *mirror.predecessors()):
+            if files.is_intact(other / name, count, state.ledger):
+                logger.warning("taking %s from its copy in %s", name, other)
+                copy_file(other / name, state.path / name)
+                sync_path(state.path)
+                break
 
 
 def _load_if_ahead(mirror: NoMirror, own: Recovered, ours: About, marks: Marks) -> Recovered | None:
@@ -122,20 +174,32 @@ def _load_if_ahead(mirror: NoMirror, own: Recovered, ours: About, marks: Marks) 
     return None
 
 
-def _replace(folder: StateFolder, fault: str, state: Recovered | None) -> Recovered | None:
+def _replace(
+    folder: StateFolder, mirror: NoMirror, fault: str, state: Recovered | None
+) -> Recovered | None:
     """With the mirror's copy, or with nothing."""
     if not fault:
         for leftover in folder.path.iterdir():
-            leftover.unlink()
+            name = leftover.name  # a mirror may have had no room for some results
+            if state is None or not is_results(name) or (state.path / name).exists():
+                leftover.unlink()
     elif state is None:
         give_up(folder, fault)
     else:
         folder.set_aside()
-    if state is not None:
-        why = fault or "it is empty"
-        logger.warning("the state in %s catches up from its mirror, since %s", folder.root, why)
-        restore(state.path, folder.path)
+    if state is None:
+        return None
+    why = fault or "it is empty"
+    logger.warning("the state in %s catches up from its mirror, since %s", folder.root, why)
+    if size_of(lacking(state.path, folder.path)) < Room(folder.path, state.core).look():
+        restore(state.path, folder.path, copy_file)
         state.path = folder.path
+    else:
+        assert mirror.path is not None
+        mirror.take(state.path)
+        mirror.stand_in(f"there is no room for the state in {folder.root}")
+        logger.error("%s", mirror.problem)
+        state.path = mirror.path
     return state
 
 
@@ -156,16 +220,17 @@ def _load_if_current(
     return state, ""
 
 
-def give_up(folder: StateFolder, why: str) -> None:
+def give_up(folder: StateFolder, why: str, foreign: str = "") -> None:
     logger.error(
         "cannot resume the state in %s, so its graphs are lost: %s. Its files are now in %s",
         folder.root,
         why,
-        folder.set_aside(),
+        folder.set_aside(foreign),
     )
 
 
-def _load(path: Path, about: About, last: Mark | None) -> Recovered:
+def _read(path: Path, about: About) -> tuple[Recovered, int]:
+    """With the number of the first log that is missing, or does not carry on."""
     saved = sorted(files.numbers(path, "snapshot") + files.numbers(path, "spare"))
     if not saved:
         raise LogError("its snapshot is missing")
@@ -177,6 +242,11 @@ def _load(path: Path, about: About, last: Mark | None) -> Recovered:
     number = saved[-1]
     while _replay(state, number, about):
         number += 1
+    return state, number
+
+
+def _load(path: Path, about: About, last: Mark | None) -> Recovered:
+    state, number = _read(path, about)
     if not state.logs:
         _do_without_log(state, number, last)
         number += 1
@@ -187,7 +257,7 @@ def _load(path: Path, about: About, last: Mark | None) -> Recovered:
     for log in state.logs:  # what a killed process wrote may be only in the page cache
         sync_path(files.log_path(path, log.number))
     sync_path(path)
-    state.ledger.prune(core)
+    state.ledger.prune(state.core)
     return state
 
 

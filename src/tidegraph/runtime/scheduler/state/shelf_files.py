@@ -116,7 +116,7 @@ class Reader:
     """It keeps the index, but no descriptor."""
 
     def __init__(self, path: Path, key: bytes, origin: int, graph: int) -> None:
-        self._path = path
+        self.path = path
         length, check = _HEAD.unpack(self._read(0, _HEAD.size))
         encoded = self._read(_HEAD.size, length)
         expected, self._seed = _sign(key, encoded)
@@ -129,6 +129,12 @@ class Reader:
         spans = zip(itertools.accumulate(sizes, initial=0), sizes, strict=False)
         self._spans = dict(zip(memoryview(index.assignments).cast("q"), spans, strict=True))
         self._start, self._total = _HEAD.size + length, sum(sizes)
+
+    def check(self) -> bytes:
+        """Read all of it. Gives something that is equal only for copies of one shelf."""
+        for number in range(-(-self._total // _BLOCK)):
+            self._block(number)
+        return self._seed
 
     def piece(self, values: Sequence[int], offset: int) -> tuple[list[int], bytes]:
         """The contents of a ``RelayPiece``."""
@@ -152,12 +158,12 @@ class Reader:
         size = min(_BLOCK, self._total - number * _BLOCK)
         data = self._read(self._start + number * (_SUM.size + _BLOCK), _SUM.size + size)
         if _checksum(block := data[_SUM.size :], self._seed, number) != data[: _SUM.size]:
-            raise Damaged(f"{self._path} fails its checksum")
+            raise Damaged(f"{self.path} fails its checksum")
         return block
 
     def _read(self, start: int, size: int) -> bytes:
-        with self._path.open("rb") as file:
+        with self.path.open("rb") as file:
             if start + size > file.seek(0, os.SEEK_END):
-                raise Damaged(f"{self._path} is cut short")
+                raise Damaged(f"{self.path} is cut short")
             file.seek(start)
             return file.read(size)

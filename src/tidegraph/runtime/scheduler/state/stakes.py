@@ -12,6 +12,12 @@ def confirmed_jobs(core: SchedulerCore, graphs: Graphs) -> list[int]:
     return [job for job in jobs if (data := graphs.get(job)) and not data.unconfirmed]
 
 
+def detached_jobs(core: SchedulerCore) -> list[int]:
+    """Those that are on their way too."""
+    living = (g.id for g in core.graphs.values() if g.submit.keep_seconds and not g.closed)
+    return [*{*core.detached, *living}]
+
+
 def with_sources(core: SchedulerCore, jobs: list[int]) -> set[int]:
     return {*jobs, *(source.id for job in jobs for source in views.sources(core, job))}
 

@@ -8,6 +8,10 @@ is then as good as after a power cut, until a step that cannot be undone. If it 
 that step waits for the disk, and the scheduler *stands still*. If not, it is disowned before the
 step is acted on, so that it cannot pass for current. The next snapshot that succeeds ends the
 lapse, for every graph.
+
+Rather than be disowned, or leave a graph unsaved, a state that has a mirror *moves* there: no step
+is taken until a snapshot in the mirror's folder has ended the lapse, and its own is then emptied.
+It moves back in the same way. A detached job never gives up its second copy for that.
 """
 
 import asyncio
@@ -33,10 +37,22 @@ from tidegraph.protocol.wire import Mark, Uploaded
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.scheduler.state import files, stakes
 from tidegraph.runtime.scheduler.state.files import LogFile
-from tidegraph.runtime.scheduler.state.folder import StateError, StateFolder, Superseded, sync_path
+from tidegraph.runtime.scheduler.state.folder import (
+    StateError,
+    StateFolder,
+    Superseded,
+    overwrite,
+    sync_path,
+)
 from tidegraph.runtime.scheduler.state.ledger import Entry, GraphEntry, Ledger, Note, Unsaved
 from tidegraph.runtime.scheduler.state.marks import Marks
-from tidegraph.runtime.scheduler.state.mirror import NoMirror
+from tidegraph.runtime.scheduler.state.mirror import (
+    NoMirror,
+    copy_file,
+    is_results,
+    lacking,
+    size_of,
+)
 from tidegraph.runtime.scheduler.state.recovery import Recovered
 from tidegraph.runtime.scheduler.state.room import Room
 from tidegraph.runtime.scheduler.storage.graphs import Graphs
@@ -52,6 +68,7 @@ _SNAPSHOT_SECONDS: Final = 300.0  # or this old, since it has the data of graphs
 _LEAST_LOG_BYTES: Final = 1 << 20  # or is longer than this, and than the room that is left
 _SHORTAGE_SECONDS: Final = 30.0
 _RETRY_SECONDS: Final = 5.0
+_TRIAL_BYTES: Final = 1 << 20
 
 _WORK_GOES_ON: Final = "Work goes on, but a restart before that is mended may lose it"
 _WORK_WAITS: Final = "Detached jobs are safe, but work will wait until that is mended"
@@ -82,6 +99,10 @@ class NoState:
         """Do this when the steps so far are durable, with no hurry, and holding up nothing."""
         action()
 
+    def once_synced_or_lapsed(self, action: Action) -> None:
+        """Likewise, but as soon as can be, and without waiting for a disk that has failed."""
+        action()
+
     def may_step(self) -> bool:
         """False while the disk is too far behind, and once a successor has come."""
         return True
@@ -91,7 +112,7 @@ class NoState:
         return ""
 
     def lacks_room(self, graph: int) -> bool:
-        """Whether that is because some of its data is unsaved."""
+        """Whether a snapshot may help: some of its data is unsaved, or is only in the mirror."""
         return False
 
     def after_snapshot(self, action: Action) -> None:
@@ -144,6 +165,8 @@ class StateWriter(NoState):
         self.ledger = recovered.ledger if recovered else Ledger(cluster.epoch)
         self._folder = folder
         self._mirror = mirror
+        self._path = recovered.path if recovered else folder.path  # or else the mirror's
+        self._moving = ""  # why the state is about to move, if it is
         self._cluster_file = cluster_file
         self._cluster = cluster
         self._epoch = cluster.epoch
@@ -164,13 +187,13 @@ class StateWriter(NoState):
         self._left_behind = False  # the folder has a state that lacks the steps since a lapse
         self._precious = False  # that state has a confirmed job
         self._unrepeatable = False  # it also has work that a restart could not do again
-        self._room = Room(folder.path, core)
+        self._room = Room(self._path, core)
         self._unlogged: set[int] = set()  # graphs whose data there is no room for
         self._notices: list[Unsaved] = []  # of that, for the next step
         self._impatient: dict[Action, None] = {}
         self._spoilt: list[LogFile] | None = None  # logs for which the thread has met an error
         self._snapshot: asyncio.Task[None] | None = None
-        self._snapshot_at = self._retry_at = 0.0
+        self._snapshot_at = self._retry_at = self._return_at = 0.0
         self._replay_seconds = 0.0
         self._step_began = time.monotonic()
 
@@ -184,12 +207,13 @@ class StateWriter(NoState):
         self._awaited = 0  # the last step that was asked to be held for
         self._held: deque[tuple[int, Action]] = deque()
         self._unhurried: deque[tuple[int, Action]] = deque()
+        self._hurried: deque[tuple[int, Action]] = deque()
         self._stalled = False
 
     async def begin(self) -> None:
         """A resumed state needs no snapshot before work goes on, and gets one at the first tick."""
         if self._resumable:
-            await self._disk.run(partial(self._mirror.adopt, self._folder.path))
+            await self._disk.run(partial(self._mirror.adopt, self._path, self.ledger))
             self._next_log()
         else:
             await self.take_snapshot()
@@ -201,6 +225,10 @@ class StateWriter(NoState):
         self._close_log()
         self._disk.run(self._mirror.close)
 
+    @property
+    def _root(self) -> Path:
+        return self._path.parent
+
     # Steps.
 
     def may_step(self) -> bool:
@@ -210,11 +238,11 @@ class StateWriter(NoState):
         self._stalled = now > min(self._syncing_from, self._unsynced_from) + self._core.tick_seconds
         if self._stalled:
             self._sync()
-        self._stalled |= self.stands_still()
+        self._stalled |= self.stands_still() or bool(self._moving)
         return not (self._stalled or self.is_superseded())
 
     def stands_still(self) -> bool:
-        at_stake = self._left_behind and self._precious
+        at_stake = self._left_behind and self._precious and not self._moving
         return at_stake and (self._unrepeatable or bool(self._held) or self.is_behind())
 
     def if_standing_still(self, action: Action) -> Action:
@@ -261,7 +289,8 @@ class StateWriter(NoState):
                     continue
                 part = frames.encode(files.USER_DATA, note.graph, _encode(note))
                 data = self._graphs.get(graph.id)
-                fits = self._room.fits(len(part), data.size if data else 0)
+                total = data.size if data else 0
+                fits = self._room.fits(len(part), total) or self._moves_for_room(total)
                 # A job whose client is still sending it has not been confirmed.
                 is_vital = not fits and type(note) is Uploaded and graph.id in vital()
                 if fits or (is_vital and self._may_go_on(graph.id, len(part), vital())):
@@ -283,7 +312,7 @@ class StateWriter(NoState):
         overrun = self._room.is_overrun_by(size, results(graph), lambda: sum(map(results, vital)))
         if not (overrun and stakes.may_fail_for_room(self._core, graph)):
             return True
-        why = f"there is no room for its results in {self._folder.root}"
+        why = f"there is no room for its results in {self._root}"
         self._graphs.spool_failed(graph, OSError(why))
         return False
 
@@ -292,7 +321,7 @@ class StateWriter(NoState):
 
     def _leave_unsaved(self, graph: GraphEntry) -> None:
         if graph.whole:
-            logger.warning("no room in %s for the data of graph %d", self._folder.root, graph.id)
+            logger.warning("no room in %s for the data of graph %d", self._root, graph.id)
         graph.whole = False
         self._unlogged.add(graph.id)
         self._notices.append(Unsaved(graph.id))
@@ -300,11 +329,12 @@ class StateWriter(NoState):
     def obstacle(self, graph: int) -> str:
         entries = map(self.ledger.graphs.get, stakes.with_sources(self._core, [graph]))
         if graph in self._core.graphs and any(entry and not entry.whole for entry in entries):
-            return self.lapse or f"there is no room for its data in {self._folder.root}"
+            return self.lapse or f"there is no room for its data in {self._root}"
         return self.lapse
 
     def lacks_room(self, graph: int) -> bool:
-        return not self.lapse and bool(self.obstacle(graph))
+        could_return = self._mirror.stands_in and time.monotonic() > self._return_at
+        return not self.lapse and (could_return or bool(self.obstacle(graph)))
 
     def after_snapshot(self, action: Action) -> None:
         if self._snapshot is None and not self._closed:
@@ -314,7 +344,7 @@ class StateWriter(NoState):
 
     def shortage(self) -> str:
         if count := sum(graph in self._core.graphs for graph in self._unlogged):
-            return f"no room in {self._folder.root} for {count} graphs, which a restart would fail"
+            return f"no room in {self._root} for {count} graphs, which a restart would fail"
         return ""
 
     def _write(self, data: bytes) -> None:
@@ -348,6 +378,13 @@ class StateWriter(NoState):
         else:
             self._unhurried.append((self._steps, action))
 
+    def once_synced_or_lapsed(self, action: Action) -> None:
+        if self._synced == self._steps or self.lapse:
+            action()
+        else:
+            self._hurried.append((self._steps, action))
+            self._sync()
+
     def is_behind(self) -> bool:
         return self._unsynced_bytes > _MOST_UNSYNCED
 
@@ -358,7 +395,7 @@ class StateWriter(NoState):
         if self._timer is not None:
             self._timer.cancel()
             self._timer = None
-        if self._syncing or self._closed or self.stands_still():
+        if self._syncing or self._closed or self._moving or self.stands_still():
             return
         self._syncing, self._syncing_from, self._unsynced_from = True, self._unsynced_from, math.inf
         file, steps, size = self._file, self._steps, self._unsynced_bytes
@@ -385,7 +422,7 @@ class StateWriter(NoState):
 
         def finished(_: object) -> None:
             self._syncing, self._syncing_from = False, math.inf
-            if self._held or self.is_behind():
+            if self._held or self._hurried or self.is_behind():
                 self._sync()
             elif self._synced < self._steps:
                 self._timer = self._loop.call_later(_SYNC_SECONDS, self._sync)
@@ -398,8 +435,9 @@ class StateWriter(NoState):
         marked = self.mark.steps if self.mark else -1
         while self._held and self._held[0][0] <= marked:
             self._held.popleft()[1]()
-        while self._unhurried and self._unhurried[0][0] <= self._synced:
-            self._unhurried.popleft()[1]()
+        for waiting in self._hurried, self._unhurried:
+            while waiting and waiting[0][0] <= self._synced:
+                waiting.popleft()[1]()
 
     def _on_disk(
         self, work: Callable[[], _T], then: Callable[[_T], None] = lambda _: None
@@ -445,7 +483,9 @@ class StateWriter(NoState):
         self._folder.awake_until = time.monotonic() + self._core.settings.lease / 3
         self._tell_impatient()
         now, slow = time.monotonic(), self._stalled and not self.stands_still()
-        if self._snapshot is not None or self._closed or now < self._retry_at or slow:
+        if self._snapshot is not None or self._closed:
+            return
+        if (now < self._retry_at or slow) and not self._moving:
             return
         if (
             not self._resumable
@@ -468,12 +508,24 @@ class StateWriter(NoState):
 
     async def _save(self) -> None:
         try:
+            await self._consider_moving()
+            if self._moving:
+                await self._move()
+            else:
+                await self._save_here()
+        finally:
+            self._snapshot = None
+            if self._moving:
+                self._loop.call_soon(self.tick)
+
+    async def _save_here(self) -> None:
+        try:
             if self._core.footprint >= huge_pages.HEAVY_BYTES:
                 await self._slow.run(huge_pages.merge)
             self._check()
             self.ledger.prune(self._core)
             if self.lapse and not self._left_behind:  # it may be these that fill the disk
-                unneeded = self._folder.path, self._number + 1, dict(self.ledger.graphs)
+                unneeded = self._path, self._number + 1, dict(self.ledger.graphs)
                 await self._slow.run(partial(files.remove_unneeded, *unneeded))
             self._next_log()
             if self._file is not None:
@@ -485,17 +537,14 @@ class StateWriter(NoState):
             if not self._resumable:
                 self._lapse(error)
             elif not self.problem:  # the log still has everything
-                self.problem = f"cannot write a snapshot in {self._folder.root}: {error}"
+                self.problem = f"cannot write a snapshot in {self._root}: {error}"
                 logger.warning("%s", self.problem)
-        finally:
-            self._snapshot = None
 
     async def _write_snapshot(self) -> None:
-        state, number = self._folder.path, self._number
+        state, number = self._path, self._number
         self._snapshot_at, self._replay_seconds = time.monotonic(), 0.0
         graphs, unfiled, spools = dict(self.ledger.graphs), {}, set[int]()
-        sizes = {n: data.size for n in graphs if (data := self._graphs.get(n))}
-        left_out = self._room.too_large(sizes, graphs, self._vital())
+        left_out = self._room.too_large(self._sizes(), graphs, self._vital())
         # A notice that has yet to be logged must still be true when it is.
         left_out.update(note.graph for note in self._notices)
         self._unlogged.clear()
@@ -518,7 +567,7 @@ class StateWriter(NoState):
         draft = state / "snapshot.draft"
         draft.unlink(missing_ok=True)  # a predecessor's child may still be writing to it
         needed = [files.user_data_path(state, n, k) for n, g in graphs.items() for k in g.filed]
-        chore = partial(files.file_user_data, unfiled)
+        chore = partial(files.file_user_data, unfiled, self._epoch, self._steps)
         child = snapshots.start((self._core, ledger), draft, chore, spools)
 
         def finish() -> None:
@@ -546,10 +595,10 @@ class StateWriter(NoState):
         await asyncio.wait([self._on_disk(publish)])
         if self._file is None or self._closed:
             return
-        if self.lapse or self.problem:
-            logger.info("keeping the state in %s as usual again", self._folder.root)
+        if (self.lapse or self.problem) and not self._mirror.stands_in:
+            logger.info("keeping the state in %s as usual again", self._root)
         self.lapse = self.problem = ""
-        self._sync()  # for whatever has stood still
+        self._go_on()
         del self._logs[:-1]
         for graph in graphs.values():
             entry = self.ledger.graphs[graph.id]
@@ -558,9 +607,12 @@ class StateWriter(NoState):
         await self._slow.run(lambda: self._mirror.tidy(graphs, lambda n: n in self.ledger.graphs))
         await self._slow.run(lambda: files.make_spare(state, number))
 
+    def _sizes(self) -> dict[int, int]:
+        return {n: data.size for n in self.ledger.graphs if (data := self._graphs.get(n))}
+
     def _next_log(self) -> None:
         header = files.Header(self._epoch, self._logs[-1].length if self._logs else 0)
-        state, earlier = self._folder.path, self._file
+        state, earlier = self._path, self._file
         try:
             file = frames.create(files.log_path(state, self._number + 1))
         except OSError as error:
@@ -585,30 +637,148 @@ class StateWriter(NoState):
             self._disk.run(lambda: _close(file))  # after any sync that is using it
 
     def _lapse(self, error: OSError) -> None:
-        reason = f"cannot write to {self._folder.root}: {error}"
+        reason = f"cannot write to {self._root}: {error}"
         if self.mark is None and self.ledger.origin != self._epoch:  # starting would cost the state
             self._fail(StateError(f"{reason}. Its graphs are safe: mend that, and start again"))
+        elif self._is_mirrored() and not stakes.confirmed_jobs(self._core, self._graphs):
+            self._begin_moving(reason)
+            return
         elif not self.lapse:
-            self._precious = bool(stakes.confirmed_jobs(self._core, self._graphs))
-            self._unrepeatable = stakes.has_unrepeatable_work(self._core)
-            logger.error("%s. %s", reason, _WORK_WAITS if self._precious else _WORK_GOES_ON)
+            self._weigh_stakes()
+            self._complain(reason)
+        self._break_off(reason)
+
+    def _weigh_stakes(self) -> None:
+        self._precious = bool(stakes.confirmed_jobs(self._core, self._graphs))
+        self._unrepeatable = stakes.has_unrepeatable_work(self._core)
+
+    def _complain(self, reason: str) -> None:
+        logger.error("%s. %s", reason, _WORK_WAITS if self._precious else _WORK_GOES_ON)
+
+    def _break_off(self, reason: str) -> None:
         # A number is skipped, so that no later log seems to carry on. Failed attempts share one.
         self._number += 1 if self._resumable else -len(self._logs)
         self._left_behind |= self._resumable
         self.lapse, self._resumable, self._logs = reason, False, []
         self._retry_at = time.monotonic() + _RETRY_SECONDS
         self._close_log()
+        while self._hurried:
+            self._loop.call_soon(self._hurried.popleft()[1])
 
     def _disown(self) -> None:
         self._folder.check()
         try:
-            with contextlib.suppress(FileNotFoundError):
-                (self._folder.path / files.ABOUT).unlink()
-                sync_path(self._folder.path)
+            _remove_about(self._path)
         except OSError as error:
-            reason = f"cannot write to {self._folder.root}, nor even mark it as out of date"
+            reason = f"cannot write to {self._root}, nor even mark it as out of date"
             raise StateError(f"{reason}: {error}") from None
         self._mirror.disown()  # only now, since it is current for a scheduler that stops here
+
+    # Moving to the mirror, and back.
+
+    def _is_mirrored(self) -> bool:
+        return self._resumable and self._mirror.path is not None and not self._mirror.problem
+
+    def _moves_for_room(self, size: int) -> bool:
+        """Rather than leave so much unsaved."""
+        if self.mark and self._is_mirrored() and not stakes.detached_jobs(self._core):
+            assert self._mirror.path is not None
+            if 2 * max(size, self._room.look()) < Room(self._mirror.path, self._core).look():
+                self._begin_moving(f"there is no room for the state in {self._root}")
+        return bool(self._moving)
+
+    def _begin_moving(self, why: str) -> None:
+        if not self.lapse:
+            self._weigh_stakes()  # for the case that neither folder will do
+        self._moving = why
+        self._break_off(why)
+        self._loop.call_soon(self.tick)
+
+    async def _consider_moving(self) -> None:
+        sizes, graphs = self._sizes(), self.ledger.graphs
+        if self._mirror.stands_in:
+            jobs = stakes.with_sources(self._core, stakes.detached_jobs(self._core))
+            needed = sum(sizes.get(n, 0) for n in (jobs if jobs or self.lapse else sizes))
+            if await self._slow.run(partial(self._prepare_return, 2 * needed)):
+                self._begin_moving(self.lapse or f"cannot write to {self._folder.root}")
+            elif jobs:
+                self._return_at = time.monotonic() + _SHORTAGE_SECONDS
+        elif self._is_mirrored():
+            left_out = self._room.too_large(sizes, graphs, self._vital())
+            unfiled = [n for n in left_out if sum(graphs[n].filed.values()) < graphs[n].messages]
+            if unfiled:
+                self._moves_for_room(min(sizes[n] for n in unfiled))
+
+    def _prepare_return(self, needed: int) -> bool:
+        """This blocks, while work goes on. Gives whether the state's own disk is fit again."""
+        home, results = self._folder.path, []
+        with contextlib.suppress(OSError):  # it may be the mirror that fails now
+            results = [x for x in lacking(self._path, home) if is_results(x.name)]
+        try:
+            self._empty_home()
+            if Room(home, self._core).look() <= needed + size_of(results):
+                return False
+            overwrite(home / "trial", bytes(_TRIAL_BYTES))
+            sync_path(home / "trial")
+        except OSError:
+            return False
+        finally:
+            with contextlib.suppress(OSError):
+                (home / "trial").unlink()
+        for file in results:
+            with contextlib.suppress(OSError):
+                copy_file(file, home / file.name)
+        return True
+
+    def _empty_home(self) -> None:
+        """Of all but results. If it cannot be, the marks show that it is an old copy."""
+        _remove_about(self._folder.path)
+        files.remove_unneeded(self._folder.path, self._number + 1, {})
+
+    async def _move(self) -> None:
+        why = self._moving
+        for _ in range(2):  # there, and back if that fails too
+            if self._mirror.stands_in:
+                await self._disk.run(self._mirror.stand_down)
+                self._path = self._folder.path
+            else:
+                assert self._mirror.path is not None
+                await self._disk.run(partial(self._mirror.stand_in, why))
+                self._path = self._mirror.path
+            self._room = Room(self._path, self._core)
+            self._forget_missing_files()
+            await self._save_here()
+            if self._closed or not self._moving:
+                break
+            logger.error("%s", self.lapse)
+        else:
+            self._complain(self.lapse)
+            self._go_on()
+            return
+        if self._mirror.stands_in and not (self._closed or self.lapse):
+            logger.error("%s", self._mirror.problem)
+            with contextlib.suppress(OSError):
+                await self._slow.run(self._empty_home)
+
+    def _forget_missing_files(self) -> None:
+        """The snapshot makes them again, from the spools."""
+        for graph in self.ledger.graphs.values():
+            paths = (files.user_data_path(self._path, graph.id, n) for n in graph.filed)
+            if not all(map(os.path.exists, paths)):
+                graph.filed = {}
+
+    def _go_on(self) -> None:
+        """With whatever has waited."""
+        self._moving = ""
+        self._sync()
+        self._tell_impatient()
+        self._wake()
+
+
+def _remove_about(state: Path) -> None:
+    with contextlib.suppress(FileNotFoundError):
+        (state / files.ABOUT).unlink()
+        sync_path(state)
 
 
 def _nothing() -> None:

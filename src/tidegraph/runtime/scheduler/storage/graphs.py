@@ -38,7 +38,7 @@ from tidegraph.runtime.scheduler.storage.spools import (
 logger = logging.getLogger(__name__)
 
 LONGEST_KEY: Final = 1000
-_MOST_DRAWS: Final = 1 << 15  # for each user
+MOST_DRAWS: Final = 1 << 15  # for each user
 
 UserData = Description | Preamble | RecipeChunk | BlobPiece | Uploaded
 
@@ -144,13 +144,11 @@ class Graphs:
         data = self._graphs.get(graph)
         return data if data is not None and principal.may_read(data.owner.id) else None
 
-    def first_to_draw(self, draw: Draw) -> Draw:
-        if (data := self._graphs.get(draw.graph)) is None:
-            return draw
-        draws = self._draws.setdefault(data.user, OrderedDict())
+    def first_to_draw(self, user: str, draw: Draw) -> Draw:
+        draws = self._draws.setdefault(user, OrderedDict())
         first = draws.setdefault(draw.name, draw)
         draws.move_to_end(draw.name)
-        if len(draws) > _MOST_DRAWS:
+        if len(draws) > MOST_DRAWS:
             draws.popitem(last=False)
         return first
 

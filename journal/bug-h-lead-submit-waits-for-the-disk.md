@@ -1,0 +1,13 @@
+# A detached `submit` hung if the state's disk failed as its job began
+
+**Found by:** An independent tester, as a lead from reading the code.
+
+**How it showed.** The disk failed between the sync of the graph and that of its start. `submit` then waited without a word or a limit.
+
+**Cause.** While the scheduler stands still it refuses new jobs out of turn, but this one had begun.
+
+**Fix.** It must still wait: it may be running, so it cannot be refused, and it is not saved, so it cannot be confirmed. That is as in an outage, so now it says why, and raises `GraphLost` after `outage_timeout`, with the job's id.
+
+**Test.** `test_a_submission_says_so_if_the_disk_fails_as_its_job_begins`.
+
+**Cost.** None that we know of.

@@ -1,0 +1,74 @@
+"""In an executor, keep the running graph's fences out of the listings that its tasks make.
+
+A listing by descriptor has everything, since that is how ``shutil.rmtree`` empties a folder.
+One that seems empty can be removed.
+"""
+
+import functools
+import os
+import shutil
+import sys
+from collections.abc import Iterator
+from typing import Any, Self
+
+from tidegraph.graph.recipes import fencing
+
+
+@functools.cache
+def install() -> None:
+    listdir, scandir, rmdir = os.listdir, os.scandir, os.rmdir
+
+    @functools.wraps(listdir)
+    def names(path: Any = None) -> Any:
+        found, hidden = listdir(path), _fence_in(path)
+        return [x for x in found if not os.fsdecode(x).startswith(hidden)] if hidden else found
+
+    @functools.wraps(scandir)
+    def entries(path: Any = None) -> Any:
+        found, hidden = scandir(path), _fence_in(path)
+        return _Entries(found, hidden) if hidden else found
+
+    @functools.wraps(rmdir)
+    def remove(path: Any, *, dir_fd: int | None = None) -> None:
+        if dir_fd is None and _fence_in(path) and not os.path.islink(path) and not names(path):
+            for name in listdir(folder := os.fsdecode(path)):
+                if name.startswith(".tidegraph-"):  # and nothing that has come meanwhile
+                    shutil.rmtree(os.path.join(folder, name), ignore_errors=True)
+        rmdir(path, dir_fd=dir_fd)
+
+    os.supports_fd.update((names, entries))
+    os.supports_dir_fd.add(remove)
+    for original, wrapper in ((listdir, names), (scandir, entries), (rmdir, remove)):
+        for module in (os, sys.modules[os.name]):  # a pickle names the second
+            setattr(module, original.__name__, wrapper)
+
+
+def _fence_in(folder: Any) -> str | None:
+    """Its name, with which those of its staging folders begin."""
+    fence = next(iter(fencing.current().by_folder.values()), None)
+    if fence is None or isinstance(folder, int):
+        return None
+    name = os.path.basename(fence)
+    return name if os.path.lexists(os.path.join(os.fsdecode(folder or "."), name)) else None
+
+
+class _Entries:
+    def __init__(self, entries: Any, hidden: str) -> None:
+        self._entries, self._hidden = entries, hidden
+
+    def __iter__(self) -> Iterator[Any]:
+        return self
+
+    def __next__(self) -> Any:
+        while os.fsdecode((entry := next(self._entries)).name).startswith(self._hidden):
+            pass
+        return entry
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._entries.close()

@@ -1,0 +1,132 @@
+"""Make the files of an Icechunk repository in a local folder last. Icechunk syncs none of them.
+
+A chunk is a file with a drawn name, and only the session that wrote it knows which. It is of no use
+until that session is sent on or committed, so that is when it is synced. Icechunk tells neither its
+folder nor those names, but both are in the MessagePack that a session is pickled as.
+"""
+
+import base64
+import contextlib
+import os
+import re
+import time
+from typing import Any, Final
+
+from tidegraph.graph.recipes.library_hooks import Hooks
+from tidegraph.graph.writes import durability, staging
+
+_ROOT: Final = re.compile(
+    rb"local_file_system_object_store_provider\xa4path(?:([\xa0-\xbf])|\xd9(.)|\xda(..))", re.DOTALL
+)
+_ID: Final = re.compile(rb"\xc4\x0c(?=(.{12}))", re.DOTALL)  # a false one names no file
+_CROCKFORD: Final = bytes.maketrans(
+    b"ABCDEFGHIJKLMNOPQRSTUVWXYZ234567", b"0123456789ABCDEFGHJKMNPQRSTVWXYZ"
+)
+_HISTORY: Final = ("manifests", "snapshots", "transactions")  # whose files never change
+_WRITTEN_BACK: Final = 3600.0  # seconds, by when the system has synced a file unasked
+_MOST_KNOWN: Final = 1_000_000
+
+_known: Final[set[bytes | str]] = set()  # the ids of chunks, and other paths, that are synced
+
+
+def install() -> None:
+    """For good, since a session is often committed after its client has closed."""
+    _hooks.activate(True)
+
+
+def _read(holder: Any) -> tuple[str | None, set[bytes]]:
+    """Of a session or its store: the local folder, and its chunks that may not be synced."""
+    session = getattr(holder, "session", holder)
+    if session.read_only or not (found := _ROOT.search(state := session._session.as_bytes())):
+        return None, set()
+    length = found[1][0] & 0x1F if found[1] else int.from_bytes(found[2] or found[3])
+    return os.fsdecode(state[found.end() : found.end() + length]), set(_ID.findall(state)) - _known
+
+
+def _note(names: set[Any]) -> None:
+    if len(_known) > _MOST_KNOWN:
+        _known.clear()
+    _known.update(names)
+
+
+def _sync_chunks(holder: Any) -> str | None:
+    root, ids = _read(holder)
+    if root is not None:
+        names = (base64.b32encode(x).translate(_CROCKFORD).rstrip(b"=").decode() for x in ids)
+        paths = (os.path.join(root, "chunks", name) for name in names)
+        if files := list(filter(os.path.exists, paths)):
+            staging.sync(*files, os.path.join(root, "chunks"), root)
+        _note(ids)
+    return root
+
+
+def _sync_history(root: str | None) -> None:
+    if root is None:
+        return
+    began, paths = time.time() - _WRITTEN_BACK, set()
+    for folder in filter(os.path.isdir, (os.path.join(root, name) for name in _HISTORY)):
+        for path in {entry.path for entry in os.scandir(folder)} - _known:
+            with contextlib.suppress(FileNotFoundError):  # another commit's draft
+                if os.stat(path).st_mtime > began:
+                    staging.sync(path)
+                paths.add(path)
+        staging.sync(folder)
+    durability.sync_trees([os.path.join(root, "refs")], began)
+    durability.sync_prepared([root])
+    _note(paths)
+
+
+def _send(original: Any, holder: Any) -> Any:
+    state = original(holder)
+    _sync_chunks(holder)
+    return state
+
+
+def _receive(original: Any, holder: Any, state: Any) -> None:
+    original(holder, state)
+    _note(_read(holder)[1])
+
+
+def _commit(original: Any, session: Any, *args: Any, **named: Any) -> Any:
+    root = _sync_chunks(session)
+    snapshot = original(session, *args, **named)
+    _sync_history(root)
+    return snapshot
+
+
+async def _commit_later(original: Any, session: Any, *args: Any, **named: Any) -> Any:
+    root = _sync_chunks(session)
+    snapshot = await original(session, *args, **named)
+    _sync_history(root)
+    return snapshot
+
+
+async def _set(original: Any, store: Any, *args: Any, **named: Any) -> None:
+    """Icechunk would make the folder on this worker's own disk, and the commit would succeed."""
+    if store._for_fork and not hasattr(store, "_tidegraph_root"):
+        store._tidegraph_root = _read(store)[0]
+    root = getattr(store, "_tidegraph_root", None)
+    if root is not None and not os.path.isdir(os.path.join(root, "snapshots")):
+        raise OSError(
+            f"this worker cannot see the Icechunk repository {root}: it has been removed, or is "
+            "not on storage that every worker can reach"
+        )
+    await original(store, *args, **named)
+
+
+_hooks: Final = Hooks(
+    {
+        "icechunk.session": {
+            "Session.commit": _commit,
+            "Session.commit_async": _commit_later,
+            "ForkSession.__getstate__": _send,
+            "ForkSession.__setstate__": _receive,
+        },
+        "icechunk.store": {
+            "IcechunkStore.__getstate__": _send,
+            "IcechunkStore.__setstate__": _receive,
+            "IcechunkStore.set": _set,
+        },
+    },
+    everywhere=False,
+)

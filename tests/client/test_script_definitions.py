@@ -1,0 +1,115 @@
+"""What the standard library makes of a script's definitions travels, and works as it did."""
+
+import subprocess
+import sys
+
+import pytest
+
+from tidegraph import wait
+
+CHECK = """
+import dataclasses, enum, functools, random, sys, typing, dask, tidegraph
+{}
+serial = use()
+with tidegraph.Client(sys.argv[1]) as client:
+    assert client.submit(use).result() == serial
+    assert dask.delayed(list)(dask.delayed(use)()).compute() == serial
+"""
+
+DEFINITIONS = {
+    "a generic named tuple": """
+T = typing.TypeVar("T")
+class Pair(typing.NamedTuple, typing.Generic[T]):
+    first: T
+use = lambda: [Pair(1), Pair[int](2).first]
+""",
+    "caches": """
+@functools.lru_cache(3, typed=True)
+def drawn(*arguments, **keywords):
+    return random.random()
+@functools.cache
+def fibonacci(n):
+    return n if n < 2 else fibonacci(n - 1) + fibonacci(n - 2)
+@functools.cache
+def once(key):
+    return random.random()
+class Model:
+    @functools.cached_property
+    def size(self):
+        return self.doubled(2)
+    @functools.cache
+    def doubled(self, n):
+        return 2 * n
+def use():
+    fibonacci.cache_clear()
+    draws = [drawn(), drawn(1), drawn(1, x=2)]
+    return [*draws, once(1), once((1,)), fibonacci(80), Model().size, once]
+""",
+    "dispatch": """
+@functools.singledispatch
+def kind(x):
+    return "other"
+kind.register(list, lambda items: list(map(kind, items)))
+kind.register(int, lambda _: "int")
+class Namer:
+    @functools.singledispatchmethod
+    def name(self, x):
+        return "other"
+    name.register(int, lambda self, _: "int")
+use = lambda: [kind([1, True, ""]), Namer().name(1)]
+""",
+    "annotations": """
+Id, P = typing.NewType("Id", int), typing.ParamSpec("P")
+def call(function: typing.Callable[P, Id], *arguments: P.args):
+    return function(*arguments)
+use = lambda: [call(Id, 1)]
+""",
+    "a member that is not its value": """
+class Code(int, enum.Enum):
+    def __new__(cls, number, value):
+        member = int.__new__(cls, number)
+        member._value_ = value
+        return member
+    ONE = 1, 10
+use = lambda: [Code.ONE, Code.ONE + 0, Code.ONE.value, Code(10)]
+""",
+    "other enumerations": """
+class Counted(enum.Enum):
+    def __new__(cls):
+        member = object.__new__(cls)
+        member._value_ = len(cls.__members__)
+        return member
+class Colour(Counted):
+    RED, BLUE = (), ()
+@dataclasses.dataclass
+class Point:
+    x: int
+    y: int
+class Corner(Point, enum.Enum):
+    TOP = 1, 2
+class Access(enum.Flag):
+    READ, WRITE, BOTH, LOOK = 1, 2, 3, 1
+class Step(enum.Enum):
+    ONE = enum.member(lambda: 1)
+def use():
+    flags = [Access["LOOK"], Access["BOTH"], ~Access.READ, list(Access)]
+    return [Colour.BLUE, Colour(0), Corner.TOP.y, *flags, Step.ONE, Step.ONE.value()]
+""",
+}
+
+
+@pytest.mark.parametrize("name", DEFINITIONS)
+def test_a_task_can_use_a_scripts_definition(cluster, name):
+    command = [sys.executable, "-c", CHECK.format(DEFINITIONS[name]), cluster.cluster_file]
+    subprocess.run(command, check=True, timeout=240)
+
+
+def test_a_set_of_futures_gives_a_list_if_their_values_cannot_be_hashed(client):
+    assert sorted(client.gather(wait(client.map(lambda i: [i], range(2))).done)) == [[0], [1]]
+    assert client.gather(wait(client.map(abs, range(2))).done) == {0, 1}
+
+
+def test_a_module_of_a_subclass_goes_by_its_name(client):
+    zarr = pytest.importorskip("zarr")
+    __import__("zarr.storage")
+    assert client.submit(lambda: zarr.storage.MemoryStore().read_only).result() is False

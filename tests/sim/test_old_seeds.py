@@ -1,0 +1,23 @@
+"""Seeds beyond those that CI runs, which a longer soak found."""
+
+import pytest
+
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.sim.run import run_seed
+
+
+@pytest.mark.parametrize("seed", [-8544, -5532, -7460, 8396, 12417, 13254, -17380])
+def test_seeds_that_once_failed(seed):
+    assert not run_seed(seed).failures
+
+
+def test_packs_may_have_large_numbers(monkeypatch):
+    """Each restart skips 65,536, so a scheduler that keeps failing at its start gets there."""
+    begin = Cluster.__init__
+
+    def begin_late(self, *arguments):
+        begin(self, *arguments)
+        self.last_ticket = 1 << 31
+
+    monkeypatch.setattr(Cluster, "__init__", begin_late)
+    assert not run_seed(3).failures
