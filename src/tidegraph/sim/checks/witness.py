@@ -61,6 +61,7 @@ class History:
         self.unreported: dict[int, int] = {}  # each kept output's latest value, until then
         self.admitted = False
         self.announced = False  # as persisted or detached, so its results are to be kept
+        self.done_unheard = False  # it was called done while it had no client to tell
         self.shelving = self.shelf = 0  # tickets: of the order that is unanswered, and of its shelf
         self.to_shelve: list[int] = []
         self.shelved: set[int] = set()
@@ -648,7 +649,8 @@ class Witness:
                 check(holder != SHELF, "a value is not on its shelf:", name)
             if holder > 0 and holder not in self._released.get(name, ()):
                 self._check_holder(name, holder)
-                if detached and not (history.announced and name in history.shelved):
+                again = history.announced or history.done_unheard
+                if detached and not (again and name in history.shelved):
                     self._check_copied(name, holder)
         if detached and self._scheduler.core.settings.shelves:
             excused = history.announced or (history.unsaved and outputs.unsaved)
@@ -680,6 +682,9 @@ class Witness:
         check(synced or not self.irrevocable, "acted on before it is on disk:", self.irrevocable)
         self.irrevocable = ""
         self._returned.clear()
+        for graph, g in self._scheduler.core.graphs.items():
+            if g.reported and not g.client:
+                self.histories[graph].done_unheard = True
         if self._admitted:
             self._judge_admissions()
         if self._adrift:

@@ -174,6 +174,8 @@ def _check_no_slot_idles(
         job = world.scheduler.jobs[g.id]
         if _has_no_slot_left(world, job):
             continue
+        if not any(_suits(world, job, worker) for worker in workers if not worker.draining):
+            continue  # its tasks begin to wait only once there is a worker that they may have
         tasks = [task for task in _runnable(world, g, job.plan) if (job, task) not in running]
         fragile = (job.plan.writes | job.plan.at_most_once).intersection(tasks)
         if fragile and _is_at_cap(world, g):  # the others may be queued behind these

@@ -163,7 +163,7 @@ class Scheduler(JudgedScheduler):
             self.witness.note_report(stimulus.worker, report)
             self.ledgers[stimulus.worker].note_report(report)
             if type(report) is control.Unreachable:
-                self._count_complaints(report)
+                self._count_complaints(stimulus.worker, report)
             return
         if self._synced is not None:
             self._synced.from_outside.append(stimulus)
@@ -216,13 +216,23 @@ class Scheduler(JudgedScheduler):
             case io.CancelRequested(graph):
                 self.jobs[graph].cancelled = True
 
-    def _count_complaints(self, report: control.Unreachable) -> None:
-        """A holder that answers us but serves nobody must lose its copies, and soon."""
+    def _count_complaints(self, reader: int, report: control.Unreachable) -> None:
+        """A holder that answers us but serves nobody must lose its copies, and soon.
+
+        But a late link is a fault that has not stopped, and must cost nothing irreplaceable.
+        """
         for peer in filter(self.core.responsive.__getitem__, report.peers):
             counts = self._complaints.setdefault(peer, Counter())
-            counts.update((part.graph, task) for part in report.returned for task in part.tasks)
-            patient = max(counts.values()) <= _MOST_COMPLAINTS
+            late = self._is_late(reader) or self._is_late(peer)
+            for part in report.returned:
+                if not late or self.witness.histories[part.graph].may_lose_values():
+                    counts.update((part.graph, task) for task in part.tasks)
+            patient = max(counts.values(), default=0) <= _MOST_COMPLAINTS
             check(patient, "a task is sent again and again to fetch from worker", peer)
+
+    def _is_late(self, worker: int) -> bool:
+        w = self.workers.get(worker)
+        return w is not None and self.timeline.now < max(w.up.late_until, w.down.late_until)
 
     def forge(self) -> io.SchedulerStimulus | None:
         return forgery.for_scheduler(self, self.world.rng)

@@ -79,6 +79,7 @@ class Stream:
     ) -> None:
         self.frames: deque[list[Any]] = deque()
         self.lag = 0.0  # on top of the latency
+        self.late_until = 0.0  # when the last frame that had that lag arrives
         self.holds = 0
         self._receiver = receiver
         self._receive = receive
@@ -93,6 +94,8 @@ class Stream:
         self._sent += 1
         now = self._receiver.timeline.now
         self._last_arrival = max(self._last_arrival, now + self._latency() + self.lag)
+        if self.lag:
+            self.late_until = self._last_arrival
         self._receiver.after(self._last_arrival - now, self._arrive, self._sent)
 
     def hold(self) -> None:

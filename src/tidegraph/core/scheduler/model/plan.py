@@ -159,6 +159,7 @@ class Pool:
     fetched_bytes: float = 0.0  # lately, between machines; see ``policy.moving``
     fetched_micros: float = 0.0
     booked_until: dict[int, float] = field(default_factory=dict)  # each holder's link, by thefts
+    longest_booking: dict[int, float] = field(default_factory=dict)  # of one theft, on each
     shared_at: float = -NEVER  # when graphs' shares were worked out; see ``policy.crews``
     balance_at: float = NEVER
     speculate_at: float = 0.0

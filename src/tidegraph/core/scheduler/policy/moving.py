@@ -28,7 +28,14 @@ def tick(s: Cluster) -> None:
     pool, kept = s.pool, math.exp(-s.tick_seconds / tuning.MEMORY_SECONDS)
     pool.fetched_bytes *= kept
     pool.fetched_micros *= kept
-    pool.booked_until = {x: until for x, until in pool.booked_until.items() if until > s.now}
+    # A theft whose run has ended needs the link no more, however long it was expected to.
+    runs = sum([w.load.runs for w in s.workers.values()]) if pool.booked_until else 0
+    pool.booked_until = {
+        x: min(until, s.now + runs * pool.longest_booking[x])
+        for x, until in pool.booked_until.items()
+        if until > s.now
+    }
+    pool.longest_booking = {x: pool.longest_booking[x] for x in pool.booked_until}
 
 
 def micros_to_move(s: Cluster, size: int, near: bool = False) -> float:
@@ -80,7 +87,9 @@ def tasks_to_steal(s: Cluster, w: Worker, g: Graph, victim: int, heap: list[int]
     free_at = max(s.now, s.pool.booked_until.get(victim, 0.0))
     if wait < (free_at - s.now) * 1e6 + cost:
         return 0
-    s.pool.booked_until[victim] = free_at + tuning.MOVE_COST * extra / _rate(s) / 1e6
+    seconds = tuning.MOVE_COST * extra / _rate(s) / 1e6
+    s.pool.booked_until[victim] = free_at + seconds
+    s.pool.longest_booking[victim] = max(seconds, s.pool.longest_booking.get(victim, 0.0))
     return 1
 
 
