@@ -105,6 +105,7 @@ NEEDS = [
             "spool_on_the_",
             "event_logs_fill_",
             "deleted_files_are_",
+            "drained_values_are_",
         ),
     ),
     (

@@ -137,10 +137,15 @@ def test_an_urgent_task_hurries_its_inputs():
     assert others.pop(2) < last < min(others)
 
 
+def held(gate):
+    """So that both workers import this module beforehand, or one would start a second late."""
+    gate()
+
+
 def test_a_higher_priority_goes_first_among_futures(client, tmp_path):
-    gate = Gate(tmp_path)
-    blockers = client.map(gate, range(2))
-    eventually(lambda: len(client.status().cluster.running) == 2)
+    gate, entered = Gate(tmp_path), tmp_path / "entered"
+    blockers = client.map(held, [gate] * 2)
+    eventually(lambda: entered.exists() and len(entered.read_text().split()) == 2)
     low = client.map(started, range(16))
     with dask.annotate(priority=1):
         high = client.map(started, range(8))

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from tests.bugs.marks import expect, open_bug
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.sim.cluster.world import World
 from tidegraph.sim.model.environment import Conditions
@@ -52,3 +53,27 @@ def test_others_have_all_the_slots_that_a_capped_user_may_not():
     job = ada.submit(flat("other", 20, 0.5))
     world.run_for(2.6)
     assert job.outcome == "answered"
+
+
+@pytest.mark.parametrize(
+    ("short", "long", "tasks"),
+    [(0.5, 8, 4), (0.5, 5, 10), pytest.param(2, 8, 1, marks=open_bug("H41: shares swing"))],
+)
+def test_a_user_with_many_small_jobs_has_a_share_to_within_a_machine(short, long, tasks):
+    world = World(Conditions(latency=0.001, jitter=1.0, audit_stride=1000))
+    for n in range(8):
+        world.add_worker(Machine(f"w{n}", f"host{n}"))
+    ada, bob = world.add_client("ada"), world.add_client("bob")
+    world.run_for(0.5)
+    steady = ada.submit(flat("steady", int(960 / short), short))
+    world.run_for(0.3)
+    for n in range(960 // long // tasks):
+        bob.submit(flat(f"small{n}", tasks, long))
+        world.run_for(0.01)
+    slots = []
+    for _ in range(400):
+        world.run_for(0.25)
+        runs = [executor.running() for w in world.workers.values() for executor in w.executors]
+        slots.append(sum(run[0] is steady for run in runs if run))
+    shares = [sum(slots[start : start + 120]) / 120 for start in range(280)]
+    expect(min(shares) >= 3 and max(shares) <= 5, f"{min(shares)} to {max(shares)} slots of 8")

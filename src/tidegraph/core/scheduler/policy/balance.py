@@ -196,6 +196,8 @@ def even_out(s: Cluster) -> None:
 
 def _may_be_indispensable(s: Cluster, w: Worker) -> bool:
     """Then the part of its queue that it gives back may be just what must return to it."""
+    if len(w.running) < w.slots:
+        return False  # the rest of its queue is fetching for a free slot, which would be in vain
     needing = (g for g in s.graphs.values() if g.attempts.needs_memory and w.id in g.loads)
     queued = (
         g.state[x] == ASSIGNED and g.holder[x] == w.id

@@ -63,7 +63,7 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
 
 
 def _on_credit(s: Cluster, w: Worker, graphs: list[Graph]) -> list[Graph]:
-    """Untimed ones, whose users' other untimed runs fill their shares, and are hardly billed.
+    """Untimed ones, whose users' untimed runs, not all of one graph, fill their shares unbilled.
 
     A run that has lasted long does not count, since its slot can be taken back.
     """
@@ -81,8 +81,8 @@ def _on_credit(s: Cluster, w: Worker, graphs: list[Graph]) -> list[Graph]:
     return [
         g
         for g in (graphs if len(users) > 1 else ())
-        if not g.profile.typical
-        and slots[g.user] - slots[g] >= max(w.slots, per_weight * g.user.weight)
+        if not g.profile.typical and slots[g.user] > slots[g]
+        if slots[g.user] >= max(w.slots, per_weight * g.user.weight)
     ]
 
 

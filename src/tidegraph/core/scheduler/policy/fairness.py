@@ -10,8 +10,11 @@ Estimates can be far too low, as when a run has to import a library. The bill th
 that would shut its owner out for minutes. So a user who is *starved* goes first for a moment.
 """
 
+from collections import Counter
+
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import User
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import (
     HEAD_START_MICROS,
@@ -72,14 +75,24 @@ def settle(s: Cluster, g: Graph) -> None:
 
 
 def bill_running(s: Cluster) -> None:
-    """At each tick, bill what runs have used beyond their estimates, until the true bills come."""
-    overrun = dict.fromkeys(s.users.values(), 0.0)
+    """At each tick, bill what runs have used beyond their estimates, until the true bills come.
+
+    Time that nobody else wanted is owed to nobody, so the front keeps up with it.
+    """
+    overrun, running = dict.fromkeys(s.users.values(), 0.0), Counter[User]()
     for _, g, run in s.running():
+        running[g.user] += 1
         seconds = min(run.seconds, s.now - g.submitted_at)
         overrun[g.user] += max(0.0, 1e6 * seconds - g.charged[run.task]) / g.user.weight
     for user, micros in overrun.items():
         user.share.clock += micros - user.share.overrun
         user.share.overrun = micros
+    waiting = {g.user for g in s.runnable.values()}
+    if not s.pool.idle:
+        waiting.update(x for x in s.users.values() if sum(x.runs.values()) > running[x])
+    for user in running:
+        if waiting <= {user}:
+            s.pool.share.front = max(s.pool.share.front, user.share.clock)
 
 
 def find_starved(s: Cluster) -> None:

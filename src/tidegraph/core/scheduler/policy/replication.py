@@ -103,12 +103,16 @@ def _place(s: Cluster, g: Graph, tasks: Ints) -> None:
         _back_up_again(s, g, values, turn)
     tasks = tasks[(view(g.state).take(tasks) == RESTORING) & (backups(g, tasks) == 0)]
     if len(tasks) and (workers := s.pool.members):
-        targets = [
-            affinity.planned(s, g, task) or workers[task * len(workers) // len(g.state)].id
-            for task in tasks.tolist()
-        ]
+        targets = [_reader(s, g, task, workers) for task in tasks.tolist()]
         for target, part in columns.grouped(columns.ints(targets), tasks):
             _restore(s, g, s.accepting[target], columns.ints(part))
+
+
+def _reader(s: Cluster, g: Graph, task: int, workers: list[Worker]) -> int:
+    """Who is to restore a value. After a failure each in turn, since one may lack the storage."""
+    tries = g.attempts.bounces.get((task, -g.copies.saved[task]), 0)
+    spread = workers[(task * len(workers) // len(g.state) + tries) % len(workers)].id
+    return spread if tries else affinity.planned(s, g, task) or spread
 
 
 def _restore(s: Cluster, g: Graph, target: Worker, tasks: Ints) -> None:

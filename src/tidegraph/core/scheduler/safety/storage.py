@@ -2,7 +2,8 @@
 
 A worker writes some of its values into one file, a *pack*. A value that is saved and then lost is
 restored under its old assignment, so nothing that was made from it is in doubt. If the pack cannot
-be read, that is one more loss, and the task runs again.
+be read, that is one more loss, and the task runs again. Where that may fail, the pack is first
+tried for a while, and by several workers.
 """
 
 from array import array
@@ -15,11 +16,16 @@ from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
-from tidegraph.core.scheduler.safety import copies, finishing, imports, repair
+from tidegraph.core.scheduler.safety import calls, copies, doubling, finishing, imports, repair
 from tidegraph.core.scheduler.safety.moves import TO_DONE
-from tidegraph.core.scheduler.tuning import HOT_READERS, MAX_STRIKES, RETURN_LEASES
+from tidegraph.core.scheduler.tuning import (
+    HOT_READERS,
+    MAX_STRIKES,
+    PRECIOUS_STRIKES,
+    RETURN_LEASES,
+)
 from tidegraph.protocol.control import Save, Saved, Status
-from tidegraph.protocol.names import NO_WORKER, OUTPUT
+from tidegraph.protocol.names import AT_MOST_ONCE, INLINE, NO_WORKER, OUTPUT
 from tidegraph.protocol.scheduler_io import DeletePacks
 
 
@@ -56,7 +62,8 @@ def delete_packs(s: Cluster, g: Graph, wanted: set[int]) -> None:
 
 def on_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
     s.counters["values restored"] += 1
-    g.attempts.bounced_at.pop((task, -g.copies.saved[task]), None)
+    g.attempts.bounced_at.pop(tries := (task, -g.copies.saved[task]), None)
+    g.attempts.bounces.pop(tries, None)
     g.state[task] = TO_DONE[g.state[task]]
     g.holder[task], g.copies.backups[0][task] = w.id, NO_WORKER
     g.tally.held_bytes += g.size[task]
@@ -65,6 +72,10 @@ def on_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
     finishing.wake_readers(s, g, task)
     if g.flags[task] & OUTPUT:
         finishing.on_output(s, g, task)
+        if g.submit.separate and g.flags[task] & INLINE:  # it was lost before it was reported
+            if g.copies.doubled:
+                doubling.on_finished(s, g, [task])
+            calls.on_finished(s, g, [task])
         imports.release_unclaimed(s, g, [task])
     s.schedule_review(g, task)  # it may be pinned, or on a worker that has begun to drain
     g.repairs.unneeded.append(task)  # or its readers may have done without it
@@ -77,8 +88,22 @@ def on_not_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
     if g.attempts.bounces[tries] < MAX_STRIKES:
         copies.release_backups(s, g, task)
         copies.expose(s, g, [task])
-        return
-    _give_up(s, g, task)
+    elif _is_worth_waiting_for(s, g, task):
+        copies.release_backups(s, g, task)  # the next tick finds it another reader
+    else:
+        _give_up(s, g, task)
+
+
+def _is_worth_waiting_for(s: Cluster, g: Graph, task: int) -> bool:
+    """Storage that is not mounted yet looks like a pack that has gone."""
+    kept = g.flags[task] & OUTPUT and (g.submit.persist or g.submit.keep_seconds)
+    if not (kept or g.flags[task] & AT_MOST_ONCE):
+        return False
+    tries = task, -g.copies.saved[task]
+    recent = (
+        s.now < g.attempts.bounced_at.setdefault(tries, s.now) + RETURN_LEASES * s.settings.lease
+    )
+    return recent or g.attempts.bounces[tries] < PRECIOUS_STRIKES
 
 
 def await_larger_worker(s: Cluster, g: Graph, task: int) -> None:
