@@ -398,6 +398,7 @@ class Client:
             outputs = PersistedOutputs(job)
             if wait:
                 job.wait()
+                kept_classes.note_persisted(outputs)
             return outputs.handles()
 
         persisted = _collections_in(arguments, optimize_graph).persist(keep)

@@ -325,6 +325,7 @@ class PersistedOutputs:
 
     def __init__(self, job: Job) -> None:
         self.job = job
+        self.copies: dict[int, Any] = {}  # by task: see ``kept_classes``
         self._hold = _Hold()
         # At exit the client closes, which frees everything at once.
         weakref.finalize(self._hold, job._connection.post, job._remote.retire).atexit = False
@@ -351,6 +352,14 @@ class PersistedOutputs:
 
     def fetch(self, handle: Persisted) -> Any:
         return self.job._client.get({"fetch": handle}, "fetch")
+
+    def copy_if_within(self, most_bytes: int) -> None:
+        graph, tasks = self.job._remote.graph, self.job._plan.outputs
+        view = self.job._connection.ask(AskProgress, graph).result
+        if isinstance(view, GraphView) and view.state == "done" and view.held_bytes <= most_bytes:
+            fetching = {("fetch", task): Persisted(graph, task, self) for task in tasks}
+            values = self.start_unnoticed(fetching, list(fetching)).result()
+            self.copies = {task: x for (_, task), x in zip(fetching, values, strict=True)}
 
     def failure(self) -> Exception | None:
         """Why the data can no longer be read, if it cannot."""

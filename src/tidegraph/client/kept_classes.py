@@ -6,6 +6,7 @@ each class that has changed since such data was made, and likewise each global o
 function names (``values.scripts``).
 """
 
+import contextlib
 import functools
 import sys
 import threading
@@ -15,6 +16,9 @@ from typing import Any, Final
 from xxhash import xxh3_128
 
 from tidegraph.client import notices
+from tidegraph.client.job import PersistedOutputs
+from tidegraph.graph.dask.persisted import Persisted
+from tidegraph.graph.recipes import frozen
 from tidegraph.values import classes, randomness, scripts
 from tidegraph.values.codec import Parts, ValuePickler, decode, encode
 
@@ -57,6 +61,16 @@ def note_kept(sent: set[Any]) -> Kinds:
     return frozenset([*map(weakref.ref, sent), *held])
 
 
+def note_persisted(outputs: PersistedOutputs) -> None:
+    """A task cannot read a handle, so a global that is bound to these must be sent with copies.
+
+    They are fetched now, while the caller is waiting for the cluster anyway.
+    """
+    if any(x.has_graph and x.holders() for x in list(scripts.Global.known.values())):
+        with contextlib.suppress(Exception):  # nothing may ever need them
+            outputs.copy_if_within(_MOST_BYTES)
+
+
 def changed(among: Kinds | None = None) -> tuple[bytes, ...]:
     found, room = [], _MOST_BYTES
     with _lock:
@@ -78,12 +92,28 @@ def changed(among: Kinds | None = None) -> tuple[bytes, ...]:
                     "objects that are kept on the cluster may run as they did. Make them again"
                 )
         names = [x for x, digest in known if isinstance(x, scripts.Global) and _is_new(x, digest)]
-        for name, encoded in sorted(zip(names, map(_value_of, names), strict=True), key=_size):
-            fits = 0 < len(encoded) <= room
-            make = functools.partial(decode, encoded) if fits else None
+        values = _values_within(names, room)
+        for name in names:
+            make = functools.partial(decode, values[name]) if name in values else None
             found.append(bytes(encode(scripts.Changed(name.name, name.stamp, make))))
-            room -= len(encoded) * fits
     return tuple(found)
+
+
+def _values_within(names: list[scripts.Global], room: int) -> dict[scripts.Global, bytes]:
+    """Copies of persisted chunks get only what is left, since a shape can be read without them."""
+    values = {}
+    for name, encoded in sorted(zip(names, map(_value_of, names), strict=True), key=_size):
+        if 0 < len(encoded) <= room:
+            values[name] = encoded
+            room -= len(encoded)
+    for name in [name for name in values if name.has_graph]:
+        named: set[type] = set()
+        whole = _encoded(vars(sys.modules["__main__"]).get(name.name), named, _WithChunks)
+        if 0 < len(whole) <= room + len(values[name]):
+            classes.note_sent(named)
+            room -= len(whole) - len(values[name])
+            values[name] = bytes(whole)
+    return values
 
 
 def _is_new(name: scripts.Global, digest: bytes) -> bool:
@@ -120,10 +150,19 @@ class _Pickler(ValuePickler):
         return super().reducer_override(obj)
 
 
-def _encoded(kind: Any, named: set[type]) -> bytes | Parts:
+class _WithChunks(_Pickler):
+    def reducer_override(self, obj: Any) -> Any:
+        if type(obj) is Persisted:
+            key: Any = obj.key
+            if key.task in (copies := getattr(key.owner, "copies", {})):
+                return frozen.same, (copies[key.task],)
+        return super().reducer_override(obj)
+
+
+def _encoded(kind: Any, named: set[type], pickler: type[_Pickler] = _Pickler) -> bytes | Parts:
     try:
         with classes.noting(named):
-            return encode(kind, None, _Pickler)
+            return encode(kind, None, pickler)
     except Exception:
         return b""
 

@@ -35,6 +35,7 @@ class Digest:
         except Exception as error:
             self.is_large = isinstance(error, _TooLarge)
         self.functions, self.buffers = reader.functions, reader.sink.buffers
+        self.has_graph = reader.has_graph
 
 
 def ids_within(value: Any, of_objects: float) -> set[int]:
@@ -78,6 +79,7 @@ class _Reader(pickle.Pickler):
         super().__init__(sink, 5, buffer_callback=sink.add if reads_arrays else lambda _: None)
         self.sink, self._reads_arrays = sink, reads_arrays
         self.functions: list[Any] = []
+        self.has_graph = False  # whether it has met one of Dask's collections
 
     def reducer_override(self, obj: Any) -> Any:
         kind = type(obj)
@@ -98,4 +100,6 @@ class _Reader(pickle.Pickler):
             return arrays.reduce_array(obj)
         if randomness.is_generator(obj) or randomness.is_copy(obj):
             return int, (randomness.save(obj),)
+        if str(kind.__module__).startswith("dask.") and hasattr(kind, "__dask_graph__"):
+            self.has_graph = True
         return reduce_foreign(obj) if kind.__module__ == "h5py._hl.dataset" else NotImplemented

@@ -55,7 +55,7 @@ class Global:
     def __init__(self, name: str) -> None:
         self.name = name
         self.stamp = b""  # when it was last looked at
-        self.is_large = False
+        self.is_large = self.has_graph = False
         self.holders: Callable[[], object] = lambda: None  # what kept data that may name it holds
         self._is_same: Callable[[Any], bool] = lambda _: False
         self._buffers: set[bytes] = set()
@@ -77,7 +77,7 @@ class Global:
             elif digest.value != self.stamp[_ERA:]:
                 self._era += not (is_same and self._buffers <= digest.buffers)
             self.is_large, self._buffers = digest.is_large, digest.buffers
-            self._is_same = _recogniser(value)
+            self._is_same, self.has_graph = _recogniser(value), digest.has_graph
             self.stamp = self._era.to_bytes(_ERA) + (digest.value or b"")
         return self.stamp
 
