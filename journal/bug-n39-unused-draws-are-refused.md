@@ -16,4 +16,4 @@ Other parts of the report are mended by [V28](bug-v28-draws-through-the-bits.md)
 
 **Test.** `test_joblibs_calls_get_the_serial_numbers`, `test_one_that_is_seeded_again_between_calls_is_not_refused`, `tests/bugs/client/watched_generators_refuse_lassocv_and_miss_qmc.py` and `tests/bugs/client/reseeded_generator_and_lda_are_refused.py`. `test_a_generator_may_be_set_back_between_calls` is expected to fail.
 
-**Cost.** joblib's calls that draw from one generator run one at a time, about 12 ms a batch, and the first few are started twice. `get_state` shows the `-0.0`, which `==` takes for `0.0`, but a hash and `numpy.testing.assert_equal` do not.
+**Cost.** joblib's calls that draw from one generator run one at a time, about 12 ms a batch, and the first few are started twice. `get_state` shows the `-0.0`, which `==` takes for `0.0`, but `numpy.testing.assert_equal` does not. A pickle [leaves it out](bug-n58-marked-random-state.md).

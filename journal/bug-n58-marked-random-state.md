@@ -6,8 +6,8 @@
 
 **Cause.** The mark of [N39](bug-n39-unused-draws-are-refused.md) is in its state, and so in its pickle.
 
-**Fix.** Open. A `RandomState` takes no attributes and cannot change class, so its state is the only place that we found for a mark. Without one, every call after a `seed` is refused, which is worse than work that is done again.
+**Fix.** All that `seed` resets is in the state, so the mark stays there. But once the client has marked one, it registers a reducer with `copyreg` that leaves the mark out. Python's picklers, cloudpickle, joblib's hasher and `copy` all use that. A reducer that is there already is left alone.
 
-**Test.** `tests/bugs/client/sending_a_random_state_changes_its_hash.py`, expected to fail.
+**Test.** `test_sending_one_does_not_change_its_pickle` and `tests/bugs/client/sending_a_random_state_changes_its_hash.py`.
 
-**Cost.** None that we know of.
+**Cost.** `get_state` still has `-0.0` as its unused number, which equals `0.0`.

@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import copy
 import functools
+import pickle
 import random
 import threading
 import time
@@ -310,6 +311,17 @@ def test_one_that_is_seeded_again_between_calls_is_not_refused(client, kind):
         with pytest.raises(TaskError, match="give each task a seed"):
             client.submit(draw, 0, generator).result()
     assert normal(0, generator) == normal(0, kind(0))
+
+
+@pytest.mark.parametrize("kind", [random.Random, np.random.RandomState])
+@pytest.mark.parametrize("draws", [0, 1, 2])
+def test_sending_one_does_not_change_its_pickle(client, kind, draws):
+    generator = kind(0)
+    for _ in range(draws):  # after an odd number it has a spare
+        normal(0, generator)
+    before = pickle.dumps(generator), dask.base.tokenize(generator)
+    client.submit(id, generator).result()
+    assert (pickle.dumps(generator), dask.base.tokenize(generator)) == before
 
 
 def normal(_, generator):

@@ -6,6 +6,7 @@ copied, or seeded and then drawn from. ``graph.recipes.draws`` says which litera
 A generator in a task's result is always watched.
 """
 
+import copyreg
 import functools
 import inspect
 import os
@@ -157,8 +158,17 @@ def mark(generator: Any) -> bool:
         return False
     state = generator.get_state(legacy=False)
     if is_bare := not state["has_gauss"] and repr(state["gauss"]) != "-0.0":
+        copyreg.dispatch_table.setdefault(type(generator), _reduce_unmarked)
         generator.set_state(state | {"gauss": -0.0})  # which is not in use
     return is_bare
+
+
+def _reduce_unmarked(generator: Any) -> Any:
+    """Caches know their arguments by their pickles, so a mark must not show in one."""
+    make, arguments, state = generator.__reduce__()
+    if not state["has_gauss"]:
+        state["gauss"] += 0.0
+    return make, arguments, state
 
 
 class _Unmarking:
