@@ -1,5 +1,6 @@
 """Whole worker processes under a real scheduler: spilling, relaying, draining and rejoining."""
 
+import asyncio
 import contextlib
 import os
 import resource
@@ -206,11 +207,16 @@ async def test_an_analyst_can_fetch_only_their_own_values(tmp_path):
             wait_for((tmp_path / "waiting").exists)
             status = admin.status()
             epoch, (worker,) = status.driver.epoch, status.cluster.workers
+            names = range(1, 10)
             for name, visible in (("ada", 1), ("bob", 0)):
                 ticket = ClusterFile.read(tmp_path / name).worker_ticket()
                 fetcher = Fetcher(ticket, epoch, PrivateMemory(epoch))
                 peer = Peer(worker.worker, worker.address, worker.host)
-                assert len(await fetcher.fetch(peer, range(1, 10), PATIENCE)) == visible
+                # The gate may begin before the worker has taken the secret from its executor.
+                async with asyncio.timeout(PATIENCE):
+                    while len(values := await fetcher.fetch(peer, names, PATIENCE)) < visible:
+                        await asyncio.sleep(0.02)
+                assert len(values) == visible
                 for split in range(1, 10):
                     bundle = Slice(split.to_bytes(8, "little"), bytes(4), 0, 1, 1000)
                     assert not await fetcher.fetch(peer, [FIRST_BUNDLE], PATIENCE, bundle)
