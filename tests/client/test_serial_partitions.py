@@ -7,6 +7,7 @@ import sys
 import threading
 import time
 import weakref
+from typing import NamedTuple
 
 import dask
 import dask.array as da
@@ -63,6 +64,23 @@ def grid():
 
 def records():
     return db.from_sequence([{"t": float(t)} for t in SCRAMBLED], npartitions=4)
+
+
+class Row(NamedTuple):
+    t: float
+
+
+def grouped(bag, method):
+    return bag.groupby(len, shuffle=method).pluck(1).flatten().to_dataframe({"t": float})
+
+
+def scrambled_widely():
+    array = da.random.default_rng(0).random(24_000, chunks=160)
+    return array[np.random.default_rng(0).permutation(24_000)].rechunk(6000)
+
+
+def crossed(array):
+    return (array[:, None] * np.arange(1, 21)).rechunk((-1, 1)).rechunk((1000, 1))[:, 3]
 
 
 def loaded():
@@ -126,8 +144,49 @@ def own(partition):
         pytest.param(lambda: column(numbers().persist()[1000:] * 2), id="part of an array"),
         pytest.param(lambda: (column(numbers().persist()) + 1).persist(), id="array and frame"),
         pytest.param(lambda: grid().persist().to_dask_dataframe(), id="xarray"),
-        pytest.param(lambda: records().persist().to_dataframe(), id="bag", marks=FUSED),
-        pytest.param(lambda: column(numbers(20)[SCRAMBLED]), id="exchange", marks=FUSED),
+        pytest.param(lambda: records().persist().to_dataframe(), id="bag"),
+        pytest.param(lambda: records().persist().map(dict).to_dataframe(), id="mapped bag"),
+        pytest.param(
+            lambda: records().persist().to_dataframe().persist(), id="bag and frame", marks=FUSED
+        ),
+        pytest.param(
+            lambda: records().persist().pluck("t").map(float).to_dataframe(columns=["t"]),
+            id="bag's column",
+        ),
+        pytest.param(
+            lambda: records().persist().repartition(7).to_dataframe({"t": float}), id="split bag"
+        ),
+        pytest.param(
+            lambda: records().persist().to_dataframe(optimize_graph=False), id="bag as it is"
+        ),
+        pytest.param(
+            lambda: db.from_sequence(map(Row, SCRAMBLED), 1000).persist().to_dataframe(),
+            id="rows",
+            marks=FUSED,
+        ),
+        pytest.param(lambda: grouped(records(), "tasks"), id="grouped bag"),
+        pytest.param(lambda: grouped(records().persist(), "disk"), id="grouped as on disk"),
+        pytest.param(lambda: column(numbers(20)[SCRAMBLED]), id="exchange"),
+        pytest.param(lambda: column(crossed(numbers(20))), id="rechunked"),
+        pytest.param(lambda: column(crossed(numbers(20).persist())), id="persisted and rechunked"),
+        pytest.param(
+            lambda: column(numbers(20)[SCRAMBLED]).persist(), id="exchange, persisted", marks=FUSED
+        ),
+        pytest.param(lambda: column(scrambled_widely()), id="large exchange", marks=FUSED),
+        pytest.param(
+            lambda: column(frame("t").persist().t.to_dask_array()), id="frame's array", marks=FUSED
+        ),
+        pytest.param(
+            lambda: frame("t").persist().to_bag(format="dict").to_dataframe(),
+            id="frame's bag",
+            marks=FUSED,
+        ),
+        pytest.param(
+            lambda: dask.optimize(frame("t").persist() + 1)[0].persist(),
+            id="optimized, persisted",
+            marks=FUSED,
+        ),
+        pytest.param(lambda: dask.optimize(frame("t").persist() + 1)[0], id="optimized"),
         pytest.param(
             lambda: dd.from_pandas(texts().head(999), 4),
             id="computed",

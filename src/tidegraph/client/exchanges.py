@@ -16,6 +16,7 @@ from typing import Any, Final
 
 import dask.config
 
+from tidegraph.graph.dask.collections import is_frame
 from tidegraph.graph.dask.releases import installed_is_known
 from tidegraph.graph.recipes.library_hooks import Hook, Hooks
 
@@ -61,7 +62,7 @@ def _compute_rechunk(original: Any, array: Any, chunks: Any) -> Any:
         return original(array, chunks)
     from tidegraph.graph.rewrites import rechunk
 
-    return rechunk.rechunk(array, chunks)
+    return rechunk.rechunk(array, chunks, original)
 
 
 def _slice(original: Any, *arguments: Any) -> Any:
@@ -77,7 +78,7 @@ def _reorder(original: Any, *arguments: Any) -> Any:
         return original(*arguments)
     from tidegraph.graph.rewrites import reorder
 
-    return reorder.reorder(*arguments) or original(*arguments)
+    return reorder.reorder(original, *arguments) or original(*arguments)
 
 
 def _default_method(original: Any) -> Any:
@@ -138,6 +139,35 @@ def _from_dask_array(
     return frame
 
 
+def _to_dataframe(
+    original: Any, bag: Any, meta: Any = None, columns: Any = None, optimize_graph: bool = True
+) -> Any:
+    frame = original(bag, meta, columns, optimize_graph)
+    if optimize_graph and installed_is_known():
+        from tidegraph.graph.dask.serial_names import Named, note_made_from
+
+        meta = frame._meta  # which may have been inferred from an item, and then keeps it
+
+        def build(twin: Any) -> None:
+            try:
+                original(twin, meta)
+            except Named as named:
+                raise Named(named.args[0], meta, *named.args[2:]) from None
+
+        note_made_from(bag, build, frame.expr)
+    return frame
+
+
+def _optimize(original: Any, *arguments: Any, **keywords: Any) -> Any:
+    results = original(*arguments, **keywords)
+    if len(arguments) == 1 and is_frame(arguments[0]) and installed_is_known():
+        from tidegraph.graph.dask.serial_names import note_optimized
+
+        kind = type(arguments[0])
+        note_optimized(arguments[0].expr, lambda twin: original(kind(twin)), results[0].expr)
+    return results
+
+
 def _from_graph(original: Any, *operands: Any, **named: Any) -> Any:
     from tidegraph.graph.dask.serial_names import Named, wants_token
 
@@ -155,18 +185,20 @@ def _group_bag(original: Any, *arguments: Any, **keywords: Any) -> Any:
     return original(*call.args, **call.kwargs)
 
 
-def _group_by_tasks(_: Any, bag: Any, grouper: Any, hash: Any = None, max_branch: Any = 32) -> Any:
-    from tidegraph.graph.rewrites import bags
-
-    return bags.group_as_tasks(bag, grouper, hash, max_branch)
-
-
-def _group_on_disk(
-    _: Any, bag: Any, grouper: Any, npartitions: Any = None, blocksize: int = 2**20
+def _group_by_tasks(
+    original: Any, bag: Any, grouper: Any, hash: Any = None, max_branch: Any = 32
 ) -> Any:
     from tidegraph.graph.rewrites import bags
 
-    return bags.group_as_on_disk(bag, grouper, npartitions, blocksize)
+    return bags.group_as_tasks(original, bag, grouper, hash, max_branch)
+
+
+def _group_on_disk(
+    original: Any, bag: Any, grouper: Any, npartitions: Any = None, blocksize: int = 2**20
+) -> Any:
+    from tidegraph.graph.rewrites import bags
+
+    return bags.group_as_on_disk(original, bag, grouper, npartitions, blocksize)
 
 
 _BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
@@ -177,6 +209,7 @@ _BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
     },
     "dask.array.slicing": {"slice_with_newaxes": _slice},
     "dask.array._shuffle": {"_shuffle": _reorder},
+    "dask.base": {"optimize": _optimize},
     "dask.utils": {"get_default_shuffle_method": _default_method},
     "dask.dataframe.dask_expr._util": {"get_specified_shuffle": _specified_method},
     "dask.dataframe.dask_expr._collection": {
@@ -192,6 +225,7 @@ _BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
     },
     "dask.bag.core": {
         "Bag.groupby": _group_bag,
+        "Bag.to_dataframe": _to_dataframe,
         "groupby_tasks": _group_by_tasks,
         "groupby_disk": _group_on_disk,
     },

@@ -80,7 +80,7 @@ class Arguments:
 
     def _frames_optimized(self) -> dict[int, Any]:
         """Their expressions by place, as ``dask.persist`` would have them: together, not fused."""
-        frames = {place: c for place, c in enumerate(self._collections) if _is_frame(c)}
+        frames = {place: c for place, c in enumerate(self._collections) if is_frame(c)}
         if not (frames and installed_is_known()):
             return {}
         together = dask.base.collections_to_expr(list(frames.values()), self._optimize)
@@ -101,7 +101,7 @@ def _is_expression(collection: Any) -> bool:
     )
 
 
-def _is_frame(collection: Any) -> bool:
+def is_frame(collection: Any) -> bool:
     return _is_expression(collection) and "dask.dataframe" in type(collection.expr).__module__
 
 

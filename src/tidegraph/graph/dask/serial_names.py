@@ -4,7 +4,9 @@ Dask seeds its sample of a column with the column's name. Serially, a persisted 
 its keys and its partitions' contents, and here after their handles. So the contents are digested
 where they are, once, and as if they had never travelled (see ``arrow_tokens``).
 A frame's keys are named after any persisted frame that it read, which is therefore digested
-before it is freed. A frame that is made from persisted arrays is named after their chunks too.
+before it is freed. A frame that is made from persisted arrays is named after their chunks too,
+and likewise for bags. One that is made from an exchange is named after the tasks that Dask would
+have had in its place.
 """
 
 # mypy: allow-untyped-calls
@@ -20,7 +22,7 @@ from contextvars import ContextVar
 from typing import Any, Final, NamedTuple
 
 from dask._expr import Expr
-from dask._task_spec import Task
+from dask._task_spec import DataNode, Task, convert_legacy_task
 from dask.core import flatten
 from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
 from dask.tokenize import tokenize
@@ -35,6 +37,8 @@ _frames: Final["weakref.WeakKeyDictionary[Any, dict[str, _Frame]]"] = weakref.We
 
 wants_token: Final = ContextVar("wants_token", default=False)
 """True while ``from_graph`` is to raise ``Named``, so that Dask keeps no such expression."""
+
+_MOST_PIECES: Final = 10_000  # of exchanges, for each of which Dask would make a task
 
 
 class Named(Exception):
@@ -61,6 +65,15 @@ class _Chunk:
 
     def __dask_tokenize__(self) -> Any:
         return _Text(self._digest)
+
+
+class _Items(DataNode):
+    """Likewise for a bag's partition, whose digest would be as long as its items."""
+
+    __slots__ = ()
+
+    def __dask_tokenize__(self) -> Any:
+        return "DataNode", self.value
 
 
 class _Text(str):
@@ -127,7 +140,7 @@ class _Frame:
                 frame.origin = None
             pending.pop()
         if handles and not self._digests:
-            self._digests = list(handles[0].key.owner.get(*_digesting(handles)))
+            self._digests = list(handles[0].key.owner.get(*self._digesting(handles)))
             self._handles = []
 
     def behind(self) -> list["_Frame"]:
@@ -146,8 +159,15 @@ class _Frame:
         """
         with self._lock:
             if handles := self._handles:
-                self._asked = handles[0].key.owner.start_unnoticed(*_digesting(handles))
+                self._asked = handles[0].key.owner.start_unnoticed(*self._digesting(handles))
                 self._handles = []
+
+    def _digesting(self, handles: list[Any]) -> tuple[dict[Any, Any], list[Any]]:
+        keys, digest = [("tokenize", place) for place in range(len(handles))], self._digester()
+        return {key: Task(key, digest, x) for key, x in zip(keys, handles, strict=True)}, keys
+
+    def _digester(self) -> Callable[[Any], str]:
+        return digest_of
 
     def resolve_if_ready(self) -> None:
         """So that a loop of persists does not keep all its expressions."""
@@ -176,23 +196,67 @@ class _Frame:
                 self._asked = None
 
 
-class _FromArray(_Frame):
+class _Recipe:
+    """How a frame was made from an array or a bag, less any persisted chunks."""
+
+    def __init__(self, made_from: Any, build: Callable[[Any], Any]) -> None:
+        graph, kept = made_from.dask, _kept_layers(made_from)
+        self._layers = {name: layer for name, layer in graph.layers.items() if name not in kept}
+        self._needs, self._build = graph.dependencies, build
+        self.is_bag = not hasattr(made_from, "chunks")
+        rest = ("npartitions",) if self.is_bag else ("chunks", "dtype", "_meta")
+        self._kind = type(made_from)
+        self._arguments = [getattr(made_from, name) for name in ("name", *rest)]
+
+    def has_small_exchanges(self) -> bool:
+        return 0 < sum(x.pieces for x in self._exchanges().values()) <= _MOST_PIECES
+
+    def _exchanges(self) -> dict[str, Any]:
+        tasks = {name: getattr(layer, "mapping", None) for name, layer in self._layers.items()}
+        return {name: each for name, each in tasks.items() if hasattr(each, "dasks_own")}
+
+    def token(self, kept: dict[str, Any], is_wanted_now: bool) -> str | None:
+        """Dask's own tasks for exchanges are slow to make, so they are not made just in case."""
+        layers = self._layers | kept
+        if is_wanted_now and self.has_small_exchanges():
+            layers |= {name: each.dasks_own() for name, each in self._exchanges().items()}
+        graph = HighLevelGraph(layers, self._needs)
+        return _token_from(self._build, self._kind(graph, *self._arguments))
+
+
+def _token_from(build: Callable[[Any], Any], argument: Any) -> str | None:
+    before = wants_token.set(True)
+    try:
+        build(argument)
+    except Named as named:
+        return tokenize(_from_graph(), *named.args)
+    finally:
+        wants_token.reset(before)
+    return None
+
+
+class _FromChunks(_Frame):
     """Its name is that of its tasks, into which Dask would have fused the persisted chunks."""
 
-    def __init__(self, source: Any, array: Any, build: Callable[[Any], Any]) -> None:
-        graph, kept = array.dask, _kept_layers(array)
-        needed = graph.cull(set(flatten(array.__dask_keys__()))).get_all_external_keys()
+    def __init__(self, source: Any, made_from: Any, recipe: _Recipe) -> None:
+        kept = _kept_layers(made_from)
+        needed = made_from.dask.cull(
+            set(flatten(made_from.__dask_keys__()))
+        ).get_all_external_keys()
         self._places = {name: [key for key in x if key in needed] for name, x in kept.items()}
         super().__init__(source, [kept[x][key] for x, keys in self._places.items() for key in keys])
-        self._layers = {name: layer for name, layer in graph.layers.items() if name not in kept}
-        self._needs = graph.dependencies
-        self._array = type(array), array.name, array.chunks, array.dtype, array._meta
-        self._build, self._token = build, ""
+        self._recipe, self._token = recipe, ""
 
-    def computable(self, source: Any) -> Any:
+    def token(self) -> str:
+        """Empty if its chunks cannot be read."""
         self.resolve(self._handles)
         self._await_digests()
-        if not self._digests:
+        if self._digests:
+            self._token = self._token or self._serial_token(is_wanted_now=True)
+        return self._token
+
+    def computable(self, source: Any) -> Any:
+        if not self.token():
             return source
         twin = self.named_serially()
         if vars(twin).get("_is_twin"):  # Dask gives any expression of that name that is alive
@@ -200,46 +264,60 @@ class _FromArray(_Frame):
         return twin
 
     def named_serially(self, handles: list[Persisted] | None = None) -> Any:
-        self._token = self._token or self._serial_token()
+        self._token = self._token or self._serial_token(is_wanted_now=False)
         *blank, _ = self.stand_in.operands
         twin = _from_graph()(*blank, self.prefix, _determ_token=self._token)
         if twin.operands[0] is blank[0]:
             vars(twin)["_is_twin"] = True
         return twin
 
-    def _serial_token(self) -> str:
-        chunks = map(_Chunk, self._digests)
-        layers = {name: {key: next(chunks) for key in keys} for name, keys in self._places.items()}
-        kind, *arguments = self._array
-        before = wants_token.set(True)
-        try:
-            self._build(kind(HighLevelGraph(self._layers | layers, self._needs), *arguments))
-        except Named as named:
-            return tokenize(_from_graph(), *named.args)
-        finally:
-            wants_token.reset(before)
-        return str(self.stand_in.deterministic_token)
+    def _digester(self) -> Callable[[Any], str]:
+        return _token_of_items if self._recipe.is_bag else digest_of
+
+    def _serial_token(self, *, is_wanted_now: bool) -> str:
+        digests, is_bag = iter(self._digests), self._recipe.is_bag
+        kept = {
+            name: {
+                key: _Items(key, next(digests)) if is_bag else _Chunk(next(digests)) for key in keys
+            }
+            for name, keys in self._places.items()
+        }
+        return self._recipe.token(kept, is_wanted_now) or str(self.stand_in.deterministic_token)
 
 
-def _kept_layers(array: Any) -> dict[str, Any]:
+def _kept_layers(collection: Any) -> dict[str, Any]:
     return {
         name: layer
-        for name, layer in getattr(array.dask, "layers", {}).items()
+        for name, layer in getattr(collection.dask, "layers", {}).items()
         if type(layer) is MaterializedLayer and all(type(x) is Persisted for x in layer.values())
     }
 
 
-def note_made_from(array: Any, build: Callable[[Any], Any], expression: Any) -> None:
-    """``build(array)`` gave a frame with this expression."""
-    if any(_kept_layers(array).values()):
-        for source in expression.find_operations(_from_graph()):
-            if "_serial_name" not in vars(source):
-                vars(source)["_serial_name"] = _FromArray(source, array, build)
+def note_made_from(made_from: Any, build: Callable[[Any], Any], expression: Any) -> None:
+    """``build(made_from)`` gave a frame with this expression.
+
+    A ``_serial_token`` is too slow to learn unless divisions are chosen, so no heir waits for it.
+    """
+    if not isinstance(made_from.dask, HighLevelGraph):
+        return
+    recipe = _Recipe(made_from, build)
+    for source in expression.find_operations(_from_graph()):
+        if not (noted := vars(source)).keys().isdisjoint(("_serial_name", "_serial_token")):
+            continue
+        if not any(_kept_layers(made_from).values()):
+            if recipe.has_small_exchanges():
+                noted["_serial_token"] = functools.cache(lambda: recipe.token({}, True))
+        elif recipe.is_bag:
+            noted["_serial_token"] = _FromChunks(source, made_from, recipe).token
+        else:
+            noted["_serial_name"] = _FromChunks(source, made_from, recipe)
 
 
-def _digesting(handles: list[Any]) -> tuple[dict[Any, Any], list[Any]]:
-    keys = [("tokenize", place) for place in range(len(handles))]
-    return {key: Task(key, digest_of, x) for key, x in zip(keys, handles, strict=True)}, keys
+def note_optimized(given: Any, build: Callable[[Any], Any], source: Any) -> None:
+    """``build(given)`` gave a frame of its tasks, with ``source``. Both are expressions."""
+    if isinstance(source, _from_graph()) and _persisted_in(given):
+        learn = functools.cache(lambda: _token_from(build, as_named_serially(given)))
+        vars(source)["_serial_token"] = learn
 
 
 @contextlib.contextmanager
@@ -276,6 +354,11 @@ def _persisted_in(expression: Any) -> list[tuple[Any, _Frame]]:
 def as_named_serially(expression: Any) -> Any:
     """Keep it briefly: Dask would take it for any other expression of that name."""
     twins = {source._name: frame.computable(source) for source, frame in _persisted_in(expression)}
+    for source in expression.find_operations(_from_graph()):
+        if (learn := vars(source).get("_serial_token")) and (token := learn()):
+            twins[source._name] = twin = _from_graph()(*source.operands, _determ_token=token)
+            if twin.operands[0] is source.operands[0] or vars(twin).get("_is_twin"):
+                twin.operands, vars(twin)["_is_twin"] = list(source.operands), True
     return _replaced(expression, twins) if twins else expression
 
 
@@ -355,6 +438,10 @@ def _digest_behind(frames: "weakref.WeakSet[_Frame]") -> None:
 
 def digest_of(partition: Any) -> str:
     return repr(arrow_tokens.normalized(partition))
+
+
+def _token_of_items(partition: Any) -> str:
+    return tokenize(convert_legacy_task(None, partition, ()))
 
 
 def _from_graph() -> Any:

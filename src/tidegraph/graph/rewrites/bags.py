@@ -3,6 +3,7 @@
 # mypy: allow-untyped-calls
 
 import functools
+import inspect
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -11,7 +12,7 @@ from dask.highlevelgraph import HighLevelGraph
 
 from tidegraph.graph.exchange.pieces import Gathered, Pieces
 from tidegraph.graph.rewrites import buffers
-from tidegraph.graph.rewrites.layer import Layer, add_exchange
+from tidegraph.graph.rewrites.layer import Exchanges, add_exchange
 from tidegraph.graph.rewrites.stages import USUAL_BRANCH, Stages
 from tidegraph.values import set_keys
 from tidegraph.values.codec import decode
@@ -19,24 +20,34 @@ from tidegraph.values.codec import decode
 Digest = Callable[[Any], int]
 
 
-def group_as_tasks(bag: Any, grouper: Any, digest: Digest | None, max_branch: int | None) -> Any:
+def group_as_tasks(
+    dasks: Callable[..., Any], bag: Any, grouper: Any, digest: Digest | None, max_branch: int | None
+) -> Any:
     """As many partitions as Dask's stages end with, which decides the order of the groups."""
     partitions = Stages.of(bag.npartitions, max_branch or USUAL_BRANCH).reaches[-1]
-    return _group(bag, grouper, partitions, digest or _usual_digest(), 1, max_branch)
+    usual = inspect.signature(dasks).parameters["hash"].default
+    theirs = grouper, digest or usual, max_branch or USUAL_BRANCH
+    ours = grouper, partitions, digest or _usual_digest(), 1
+    return _group(bag, "shuffle", dasks, theirs, ours)
 
 
-def group_as_on_disk(bag: Any, grouper: Any, partitions: int | None, block: int) -> Any:
-    return _group(bag, grouper, partitions or bag.npartitions, _usual_digest(), block)
+def group_as_on_disk(
+    dasks: Callable[..., Any], bag: Any, grouper: Any, partitions: int | None, block: int
+) -> Any:
+    partitions = partitions or bag.npartitions
+    ours = grouper, partitions, _usual_digest(), block
+    return _group(bag, "groupby-collect", dasks, (grouper, partitions, block), ours)
 
 
-def _group(bag: Any, grouper: Any, partitions: int, digest: Digest, block: int, *salt: Any) -> Any:
-    """Dask's keys differ with its options, and so do ours with ``salt``."""
-    arguments = grouper, partitions, digest, block
-    token = tokenize(bag, *arguments, *salt, "exchange")
-    name = f"shuffle-{token}"
-    inputs = (((bag.name, i), arguments) for i in range(bag.npartitions))
+def _group(
+    bag: Any, label: str, dasks: Callable[..., Any], theirs: tuple[Any, ...], ours: tuple[Any, ...]
+) -> Any:
+    """It has the name that ``dasks(bag, *theirs)`` would give. ``ours`` are for ``cut``."""
+    token, (grouper, partitions, *_) = tokenize(bag, *theirs), ours
+    name, shell = f"{label}-{token}", type(bag)({}, bag.name, bag.npartitions)
+    inputs = (((bag.name, i), ours) for i in range(bag.npartitions))
     outputs = (((name, part), part, (grouper,)) for part in range(partitions))
-    layer: Layer = {}
+    layer = Exchanges(bag.npartitions * partitions, lambda: dict(dasks(shell, *theirs).dask))
     add_exchange(layer, "shuffle", token, 0, cut, inputs, join, outputs)
     graph = HighLevelGraph.from_collections(name, layer, dependencies=[bag])
     return type(bag)(graph, name, partitions)

@@ -26,6 +26,16 @@ class Barrier(Task):
         return True
 
 
+class Exchanges(dict[Any, Any]):
+    """An array's or a bag's layer. Frames are named after Dask's own: see ``serial_names``."""
+
+    def __init__(self, pieces: int, dasks_own: Callable[[], Layer]) -> None:
+        self.pieces, self.dasks_own = pieces, dasks_own
+
+    def __reduce__(self) -> Any:
+        return dict, (), None, None, iter(self.items())
+
+
 def is_many_to_many(pieces: int, splits: int, merges: int) -> bool:
     return pieces > PIECES_PER_TASK * (splits + merges)
 

@@ -13,7 +13,7 @@ not the plain array that its collection promised, its pieces are pickles, told b
 import functools
 import math
 import operator
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import accumulate, groupby, pairwise, product
 from typing import Any, NamedTuple
@@ -28,7 +28,7 @@ from numpy.typing import NDArray
 
 from tidegraph.graph.exchange.pieces import Gathered, Pieces
 from tidegraph.graph.rewrites import buffers
-from tidegraph.graph.rewrites.layer import Layer, add_exchange, is_many_to_many
+from tidegraph.graph.rewrites.layer import Exchanges, Layer, add_exchange, is_many_to_many
 from tidegraph.graph.rewrites.views import Chunks, View, find_views
 from tidegraph.values.arrays import is_plain
 from tidegraph.values.codec import decode
@@ -64,13 +64,15 @@ def is_worthwhile(old: Chunks, new: Chunks) -> bool:
     return is_many_to_many(pieces, splits, math.prod(map(len, new)))
 
 
-def rechunk(array: Any, steps: Sequence[Chunks]) -> Any:
+def rechunk(array: Any, steps: Sequence[Chunks], dasks_step: Callable[..., Any]) -> Any:
     """To the last of Dask's steps. It has the name that those would give, since xarray shows it."""
     name, chunks = array.name, steps[-1]
     for step in steps:
         name = f"rechunk-merge-{tokenize(name, step)}"
     token = tokenize(array.name, name)  # another array may reach that name by fewer steps
-    layer: Layer = {}
+    pieces = sum(_count_pieces(*pair) for pair in pairwise([array.chunks, *steps]))
+    shell = array.name, array.chunks, array.dtype, array._meta
+    layer = Exchanges(pieces, functools.partial(_dasks_own, dasks_step, shell, steps))
     for number, spans in enumerate(product(*map(_spans, array.chunks, chunks))):
         inputs = _blocks(array.name, [span.old for span in spans], array.dtype)
         merges = _blocks(name, [span.new for span in spans], len(steps) > 1, array.dtype)
@@ -86,6 +88,15 @@ def rechunk(array: Any, steps: Sequence[Chunks]) -> Any:
             )
     graph = HighLevelGraph.from_collections(name, layer, dependencies=[array])
     return Array(graph, name, chunks, meta=array)
+
+
+def _count_pieces(old: Chunks, new: Chunks) -> int:
+    return math.prod(int((last - first + 1).sum()) for first, last in map(_overlaps, old, new))
+
+
+def _dasks_own(step: Callable[..., Any], shell: tuple[Any, ...], steps: Sequence[Chunks]) -> Layer:
+    source = Array({}, *shell)
+    return dict(functools.reduce(step, steps, source).dask)
 
 
 def _blocks(

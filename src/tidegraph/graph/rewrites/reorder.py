@@ -7,6 +7,7 @@ rows, with the axis first. Anything but a plain array has an empty name, and the
 # mypy: allow-untyped-calls
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import chain, pairwise, product
 from typing import Any, Final
@@ -20,7 +21,7 @@ from dask.array.dispatch import concatenate_lookup, take_lookup
 from tidegraph.graph.exchange.pieces import Gathered, Pieces
 from tidegraph.graph.rewrites import buffers
 from tidegraph.graph.rewrites.buffers import Offsets
-from tidegraph.graph.rewrites.layer import Layer, add_exchange, is_many_to_many
+from tidegraph.graph.rewrites.layer import Exchanges, Layer, add_exchange, is_many_to_many
 from tidegraph.graph.rewrites.views import Chunks
 from tidegraph.values.arrays import is_plain
 from tidegraph.values.codec import decode
@@ -46,7 +47,13 @@ class Arrangement:
 
 
 def reorder(
-    chunks: Chunks, indexer: list[list[int]], axis: int, source: str, name: str, token: str
+    dasks: Callable[..., Any],
+    chunks: Chunks,
+    indexer: list[list[int]],
+    axis: int,
+    source: str,
+    name: str,
+    token: str,
 ) -> tuple[Chunks, Layer] | None:
     """The new chunks and their tasks, or None where Dask's own tasks are better."""
     index = np.array(list(chain.from_iterable(indexer)))
@@ -83,8 +90,14 @@ def reorder(
         (part, int(senders[at]), index[at : at + sizes[part]] - old[senders[at]])
         for part, at in zip(np.flatnonzero(is_lone).tolist(), starts[is_lone], strict=True)
     ]
-    layer: Layer = {}
     others = chunks[:axis] + chunks[axis + 1 :]
+    ends = np.cumsum(list(map(len, indexer)))
+
+    def dasks_own() -> Any:
+        groups = [group.tolist() for group in np.split(index, ends[:-1])]
+        return dasks(chunks, groups, axis, source, name, token)[1]
+
+    layer = Exchanges(pieces * math.prod(map(len, others)), dasks_own)
     for number, block in enumerate(product(*map(enumerate, others))):
         at, shape = [place for place, _ in block], tuple(size for _, size in block)
         inputs = (
