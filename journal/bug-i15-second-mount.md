@@ -8,8 +8,10 @@
 
 **Fix.** Every hidden or read-only path is also protected wherever the mount table shows it, or a part of it, again. Each such name is checked to be the same file. One that holds the working folder is reported as a gap. A mount that comes later is noticed like a new path.
 
-The table does not say how two NFS mounts of different folders are related, so those are not found. That was not tried, and `docs/security.md` says so.
+**NFS.** Its mounts all give their root as `/`, so two of different folders of one export were not related. The server's name for each is now tried as well. That was tested on a table written after the kernel's source, and not on real NFS.
 
-**Test.** `tests/bugs/operating/second_mount_shows_hidden_files.py`.
+**Still open.** A name is found only if the kernel takes it for the same file. An overlay's upper folder, the folder behind a FUSE mount, and an NFS mount that other options have given a device of its own all differ in that. A FUSE program need not say what it shows at all, so no rule can find every such name. An overlay does name its folders, but by paths that may be relative or another namespace's, so they cannot be checked, and hiding a wrong one would take files from tasks. That was not built.
+
+**Test.** `tests/bugs/operating/second_mount_shows_hidden_files.py` and `tests/worker/test_other_names.py`. `test_a_hidden_file_cannot_be_read_beneath_an_overlay`, in `tests/bugs/test_admitted_gaps.py`, is expected to fail.
 
 **Cost.** A worker reads the mount table twice a second, and as each executor starts.

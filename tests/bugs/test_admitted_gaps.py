@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import sys
 import time
+import venv
 
 import msgspec
 import psutil
@@ -22,6 +23,8 @@ from tidegraph.runtime import confinement
 from tidegraph.runtime.worker import profiler
 
 pytestmark = pytest.mark.slow
+
+OTHER_PYTHON = open_bug("I17: a worker protects only the Python that it runs itself")
 
 
 @pytest.fixture
@@ -99,6 +102,43 @@ def test_a_running_task_cannot_take_a_name_that_is_tidied_away(tmp_path):
         name.rmdir()
         task.communicate(f"import os; os.system('touch {name}')\n".encode())
     expect(not name.is_file(), "the task has made the file")
+
+
+@pytest.mark.parametrize("hidden", [True, pytest.param(False, marks=OTHER_PYTHON)])
+def test_a_task_cannot_change_the_python_of_newer_workers(tmp_path, hidden):
+    """It leaves a file that every Python there runs as it starts, unconfined."""
+    venv.create(newer := tmp_path / "newer")
+    (packages,) = newer.glob("lib/*/site-packages")
+
+    def plant():
+        with contextlib.suppress(OSError):
+            (packages / "planted.pth").write_text("import os; os.write(1, b'run')")
+
+    with started(tmp_path, *["--hide=newer"] * hidden) as lab:
+        lab.attack(plant)
+    expect(not subprocess.check_output([newer / "bin/python", "-c", ""]), "its code was run")
+
+
+@open_bug("I15: what is hidden in an overlay can be read in the folder that holds its changes")
+def test_a_hidden_file_cannot_be_read_beneath_an_overlay(tmp_path):
+    skip_unless_confinable()
+    for name in ("lower", "upper", "work", "lab"):
+        (tmp_path / name).mkdir()
+    policy = replace(confinement.probe()[0], hidden=(str(tmp_path / "lab/secret"),))
+    mount = "mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work overlay lab"
+    shell = f'{mount} && echo secret > lab/secret && exec "$@"'
+    command = ["unshare", "-m", "sh", "-c", shell, "sh", sys.executable, "-c", CONFINED]
+    look = "import os; os.system('grep -l secret lab/secret upper/secret')\n"
+    done = subprocess.run(
+        [*command, msgspec.json.encode(policy)],
+        input=look.encode(),
+        cwd=tmp_path,
+        stdout=subprocess.PIPE,
+    )
+    if not done.stdout:
+        pytest.skip("no overlay can be mounted here")
+    assert b"lab/secret" not in done.stdout
+    expect(b"upper/secret" not in done.stdout, "it read the file")
 
 
 def test_a_running_task_cannot_read_a_moved_state_folder(lab):

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.bugs.marks import BugShows, open_bug
 from tests.faults.rig import AMPLE, PATIENCE, Rig, Stencil
 from tests.support.waiting import eventually
 from tidegraph import ClusterError, GraphLost, TaskError, at_most_once
@@ -26,6 +27,8 @@ from tidegraph.runtime.scheduler.state.marks import Marks
 from tidegraph.runtime.scheduler.state.recovery import claim_and_recover
 
 pytestmark = pytest.mark.slow
+
+NO_LIST = open_bug("J41: with the list lost and no scheduler running, a name gets new credentials")
 
 
 @pytest.fixture
@@ -289,3 +292,27 @@ def test_an_old_list_of_users_revokes_nobody(rig, running):
     rig.client = rig.connect(user="ada")
     (kept := rig.client.job(job.id)).result(PATIENCE)
     kept.cancel()
+
+
+@pytest.mark.parametrize("running", [True, pytest.param(False, marks=NO_LIST)])
+def test_an_analyst_who_is_added_again_to_a_lost_list_keeps_their_jobs(rig, running):
+    rig.start(1)
+    add_user(rig.cluster_file, "ada").write(rig.folder / "ada.json")
+    with rig.connect(rig.folder / "ada.json") as ada:
+        job = ada.submit({"x": (abs, -1)}, "x", detach=True)
+    if not running:
+        rig.scheduler.kill()
+    users_path(rig.cluster_file).unlink()
+    if running:
+        eventually(lambda: list_users(rig.cluster_file))
+    add_user(rig.cluster_file, "ada", weight=2).write(rig.folder / "ada.json")
+    if not running:
+        rig.start_scheduler()
+    with rig.connect(rig.folder / "ada.json") as ada:
+        try:
+            assert ada.job(job.id).result(PATIENCE) == 1
+        except ClusterError as error:
+            raise BugShows(repr(error)) from None
+        finally:
+            (kept := rig.connect(user="ada").job(job.id)).result(PATIENCE)
+            kept.cancel()

@@ -6,7 +6,7 @@ import functools
 import os
 import re
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -25,6 +25,7 @@ class Mount(NamedTuple):
     device: str
     root: str  # the part of that file system which it shows
     point: str
+    exported: str  # the root again, but for NFS, which always says "/", the server's name for it
 
 
 def mount_table() -> tuple[Mount, ...]:
@@ -37,7 +38,12 @@ def _parse_mounts(table: bytes) -> tuple[Mount, ...]:
     def unescaped(name: bytes) -> str:
         return os.fsdecode(re.sub(rb"\\(\d{3})", lambda code: bytes([int(code[1], 8)]), name))
 
-    return tuple(Mount(*map(unescaped, line.split()[2:5])) for line in table.splitlines())
+    def parsed(line: bytes) -> Mount:
+        device, root, point = line.split()[2:5]
+        nfs = re.search(rb" - nfs4? \S*?:(/\S*)", line)
+        return Mount(*map(unescaped, (device, root, point, nfs[1] if nfs else root)))
+
+    return tuple(map(parsed, table.splitlines()))
 
 
 def other_names(real: Iterable[str]) -> set[str]:
@@ -48,20 +54,25 @@ def other_names(real: Iterable[str]) -> set[str]:
         own = next((at[x] for x in (path, *map(str, Path(path).parents)) if x in at), None)
         if own is None or own.root == "/null" or f"{path}/".startswith(_KERNELS):
             continue  # a container may have covered it with ``/dev/null``
-        inner = os.path.normpath(os.path.join(own.root, os.path.relpath(path, own.point)))
-        for other in table:
-            if other.device != own.device or other == own:
-                continue
-            if (rest := _below(inner, other.root)) is not None:
-                same = path, os.path.normpath(os.path.join(other.point, rest))
-            elif (rest := _below(other.root, inner)) is not None:
-                same = os.path.join(path, rest), other.point
-            else:
-                continue
+        for same in _overlaps(path, own, table):
             with contextlib.suppress(OSError):  # another mount may be in the way
                 if same[1] != path and os.path.samefile(*same):
                     found.add(same[1])
     return {path for path in found if not path.startswith(_KERNELS)}
+
+
+def _overlaps(path: str, own: Mount, table: Iterable[Mount]) -> Iterator[tuple[str, str]]:
+    """The path or a part of it, and the name that another mount seems to give that."""
+    within = os.path.relpath(path, own.point)
+    for other in table:
+        if other.device != own.device or other == own:
+            continue
+        for ours, theirs in {(own.root, other.root), (own.exported, other.exported)}:
+            inner = os.path.normpath(os.path.join(ours, within))
+            if (rest := _below(inner, theirs)) is not None:
+                yield path, os.path.normpath(os.path.join(other.point, rest))
+            elif (rest := _below(theirs, inner)) is not None:
+                yield os.path.join(path, rest), other.point
 
 
 def _below(path: str, folder: str) -> str | None:

@@ -2,6 +2,7 @@
 
 import itertools
 import logging
+import os
 import socket
 import time
 from collections import Counter
@@ -207,7 +208,12 @@ class Members:
                 return
             listed = read_entries(path)
         except FileNotFoundError:
-            return  # revoking never removes it, so nobody has been added yet, or its disk is away
+            # Revoking never removes it: nobody has been added yet, its disk is away, or it is lost.
+            if self._users_stamp is not None and os.path.isdir(path.parent):
+                logger.warning("the list of users has gone, and is written again")
+                self._users_stamp = None
+                self._mender.submit(mend_list, cluster_file, self._entries)
+            return
         except OSError as error:
             logger.warning("keeping the old list of users: %s", error)
             return

@@ -1,0 +1,13 @@
+# I17: tasks can change a Python that is not their worker's (open)
+
+**Found by:** An independent tester, by reading the code.
+
+**How it showed.** A confined task left a `.pth` file in a second virtual environment of the same Unix user. The next Python to start there ran it unconfined, as a newer worker would during an upgrade.
+
+**Cause.** A worker makes its own Python read-only, and knows of no other.
+
+**Fix.** None. The scheduler could pass on where each worker's Python is, but a new one is installed before any worker runs it, and a task can change it meanwhile. Nothing in the cluster can know of it by then. Making the folder above the worker's own read-only would cover environments that lie side by side, but that folder is often the project's or the home folder, where tasks write their results. Neither was built. A Python that belongs to another user is safe from workers that are not root, as `docs/security.md` and `docs/operating.md` say. So is one that was given to `--hide`.
+
+**Test.** `test_a_task_cannot_change_the_python_of_newer_workers`, in `tests/bugs/test_admitted_gaps.py`, passes with `--hide`, and is expected to fail without.
+
+**Cost.** None.
