@@ -73,6 +73,16 @@ class Code(int, enum.Enum):
     ONE = 1, 10
 use = lambda: [Code.ONE, Code.ONE + 0, Code.ONE.value, Code(10)]
 """,
+    "what a member's __new__ did": """
+class Unit(enum.Enum):
+    def __new__(cls, value, *others):
+        member = object.__new__(cls)
+        member._value_, member.__doc__, member._others_ = value, value * 2, others
+        cls._value2member_map_.update(dict.fromkeys(others, member))
+        return member
+    KELVIN = "K", "kelvin", (1, 2)
+use = lambda: [Unit("kelvin"), Unit((1, 2)), Unit.KELVIN.__doc__, Unit.KELVIN._others_]
+""",
     "other enumerations": """
 class Counted(enum.Enum):
     def __new__(cls):

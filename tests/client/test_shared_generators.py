@@ -503,3 +503,19 @@ def test_a_later_graph_or_map_does_not_repeat_the_numbers_of_a_generator(client,
 def test_but_one_collection_may_be_computed_again(client):
     drawn = dask.delayed(draw)(0, np.random.default_rng(0))
     assert drawn.compute() == (drawn + 0).compute() == drawn.persist().compute()
+
+
+LOOPS = {
+    "named": lambda i, g: dask.delayed(draw)(i, g, dask_key_name=f"draw-{i}").compute(),
+    "by a tuple": lambda i, g: dask.delayed(draw)(i, g, dask_key_name=("draw", i)).compute(),
+    "pure": lambda i, g: dask.delayed(draw, pure=True)(i, g).compute(),
+    "plain": lambda i, g: dask.base.get_scheduler()({f"x{i}": (draw, i, g)}, f"x{i}"),
+}
+
+
+@pytest.mark.parametrize("way", LOOPS)
+def test_a_loop_of_calls_is_watched_whatever_their_keys(client, way):
+    generator = np.random.default_rng(0)
+    assert LOOPS[way](0, generator) == np.random.default_rng(0).random()
+    with pytest.raises(TaskError, match="give each task a seed"):
+        LOOPS[way](1, generator)

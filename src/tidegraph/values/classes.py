@@ -9,6 +9,7 @@ import abc
 import collections
 import contextlib
 import enum
+import itertools
 import operator
 import sys
 import weakref
@@ -22,6 +23,7 @@ from tidegraph.values import makers
 
 _HEAP_TYPE: Final = 1 << 9
 _PLAIN_BASES: Final = (object, int, float, complex, str, bytes, tuple)
+_EVERY_MEMBERS: Final = ("_value_", "_name_", "__objclass__", "_sort_order_", "_inverted_")
 
 _defined: Final["weakref.WeakSet[type]"] = weakref.WeakSet()
 _current: Final["weakref.WeakSet[type]"] = weakref.WeakSet()  # as a recipe has them
@@ -83,7 +85,7 @@ def guard(kind: type, reduced: tuple[Any, ...], *, redefine: bool) -> tuple[Any,
             make, arguments = _make_enum, (*arguments[:3], members, *arguments[4:])
             for alias in members:
                 state[0].pop(alias, None)
-        set_state, state = _set_enum_state, (set_state, state, own)
+        set_state, state = _set_enum_state, (set_state, state, own, _further_values(kind))
     elif state[0].get("__slots__") and type(kind) in (type, abc.ABCMeta):
         arguments[3]["__slots__"] = state[0]["__slots__"]  # or its objects would pickle otherwise
     made = cloudpickle._get_or_create_tracker_id(kind), make, arguments
@@ -99,7 +101,19 @@ def _members_own(kind: Any) -> dict[str, dict[str, Any]]:
 
 
 def _attributes(member: Any) -> dict[str, Any]:
-    return {key: value for key, value in vars(member).items() if not key[0] == key[-1] == "_"}
+    return {key: value for key, value in vars(member).items() if key not in _EVERY_MEMBERS}
+
+
+def _further_values(kind: Any) -> list[tuple[Any, str]]:
+    """Those that find a member too, each with its name. A flag's numbers are only a cache."""
+    return [
+        (value, member._name_)
+        for value, member in list(kind._value2member_map_.items())
+        if value is not member._value_
+        and kind.__members__.get(member._name_) is member
+        and not (isinstance(member, enum.Flag) and isinstance(value, int))
+        and _pickles(value)
+    ]
 
 
 def _members_as_made(kind: Any, own: dict[str, dict[str, Any]]) -> dict[str, Any] | None:
@@ -157,12 +171,15 @@ def _pickles(value: Any) -> bool:
     return True
 
 
-def _set_enum_state(kind: Any, definition: tuple[Any, Any, dict[str, dict[str, Any]]]) -> None:
-    set_state, state, members = definition
+def _set_enum_state(kind: Any, definition: tuple[Any, ...]) -> None:
+    set_state, state, members, *further = definition  # a saved recipe may be older than those
     set_state(kind, state)
     for name, attributes in members.items():
         if name in kind.__members__:  # cloudpickle leaves aliases out
             vars(kind[name]).update(attributes)
+    for value, name in itertools.chain(*further):
+        if name in kind.__members__:
+            kind._value2member_map_.setdefault(value, kind[name])
 
 
 def name_by_fields(kind: Any) -> None:

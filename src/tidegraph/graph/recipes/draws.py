@@ -27,7 +27,7 @@ from tidegraph.values.randomness import is_generator
 
 _FUTURE: Final = "tidegraph.client.futures.future", "Future"
 _FEW: Final = 256
-_OF_A_CALL: Final = re.compile(r"-[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$")
+_TOKEN: Final = re.compile(r"[0-9a-f]{32}")
 
 MOST_LASTING: Final = 64
 """Of one graph's or map's generators. Each task may have its own, and a first draw is slow."""
@@ -68,10 +68,11 @@ def forget(generator: Any) -> None:
         _known.pop(id(generator), None)
 
 
-def _lasting_key(key: Hashable, task: Any) -> str | None:
-    """That of a ``delayed`` call by itself. Dask names a fused task after whatever reads it."""
+def _lasting_key(key: Hashable, task: Any) -> Hashable:
+    """Any but a chunk's or a fused task's, which Dask may name after whatever reads it."""
     is_fused = getattr(getattr(task, "func", None), "__name__", "") == "_execute_subgraph"
-    return key if isinstance(key, str) and not is_fused and _OF_A_CALL.search(key) else None
+    is_chunk = not isinstance(key, str) and _TOKEN.search(str(key))
+    return None if is_fused or is_chunk else key
 
 
 def _name_unless_repeated(generator: Any, key: Hashable) -> str | None:
@@ -166,7 +167,8 @@ class Users:
             return randomness.reduce_watched(generator, name, bits)
         if id(generator) not in self._lasting and len(self._lasting) < MOST_LASTING:
             key = _lasting_key(*self.named(self.task))
-            self._lasting[id(generator)] = key and _name_unless_repeated(generator, key), generator
+            lasting = None if key is None else _name_unless_repeated(generator, key)
+            self._lasting[id(generator)] = lasting, generator
         lasting, _ = self._lasting.get(id(generator), (None, None))
         return randomness.reduce_watched(generator, lasting, bits, frozen.SUBMITTED)
 
