@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import copy
 import functools
+import pickle
 import random
 import threading
 import time
@@ -312,6 +313,17 @@ def test_one_that_is_seeded_again_between_calls_is_not_refused(client, kind):
     assert normal(0, generator) == normal(0, kind(0))
 
 
+@pytest.mark.parametrize("kind", [random.Random, np.random.RandomState])
+@pytest.mark.parametrize("draws", [0, 1, 2])
+def test_sending_one_does_not_change_its_pickle(client, kind, draws):
+    generator = kind(0)
+    for _ in range(draws):  # after an odd number it has a spare
+        normal(0, generator)
+    before = pickle.dumps(generator), dask.base.tokenize(generator)
+    client.submit(id, generator).result()
+    assert (pickle.dumps(generator), dask.base.tokenize(generator)) == before
+
+
 def normal(_, generator):
     return generator.gauss(0, 1) if isinstance(generator, random.Random) else generator.normal()
 
@@ -491,3 +503,19 @@ def test_a_later_graph_or_map_does_not_repeat_the_numbers_of_a_generator(client,
 def test_but_one_collection_may_be_computed_again(client):
     drawn = dask.delayed(draw)(0, np.random.default_rng(0))
     assert drawn.compute() == (drawn + 0).compute() == drawn.persist().compute()
+
+
+LOOPS = {
+    "named": lambda i, g: dask.delayed(draw)(i, g, dask_key_name=f"draw-{i}").compute(),
+    "by a tuple": lambda i, g: dask.delayed(draw)(i, g, dask_key_name=("draw", i)).compute(),
+    "pure": lambda i, g: dask.delayed(draw, pure=True)(i, g).compute(),
+    "plain": lambda i, g: dask.base.get_scheduler()({f"x{i}": (draw, i, g)}, f"x{i}"),
+}
+
+
+@pytest.mark.parametrize("way", LOOPS)
+def test_a_loop_of_calls_is_watched_whatever_their_keys(client, way):
+    generator = np.random.default_rng(0)
+    assert LOOPS[way](0, generator) == np.random.default_rng(0).random()
+    with pytest.raises(TaskError, match="give each task a seed"):
+        LOOPS[way](1, generator)
