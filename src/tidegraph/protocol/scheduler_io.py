@@ -21,6 +21,7 @@ class SchedulerSettings(Record):
     large_frontier: int = 30_000  # values; graphs that hold so many may have to take turns
     relay_rate: float = 100.0  # bytes a microsecond that the driver can pass between workers
     shelves: bool = False  # whether the driver has a disk for detached jobs' results
+    storage_away: bool = False  # whether storage was asked for, and could not be used
 
 
 # Stimuli.

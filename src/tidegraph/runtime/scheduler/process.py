@@ -93,6 +93,7 @@ async def scheduler(
         except OSError as error:
             problem = f"{error}; there will be none until the scheduler is restarted"
             logger.error("cannot keep checkpoints on storage: %s", problem)
+            config = _with_settings(config, storage_away=True)
         if folders is not None:
             stack.push_async_callback(folders.close, lambda: _is_last(config, cluster))
             config = _with_settings(config, storage=True)

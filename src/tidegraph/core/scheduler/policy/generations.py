@@ -160,8 +160,8 @@ def _let_go(s: Cluster, g: Graph) -> None:
 
 
 def give_up(s: Cluster, g: Graph) -> bool:
-    """Make room, if this generation is kept only as a cut. True if it was."""
-    if spare := g.lending.retired and g.failure is None:
+    """Make room, if this generation is kept only as a cut, or some calls are. True if so."""
+    if spare := bool(g.lending.retired or g.lending.unwanted) and g.failure is None:
         _let_go(s, g)
         if g.cuts.storing:
             g.cuts.store_at = NEVER

@@ -10,7 +10,8 @@ from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
 from tidegraph.core.scheduler.policy import affinity
 from tidegraph.core.scheduler.safety import commands
-from tidegraph.core.scheduler.tuning import BUDDIES, MAX_STRIKES
+from tidegraph.core.scheduler.tuning import BUDDIES, MAX_STRIKES, MEMORY_SECONDS
+from tidegraph.protocol.control import Status
 from tidegraph.protocol.names import NO_WORKER, OUTPUT
 
 
@@ -56,12 +57,13 @@ def _buddy(
     """A worker far round the ring: by preference on another machine, prompt, roomy."""
     workers = s.pool.members
     start = s.pool.positions.get(holder.id, holder.id + s.last_ticket)
-    best, best_rank = None, -13
+    best, best_rank = None, -23
     for step in range(turn, turn + BUDDIES) if workers else ():
         w = workers[_candidate(start, len(workers), step % BUDDIES, count)]
         rank = 4 * (w.peer.host != holder.peer.host) + (w.memory + size < w.memory_limit // 2)
         rank -= 2 * (w.lag > 0)  # what is awaited would wait for its late answer
-        rank -= 8 * (largest > w.memory_limit)  # it can be given only the smaller ones
+        rank -= 6 * _was_full(s, w)  # it would have to give the copy up again
+        rank -= 14 * (largest > w.memory_limit)  # it can be given only the smaller ones
         if w is not holder and rank > best_rank:
             best, best_rank = w, rank
             if rank == 5:
@@ -69,6 +71,15 @@ def _buddy(
     if best is not None and largest > best.memory_limit:  # one that is not among those may do
         return _any_able(s, holder, largest, turn) or best
     return best
+
+
+def _was_full(s: Cluster, w: Worker) -> bool:
+    return w.status == Status.FULL or s.now < w.full_at + MEMORY_SECONDS
+
+
+def _spare_memory(s: Cluster, w: Worker) -> int:
+    """What it can take and still be far from full. Negative if it is not so now."""
+    return -1 if _was_full(s, w) else w.memory_limit // 2 - w.memory - w.spilled
 
 
 def _any_able(s: Cluster, holder: Worker, size: int, turn: int) -> Worker | None:
@@ -165,7 +176,10 @@ def _layout(s: Cluster, g: Graph) -> tuple[int, ...]:
 
 
 def _spread_over_machines(s: Cluster, g: Graph) -> None:
-    """Drains, refusals and late joiners can leave both copies on one machine. Move the second."""
+    """Drains, refusals and late joiners can leave both copies on one machine. Move the second.
+
+    Only to where there is ample room: a worker that fills up loses its second copies.
+    """
     hosts = view(s.pool.hosts)
     tasks = held(g, irreplaceable(g)) if hosts.max() > 1 else columns.ints([])
     tasks = tasks[g.want_backups(tasks)]
@@ -174,18 +188,25 @@ def _spread_over_machines(s: Cluster, g: Graph) -> None:
     near = [(x > 0) & (hosts.take(x, mode="clip") == home) & (home > 0) for x in (first, second)]
     lone = tasks[(near[0] & (second == NO_WORKER)) | (near[1] & (first == NO_WORKER))]
     lone = columns.ints([x for x in lone.tolist() if g.copies.refusals.get(x, 0) < MAX_STRIKES])
+    room = {w.id: _spare_memory(s, w) for w in s.pool.members} if len(lone) else {}
     for holder, part in by_holder(s, g, lone):
-        size = int(view(g.size).take(part).max())
+        part = part[view(g.size).take(part).argsort(kind="stable")]
+        totals = view(g.size).take(part).cumsum()
         far = [w for w in s.pool.members if w.peer.host != holder.peer.host]
-        if far := [w for w in far if w.memory + size <= w.memory_limit]:
-            turn = holder.id + int(s.now / s.tick_seconds)
-            commands.back_up(s, g, holder, far[turn % len(far)], part)
+        if far := [w for w in far if totals[0] <= room[w.id]]:
+            target = far[(holder.id + int(s.now / s.tick_seconds)) % len(far)]
+            part = part[totals <= room[target.id]]
+            room[target.id] -= int(totals[len(part) - 1])
+            commands.back_up(s, g, holder, target, np.sort(part))
     for own, is_near, other in (first, near[0], second), (second, near[1], first):
         there = hosts.take(other, mode="clip")
         spare = is_near & (other > 0) & (there > 0) & (there != home)
         spare &= view(g.copies.kept).take(tasks) == 0  # a cut may want three
-        for task, worker in zip(tasks[spare].tolist(), own[spare].tolist(), strict=True):
-            commands.drop_third_copy(s, g, task, worker)
+        rows = (column[spare].tolist() for column in (tasks, own, other))
+        for task, worker, heir in zip(*rows, strict=True):
+            w = s.workers[heir]
+            if not _was_full(s, w) and w.memory + w.spilled <= w.memory_limit:
+                commands.drop_third_copy(s, g, task, worker)
     if not (len(lone) or (first < 0).any() or (second < 0).any()):
         g.cuts.spread = _layout(s, g)
 
@@ -198,11 +219,15 @@ def irreplaceable(g: Graph) -> Ints:
 
 
 def _save_stranded(s: Cluster, g: Graph, tasks: Ints) -> None:
-    """These are on draining workers. Storage takes those that no other worker has yet."""
+    """These are on draining workers. Storage takes those that no sound worker has yet.
+
+    If only one worker is staying, it takes them all, in place of a second copy.
+    """
     tasks = held(g, np.intersect1d(tasks, irreplaceable(g)))
-    for column in g.copies.backups:
+    for column in g.copies.backups if len(s.accepting) > 1 else ():
         heirs = np.maximum(view(column).take(tasks), NO_WORKER)
-        tasks = tasks[(heirs == NO_WORKER) | (view(s.leaving).take(heirs) != 0)]
+        unsound = (view(s.leaving).take(heirs) != 0) | (view(s.responsive).take(heirs) == 0)
+        tasks = tasks[(heirs == NO_WORKER) | unsound]
     if g.copies.saved:
         tasks = tasks[view(g.copies.saved).take(tasks) == 0]
     under_way = [task for _, part, _ in g.copies.saving.values() for task in part]

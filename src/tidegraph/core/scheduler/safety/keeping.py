@@ -79,7 +79,13 @@ def may_leave(s: Cluster, g: Graph, task: int) -> bool:
     coming = is_sound(s, -first) or is_sound(s, -second)
     takers = (w.id for w in s.accepting.values() if g.size[task] <= w.memory_limit)
     possible = not (first and second) and any(not g.is_at(task, x) for x in takers)
-    return not (coming or possible)
+    return not (coming or possible or _is_to_be_saved(s, g, task))
+
+
+def _is_to_be_saved(s: Cluster, g: Graph, task: int) -> bool:
+    """Whether storage is to stand in for a second worker, and has not failed at that."""
+    wanted = s.settings.storage and len(s.accepting) < 2 and g.copies.failed_saves < MAX_STRIKES
+    return wanted and not (g.copies.saved and g.copies.saved[task])
 
 
 def is_confirmed(g: Graph) -> bool:

@@ -43,6 +43,7 @@ def on_saved(s: Cluster, _: Worker, report: Saved) -> None:
     tasks, names = g.copies.saving.pop(report.pack)[1:]
     s.counters["packs saved" if report.ok else "packs not saved"] += 1
     s.stirred[g.id] = g
+    g.copies.failed_saves = 0 if report.ok else g.copies.failed_saves + 1
     if report.ok:
         index = columns.ints(tasks)
         same = view(g.assignment).take(index) == columns.ints(names)
@@ -99,6 +100,8 @@ def _is_worth_waiting_for(s: Cluster, g: Graph, task: int) -> bool:
     kept = g.flags[task] & OUTPUT and (g.submit.persist or g.submit.keep_seconds)
     if not (kept or g.flags[task] & AT_MOST_ONCE):
         return False
+    if s.settings.storage_away:
+        return True  # until the scheduler is restarted, with the storage or without asking for it
     tries = task, -g.copies.saved[task]
     recent = (
         s.now < g.attempts.bounced_at.setdefault(tries, s.now) + RETURN_LEASES * s.settings.lease
