@@ -10,6 +10,8 @@
 
 **Still open** where workers cannot write to the client's temporary folder, and for modules that they import by themselves, as through `PYTHONPATH`. Those count as installed, and workers on different machines have no folder in common.
 
+We tried counting the folders of `PYTHONPATH` as the analyst's own. The test then passed. But an executor unloads those modules between environments, and sites often provide compiled libraries in that way. With NumPy there, every task after a change of the client's search path raised "cannot load module more than once per process". Keeping them loaded does not help, since an executor may have imported its version before the graph began. As for other users, the copies are code that tasks run, so a folder that another user can write would let that user run code in the analyst's tasks.
+
 **Test.** `test_a_graph_runs_one_version_of_a_module`, which is expected to fail for an installed one, and `test_a_graph_runs_one_version_of_a_library`.
 
 **Cost.** Each submission looks at the files that tasks have imported. The copies of a client that was killed or submitted a detached job stay in the temporary folder for 30 days.

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import time
+import types
 
 import dask
 import dask.array as da
@@ -73,7 +74,14 @@ def test_the_readers_of_a_generator_draw_different_numbers(client):
 
 @pytest.mark.parametrize(
     "more",
-    ["", pytest.param("; held = [generator]", marks=open_bug("K8: it has another holder"))],
+    [
+        "",
+        "; held = [generator]",
+        pytest.param(
+            "; import numpy; held = [generator := numpy.random.default_rng(0)]",
+            marks=open_bug("K8: it is NumPy's, and has another holder"),
+        ),
+    ],
 )
 def test_tasks_draw_different_numbers_from_a_modules_generator(rig, tmp_path, monkeypatch, more):
     (module := tmp_path / "code" / "with_a_generator.py").parent.mkdir()
@@ -89,6 +97,36 @@ def test_tasks_draw_different_numbers_from_a_modules_generator(rig, tmp_path, mo
     with contextlib.suppress(*LOUD):
         drawn = rig.client.gather(rig.client.map(draw, range(2)))
         expect(len(set(drawn)) == 2, f"they drew {drawn}")
+
+
+UNWATCHED = {
+    "a counter": (lambda: [0], lambda held: held.append(0) or len(held)),
+    "bits": (lambda: np.random.PCG64(0), lambda bits: bits.random_raw()),
+    "a sequence": (lambda: np.random.SeedSequence(0), lambda seeds: seeds.spawn(1)[0].spawn_key),
+    "an object": (
+        lambda: types.SimpleNamespace(generator=np.random.default_rng(0)),
+        lambda model: model.generator.random(),
+    ),
+}
+
+
+@open_bug("K8: each graph changes its own copy")
+@pytest.mark.parametrize("kind", UNWATCHED)
+def test_state_that_is_not_watched_is_not_repeated(client, kind):
+    make, use = UNWATCHED[kind]
+    shared = dask.delayed(make(), traverse=False)
+    with contextlib.suppress(*LOUD):
+        first, second = (dask.delayed(use)(shared).compute() for _ in range(2))
+        expect(first != second, f"both gave {first}")
+
+
+@open_bug("V24: it keeps the copy that the result holds")
+def test_a_function_sees_a_global_that_came_back_with_it(client, monkeypatch):
+    script = vars(sys.modules["__main__"])
+    monkeypatch.setitem(script, "WEIGHTS", np.ones(1))
+    _, first = client.submit(eval("lambda: (WEIGHTS, lambda: WEIGHTS[0])", script)).result()
+    script["WEIGHTS"][0] = 7
+    expect(first() == 7, "it has an old copy")
 
 
 @open_bug("N39: it looks as if it was left alone")

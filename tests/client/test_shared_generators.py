@@ -437,7 +437,8 @@ def reseeded(seed):
 
 
 @pytest.mark.parametrize(
-    "kind", ["np.random.default_rng", "np.random.RandomState", "random.Random"]
+    "kind",
+    ["np.random.default_rng", "np.random.RandomState", "random.Random", "held = random.Random"],
 )
 @pytest.mark.parametrize("way", ["draws", "seeds", "imports"])
 def test_a_modules_generator_is_watched_once_it_has_been_imported(
@@ -462,7 +463,7 @@ def test_a_modules_generator_is_watched_once_it_has_been_imported(
         with pytest.raises(TaskError, match="give each task a seed"):
             client.gather(futures)
     else:
-        first = (make := eval(kind))(0)
+        first = (make := eval(kind.split()[-1]))(0)
         expected = [[first.random(), first.random()]] * 2
         serial = expected if way == "imports" else [make(i).random() for i in range(2)]
         assert client.gather(futures) == serial

@@ -104,6 +104,13 @@ def of_module(generator: Any, name: str) -> Any:
     return made
 
 
+def watch_in_place(generator: Any, name: str) -> Any:
+    """Like ``of_module``, for a ``random.Random``, whose class can be changed."""
+    generator.__class__ = _subclass(random.Random)
+    generator._name, generator._scope = name, "modules"
+    return generator
+
+
 def disarm(generator: Any) -> bool:
     """Gives whether it was still as it came."""
     was_armed, generator._untouched = name_of_untouched(generator) is not None, b""

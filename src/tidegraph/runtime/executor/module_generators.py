@@ -5,6 +5,7 @@ Draws that are made during an import are rightly the same everywhere, and do not
 """
 
 import functools
+import random
 import sys
 import zipimport
 from importlib.machinery import ModuleSpec, SourceFileLoader
@@ -38,9 +39,11 @@ def _execute(loader: Any, module: ModuleType) -> None:
 
 
 def _replace_generators(module: ModuleType) -> None:
-    """Not one that anything else holds, which would no longer be the same object."""
+    """One that anything else holds must stay the same object, which only Python's own can."""
     named = vars(module)
     for name in [name for name in list(named) if randomness.is_generator(named.get(name))]:
         if sys.getrefcount(named[name]) == _ONLY_ITS_MODULE:
             named[name] = randomness.of_module(named[name], f"{module.__name__}.{name}")
             _undrawn.append(named[name])
+        elif type(named[name]) is random.Random:
+            _undrawn.append(randomness.watch_in_place(named[name], f"{module.__name__}.{name}"))
