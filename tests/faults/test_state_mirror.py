@@ -7,6 +7,7 @@ import signal
 
 import pytest
 
+from tests.bugs.marks import expect, open_bug
 from tests.faults.rig import AMPLE, PATIENCE
 from tests.faults.tasks import blend
 from tests.faults.test_failing_state_disk import collect, gated
@@ -18,6 +19,7 @@ from tidegraph.runtime.scheduler.state.ledger import Ledger
 pytestmark = pytest.mark.slow
 
 PRIVATE = "cluster.json.private"
+HAS_A_JOB = open_bug("J44: a state with a detached job is resumed without asking for its mirror")
 
 
 def start(rig, workers=1):
@@ -220,3 +222,70 @@ def test_a_file_of_the_same_name_from_another_history_mends_nothing(tmp_path):
     files.file_user_data({tmp_path / "file": [b"data"]}, 7, 100)
     for steps, is_ours in ({7: 100, 8: 1}, True), ({7: 99, 8: 500}, False), ({8: 500}, False):
         assert files.is_intact(tmp_path / "file", 1, Ledger(7, steps)) == is_ours
+
+
+@pytest.mark.parametrize("past", ["stopped", "was failing", "has a job", "killed", "failed once"])
+def test_a_start_needs_the_mirror_only_if_that_may_have_stood_in(rig, past):
+    def spoil():
+        mirror.rename(rig.folder / "away")
+        mirror.touch()
+
+    def mend():
+        mirror.unlink()
+        (rig.folder / "away").rename(mirror)
+
+    def trouble():
+        return rig.client.status().driver.state_error
+
+    start(rig)
+    (mirror,) = rig.folder.glob("mirror/*")
+    if past == "has a job":
+        job = rig.client.submit({"x": (abs, -1)}, "x", detach=True)
+    if past in ("was failing", "failed once"):
+        stop_cleanly(rig)
+        spoil()
+        rig.start_scheduler()
+        assert eventually(trouble, PATIENCE)
+    if past == "failed once":
+        mend()
+        eventually(lambda: not trouble(), 2 * PATIENCE)
+    stop_cleanly(rig) if past == "stopped" else rig.scheduler.kill()
+    if past != "was failing":
+        spoil()
+    if past in ("killed", "failed once"):
+        assert rig.launch_scheduler().process.wait(PATIENCE)
+        assert "may have jobs that the state lacks" in rig.messages()
+        mend()
+    rig.start_scheduler()
+    assert rig.client.submit(abs, -2).result(PATIENCE) == 2
+    if past == "has a job":
+        assert job.result(PATIENCE) == 1
+        job.cancel()
+
+
+@pytest.mark.parametrize("had_a_job", [False, pytest.param(True, marks=HAS_A_JOB)])
+def test_a_start_does_not_leave_out_a_mirror_that_has_a_job_which_the_state_lacks(rig, had_a_job):
+    """As after it has stood in for a read-only disk, which keeps even the mark as it was."""
+    rig.start(0, AMPLE)
+    rig.restart(mirror := f"--state-mirror={rig.folder / 'mirror'}")
+    last = rig.client.submit({"x": (abs, -1)}, "x", detach=had_a_job)
+    rig.scheduler.kill()
+    shutil.copytree(rig.folder / PRIVATE, rig.folder / "backup" / PRIVATE)
+    shutil.copy(rig.cluster_file, rig.folder / "backup")
+    rig.start_scheduler(mirror)
+    job = rig.client.submit({"x": (abs, -1)}, "x", detach=True)
+    last.cancel()
+    rig.client.close()  # or it would show the next scheduler what that lacks
+    rig.scheduler.kill()
+    put_back_with_cluster_file(rig)
+    before, process = rig.cluster_file.read_bytes(), rig.launch_scheduler().process
+    eventually(lambda: process.poll() or rig.cluster_file.read_bytes() != before, PATIENCE)
+    if process.poll() is None:
+        rig.client = rig.connect()
+        rig.client.job(last.id).cancel()
+    expect(process.poll(), "it has resumed the old state")
+    assert "would lose its detached jobs" in rig.messages()
+    rig.start_scheduler(mirror)
+    rig.client = rig.connect()
+    rig.add_worker()
+    assert collect(rig, job.id) == 1

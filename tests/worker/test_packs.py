@@ -54,6 +54,20 @@ def test_values_are_saved_from_memory_and_from_disk(tmp_path):
     scenario(play, tmp_path)
 
 
+def test_a_folder_that_is_not_yet_due_is_made_for_a_save(tmp_path):
+    async def run():
+        folders = Folders(tmp_path, EPOCH, delay=3600)
+        for graph in (GRAPH, GRAPH + 1):
+            folders.expect(graph)
+        folders.remove(GRAPH + 1)
+        for graph in (GRAPH + 1, GRAPH, GRAPH):
+            folders.hurry(graph)
+        await until(lambda: os.listdir(tmp_path))
+        assert os.listdir(tmp_path) == [f"{EPOCH}-{GRAPH}"]
+
+    asyncio.run(run())
+
+
 def test_no_damage_to_a_pack_gives_a_wrong_value(tmp_path):
     values = {1: b"first", 2: b"second"}
     path = PackName(EPOCH, GRAPH, PACK).path(tmp_path)

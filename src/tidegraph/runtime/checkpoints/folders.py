@@ -74,6 +74,12 @@ class Folders:
     def expect(self, graph: int) -> None:
         self._due[graph] = self._loop.call_later(self._delay, self._make, graph)
 
+    def hurry(self, graph: int) -> None:
+        """A worker is about to write there. If it is too early, it is asked again."""
+        if (timer := self._due.get(graph)) is not None:
+            timer.cancel()
+            self._make(graph)
+
     def make_now(self, graph: int) -> asyncio.Future[Path]:
         """Give a graph's folder once it exists, and would outlast a power cut."""
         self._begun.add(graph)

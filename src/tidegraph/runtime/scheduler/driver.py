@@ -24,6 +24,7 @@ from tidegraph.net.connections import Listener
 from tidegraph.net.mux.transports import Multiplexer
 from tidegraph.net.sockets import is_proxy_for, split_address
 from tidegraph.net.stream.sessions import Sessions
+from tidegraph.protocol.control import Save
 from tidegraph.protocol.names import Record, split_graph_id
 from tidegraph.protocol.scheduler_io import (
     CancelRequested,
@@ -430,6 +431,7 @@ class Driver:
         for instruction in instructions:
             if type(instruction) is ToWorker:
                 if (worker := workers.get(instruction.worker)) is not None:
+                    self._prepare_storage(instruction)
                     self._postponer.send(worker, instruction.messages)
                 continue
             match instruction:
@@ -450,6 +452,12 @@ class Driver:
                     workers[instruction.worker].dismiss(instruction.reason)
                 case Expel() if instruction.client in clients:
                     clients[instruction.client].end(instruction.reason)
+
+    def _prepare_storage(self, order: ToWorker) -> None:
+        if self._folders is not None:
+            for message in order.messages:
+                if type(message) is Save:
+                    self._folders.hurry(message.graph)
 
     def _forget(self, graph: int) -> None:
         self.jobs.forget(graph)

@@ -9,6 +9,7 @@ import socket
 import time
 from collections.abc import AsyncIterator, Sequence
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -38,7 +39,7 @@ from tidegraph.runtime.scheduler import heap, standby
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.driver import Driver, Outdated, Service
 from tidegraph.runtime.scheduler.sessions.shelves import may_be_unmounted
-from tidegraph.runtime.scheduler.state import home, recovery, roster
+from tidegraph.runtime.scheduler.state import home, recovery, roster, stakes
 from tidegraph.runtime.scheduler.state.files import About
 from tidegraph.runtime.scheduler.state.folder import Forestalled, StateError, StateFolder
 from tidegraph.runtime.scheduler.state.ledger import Ledger
@@ -79,6 +80,10 @@ async def scheduler(
             if recovered is None:
                 home.require_mounted(config.cluster_file, homes)
                 await home.require_named(config.cluster_file, homes, About.of(cluster))
+            elif previous and not stakes.detached_jobs(recovered.core):
+                about = About.of(cluster)
+                await home.require_mirror(config.cluster_file, homes, mirror, about, previous.epoch)
+            mirror.watch(partial(home.note_mirror, config.cluster_file, cluster.epoch))
             config = replace(config, mirrors=home.remember(config.cluster_file, homes, mirror.root))
             if mirror.root is not None:
                 following = roster.follow(config.cluster_file, mirror.root)
@@ -122,6 +127,8 @@ async def scheduler(
             recovery.give_up(state_folder, str(error))
             raise
         await driver.hand_over()
+        if mirror.root and not (mirror.problem or driver.state.lapse or driver.stopped.exception()):
+            home.note_mirror(config.cluster_file, cluster.epoch, False)
 
 
 async def _take_over(

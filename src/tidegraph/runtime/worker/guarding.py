@@ -40,19 +40,29 @@ async def watch(has_changed: Callable[[], bool], changed: Callable[[], None]) ->
 
 
 class Folder:
-    """Tells when a folder has been made again, or executors may have started without hiding it."""
+    """Tells when a folder is made or mounted again, or executors may have started with it open."""
 
     def __init__(self, path: str) -> None:
         self.is_former = False
         self._path = path
         self._seen: list[paths.Identity] = []
+        self._mounted: tuple[paths.Mount, ...] = ()
+        self._others: set[str] = set()  # the names that other mounts give it
 
     def is_new(self) -> bool:
         began = time.monotonic()
         now = paths.identity(self._path)
+        is_shown_again = now is not None and self._has_new_name()
         was_silent = self.is_former and time.monotonic() > began + FORMER_SECONDS / 2
         before, self._seen = self._seen or [now], [now]
-        return now is not None and (was_silent or [now] != before)
+        return now is not None and (was_silent or is_shown_again or [now] != before)
+
+    def _has_new_name(self) -> bool:
+        if (mounted := paths.mount_table()) == self._mounted:
+            return False
+        before, self._others = self._others, paths.other_names([self._path])
+        self._mounted = mounted
+        return bool(self._others - before)
 
 
 def wary_command(module: str, policy: Policy) -> list[str]:

@@ -9,6 +9,7 @@ import socket
 import weakref
 from collections.abc import Coroutine
 from dataclasses import replace
+from functools import partial
 from typing import Any, Final
 
 import uvloop
@@ -170,8 +171,11 @@ class _Worker:
         for path in filter(None, (policy.storage, *policy.former_storage)):
             if path not in self._storage:
                 self._storage[path] = guarding.Folder(path)
-                self._guard(guarding.watch(self._storage[path].is_new, self._protect_again))
+                self._guard(guarding.watch(partial(self._is_new, path), self._protect_again))
             self._storage[path].is_former = path != policy.storage
+
+    def _is_new(self, storage: str) -> bool:
+        return self._storage[storage].is_new() and self._protection.answers()
 
     def _serve(self, principal: Principal) -> TransferServer:
         server = TransferServer(self, principal.id if principal.role is Role.ANALYST else "")

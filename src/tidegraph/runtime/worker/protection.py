@@ -72,6 +72,7 @@ class Protection:
         self._protected: list[str] = []
         self._others: set[str] = set()  # the names that other mounts give those
         self._listed: dict[str, int] = {}  # each list of issued files, and its length
+        self._alias_lists: list[Path] = []
         if config.confine:
             self._available, self._gaps = confinement.probe()
 
@@ -136,8 +137,8 @@ class Protection:
         writable += _divide(policy, paths.other_names(read_only))[1]
         self._protected = [*unseen, *read_only]
         self._others = paths.other_names(self._protected)
-        aliases = [name for file in files for name in _lines(aliases_list(file))]
-        links = sorted(set().union(*map(paths.links_in, [*to_hide, *to_freeze, *aliases])))
+        self._alias_lists = list(map(aliases_list, files))
+        links = sorted(self._links_to_issued().union(*map(paths.links_in, [*to_hide, *to_freeze])))
         pinned = tuple(
             link for link in links if policy.mounts or policy.can_protect_real(Path(link))
         )
@@ -158,6 +159,10 @@ class Protection:
         if not policy.mounts and (sockets := list(filter(os.path.exists, launchers))):
             gaps.append(f"connect to sockets in {', '.join(sockets)} (no mount namespace)")
         return replace(policy, hidden=hidden, read_only=read_only, links=pinned), self._gaps + gaps
+
+    def _links_to_issued(self) -> set[str]:
+        aliases = [name for file in self._alias_lists for name in _lines(file)]
+        return set().union(*map(paths.links_in, aliases))
 
     def _real(self, names: Iterable[str]) -> set[str]:
         """What a name has once led to stays protected, whoever moves a link."""
@@ -183,7 +188,6 @@ class Protection:
         """
         seen, changed = self._seen, not all(map(os.path.lexists, self._taken))
         changed |= any(map(_is_squatted, self._ours))
-        # Every path is tried, so that a true answer means that a new policy will not hang on one.
         for path, before in seen.items():
             if (now := paths.identity(path)) in (before, None):
                 seen[path] = now
@@ -194,10 +198,17 @@ class Protection:
                 changed = True
             else:
                 self._mounted = mounted
-        if any(_length(file) != length for file, length in self._listed.items()):
+        changed |= any(_length(file) != length for file, length in self._listed.items())
+        return changed and self.answers()
+
+    def answers(self) -> bool:
+        """True, but only once every path has been tried, so that a new policy will not hang."""
+        for path in self._seen:
+            paths.identity(path)
+        with contextlib.suppress(OSError):
             confinement.Policy(lists=tuple(self._listed)).listed()
-            return True
-        return changed
+        self._links_to_issued()
+        return True
 
     def is_known_outdated(self) -> bool:
         """For the event loop, which must keep the lease even if an analyst's home folder hangs."""

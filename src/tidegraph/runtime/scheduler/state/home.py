@@ -2,6 +2,9 @@
 
 Starting afresh makes the real state an old copy, for good. So a file beside the cluster file says
 where and on which mount the state was last seen, and its mirror.
+
+A disk that turns read-only cannot even record that the mirror has stood in for it. So the opposite
+is recorded: that a scheduler stopped cleanly, or that its mirror was failing.
 """
 
 import asyncio
@@ -14,12 +17,13 @@ from typing import Final
 
 import msgspec
 
-from tidegraph.net.auth.clusterfile import private_folder, write_private
+from tidegraph.net.auth.clusterfile import private_folder, sync_folder, write_private
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.confinement.paths import mount_table
 from tidegraph.runtime.scheduler.state import recovery
 from tidegraph.runtime.scheduler.state.files import About
 from tidegraph.runtime.scheduler.state.folder import StateError
+from tidegraph.runtime.scheduler.state.mirror import NoMirror
 
 _MOST_MIRRORS: Final = 8
 _LOOK_SECONDS: Final = 5.0  # it may be because the folder hangs that another has been given
@@ -53,6 +57,36 @@ def require_mounted(cluster_file: Path, folders: list[Path]) -> None:
                 f"cannot resume the state in {folder}: it was on {mount}, which is not mounted. "
                 f"Mount that and start again, or delete {_path(cluster_file)} to give its graphs up"
             )
+
+
+def note_mirror(cluster_file: Path, epoch: int, may_stand_in: bool) -> None:
+    """Raises ``OSError`` if an earlier note to the contrary cannot be taken back."""
+    path = _current_path(cluster_file)
+    if not may_stand_in:
+        with contextlib.suppress(OSError):
+            write_private(path, epoch, make_folder=False)
+    elif path.exists():
+        path.unlink()
+        sync_folder(path.parent)
+
+
+async def require_mirror(
+    cluster_file: Path, folders: list[Path], mirror: NoMirror, ours: About, last_epoch: int
+) -> None:
+    """Before resuming a state with no detached job: only such a one is left for its mirror."""
+    with contextlib.suppress(OSError, ValueError):
+        if int(_current_path(cluster_file).read_bytes()) >= last_epoch:
+            return
+    try:
+        if str(folders[-1]) in _read(cluster_file).mounts:
+            mirror.predecessors()
+    except OSError as error:
+        raise StateError(
+            f"the last scheduler did not stop cleanly, and its mirror in {folders[-1]} may have "
+            f"jobs that the state lacks, but cannot be read: {error}. Mend that, or start without "
+            "--state-mirror to give up any such jobs"
+        ) from None
+    await require_named(cluster_file, folders, ours, only_mirrors=True)
 
 
 def mount_check(cluster_file: Path, folder: Path) -> Callable[[], None]:
@@ -90,13 +124,16 @@ def _is_absent(mount: str | None) -> bool:
     return bool(mount) and mount not in _mount_points()
 
 
-async def require_named(cluster_file: Path, folders: list[Path], ours: About) -> None:
+async def require_named(
+    cluster_file: Path, folders: list[Path], ours: About, only_mirrors: bool = False
+) -> None:
     """Before starting afresh."""
 
     def states(folder: Path) -> list[Path]:
         with contextlib.suppress(OSError):
             if not any(os.path.realpath(folder) == os.path.realpath(x) for x in folders):
-                return [*folder.glob("epoch-*"), *folder.glob(f"state-{ours.cluster}/epoch-*")]
+                own = [] if only_mirrors else folder.glob("epoch-*")
+                return [*own, *folder.glob(f"state-{ours.cluster}/epoch-*")]
         return []
 
     for folder in map(Path, _read(cluster_file).mounts):
@@ -120,6 +157,10 @@ def _mount_of_real(folder: Path) -> str:
 
 def _path(cluster_file: Path) -> Path:
     return private_folder(cluster_file) / "state-home.json"
+
+
+def _current_path(cluster_file: Path) -> Path:
+    return private_folder(cluster_file) / "state-current"
 
 
 def _read(cluster_file: Path) -> _Home:

@@ -76,6 +76,9 @@ class NoMirror:
     def stand_down(self) -> None:
         """It is whole again after the next snapshot, and keeps what it has until then."""
 
+    def watch(self, note: Callable[[bool], None]) -> None:
+        """Say when it begins to fail, with ``False``, and before it is used again."""
+
     def begin_log(self, number: int) -> None:
         pass
 
@@ -124,6 +127,7 @@ class Mirror(NoMirror):
         self._failures = 0
         self._prepared: int | None = None  # how many there had been, as a whole draft was begun
         self._published = 0
+        self._note: Callable[[bool], None] = lambda _: None
 
     @contextlib.contextmanager
     def _trying(self, vital: bool = False) -> Iterator[None]:
@@ -133,6 +137,7 @@ class Mirror(NoMirror):
             self._failures += 1
             if not self.problem:
                 logger.error("cannot keep the state's mirror in %s: %s", self._root.parent, error)
+                self._note(False)
             self.problem = f"cannot keep its mirror in {self._root.parent}: {error}"
             if vital:
                 self.close()
@@ -201,6 +206,11 @@ class Mirror(NoMirror):
                     self._has.add(name)
 
     # Standing in.
+
+    def watch(self, note: Callable[[bool], None]) -> None:
+        self._note = note
+        if self.problem and not self.stands_in:
+            note(False)
 
     def take(self, copy: Path) -> None:
         copy.rename(self._path)  # which is empty, if it is there
@@ -298,6 +308,7 @@ class Mirror(NoMirror):
             self._declare_whole()
             self._published = number
             if self.problem and self._prepared == self._failures:
+                self._note(True)
                 logger.info("keeping the state's mirror in %s again", self._root.parent)
                 self.problem = ""
 

@@ -1,0 +1,58 @@
+"""While a home folder hangs, through which a file was once issued, issuing another freezes every worker (B9, B11, B12).
+
+Ada's file is on the lab's storage, and was issued through a link in her home folder, whose server stops answering for
+25 s. The operator adds someone else. Each worker looks for links on the path as it was given, on its event loop, stands
+still, and is given up. Bob's persisted random bytes, which cannot be made again, are lost.
+
+--control issues the file by its real path. Needs root, `unshare` and /dev/fuse.
+"""
+
+import os
+import subprocess
+import sys
+import time
+
+if "--inside" not in sys.argv:
+    os.execvp("unshare", ["unshare", "-m", sys.executable, *sys.argv, "--inside"])
+
+import dask
+from operator_kit import CONTROL, Cluster, main, say
+
+import tidegraph
+
+
+def shows_bug():
+    with Cluster() as cluster:
+        (home := cluster.folder / "home").mkdir()
+        (issued := cluster.folder / "issued").mkdir()
+        (home / "lab").symlink_to(issued)
+        cluster.start_scheduler()
+        cluster.cli("user", "add", "ada", "-o", (issued if CONTROL else home / "lab") / "ada.json")
+        cluster.cli("user", "add", "bob", "-o", bob := issued / "bob.json")
+        cluster.start_workers(2)
+        with tidegraph.Client(bob, progress=False) as client:
+            drawn = dask.delayed(os.urandom)(100_000).persist()
+            before = drawn.compute()
+            time.sleep(2)
+            fd = os.open("/dev/fuse", os.O_RDWR)  # which nobody answers
+            options = f"fd={fd},rootmode=40000,user_id=0,group_id=0"
+            subprocess.run(["mount", "-i", "-t", "fuse", "-o", options, "nfs", home], pass_fds=[fd], check=True)
+            try:
+                time.sleep(1)
+                cluster.cli("user", "add", "eve", "-o", issued / "eve.json", timeout=10)
+                time.sleep(25)
+                status = cluster.status()
+                say("workers:", len(status["workers"]), "deaths:", status["deaths"])
+            finally:
+                subprocess.run(["umount", "-l", "-c", home], timeout=5)
+                os.close(fd)
+            try:
+                same = client.submit(drawn).result(40) == before
+            except (tidegraph.ClusterError, tidegraph.TaskError, tidegraph.GraphLost) as error:
+                say("Bob's bytes:", type(error).__name__, str(error)[:300])
+                return True
+            say("Bob's bytes are the same:", same)
+            return not same or bool(status["deaths"])
+
+
+main(shows_bug)
