@@ -6,16 +6,18 @@ So what the client is told must rest on nothing that a power cut could undo.
 
 import random
 from itertools import islice
+from types import SimpleNamespace
 
 import pytest
 
 from tests.scheduler.stepping import joined
 from tidegraph.core.scheduler import SchedulerCore
+from tidegraph.core.scheduler.safety.imports import release_unrepeatable
 from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.graph.dask.persisted import Persisted
 from tidegraph.protocol import control, jobs
 from tidegraph.protocol import scheduler_io as io
-from tidegraph.protocol.names import NO_WORKER, graph_id
+from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, graph_id
 from tidegraph.sim.checks.audit_scheduler import audit_scheduler
 from tidegraph.sim.model.ledger import Ledger
 
@@ -195,3 +197,13 @@ def test_every_call_ends_by_itself_and_has_one_value(first):
         for g in play.core.graphs.values():
             kept = [task for task in g.outputs if g.holder[task] and not g.copies.kept[task]]
             assert g.copies.pinned.issuperset(kept), seed
+
+
+def test_one_reader_is_enough_to_keep_a_dropped_call():
+    """This is asked as each reader goes, so to look at them all would be quadratic."""
+    g = SimpleNamespace(any_flags=AT_MOST_ONCE, running=True, failure=None)
+    g.submit, g.copies = SimpleNamespace(separate=True), SimpleNamespace(pinned={0})
+    first = SimpleNamespace(lending=SimpleNamespace(imports={0: (g, 0)}))
+    g.lending = SimpleNamespace(unwanted={0}, importers={1: first, 2: "not to be looked at"})
+    release_unrepeatable(None, g)
+    assert g.copies.pinned == {0}

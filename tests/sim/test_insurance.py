@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.bugs.marks import expect, open_bug
 from tidegraph.core.scheduler.policy import cuts
 from tidegraph.core.scheduler.policy.replication import _buddy
 from tidegraph.protocol import scheduler_io as io
@@ -131,3 +132,23 @@ def test_a_saved_value_is_restored_only_where_it_fits():
     world.add_worker(Machine("another", "another", memory_limit=2000 << 20))
     world.run_for(110.0)
     assert job.outcome == "answered" and job.starts[0] == 1
+
+
+@pytest.mark.parametrize(
+    "delay", [0.0, pytest.param(3.0, marks=open_bug("J51: it has gone before the first reader"))]
+)
+def test_one_death_does_not_fail_a_persist_that_is_read_early(delay):
+    """A random value leads to a quick output, and by way of another value to a slow one."""
+    world = cluster(3)
+    client = world.add_client()
+    shape = [[], [0], [0, 1], [2]], [0.5, 0.001, 0.001, 20.0], [100 * LARGE] * 4, [0, 1, 2, 3]
+    source = client.submit(Plan("source", *shape, outputs={1}, random={0}, persist=True))
+    world.run_for(delay)
+    reader = Plan("reader", [[], [0]], [0.0, 0.001], [8, 8], [0, 1], imports={0: (source.plan, 1)})
+    reading = client.submit(reader)
+    world.run_for(3.0)
+    assert reading.outcome == "answered"
+    (busy,) = [w for w in world.living_workers() if w.executors[0].running()]
+    busy.kill()
+    world.run_for(60.0)
+    expect(source.outcome == "persisted", source.outcome)

@@ -98,8 +98,10 @@ def fail(w: WorkerState, run: Run, failure: Failure, amount: int) -> None:
     w.reports.extend(as_returned(other for other in abandon(w, [run]) if other is not run))
 
 
-def hand_back_queue(w: WorkerState, sparing: bool = False) -> None:
+def hand_back_queue(w: WorkerState, sparing: bool = False, graphs: list[int] | None = None) -> None:
     queue = [run for run in w.runs.values() if run.state != RUNNING]
+    if graphs is not None:
+        queue = [run for run in queue if run.lane.graph in graphs]
     hand_back(w, [run for run in queue if not (sparing and is_gathering(w, run))])
 
 
@@ -143,7 +145,7 @@ def on_retract(w: WorkerState, retract: Retract) -> None:
     ]
     spare = len(movable) - sum(slot.free for slot in w.slots)
     if retract.whole:
-        hand_back_queue(w, retract.sparing)
+        hand_back_queue(w, retract.sparing, retract.graphs)
     elif spare > 0:
         hand_back(w, movable[-((spare + 1) // 2) :])
     w.reports.append(Retracted(retract.ticket))

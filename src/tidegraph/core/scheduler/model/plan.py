@@ -110,6 +110,9 @@ class Cuts:
     store_again_at: float = 0.0  # after storage has refused them, unless it is retired
     stored: bool = False  # its outputs were sent to storage, and no later round has replaced them
     looping: bool = False
+    guarding: bool = False  # it has had an importer; see ``policy.guards``
+    guarded: dict[int, int] = field(default_factory=dict)  # the bytes of each, once it is made
+    sources_guarded: bool = False
     superseded: bool = False  # and it has packs, which go once it is retired
 
 

@@ -8,7 +8,7 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER, User, Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE
-from tidegraph.core.scheduler.policy import cuts, generations, resources, suiting
+from tidegraph.core.scheduler.policy import cuts, generations, guards, resources, suiting
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import (
     PATIENT_TICKS,
@@ -124,10 +124,10 @@ def enforce(s: Cluster) -> None:
             for worker, runs in user.runs.items():
                 w = s.accepting.get(worker)
                 if runs > 1 and w and w.load.runs > user.allotted.get(worker, w.slots):
-                    commands.retract(s, w, whole=True)
+                    _take_back(s, w, user)
         for worker, slots in user.allotted.items():  # a queue that has stopped keeps others out
             if user.runs.get(worker, 0) > slots and s.now > user.progress_at + _FLOWING_SECONDS:
-                commands.retract(s, s.workers[worker], whole=True)
+                _take_back(s, s.workers[worker], user)
         user.share.over_cap_ticks = (
             user.share.over_cap_ticks + 1 if 0 < user.memory_cap < size else 0
         )
@@ -141,6 +141,12 @@ def enforce(s: Cluster) -> None:
     _relieve_full_cluster(s, held)
 
 
+def _take_back(s: Cluster, w: Worker, user: User) -> None:
+    """Only this user's queue. Another's run would lose what it has fetched."""
+    own = [g.id for g in s.graphs.values() if g.user is user and w.id in g.loads]
+    commands.retract(s, w, whole=True, graphs=own)
+
+
 def _spare_workers(s: Cluster, graphs: Iterable[Graph]) -> bool:
     """Take off the workers those results that are on disk too, and inputs that have been read.
 
@@ -149,6 +155,7 @@ def _spare_workers(s: Cluster, graphs: Iterable[Graph]) -> bool:
     graphs = list(graphs)
     freed = [commands.end_holds(s, g) for g in graphs if g.lending.holding]
     freed += [generations.give_up(s, g) for g in graphs if g.cuts.insured or g.cuts.storing]
+    freed += [guards.give_up(s, g) for g in graphs if g.cuts.guarded]
     saved = [g for g in graphs if g.shelf.saved and g.tally.held_bytes and g.failure is None]
     for g in saved:
         commands.free_workers(s, g)

@@ -229,7 +229,7 @@ def _save_stranded(s: Cluster, g: Graph, tasks: Ints) -> None:
         unsound = (view(s.leaving).take(heirs) != 0) | (view(s.responsive).take(heirs) == 0)
         tasks = tasks[(heirs == NO_WORKER) | unsound]
     if g.copies.saved:
-        tasks = tasks[view(g.copies.saved).take(tasks) == 0]
+        tasks = tasks[view(g.copies.saved).take(tasks) <= s.restart_ticket]
     under_way = [task for _, part, _ in g.copies.saving.values() for task in part]
     for holder, part in by_holder(s, g, tasks[~np.isin(tasks, under_way)]):
         commands.save(s, g, holder, part)

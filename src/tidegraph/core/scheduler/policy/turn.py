@@ -13,6 +13,7 @@ from tidegraph.core.scheduler.policy import (
     environments,
     fairness,
     generations,
+    guards,
     interrupting,
     lateness,
     limits,
@@ -35,6 +36,7 @@ def observe(s: Cluster, g: Graph, results: Results) -> None:
     if not g.profile.quick:
         blocks.note_followers(s, g, results.tasks)
     cuts.observe(s, g, results)
+    guards.observe(s, g, results)
 
 
 def observe_worker(s: Cluster, w: Worker, pong: Pong) -> None:
@@ -77,6 +79,7 @@ def _take_news(s: Cluster, g: Graph) -> None:
         affinity.queue_fresh(s, g)
     if g.copies.exposed:
         replication.place_exposed(s, g)
+    guards.on_news(s, g)
     if g.submit.persist:
         generations.reconsider(s, g)
     if g.queues.retained and not g.tally.outputs_left:

@@ -10,7 +10,7 @@ it be imported or fetched. One that fails or is cancelled is *dropped*: see ``re
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.tasks import DONE
+from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
 from tidegraph.core.scheduler.safety import imports, keeping, repair
 from tidegraph.core.scheduler.safety.ingest import require
 from tidegraph.protocol.jobs import KEPT, CallFailed, Ending, Find, Forget, Found, Made
@@ -76,6 +76,8 @@ def on_find(s: Cluster, g: Graph, find: Find) -> None:
             found.assignments.append(g.assignment[task])
             found.sizes.append(g.size[task])
             found.holders.append(s.workers[holder].peer if holder else None)
+        elif g.state[task] == RESTORING:  # see ``storage.await_larger_worker``
+            g.attempts.bounced_at.setdefault((task, -g.copies.saved[task]), s.now)
     s.tell_client(g.client, found)
 
 

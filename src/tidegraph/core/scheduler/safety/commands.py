@@ -102,12 +102,18 @@ def recheck(s: Cluster, g: Graph, task: int) -> None:
     s.schedule_review(g, task)
 
 
-def retract(s: Cluster, w: Worker, whole: bool = False, sparing: bool = False) -> None:
+def retract(
+    s: Cluster,
+    w: Worker,
+    whole: bool = False,
+    sparing: bool = False,
+    graphs: list[int] | None = None,
+) -> None:
     """Ask for half of a worker's queue back, or all. The answer is owed within its lease."""
     if not w.retraction:
         s.counters["retractions"] += 1
         w.retraction = s.next_ticket()
-        s.outbox(w.id).append(Retract(w.retraction, whole, sparing))
+        s.outbox(w.id).append(Retract(w.retraction, whole, sparing, graphs))
 
 
 def try_link(s: Cluster, w: Worker, peer: Worker) -> None:

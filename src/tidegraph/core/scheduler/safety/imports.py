@@ -181,6 +181,8 @@ def release_unrepeatable(s: Cluster, g: Graph) -> None:
     idle = g.copies.pinned & g.lending.unwanted
     for importer in g.lending.importers.values() if idle else ():
         idle -= {output for source, output in importer.lending.imports.values() if source is g}
+        if not idle:
+            return
     if tasks := sorted(x for x in idle if g.flags[x] & AT_MOST_ONCE):
         s.must_sync = True  # or a restart could bring back a reader
         g.copies.pinned.difference_update(tasks)

@@ -85,7 +85,7 @@ def may_leave(s: Cluster, g: Graph, task: int) -> bool:
 def _is_to_be_saved(s: Cluster, g: Graph, task: int) -> bool:
     """Whether storage is to stand in for a second worker, and has not failed at that."""
     wanted = s.settings.storage and len(s.accepting) < 2 and g.copies.failed_saves < MAX_STRIKES
-    return wanted and not (g.copies.saved and g.copies.saved[task])
+    return wanted and not (g.copies.saved and g.copies.saved[task] > s.restart_ticket)
 
 
 def is_confirmed(g: Graph) -> bool:

@@ -110,10 +110,23 @@ def _is_worth_waiting_for(s: Cluster, g: Graph, task: int) -> bool:
 
 
 def await_larger_worker(s: Cluster, g: Graph, task: int) -> None:
-    """None could hold this saved value. If none comes, its task is left to say what is wrong."""
-    since = g.attempts.bounced_at.setdefault((task, -g.copies.saved[task]), s.now)
+    """None could hold this saved value. If none comes, its task is left to say what is wrong.
+
+    But a result that its user has is kept for as long as nobody asks for it.
+    """
+    tries = task, -g.copies.saved[task]
+    if tries not in g.attempts.bounced_at and _is_only_kept(g, task):
+        return
+    since = g.attempts.bounced_at.setdefault(tries, s.now)
     if s.now >= since + RETURN_LEASES * s.settings.lease:
         _give_up(s, g, task)
+
+
+def _is_only_kept(g: Graph, task: int) -> bool:
+    told = g.submit.separate or (g.submit.persist and g.reported)
+    read = g.needed[task] > 1 + g.copies.kept[task] + (task in g.copies.pinned)
+    asked = g.lending.claims.get(task) or task in g.lending.watchers
+    return told and g.flags[task] & (OUTPUT | INLINE) == OUTPUT and not (read or asked)
 
 
 def _give_up(s: Cluster, g: Graph, task: int) -> None:

@@ -1,0 +1,82 @@
+"""Second copies of the shared values behind a persisted graph that is read before it is complete.
+
+An output that has been read is sealed. If a value behind it has another reader, a death could have
+that value made again, and should it differ, the graph must fail. So from the first importer until
+the graph is reported, such values are pinned, which backs them up. There is a limit to how many,
+and an exchange's splits are left out: those are as large as the data.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from tidegraph.core.scheduler.model import columns
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.columns import view
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.results import Results
+from tidegraph.core.scheduler.model.tasks import ABSENT
+from tidegraph.core.scheduler.policy import cuts, replication
+from tidegraph.core.scheduler.safety import commands
+from tidegraph.protocol.names import AT_MOST_ONCE, BARRIER, OUTPUT, SPLIT
+
+_MOST_VALUES: Final = 4096  # of one graph; each is looked at every tick
+
+
+def on_news(s: Cluster, g: Graph) -> None:
+    if g.cuts.guarded and g.reported:
+        give_up(s, g)
+    if g.lending.importers:
+        _begin(s, g)
+    if g.lending.sources and not g.cuts.sources_guarded:
+        g.cuts.sources_guarded = True
+        for source in g.lending.sources.values():
+            _begin(s, source)
+
+
+def _begin(s: Cluster, g: Graph) -> None:
+    """Those yet to be made too, or one that is reported with its last reader would be gone."""
+    if g.cuts.guarding or not g.running or g.failure is not None:
+        return
+    g.cuts.guarding = True
+    if not g.copies.doubled or g.submit.separate or g.reported or len(s.workers) < 2:
+        return
+    shared = (np.diff(view(g.reader_start)) > 1) & (view(g.state) != ABSENT)
+    shared &= view(g.flags) & (OUTPUT | SPLIT | BARRIER | AT_MOST_ONCE) == 0
+    shared[columns.ints([*g.lending.imports, *g.copies.pinned])] = False
+    tasks = shared.nonzero()[0][:_MOST_VALUES]
+    s.budget -= len(g.state) // 4000 + len(tasks) // 8
+    g.cuts.guarded = dict.fromkeys(tasks.tolist(), 0)
+    for task in g.cuts.guarded:
+        commands.pin(g, task)
+    _weigh(s, g, replication.held(g, tasks).tolist())
+    replication.back_up(s, g, replication.held(g, columns.ints(g.cuts.guarded)), 1)
+
+
+def observe(s: Cluster, g: Graph, results: Results) -> None:
+    if g.cuts.guarded and g.failure is None:
+        _weigh(s, g, [task for task in results.tasks if task in g.cuts.guarded])
+
+
+def _weigh(s: Cluster, g: Graph, tasks: list[int]) -> None:
+    """These have been made. Let go of those for which there is no room."""
+    if not tasks:
+        return
+    guarded, room = g.cuts.guarded, 0 if g.user.share.over_cap_ticks else cuts.room(s) // 4
+    room, excess = room - sum(guarded.values()), []
+    for task in tasks:
+        if (size := g.size[task]) <= room + guarded[task]:
+            room, guarded[task] = room + guarded[task] - size, size
+            s.counters["shared values guarded"] += 1
+        else:
+            del guarded[task]
+            excess.append(task)
+    commands.unpin(s, g, excess)
+
+
+def give_up(s: Cluster, g: Graph) -> bool:
+    """False if that frees nothing."""
+    guarded, g.cuts.guarded = g.cuts.guarded, {}
+    if g.failure is None:
+        commands.unpin(s, g, list(guarded))
+    return any(guarded.values())
