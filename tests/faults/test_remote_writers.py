@@ -3,6 +3,7 @@
 import io
 import os
 import signal
+import subprocess
 import sys
 import uuid
 from pathlib import Path
@@ -386,7 +387,6 @@ def test_a_task_lists_what_an_earlier_one_of_its_graph_wrote(rig, bucket):
     assert steps.compute(optimize_graph=False) == 2
 
 
-@open_bug("T56: other processes' caches keep their copies")
 @pytest.mark.parametrize("reader", ["task", "client"])
 def test_a_cache_has_no_old_copy_after_a_tasks_own_write(rig, bucket, reader):
     url, options = f"simplecache::{bucket.url}/a", {"s3": bucket.options["storage_options"]}
@@ -404,6 +404,83 @@ def test_a_cache_has_no_old_copy_after_a_tasks_own_write(rig, bucket, reader):
     for day in (b"1", b"2"):
         at("x", "wb", day)
         expect((at("y", "rb") if reader == "task" else use("rb")) == day, "it read the old copy")
+
+
+@pytest.mark.parametrize("kind", ["simplecache", "filecache"])
+@pytest.mark.parametrize("is_named", [False, True])
+def test_a_later_task_of_the_same_graph_reads_no_old_copy(rig, bucket, tmp_path, kind, is_named):
+    def step(place, data, seen):
+        options = {"s3": storage}
+        if is_named:  # as if on each machine's own disk
+            options[kind] = {"cache_storage": f"{tmp_path}/{place}"}
+        with fsspec.open(url, "wb" if data else "rb", **options) as file:
+            return seen if data and file.write(data) else [*seen, file.read()]
+
+    url, storage = f"{kind}::{bucket.url}/a", bucket.options["storage_options"]
+    rig.start(0, AMPLE)
+    for resource in "xy":
+        rig.add_worker(f"--resources={resource}=1")
+    steps = []
+    for place, data in zip("xyxyyxxy", [b"1", 0, b"2", 0, b"1", 0, b"3", 0], strict=True):
+        with dask.annotate(resources={place: 1}):
+            steps = dask.delayed(step)(place, data, steps)
+    assert steps.compute(optimize_graph=False) == [b"1", b"2", b"1", b"3"]
+
+
+def test_a_restart_does_not_hide_a_write_through_a_cache(rig, bucket):
+    def use(mode, *data):
+        with fsspec.open(url, mode, **options) as file:
+            return file.write(*data) if data else file.read()
+
+    def at(resource, *given):
+        return rig.client.submit(use, *given, resources={resource: 1}).result(PATIENCE)
+
+    url, options = f"simplecache::{bucket.url}/a", {"s3": bucket.options["storage_options"]}
+    rig.start(0, AMPLE)
+    for resource in "xy":
+        rig.add_worker(f"--resources={resource}=1")
+    use("wb", b"1")
+    assert at("y", "rb") == b"1"
+    at("x", "wb", b"2")
+    rig.restart()
+    assert at("y", "rb") == use("rb") == b"2"
+
+
+@open_bug("T56: another program tells the workers nothing")
+def test_a_cache_on_a_workers_own_disk_hears_of_another_programs_write(client, bucket, tmp_path):
+    def read():
+        with fsspec.open(url, s3=storage, simplecache={"cache_storage": f"{tmp_path}/far"}) as file:
+            return file.read()
+
+    url, storage = f"simplecache::{bucket.url}/a", bucket.options["storage_options"]
+    near = {"s3": storage, "simplecache": {"cache_storage": f"{tmp_path}/near"}}
+    for day in (b"1", b"2"):
+        code = f"import fsspec\nwith fsspec.open({url!r}, 'wb', **{near}) as f: f.write({day})"
+        subprocess.run([sys.executable, "-c", code], check=True)
+        expect(client.submit(read).result(PATIENCE) == day, "it read the old copy")
+
+
+def test_a_write_through_a_cache_spares_other_copies_and_its_own(rig, bucket, tmp_path):
+    def use(name, *data, **more):
+        with fsspec.open(f"{url}/{name}", "wb" if data else "rb", **options, **more) as file:
+            return file.write(*data) if data else file.read()
+
+    def at(resource, *given, **more):
+        return rig.client.submit(use, *given, **more, resources={resource: 1}).result(PATIENCE)
+
+    url, options = f"simplecache::{bucket.url}", {"s3": bucket.options["storage_options"]}
+    shared = {"simplecache": {"cache_storage": str(tmp_path / "cache")}}
+    rig.start(0, AMPLE)
+    for resource in "xy":
+        rig.add_worker(f"--resources={resource}=1")
+    bucket.files().pipe(f"{bucket.name}/input", b"0")
+    assert at("y", "input") == use("input") == b"0"
+    at("x", "own", b"1")
+    at("x", "shared", b"2", **shared)
+    bucket.files().rm([f"{bucket.name}/{name}" for name in ("input", "own", "shared")])
+    assert at("y", "input") == use("input") == b"0"
+    assert at("x", "own") == b"1"
+    assert at("y", "shared", **shared) == use("shared", **shared) == b"2"
 
 
 def test_an_open_object_that_has_been_replaced_is_not_read_in_its_place(client, bucket):

@@ -21,6 +21,7 @@ from fsspec.utils import stringify_path
 
 from tidegraph.client.holding import holding
 from tidegraph.errors import GraphError
+from tidegraph.graph.recipes import cached_copies
 from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.graph.writes import (
     abandoned,
@@ -59,6 +60,7 @@ def protect_files(wanted: bool) -> None:
     if wanted:
         sources.note_open()
         icechunk_files.install()
+        cached_copies.install()
 
 
 @interrupts.contextmanager

@@ -15,6 +15,7 @@ from typing import Any, Protocol
 
 from tidegraph.client.gather import Gatherer
 from tidegraph.errors import ClusterError, SchedulerUnavailable
+from tidegraph.graph.recipes import cached_copies
 from tidegraph.net.stream.dialer import Dialer
 from tidegraph.protocol import wire
 from tidegraph.protocol.jobs import CallFailed
@@ -54,17 +55,25 @@ class Session:
         self._unanswered: dict[int, Query] = {}
         self._unsynced: deque[wire.Replayed] = deque()
         self._synced = 0  # how many came before those
+        self._writes_told = 0  # the count of this process's own
         self._tasks: set[asyncio.Task[Any]] = set()
 
     def send(self, *messages: Any) -> None:
         # The dialer outlives this session, and its next one must hear nothing of these graphs.
         if self.ended is None:
+            self._tell_writes()
             self.dialer.send(messages)
             for message in messages if self._durable else ():
                 if isinstance(message, Query):
                     self._unanswered[message.request] = message
                 elif isinstance(message, wire.Replayed):
                     self._unsynced.append(message)
+
+    def _tell_writes(self) -> None:
+        if cached_copies.own.count != self._writes_told:
+            writes = cached_copies.own_since(self._writes_told)
+            self._writes_told = writes.count
+            self.dialer.send([writes])
 
     def rejoin(self, welcome: wire.Welcome) -> None:
         assert self.dialer.cluster is not None
@@ -73,6 +82,8 @@ class Session:
             return
         self.address = self.dialer.cluster.address
         self._forget_up_to(welcome.heard)
+        self._writes_told = 0
+        self._tell_writes()
         for replayed in self._unsynced:
             self.dialer.send([replayed])
         for remote in list(self.graphs.values()):
@@ -133,6 +144,8 @@ class Session:
             self.gatherer.relay.answered(message)
         elif isinstance(message, wire.WorkerVersions):
             self.worker_versions.append(message.versions)
+        elif isinstance(message, wire.CacheWrites):
+            cached_copies.hear(message, trusting=True)
         elif isinstance(message, BlobPiece):
             if not (owed := self._pulls.popleft()[1]).done():
                 owed.set_result(message)

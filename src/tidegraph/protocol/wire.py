@@ -194,6 +194,20 @@ class Draw(Record):
     task: int
 
 
+class CacheWrites(Record):
+    """A client or its tasks wrote these files through fsspec's caches. See ``write_log``.
+
+    A worker's is answered with what had been written since ``count``, and the new count.
+    A client sends its own ahead of any graph, and is sent its tasks' ahead of any result.
+    """
+
+    written: dict[int, float]  # when, by a digest of the path
+    count: int = 0
+    is_whole: bool = True  # or else others have been forgotten
+    client: int = 0  # a worker fills in these two
+    request: int = 0  # or it wants no answer
+
+
 class Uploaded(Record):
     """Tiny outputs and exceptions, from a worker to the scheduler and on to the graph's client.
 
@@ -479,6 +493,7 @@ WorkerToScheduler = (
     | IfKilled
     | Profiled
     | Draw
+    | CacheWrites
     | PullBlob
     | RelayPull
     | RelayPiece
@@ -495,6 +510,7 @@ SchedulerToWorker = (
     | Preamble
     | Recipes
     | Draw
+    | CacheWrites
     | BlobPiece
     | RelayPull
     | RelayPiece
@@ -507,6 +523,7 @@ Replayed = ClientMessage | Description | Preamble | RecipeChunk | BlobPiece
 ClientToScheduler = (
     Replayed
     | Rejoin
+    | CacheWrites
     | PullBlob
     | RelayPull
     | AskProgress
@@ -530,6 +547,7 @@ SchedulerToClient = (
     | WorkerVersions
     | Uploaded
     | Printed
+    | CacheWrites
     | BlobPiece
     | RelayPiece
     | RelayRefused

@@ -19,11 +19,8 @@ from tidegraph.runtime.executor.messages import (
     Blob,
     FromExecutor,
     Granted,
+    Request,
     ToExecutor,
-    WantBlob,
-    WantDraw,
-    WantKernel,
-    WantSegment,
     pack,
 )
 
@@ -74,7 +71,7 @@ class Channel:
         with self._receiving:
             return self._early.popleft() if self._early else self._read()
 
-    def ask(self, request: WantBlob | WantDraw | WantKernel | WantSegment) -> Received:
+    def ask(self, request: Request) -> Received:
         with self._receiving:
             self.send(request)
             while not isinstance((received := self._read())[0], Blob | Granted):

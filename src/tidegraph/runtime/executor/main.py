@@ -11,6 +11,7 @@ import traceback
 from typing import Final, NoReturn
 
 from tidegraph.graph import once
+from tidegraph.graph.recipes import cached_copies
 from tidegraph.net.spawn import NOWHERE
 from tidegraph.runtime.confinement import confine
 from tidegraph.runtime.confinement.shelter import Shelter
@@ -84,6 +85,7 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
     current.describe = runner.describe
     makers.running, randomness.claim = runner.running, runner.claim
     once.forbid()
+    cached_copies.install()
     kernels.share(runner.kernel)
     runner.absent_arrays.install()
     runner.read_ahead.install()

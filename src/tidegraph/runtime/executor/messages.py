@@ -6,7 +6,7 @@ from typing import Final, NamedTuple
 import msgspec
 
 from tidegraph.protocol.names import Record
-from tidegraph.protocol.wire import Printed
+from tidegraph.protocol.wire import CacheWrites, Printed
 from tidegraph.runtime.confinement import Policy
 
 LENGTH: Final = struct.Struct("<Q")
@@ -129,7 +129,8 @@ class Imported(Record):
 
 
 ToExecutor = Attached | OpenGraph | CloseGraph | Batch | Blob | Granted | Rest
-FromExecutor = Ready | Raised | WantBlob | WantDraw | WantKernel | WantSegment | Printed | Imported
+Request = WantBlob | WantDraw | WantKernel | WantSegment | CacheWrites
+FromExecutor = Ready | Raised | Request | Printed | Imported
 
 BLOB_STAMP: Final = 0
 """Stands for an assignment in the stamp of a segment that holds a blob."""

@@ -8,12 +8,14 @@ import time
 import warnings
 from typing import Any, Final, NoReturn
 
+import msgspec
 from xxhash import xxh3_64_intdigest
 
-from tidegraph.graph.recipes import fencing, listings, unlisted
+from tidegraph.graph.recipes import cached_copies, fencing, listings, unlisted
 from tidegraph.graph.recipes.environment import MODULES_BLOB, Environment, unpack_preamble
 from tidegraph.graph.recipes.interpreter import Interpreter, RecipeError, is_private
 from tidegraph.protocol.names import NONE_SIZE, client_of, fencing_token
+from tidegraph.protocol.wire import CacheWrites
 from tidegraph.runtime.executor import heap, libraries
 from tidegraph.runtime.executor.absent_arrays import AbsentArrays
 from tidegraph.runtime.executor.channel import Channel
@@ -118,7 +120,9 @@ class Runner:
             message, self._handed.descriptors = channel.receive()
             if type(message) is Batch:
                 self._runs, self._late = (message.assignments, message.inputs), message.late
+                cached_copies.exchange = self._exchange
                 failure = self._run(message)
+                cached_copies.exchange = None
                 self._handed.close()  # now, or the worker could not reuse what it frees next
                 if self._gathered:
                     self._forget_bundles(message)
@@ -289,6 +293,7 @@ class Runner:
         fences = graph.environment.fences
         if graph.opened is None or follows_others or (fences and fences.has_remote):
             listings.forget()  # another process may have written since
+            cached_copies.is_behind = True
         if graph.opened is None:
             preamble, environment = unpack_preamble(graph.preamble)
             name = graph.id
@@ -342,6 +347,13 @@ class Runner:
         answer, _ = self._channel.ask(WantDraw(graph.id, name, self._task))
         self._await_lease()
         return isinstance(answer, Blob) and answer.data is not None
+
+    def _exchange(self, writes: CacheWrites) -> CacheWrites:
+        answer, _ = self._channel.ask(writes)
+        assert isinstance(answer, Blob)
+        assert type(answer.data) is bytes
+        self._await_lease()
+        return msgspec.msgpack.decode(answer.data, type=CacheWrites)
 
     def _has_inputs(self) -> bool:
         assignments, inputs = self._runs

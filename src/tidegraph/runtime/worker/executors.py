@@ -17,7 +17,7 @@ from typing import Any, Final, Protocol
 import msgspec
 
 from tidegraph.protocol.names import Record, client_of
-from tidegraph.protocol.wire import Draw, Printed
+from tidegraph.protocol.wire import CacheWrites, Draw, Printed
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.journal import Journal, clock
 from tidegraph.runtime.executor.messages import (
@@ -31,6 +31,7 @@ from tidegraph.runtime.executor.messages import (
     OpenGraph,
     Raised,
     Ready,
+    Request,
     Rest,
     Start,
     WantBlob,
@@ -171,7 +172,7 @@ class Executor:
             return
         message = _decode(data) if data else None
         unanswered = self.awaits_blob or self.child.sent < self._answered
-        if unanswered and isinstance(message, WantSegment | WantBlob | WantDraw | WantKernel):
+        if unanswered and isinstance(message, Request):
             raise ValueError("it asks again without waiting for the answer")
         if message is None or isinstance(message, Raised):
             self.holder.batch_ended(message)
@@ -191,6 +192,8 @@ class Executor:
                 self._give("that graph is another client's")
         elif isinstance(message, WantDraw):
             self._ask_to_draw(Draw(message.graph, message.name, message.task))
+        elif isinstance(message, CacheWrites):
+            self._ask_about_caches(message)
         elif isinstance(message, WantKernel):
             if self._pool.server.libraries:
                 self.awaits_blob = True
@@ -208,6 +211,14 @@ class Executor:
             raise ValueError("an impossible draw")
         self.awaits_blob = True
         self._pool.blobs.draws.ask(draw, lambda first: self._give(b"" if first == draw else "no"))
+
+    def _ask_about_caches(self, writes: CacheWrites) -> None:
+        if len(writes.written) > 1:
+            raise ValueError("an impossible report of writes")
+        self.awaits_blob = True
+        self._pool.blobs.cache_news.ask(
+            self.client, writes, lambda news: self._give(self._encoder.encode(news))
+        )
 
     def _wrote(self, data: bytes) -> None:
         """A library or a subprocess has written to descriptor 1 or 2, or Python has crashed."""

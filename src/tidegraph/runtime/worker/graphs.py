@@ -6,9 +6,18 @@ from bisect import bisect_right
 from collections.abc import Callable
 from typing import Final
 
-from tidegraph.protocol.wire import MISSING, PIECE_BYTES, BlobPiece, Draw, Preamble, PullBlob
+from tidegraph.protocol.wire import (
+    MISSING,
+    PIECE_BYTES,
+    BlobPiece,
+    CacheWrites,
+    Draw,
+    Preamble,
+    PullBlob,
+)
 from tidegraph.runtime.executor.journal import clock
 from tidegraph.runtime.executor.messages import BLOB_STAMP
+from tidegraph.runtime.worker.cache_writes import CacheNews
 from tidegraph.runtime.worker.draws import Draws
 from tidegraph.values.segments import Segment, SegmentPool, Stored
 
@@ -56,10 +65,11 @@ class Blobs:
     """
 
     def __init__(
-        self, send: Callable[[PullBlob | Draw], None], pool: SegmentPool, limit: int
+        self, send: Callable[[PullBlob | Draw | CacheWrites], None], pool: SegmentPool, limit: int
     ) -> None:
         """``limit`` is the worker's memory limit."""
         self.draws = Draws(send)  # which executors wait for in the same way
+        self.cache_news = CacheNews(send)
         self._send = send
         self._pool = pool
         self._limit = limit
@@ -111,6 +121,7 @@ class Blobs:
     def ask_again(self) -> None:
         """The stream is a new one."""
         self.draws.ask_again()
+        self.cache_news.ask_again()
         for name, pull in self._pulls.items():
             self._send(PullBlob(*name, pull.received))
             pull.asked = pull.received + PIECE_BYTES

@@ -244,6 +244,8 @@ class Incarnation:
                 self._dialer.mark = message.mark
             case wire.Draw():
                 self._blobs.draws.answered(message)
+            case wire.CacheWrites():
+                self._blobs.cache_news.answered(message)
             case wire.BlobPiece():
                 self._blobs.received(message)
             case wire.RelayPiece() | wire.RelayRefused():
@@ -603,6 +605,7 @@ _NOTED: Final = frozenset(
         wire.ActivityWanted,
         wire.ProfileWanted,
         wire.Draw,
+        wire.CacheWrites,
         wire.BlobPiece,
         wire.RelayPiece,
         wire.RelayRefused,

@@ -33,6 +33,7 @@ from tidegraph.protocol.wire import (
     AskTurn,
     AskTurnHeld,
     BlobPiece,
+    CacheWrites,
     ClientToScheduler,
     Description,
     EndTurn,
@@ -47,10 +48,11 @@ from tidegraph.protocol.wire import (
     Synced,
     Welcome,
 )
+from tidegraph.protocol.write_log import MOST_WRITES
 from tidegraph.runtime.scheduler.inbox import MESSAGE_COST
 from tidegraph.runtime.scheduler.sessions import queries
 from tidegraph.runtime.scheduler.sessions.context import Context
-from tidegraph.runtime.scheduler.sessions.outbox import Delivery, Party
+from tidegraph.runtime.scheduler.sessions.outbox import WINDOW, Delivery, Party
 from tidegraph.runtime.scheduler.state.ledger import GraphEntry, Heard
 from tidegraph.runtime.scheduler.storage.disk import MEMORY_BYTES
 from tidegraph.runtime.scheduler.storage.graphs import GraphData
@@ -83,6 +85,8 @@ class ClientSession(Party):
         self._heard = welcome.heard
         self._confirming = False
         self._readings: set[asyncio.Task[None]] = set()  # of shelves
+        self._writes_told = 0  # the count of its cache log
+        context.cache_logs.listeners[self.id] = self._tell_writes_if_room
 
     # From the client.
 
@@ -120,6 +124,8 @@ class ClientSession(Party):
                     self._attach(message)
                 case Rejoin():
                     self._rejoin(message)
+                case CacheWrites():
+                    self._add_writes(message)
                 case PullBlob():
                     self.pull(message)
                 case RelayPull() if message.holder < 0:
@@ -138,6 +144,24 @@ class ClientSession(Party):
         """The core knows users by name, but a name can be given to other credentials."""
         data = self._context.graphs.get(graph)
         return data is not None and not self.principal.may_read(data.owner.id)
+
+    def _add_writes(self, writes: CacheWrites) -> None:
+        if len(writes.written) > MOST_WRITES:
+            raise ProtocolError("too many writes in one message")
+        self._tell_writes()
+        (log := self._context.cache_logs.of(self.id)).add(writes)
+        self._writes_told = log.count
+
+    def _tell_writes(self) -> None:
+        log = self._context.cache_logs.get(self.id)
+        if log is not None and log.count != self._writes_told:
+            if (news := log.since(self._writes_told)).written:
+                self.send([news])
+            self._writes_told = log.count
+
+    def _tell_writes_if_room(self) -> None:
+        if self.stream.backlog < WINDOW:
+            self._tell_writes()
 
     def _read_shelf(self, pull: RelayPull) -> None:
         async def answer() -> None:
@@ -235,6 +259,7 @@ class ClientSession(Party):
         logger.info("client %d of %s is gone: %s", self.id, self.user, reason, extra=fields)
         self.room_made()
         self._remove(self.id)
+        self._context.cache_logs.listeners.pop(self.id, None)
         self._context.inbox.post(ClientLeft(self.id))
         self._context.inbox.post(lambda: self._context.client_left(self.id))
         self._context.inbox.post(partial(self._context.turns.client_left, self.id))
@@ -243,6 +268,7 @@ class ClientSession(Party):
 
     def forward(self, messages: list[JobMessage]) -> None:
         by_graph: dict[int, list[JobMessage]] = {}
+        self._tell_writes()
         if synced := self.news_of(self._context.state.mark):
             self.send(synced)
         for message in messages:

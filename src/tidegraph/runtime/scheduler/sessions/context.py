@@ -9,6 +9,7 @@ from tidegraph.net.auth.clusterfile import ClusterFile
 from tidegraph.protocol.wire import StatusReport
 from tidegraph.runtime.scheduler.inbox import Inbox
 from tidegraph.runtime.scheduler.jobs.registry import Jobs
+from tidegraph.runtime.scheduler.sessions.cache_writes import CacheLogs
 from tidegraph.runtime.scheduler.sessions.outbox import Outbox, Party
 from tidegraph.runtime.scheduler.sessions.relay import Relay
 from tidegraph.runtime.scheduler.sessions.shelves import Shelves
@@ -39,3 +40,4 @@ class Context:
     received: defaultdict[type, int] = field(default_factory=lambda: defaultdict(int))
     worker_counters: Counter[str] = field(default_factory=Counter)
     preloaded: list[str] = field(default_factory=list)  # the longest list that a worker has sent
+    cache_logs: CacheLogs = field(default_factory=CacheLogs)

@@ -32,6 +32,7 @@ from tidegraph.protocol.resources import checked_resources
 from tidegraph.protocol.scheduler_io import FromWorker, LinkChanged, WorkerExited
 from tidegraph.protocol.wire import (
     Activity,
+    CacheWrites,
     ClientEnded,
     Draw,
     IfKilled,
@@ -180,6 +181,9 @@ class WorkerSession(Party):
                 self.counters = message.counters
             case Draw():
                 self._judge(message)
+            case CacheWrites():
+                if news := self._context.cache_logs.add_from_worker(message):
+                    self.send([news])
             case PullBlob():
                 self.pull(message)
             case RelayPull():
