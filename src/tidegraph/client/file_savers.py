@@ -17,9 +17,10 @@ from typing import Any, Final
 
 import dask.config
 from dask.base import is_dask_collection
+from fsspec.core import url_to_fs
 from fsspec.utils import stringify_path
 
-from tidegraph.client.holding import holding
+from tidegraph.client.holding import holding, is_scheduler
 from tidegraph.errors import GraphError
 from tidegraph.graph.recipes import cached_copies
 from tidegraph.graph.recipes.library_hooks import Hooks
@@ -270,9 +271,22 @@ def _to_parquet(original: Any, *args: Any, **kwargs: Any) -> Any:
     own = given.get("filesystem")
     path = stringify_path(given["path"])
     address = addresses.of(str(path), None if isinstance(own, str) else own)
+    scheduler = (given["compute_kwargs"] or {}).get("scheduler")
+    if given["overwrite"] and given["compute"] and is_scheduler(scheduler):
+        _refuse_before_emptying(path, own, given["storage_options"])
     # Other clusters see a claim beside the folder, which lasts when that is removed.
     with holding([address], [address], for_graph=given["compute"]):
         return original(*bound.args, **bound.kwargs)
+
+
+def _refuse_before_emptying(path: Any, own: Any, options: dict[str, Any] | None) -> None:
+    from tidegraph.graph.writes import files  # which imports more of Dask
+
+    if own is None or (isinstance(own, str) and own == "fsspec"):
+        with contextlib.suppress(Exception):  # Dask will say what is wrong with it
+            own = url_to_fs(path, **options or {})[0]
+    if objection := files.objection_to(own):
+        raise GraphError(f"to_parquet {objection}")
 
 
 @interrupts.guarded

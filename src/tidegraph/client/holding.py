@@ -78,6 +78,13 @@ def _require(claims: Claims, address: str) -> None:
         raise GraphLost(LOST)
 
 
+def is_scheduler(named: Any = None) -> bool:
+    """Whether a client is going to run a graph that is computed with this ``scheduler=``."""
+    scheduler = named or dask.config.get("scheduler", None)
+    owner = getattr(scheduler, "__self__", scheduler)
+    return isinstance(getattr(owner, "_connection", None), Connection)
+
+
 def _client() -> tuple[Any, bool]:
     """The one that is most likely to run the graph, and whether it is Dask's scheduler."""
     owner = getattr(dask.config.get("scheduler", None), "__self__", None)

@@ -1,8 +1,10 @@
 """Send a Zarr ``ZipStore`` that is being written, whose list of files is stored only as it closes.
 
-Zarr's own copy would find no files, and give fill values. In mode ``w`` it would empty the archive.
+Zarr's own copy would find no files, and give fill values. In mode ``w`` it would empty the archive,
+since it opens as it is decoded. So a store that is not open arrives as one that is not.
 """
 
+import io
 import os
 import threading
 import zipfile
@@ -22,15 +24,16 @@ class _Listed(zipfile.ZipFile):
 
 def reduce(store: Any) -> Any:
     archive: Any = getattr(store, "_zf", None)
-    if archive is None or archive.fp is None:
+    is_open = archive is not None and archive.fp is not None
+    if store._zmode == "r" and not (is_open and isinstance(archive, _Listed)):
         return NotImplemented
-    if not (archive._didModify or isinstance(archive, _Listed)):
-        return NotImplemented
+    state = store.__getstate__() | {"path": store.path.absolute()}
+    if not is_open:
+        return _rebuild_closed, (type(store), state)
     with store._lock:
         if archive._didModify:
             archive.fp.flush()
             os.fsync(archive.fp.fileno())  # for other machines to see it
-        state = store.__getstate__() | {"path": store.path.absolute()}
         return _rebuild, (type(store), state, list(archive.filelist))
 
 
@@ -38,4 +41,12 @@ def _rebuild(kind: type, state: dict[str, Any], entries: list[zipfile.ZipInfo]) 
     store: Any = object.__new__(kind)
     vars(store).update(state, _zmode="r", _read_only=True, _lock=threading.RLock())
     store._zf = _Listed(store.path, entries)
+    return store
+
+
+def _rebuild_closed(kind: type, state: dict[str, Any]) -> Any:
+    store: Any = object.__new__(kind)
+    vars(store).update(state, _is_open=False, _lock=threading.RLock())
+    store._zf = zipfile.ZipFile(io.BytesIO(), "w")  # so that it can be closed again
+    store._zf.close()
     return store

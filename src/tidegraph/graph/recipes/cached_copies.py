@@ -3,12 +3,13 @@
 A serial run writes through the cache that it reads. Here every process reports such writes to the
 scheduler. It tells the client, and an executor asks before it uses a cache after others' tasks.
 
-A copy goes only as it is looked up, and so is fetched again at once. A cache of blocks is left
-alone: a serial run's writes go past it too.
+A copy goes only as it is looked up, and so is fetched again at once. An eviction counts as a write.
+A cache of blocks would read zeros if its copy went, so a new temporary one stands in for it.
 """
 
 import contextlib
 import os
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -17,11 +18,15 @@ from typing import Any, Final
 
 from xxhash import xxh3_64_intdigest
 
+from tidegraph.graph.recipes import cache_downloads
 from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.protocol.wire import CacheWrites
 from tidegraph.protocol.write_log import WriteLog
 
+_MODULE: Final = "fsspec.implementations.cached"
 _MOST_KNOWN: Final = 200_000
+_MOST_STAND_INS: Final = 64
+_NOTHING: Final = 0, 0.0
 
 exchange: Callable[[CacheWrites], CacheWrites] | None = None
 """Asks the scheduler, while an executor is running tasks."""
@@ -36,6 +41,7 @@ _era = 0  # grows when this process may have missed some writes
 _news = 0  # how many writes it has heard of
 _written: Final[dict[int, tuple[int, float]]] = {}  # by name: which of those, and when
 _checked: Final[dict[tuple[str, int], tuple[int, int]]] = {}  # by folder and name: era and news
+_stand_ins: Final[dict[tuple[Any, ...], Any]] = {}  # by folder, news and source
 _asking = threading.RLock()
 _changing = threading.RLock()  # never held while waiting
 _opening: Final = ContextVar("opening", default=0)  # the id of a cache
@@ -44,6 +50,7 @@ _opening: Final = ContextVar("opening", default=0)  # the id of a cache
 def install() -> None:
     """For good, since a cache is often read after its client has closed."""
     _hooks.activate(True)
+    cache_downloads.install()
 
 
 def own_since(count: int) -> CacheWrites:
@@ -78,40 +85,64 @@ def _name(file_system: Any, path: str) -> int:
     return xxh3_64_intdigest(file_system._strip_protocol(path).encode(errors="replace"))
 
 
+def _name_of_all(cache: Any) -> int:
+    """Stands for every file in this cache, and in its likes in other processes."""
+    storage = cache.storage_options.get("cache_storage", "TMP")
+    return xxh3_64_intdigest(ascii((type(cache).__name__, storage, cache.target_protocol)).encode())
+
+
+def _is_temporary(cache: Any) -> bool:
+    return bool(cache.storage_options.get("cache_storage", "TMP") == "TMP")
+
+
 def _report(name: int, folder: str, when: float) -> None:
     """The cache in this folder is right about it."""
     if exchange is not None:
         _ask({name: when})
-    else:
-        with _changing:
-            own.add(CacheWrites({name: when}))
-    _is_news(folder, name)
-
-
-def _is_news(folder: str, name: int) -> bool:
-    """Only the first time."""
     with _changing:
-        now = _era, _written.get(name, (0, 0.0))[0]
-        if is_news := _checked.get((folder, name), (0, 0)) != now:
-            _checked[folder, name] = now
-        return is_news
+        if exchange is None:
+            own.add(CacheWrites({name: when}))
+        if _news or _era:
+            _checked[folder, name] = _era, _news
+
+
+def _latest(cache: Any, name: int) -> tuple[int, float]:
+    """The news that bears on this copy."""
+    if is_behind and exchange is not None:
+        _ask({})
+    if not _written:
+        return _NOTHING
+    one, other = _written.get(name, _NOTHING), _written.get(_name_of_all(cache), _NOTHING)
+    return max(one[0], other[0]), max(one[1], other[1])
 
 
 def _drop_if_old(cache: Any, path: str) -> None:
     """A folder with a name may be shared with the writer, or with one who has fetched it since."""
     if _opening.get() == id(cache) or not hasattr(type(cache), "commit_many"):
         return
-    if is_behind and exchange is not None:
-        _ask({})
-    if not (_written or _era):
-        return
-    folder, name = cache.storage[-1], _name(cache, path)
+    news, when = _latest(cache, name := _name(cache, path))
     with _changing, contextlib.suppress(OSError):
-        if _is_news(folder, name):
+        if _checked.get((folder := cache.storage[-1], name), (0, 0)) < (_era, news):
+            _checked[folder, name] = _era, news
             copy = os.path.join(folder, cache._mapper(cache._strip_protocol(path)))
-            is_temporary = cache.storage_options.get("cache_storage", "TMP") == "TMP"
-            if is_temporary or os.stat(copy).st_mtime < _written.get(name, (0, 0.0))[1]:
+            if _is_temporary(cache) or os.stat(copy).st_mtime < when:
                 os.unlink(copy)
+
+
+def _open_blocks(
+    original: Any, cache: Any, path: str, mode: str = "rb", *args: Any, **named: Any
+) -> Any:
+    if "r" in mode and (news := _latest(cache, _name(cache, path))[0]):
+        with _changing:
+            key = cache.storage[-1], news, id(cache.fs), cache.compression
+            if key not in _stand_ins:
+                kept = {name: getattr(cache, name) for name in ("fs", "compression", "check_files")}
+                kind = sys.modules[_MODULE].CachingFileSystem
+                _stand_ins[key] = kind(**kept, expiry_time=cache.expiry, skip_instance_cache=True)
+            path, cache = cache._strip_protocol(path), _stand_ins[key]
+            if len(_stand_ins) > _MOST_STAND_INS:
+                del _stand_ins[next(iter(_stand_ins))]
+    return original(cache, path, mode, *args, **named)
 
 
 def _look_up(original: Any, cache: Any, path: str) -> Any:
@@ -151,9 +182,30 @@ def _complete(original: Any, transaction: Any, commit: bool = True) -> Any:
     return result
 
 
+def _emptied(cache: Any, name: int, when: float) -> None:
+    _report(name, folder := cache.storage[-1], when)
+    with _changing:
+        for key in [key for key in _stand_ins if key[0] == folder]:
+            del _stand_ins[key]
+
+
 def _evict(original: Any, cache: Any, path: str) -> Any:
     result = original(cache, path)
-    _report(_name(cache, path), cache.storage[-1], time.time())
+    _emptied(cache, _name(cache, path), time.time())
+    return result
+
+
+def _clear(original: Any, cache: Any) -> Any:
+    result = original(cache)
+    _emptied(cache, _name_of_all(cache), time.time())
+    return result
+
+
+def _clear_expired(original: Any, cache: Any, expiry_time: float | None = None) -> Any:
+    """Without an age, it removes only what each process would refuse to use anyway."""
+    result = original(cache, expiry_time)
+    if expiry_time is not None:
+        _emptied(cache, _name_of_all(cache), time.time() - expiry_time)
     return result
 
 
@@ -166,7 +218,11 @@ os.register_at_fork(after_in_child=_after_fork)
 
 _hooks: Final = Hooks(
     {
-        "fsspec.implementations.cached": {
+        _MODULE: {
+            "CachingFileSystem._open": _open_blocks,
+            "CachingFileSystem.clear_cache": _clear,
+            "CachingFileSystem.clear_expired_cache": _clear_expired,
+            "SimpleCacheFileSystem.clear_expired_cache": _clear_expired,
             "CachingFileSystem._check_file": _look_up,
             "CachingFileSystem.pop_from_cache": _evict,
             "WholeFileCacheFileSystem._open": _open,

@@ -147,12 +147,16 @@ def _read(call: Call, names: _ParquetNames) -> list[_Write]:
         return [_summary(call, given["fs"], given["path"], name) for name in _SUMMARIES]
     else:
         return []
-    if "MemoryFileSystem" in class_names(write.file_system, getattr(write.file_system, "fs", None)):
-        raise GraphError(f"task {call.key!r} {_IN_MEMORY}", call.key)
-    layers = write.file_system, getattr(write.file_system, "fs", None)
-    if any(getattr(layer, "_intrans", False) for layer in layers):
-        raise GraphError(f"task {call.key!r} {_IN_TRANSACTION}", call.key)
+    if objection := objection_to(write.file_system):
+        raise GraphError(f"task {call.key!r} {objection}", call.key)
     return [_resolved(write)]
+
+
+def objection_to(file_system: Any) -> str | None:
+    layers = file_system, getattr(file_system, "fs", None)
+    if "MemoryFileSystem" in class_names(*layers):
+        return _IN_MEMORY
+    return _IN_TRANSACTION if any(getattr(x, "_intrans", False) for x in layers) else None
 
 
 def _summary(call: Any, file_system: Any, folder: str, name: str) -> _Write:
