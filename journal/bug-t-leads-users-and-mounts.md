@@ -5,7 +5,7 @@
 **`CacheStore`** gave [T26](bug-t26-zarr-cache-store.md) and [T39](bug-t39-unsynced-writes-of-the-client.md).
 
 **A missing mount.** A real worker had an empty file system mounted over the data. We ran 17 kinds of write (CSV, JSON, text, ORC, Parquet, NumPy, Zarr, netCDF, HDF, SQLite and Icechunk) and 8 of read.
-Only Icechunk's write returned wrongly, which is T50. `to_hdf5`, which the client makes, succeeded. The others raised, though a file writer's message blames its graph's end and not the mount. For Zarr see [T1](bug-t1-relative-zarr-source.md).
+Only Icechunk's write returned wrongly, which is T50. `to_hdf5`, which the client makes, succeeded. The others raised. A file writer's message blamed only its graph's end. It cannot tell that from a missing mount, so it now names both (`test_a_writer_that_finds_no_fence_suggests_a_missing_mount`). For Zarr see [T1](bug-t1-relative-zarr-source.md).
 
 **Other Unix users.** A worker and two clients each ran as a user of their own, in one group. Eleven writers each wrote a target, wrote it again, and then did so from the second client.
 

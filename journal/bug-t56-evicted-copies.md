@@ -6,7 +6,7 @@
 
 **Cause.** Each executor has a cache of its own, which since [T41](bug-t41-stale-copies-in-caches.md) heard only of the client's writes and of Dask's writers.
 
-**Fix.** An eviction travels as a write does. A temporary block cache is then replaced by a new one, and a named one is left alone: an independent tester showed that one whose copy is removed reads zeros.
+**Fix.** An eviction travels as a write does. A block cache's copy is left alone: an independent tester showed that one whose copy is removed reads zeros. See [T61](bug-t61-clear-cache.md) for those.
 
 **Test.** In `tests/bugs/writers/`: `workers_keep_evicted_copies.py`, `block_cache_reads_zeros.py` and `zarr_through_a_cache_fails.py`.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** An object changed each day, and the analyst emptied the cache, or evicted it from a block cache. Graphs gave the first day's rows every day.
 
-**Cause.** Only `pop_from_cache` travelled, and not to a block cache with a named folder: see [T56](bug-t56-evicted-copies.md).
+**Cause.** Only `pop_from_cache` travelled, and it did nothing to a block cache, which was looked for under its source's token: see [T56](bug-t56-evicted-copies.md).
 
 **Fix.** `clear_cache`, and `clear_expired_cache` with an age, are reported as a write of every file in that cache. A block cache's files and index are never touched. For a file that there is news of, a new temporary block cache is read in its place.
 

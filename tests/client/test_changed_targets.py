@@ -1,7 +1,10 @@
 """A source or a target changes between the call that opens it and the graph that uses it."""
 
+import contextlib
 import os
+import re
 import shutil
+import sqlite3
 import subprocess
 import sys
 import uuid
@@ -298,3 +301,36 @@ def test_a_file_that_is_open_here_can_be_read_by_a_task_but_not_written(client, 
         for write in lambda: print("more", file=file), lambda: file.writelines(["more"]):
             with pytest.raises(GraphError, match="pass its path"):
                 client.submit(write).result()
+
+
+def test_a_table_is_written_through_a_connection_that_commits_by_itself(client, tmp_path):
+    class Newer(sqlite3.Connection):
+        """As ``autocommit=True`` is from Python 3.12."""
+
+        autocommit = True
+
+        def cursor(self):
+            class Cursor(sqlite3.Cursor):
+                def executemany(self, *given):
+                    super().executemany(*given)
+                    sqlite3.Connection.commit(self.connection)
+
+            return super().cursor(Cursor)
+
+        def commit(self):
+            pass
+
+    options = {"autocommit": True} if sys.version_info >= (3, 12) else {"factory": Newer}
+    frame, uri = dd.from_pandas(pd.DataFrame({"n": range(4)}), 2), f"sqlite:///{tmp_path}/db"
+    for _ in range(2):
+        frame.to_sql("t", uri, if_exists="replace", engine_kwargs={"connect_args": options})
+    assert pd.read_sql("select n from t", uri).n.tolist() == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("lock", [None, True])
+@pytest.mark.parametrize(("driver", "holder"), [("ENVI", "a.hdr"), ("PCIDSK", "a.dat")])
+def test_a_raster_that_records_its_path_has_the_real_one(client, tmp_path, driver, holder, lock):
+    with contextlib.chdir(tmp_path):
+        grid(1).astype("u1").chunk(2).rio.to_raster("a.dat", driver=driver, lock=lock)
+    assert re.search(rb"[\n ]a\.dat[} ]", (tmp_path / holder).read_bytes()[:112])
+    assert rioxarray.open_rasterio(tmp_path / "a.dat").values.all()

@@ -1,5 +1,6 @@
 """What a write has put in place stays, through repeats, late runs and power cuts."""
 
+import asyncio
 import contextlib
 import json
 import os
@@ -23,7 +24,7 @@ from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
 from tidegraph import TaskError
 from tidegraph.graph.recipes import fencing
-from tidegraph.graph.writes import cleanup, diverting, staging
+from tidegraph.graph.writes import cleanup, diverting, fences, staging
 
 
 @pytest.fixture
@@ -92,6 +93,28 @@ def test_workers_sync_icechunks_chunks(client, out):
     lines = (out.parent / "log").read_text().splitlines()
     synced = [state for line in lines for state in json.loads(line)]
     assert sum(state_of(path)[0] in synced for path in (out / "chunks").iterdir()) == 4
+
+
+@pytest.mark.parametrize("how", ["commit", "flush", "flush_async"])
+def test_an_icechunk_snapshot_is_synced_however_it_is_made(client, out, monkeypatch, how):
+    icechunk = pytest.importorskip("icechunk")
+    repository = icechunk.Repository.create(icechunk.local_filesystem_storage(str(out)))
+    session = repository.writable_session("main")
+    target = zarr.create_array(session.store, shape=4000, chunks=1000, dtype="f8")
+    monkeypatch.setattr(os, "fsync", recording(log := out.parent / "log"))
+    log.touch()
+    da.store(da.random.default_rng(0).random(4000, chunks=1000), target)
+    if not isinstance(snapshot := getattr(session, how)("saved"), str):
+        asyncio.run(snapshot)
+    synced = [state for line in log.read_text().splitlines() for state in json.loads(line)]
+    for folder in ("chunks", "manifests", "snapshots"):
+        assert {state_of(path)[0] in synced for path in (out / folder).iterdir()} == {True}
+
+
+def test_a_writer_that_finds_no_fence_suggests_a_missing_mount(out, monkeypatch):
+    monkeypatch.setattr(fencing, "_fences", fencing.Fences({str(out): f"{out}/unseen"}, False))
+    with pytest.raises(OSError, match="this worker lacks the mount"):
+        fences.require_turn(f"{out}/a.csv")
 
 
 def test_a_name_that_is_drawn_is_drawn_in_the_client(client, out):

@@ -22,7 +22,7 @@ from fsspec.utils import stringify_path
 
 from tidegraph.client.holding import holding, is_scheduler
 from tidegraph.errors import GraphError
-from tidegraph.graph.recipes import cached_copies
+from tidegraph.graph.recipes import cached_copies, listings
 from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.graph.writes import (
     abandoned,
@@ -256,7 +256,10 @@ def _to_raster(original: Any, array: Any, raster_path: Any, *args: Any, **kwargs
     if lazy and mode == "w" and is_local and sidecars.is_raster(raster_path):
         skeletons.part_from_links(os.fsdecode(raster_path))  # GDAL removes the name, not the file
     with _protecting(raster_path, lazy=lazy, compute=compute, mode=mode, beside=beside) as place:
-        return _call(original, array, place, *args, **kwargs)
+        result = _call(original, array, place, *args, **kwargs)
+        if place is not raster_path:
+            sidecars.correct_path(place, os.fsdecode(raster_path))
+        return result
 
 
 @interrupts.guarded
@@ -433,6 +436,8 @@ def _iris_scheduler_type(original: Any) -> Any:
 _hooks: Final = Hooks(
     {
         **own_writes.HOOKS,
+        "fsspec.spec": own_writes.HOOKS["fsspec.spec"]
+        | {"AbstractFileSystem.__reduce__": listings.sending},
         "xarray.backends.file_manager": {
             "CachingFileManager._acquire_with_cache_info": sources.acquire
         },

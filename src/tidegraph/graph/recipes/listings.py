@@ -2,17 +2,46 @@
 
 import contextlib
 import sys
+import threading
+import weakref
 from collections.abc import Iterable
-from typing import Any
+from typing import Any, Final
+
+_PATIENCE: Final = 0.2  # seconds
+
+_sent: Final = weakref.WeakValueDictionary[int, Any]()  # by id, since they may be equal
+
+
+def sending(original: Any, file_system: Any) -> Any:
+    """A task may write through its copy, and fsspec does not keep a list of every original."""
+    _sent[id(file_system)] = file_system
+    return original(file_system)
 
 
 def forget(others: Iterable[Any] = ()) -> None:
-    """For every file system that fsspec shares in this process, and for these others."""
+    """For every file system that fsspec shares here or that has been sent, and these others."""
     base = getattr(sys.modules.get("fsspec.spec"), "AbstractFileSystem", None)
     kinds, file_systems = [base] if base else [], list(others)
+    file_systems += [own for held in _sent.valuerefs() if (own := held()) is not None]
     while kinds:
         kinds += (kind := kinds.pop()).__subclasses__()
         file_systems += list(kind._cache.values())
     for file_system in file_systems:
         with contextlib.suppress(Exception):  # anybody may have written one
+            _forget(file_system)
+
+
+def _forget(file_system: Any) -> None:
+    """On its own event loop, whose code sees that a listing is there and then counts on it."""
+    loop, is_done = getattr(file_system, "_loop", None), threading.Event()
+
+    def clear() -> None:
+        with contextlib.suppress(Exception):
             file_system.invalidate_cache()
+        is_done.set()
+
+    if loop is not None and loop.is_running() and len(file_system.dircache):
+        loop.call_soon_threadsafe(clear)
+        is_done.wait(_PATIENCE)
+    if not is_done.is_set():
+        clear()

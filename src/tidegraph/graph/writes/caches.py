@@ -84,11 +84,7 @@ def _rebuild(
     if _written or (heard := _heard.get(folder := cache.storage[-1], 0.0)) >= latest:
         return cache
     _heard[folder] = latest
-    if _has_blocks(cache):
-        if _is_temporary(cache):  # a new one has a new folder
-            type(cache)._cache.pop(cache._fs_token, None)
-            cache = make(*arguments)
-            _heard[cache.storage[-1]] = latest
+    if _has_blocks(cache):  # see ``cached_copies``
         return cache
     if _is_temporary(cache):
         with contextlib.suppress(OSError):  # this process's own, and may have an array's chunks

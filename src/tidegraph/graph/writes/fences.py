@@ -22,6 +22,7 @@ _ENDED: Final = (
     "was not written, because its graph has ended, or something else has since taken over or "
     "emptied its folder"
 )
+_UNSEEN: Final = ", or this worker lacks the mount on which the client sees that folder"
 
 
 def has_ended(target: str) -> bool:
@@ -31,7 +32,8 @@ def has_ended(target: str) -> bool:
 
 
 def refusal(target: str) -> OSError:
-    return OSError(f"{target} {_ENDED}")
+    may_be_unseen = not is_late() and fence_over(target) is not None
+    return OSError(f"{target} {_ENDED}{_UNSEEN * may_be_unseen}")
 
 
 def require_turn(target: str) -> None:

@@ -23,6 +23,7 @@ _CROCKFORD: Final = bytes.maketrans(
     b"ABCDEFGHIJKLMNOPQRSTUVWXYZ234567", b"0123456789ABCDEFGHJKMNPQRSTVWXYZ"
 )
 _HISTORY: Final = ("manifests", "snapshots", "transactions")  # whose files never change
+_COMMITS: Final = ("commit", "flush", "amend")  # each makes a snapshot
 _WRITTEN_BACK: Final = 3600.0  # seconds, by when the system has synced a file unasked
 _MOST_KNOWN: Final = 1_000_000
 
@@ -117,8 +118,8 @@ async def _set(original: Any, store: Any, *args: Any, **named: Any) -> None:
 _hooks: Final = Hooks(
     {
         "icechunk.session": {
-            "Session.commit": _commit,
-            "Session.commit_async": _commit_later,
+            **{f"Session.{name}": _commit for name in _COMMITS},
+            **{f"Session.{name}_async": _commit_later for name in _COMMITS},
             "ForkSession.__getstate__": _send,
             "ForkSession.__setstate__": _receive,
         },

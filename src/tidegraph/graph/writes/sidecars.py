@@ -9,6 +9,7 @@ import os
 import shutil
 import warnings
 from collections.abc import Iterable
+from pathlib import Path
 from typing import Final
 
 from tidegraph.graph.writes import cleanup, staging
@@ -110,3 +111,15 @@ def _note(folder: str, old: list[str], new: list[str]) -> None:
         json.dump([old, new], file)
     staging.sync(partial)
     os.replace(partial, os.path.join(folder, cleanup.SIDECARS))
+
+
+def correct_path(draft: str, named: str) -> None:
+    """Two formats describe a raster by the path that it was made at."""
+    old, new = os.fsencode(draft), os.fsencode(named)
+    for header in map(Path, {f"{os.path.splitext(draft)[0]}.hdr", f"{draft}.hdr"} - {draft}):
+        if header.is_file() and (text := header.read_bytes()).startswith(b"ENVI"):
+            header.write_bytes(text.replace(old, new))
+    with contextlib.suppress(OSError), open(draft, "r+b") as file:
+        if (text := file.read(112)).startswith(b"PCIDSK") and text[48:] == old.ljust(64)[:64]:
+            file.seek(48)
+            file.write(new.ljust(64)[:64])

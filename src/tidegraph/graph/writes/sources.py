@@ -100,9 +100,13 @@ def _reduce_archive(archive: Any) -> Any:
         descriptor = file.f.fileno()
     except (AttributeError, IndexError, OSError, ValueError):
         return NotImplemented
-    if type(file).__name__ != "LocalFileOpener" or _inode(file.path) == _inode(descriptor):
+    if type(file).__name__ != "LocalFileOpener":
         return NotImplemented
-    return _reopened(archive, _place_of(descriptor, file.path))
+    if _inode(file.path) != _inode(descriptor):
+        return _reopened(archive, _place_of(descriptor, file.path))
+    named = next(iter(archive.storage_args), archive.storage_options.get("fo"))
+    is_relative = isinstance(named, str | os.PathLike) and not os.path.isabs(named)
+    return _reopened(archive, file.path) if is_relative else NotImplemented
 
 
 def _reduce_references(own: Any) -> Any:

@@ -85,7 +85,9 @@ def _checking(function: Any, check: Callable[..., None]) -> Iterator[None]:
     def before(connection: Any, cursor: Any, statement: str, *_: Any) -> None:
         if connection.dialect.driver == "pysqlite" and _COMMITS_ITSELF.match(statement):
             own = cursor.connection
-            if own.isolation_level is not None and not own.in_transaction:
+            # Nobody would end the transaction. Python 3.12 has a second way to ask for that.
+            commits_itself = own.isolation_level is None or getattr(own, "autocommit", 0) is True
+            if not (commits_itself or own.in_transaction):
                 cursor.execute("BEGIN IMMEDIATE")
         check()
 

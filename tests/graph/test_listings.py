@@ -1,0 +1,31 @@
+import asyncio
+import threading
+
+from fsspec.asyn import AsyncFileSystem
+
+from tidegraph.graph.recipes import listings
+
+
+class Remote(AsyncFileSystem):
+    cachable = False
+
+    def invalidate_cache(self, path=None):
+        self.dircache.clear()
+
+
+def test_a_listing_is_not_dropped_under_code_that_has_just_seen_it(monkeypatch):
+    async def ls():
+        assert "a" in remote.dircache
+        has_seen.set()
+        is_forgotten.wait(0.3)
+        return remote.dircache["a"]
+
+    monkeypatch.setattr(listings, "_PATIENCE", 60)
+    remote, has_seen, is_forgotten = Remote(), threading.Event(), threading.Event()
+    remote.dircache["a"] = ["b"]
+    listing = asyncio.run_coroutine_threadsafe(ls(), remote.loop)
+    assert has_seen.wait(60)
+    listings.forget([remote])
+    assert "a" not in remote.dircache
+    is_forgotten.set()
+    assert listing.result() == ["b"]
