@@ -59,9 +59,9 @@ class Session:
         self._tasks: set[asyncio.Task[Any]] = set()
 
     def send(self, *messages: Any) -> None:
+        self._tell_writes()
         # The dialer outlives this session, and its next one must hear nothing of these graphs.
         if self.ended is None:
-            self._tell_writes()
             self.dialer.send(messages)
             for message in messages if self._durable else ():
                 if isinstance(message, Query):
@@ -70,7 +70,7 @@ class Session:
                     self._unsynced.append(message)
 
     def _tell_writes(self) -> None:
-        if cached_copies.own.count != self._writes_told:
+        if cached_copies.own.count != self._writes_told and self.ended is None:
             writes = cached_copies.own_since(self._writes_told)
             self._writes_told = writes.count
             self.dialer.send([writes])
