@@ -101,6 +101,8 @@ NEEDS = [
             "state_disk_mounted_",
             "cluster_file_mounted_",
             "second_mount_",
+            "results_are_not_offered_",
+            "results_stay_in_",
             "small_results_fill_",
             "spool_on_the_",
             "event_logs_fill_",

@@ -125,6 +125,46 @@ def test_the_state_moves_back_if_the_mirror_fails_in_its_turn(small_disk, tmp_pa
         work.finish()
 
 
+@pytest.mark.parametrize("then", ["restart", "mirror away", "room"])
+def test_results_that_only_the_mirror_has_room_for_are_kept(small_disk, tmp_path, then):
+    if small_disk is None:
+        return
+
+    def trouble():
+        return rig.client.status().driver.state_error
+
+    with started(small_disk, tmp_path) as rig:
+        disk = shutil.disk_usage(small_disk)
+        (small_disk / "filler").write_bytes(bytes(disk.free - disk.total // 4))
+        job = rig.client.submit({"x": (at_most_once(os.urandom), LARGE)}, "x", detach=True)
+        value, (mirror,) = job.result(PATIENCE), tmp_path.glob("mirror/*")
+        expected = "results of 1 jobs are only in its mirror"
+        assert "only on workers" not in rig.messages()
+        eventually(lambda: expected in trouble(), PATIENCE)
+        if then == "room":
+            (small_disk / "filler").unlink()
+            eventually(lambda: not trouble(), PATIENCE)
+        stop_cleanly(rig)
+        for worker in rig.workers:
+            worker.kill()
+        if then != "restart":
+            mirror.rename(tmp_path / "away")
+        if then == "mirror away":
+            mirror.touch()
+        rig.start_scheduler()
+        rig.client = rig.connect()
+        rig.add_worker()
+        if then == "mirror away":
+            with pytest.raises(TimeoutError):
+                rig.client.job(job.id).result(3)
+            mirror.unlink()
+            (tmp_path / "away").rename(mirror)
+            eventually(lambda: "cannot keep its mirror" not in trouble(), PATIENCE)
+        if then != "room":
+            eventually(lambda: expected in trouble(), PATIENCE)
+        assert collect(rig, job.id) == value
+
+
 @open_bug("K3: a detached job keeps the state on a disk that has no room for another graph")
 def test_a_graph_that_is_too_large_outlasts_a_restart_beside_a_detached_job(small_disk, tmp_path):
     expect(small_disk, "it has failed as expected, in a process with a disk of its own")

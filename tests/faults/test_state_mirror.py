@@ -13,12 +13,15 @@ from tests.faults.tasks import blend
 from tests.faults.test_failing_state_disk import collect, gated
 from tests.support.waiting import eventually
 from tidegraph import ClusterError, at_most_once
+from tidegraph.net.auth.clusterfile import write_private
+from tidegraph.net.auth.users import add_user, users_path
 from tidegraph.runtime.scheduler.state import files
 from tidegraph.runtime.scheduler.state.ledger import Ledger
 
 pytestmark = pytest.mark.slow
 
 PRIVATE = "cluster.json.private"
+OLD_COMMAND = open_bug("I19: a list that an earlier release has revoked from looks like an old one")
 HAS_A_JOB = open_bug("J44: a state with a detached job is resumed without asking for its mirror")
 
 
@@ -289,3 +292,23 @@ def test_a_start_does_not_leave_out_a_mirror_that_has_a_job_which_the_state_lack
     rig.client = rig.connect()
     rig.add_worker()
     assert collect(rig, job.id) == 1
+
+
+@pytest.mark.parametrize("running", [False, pytest.param(True, marks=OLD_COMMAND)])
+def test_whoever_an_earlier_release_has_revoked_stays_so(rig, running):
+    """That left them out of the list, and kept what it had seen under another name."""
+    start(rig, 0)
+    add_user(rig.cluster_file, "eve").write(rig.folder / "eve.json")
+    with rig.connect(rig.folder / "eve.json") as eve:
+        eve.status()
+    if not running:
+        eventually(lambda: list(rig.folder.glob("mirror/*/users-*.json")))  # which has her
+        stop_cleanly(rig)
+        for seen in list(rig.folder.rglob("users-*.json")):
+            seen.rename(seen.with_name("users-seen.json"))
+    write_private(users_path(rig.cluster_file), [])
+    if not running:
+        rig.start_scheduler()
+    with contextlib.suppress(ClusterError):
+        rig.connect(rig.folder / "eve.json").status()
+        expect(False, "she was let in")

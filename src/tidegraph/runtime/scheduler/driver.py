@@ -353,7 +353,8 @@ class Driver:
     def _state_error(self) -> str:
         if (state := self.state).stands_still():
             return f"{state.lapse}; all work waits for that, so that no detached job is lost"
-        return state.lapse or state.problem or state.shortage() or self._mirror.problem
+        copies = self._mirror.problem or self._shelves.problem
+        return state.lapse or state.problem or state.shortage() or copies
 
     def _tell_worker(self, worker: int, message: Record) -> None:
         if (session := self.members.workers.get(worker)) is not None:
@@ -504,6 +505,7 @@ class Driver:
             self.relay.tick()
             self.turns.tick(seconds)
             self.state.tick()
+            self._shelves.tick()
             self._sessions.reassure()
             self._multiplexer.tick()
             self.logged.catch_up(self._now())

@@ -3,6 +3,7 @@
 A shelf goes in its graph's checkpoint folder if there is one that works, and otherwise with the
 state. Its values come from the workers through the relay, so they need not see either.
 One that is with the state is in any mirror too, and whichever copy is sound mends the other.
+If only the mirror has room, it goes there, and is copied to the state's disk once that has too.
 """
 
 import asyncio
@@ -115,6 +116,7 @@ class Shelves:
         self._complained: set[int] = set()
         self._checker = DaemonPool(1, "tidegraph-mending")
         self._checked_at: dict[int, float] = {}
+        self._lone: dict[int, int] = {}  # the bytes of each graph that only the mirror has
 
     def close(self) -> None:
         for task in self._saving.values():
@@ -133,6 +135,7 @@ class Shelves:
         self._readers.pop(graph, None)
         self._complained.discard(graph)
         self._checked_at.pop(graph, None)
+        self._lone.pop(graph, None)
         if (task := self._saving.pop(graph, None)) is not None:
             task.cancel()
         for place in self._places.pop(graph, ()):
@@ -173,7 +176,7 @@ class Shelves:
             ways.append((self._folders.root, self._save_to_storage))
         if self._state is not None:
             ways.append((self._state.parent, partial(self._write, _WITH_STATE)))
-        if self._mirror.stands_in:
+        if self._mirror.stands_in or (self._mirror.path and not self._mirror.problem):
             ways.append((self._mirror.root, self._save_to_mirror))
         try:
             for where, way in ways:
@@ -207,7 +210,9 @@ class Shelves:
         """It is read from there, as if the state's own copy had been lost."""
         if await self._on_disk(_WITH_STATE, (own := self._path(_WITH_STATE, order.graph)).exists):
             await self._on_disk(_WITH_STATE, own.unlink)  # of an earlier attempt
-        return await self._write(_WITH_STATE, order, self._copies(order.graph)[0])
+        place = await self._write(_WITH_STATE, order, self._copies(order.graph)[0])
+        self._lone[order.graph] = sum(memoryview(order.sizes).cast("q"))
+        return place
 
     async def _write(self, place: str, order: Shelve, mirrored: Path | None = None) -> str:
         self._places.setdefault(order.graph, set()).add(place)
@@ -302,6 +307,8 @@ class Shelves:
             try:
                 return read()
             except OSError:
+                if place == _WITH_STATE and self._is_away(graph):
+                    raise OSError("they may be in the mirror, which is not in use yet") from None
                 for path in self._copies(graph) if place == _WITH_STATE else ():
                     with contextlib.suppress(Damaged, FileNotFoundError):
                         copy = Reader(path, self._key, self._origin, graph)
@@ -322,7 +329,29 @@ class Shelves:
                 self._check_soon(graph)
         return RelayPiece(pull.ticket, *contents)
 
+    def _is_away(self, graph: int) -> bool:
+        """This blocks. A mirror that was not there at the start may have the only copy."""
+        if any(map(os.path.exists, (self._path(_WITH_STATE, graph), *self._copies(graph)))):
+            return False
+        try:
+            return any((x / results_name(graph)).exists() for x in self._mirror.predecessors())
+        except OSError:
+            return True
+
     # Mending.
+
+    @property
+    def problem(self) -> str:
+        count = len(self._lone)
+        return f"the results of {count} jobs are only in its mirror" if count else ""
+
+    def tick(self) -> None:
+        for graph, size in list(self._lone.items()):
+            with contextlib.suppress(OSError):
+                if not (own := self._path(_WITH_STATE, graph)).exists():
+                    check_room(own.parent, size)
+                if graph not in self._saving:
+                    self._check_soon(graph)
 
     def check_copies(self) -> None:
         """In the background, since a start cannot wait for them all to be read."""
@@ -331,8 +360,11 @@ class Shelves:
                 self._check_soon(g.id)
 
     def _check_soon(self, graph: int) -> None:
-        def checked(_: object) -> None:
+        def checked(mending: asyncio.Future[int]) -> None:
             self._checked_at[graph] = time.monotonic()
+            self._lone.pop(graph, None)
+            if not mending.cancelled() and (size := mending.result()):
+                self._lone[graph] = size
             if graph not in self._places:  # a copy may have outlived it
                 self._places[graph] = {_WITH_STATE}
                 self.remove(graph)
@@ -349,25 +381,30 @@ class Shelves:
             x / results_name(graph) for x in (self._mirror.path, self._state.parent / SET_ASIDE)
         ]
 
-    def _mend(self, graph: int) -> None:
-        """This blocks."""
+    def _mend(self, graph: int) -> int:
+        """This blocks. Gives the size of a copy that the state's own disk still lacks."""
+        if self._is_away(graph):
+            return 1  # so that it is looked for again
         sound: dict[Path, bytes] = {}
         own, mirrored, *_ = paths = self._path(_WITH_STATE, graph), *self._copies(graph)
         for path in paths:
             with contextlib.suppress(OSError):
                 sound[path] = Reader(path, self._key, self._origin, graph).check()
         if (best := next(iter(sound), None)) is None:
-            return
+            return 0
         if sound.get(mirrored) != sound[best]:
             self._mirror.keep(best)
         if best != own:
+            size = 0
             try:
-                check_room(own.parent, best.stat().st_size)
+                check_room(own.parent, size := best.stat().st_size)
                 copy_file(best, own)
                 sync_path(own.parent)
                 logger.warning("took %s from its copy in %s", own.name, best.parent)
             except OSError as error:
                 logger.error("only %s has a sound copy of %s: %s", best.parent, own.name, error)
+                return size
+        return 0
 
 
 def _discard(writer: Writer, path: Path) -> None:

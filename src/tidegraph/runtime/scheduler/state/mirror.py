@@ -6,7 +6,7 @@
     epoch-<epoch>/            the state's files, as that epoch's scheduler has them
     epoch-<epoch>-<claimer>/  the same, once a successor has taken it
     set-aside/                the last whole copy of an earlier state
-    users-seen.json           see ``roster``
+    users-known.json          see ``roster``
 
 Each step is synced here too before anything that waited for it happens. Each scheduler fills a
 folder of its own, and removes its predecessor's only when that one is whole.
@@ -316,10 +316,10 @@ class Mirror(NoMirror):
         with contextlib.suppress(OSError):
             if self._published:
                 files.remove_unneeded(self._path, self._published, graphs)
-                self._remove_older()
+                self._remove_older(is_living)
             elif not (self._path / files.ABOUT).exists():  # it may be these that fill the disk
                 files.remove_unneeded(self._path, self._number, graphs)
-                self._remove_older()
+                self._remove_older(is_living)
             for name in filter(None, map(_RESULTS.fullmatch, os.listdir(self._path))):
                 if not is_living(int(name[1])):
                     self._forget(name[0])
@@ -329,14 +329,23 @@ class Mirror(NoMirror):
         if not (self._path / files.ABOUT).exists():
             write_private(self._path / files.ABOUT, self._about, make_folder=False)
 
-    def _remove_older(self) -> None:
+    def _remove_older(self, is_living: Callable[[int], bool] | None = None) -> None:
         for writer, path in self._ours_and_older():
             if writer < self._origin and (path / files.ABOUT).exists():  # it may be the last copy
                 shutil.rmtree(aside := self._root / SET_ASIDE, ignore_errors=True)
                 path.rename(aside)
                 logger.warning("the mirror of an earlier state is now in %s", aside)
             elif path != self._path:
+                if is_living and writer >= self._origin:
+                    self._rescue_results(path, is_living)
                 shutil.rmtree(path, ignore_errors=True)
+
+    def _rescue_results(self, copy: Path, is_living: Callable[[int], bool]) -> None:
+        """Nothing was inherited if the mirror was away at the start, and it may alone have them."""
+        for file in lacking(copy, self._path):
+            if (name := _RESULTS.fullmatch(file.name)) and is_living(int(name[1])):
+                file.rename(self._path / file.name)
+        sync_path(self._path)
 
     # Single files.
 

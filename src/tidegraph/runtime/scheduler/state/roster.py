@@ -21,7 +21,7 @@ from tidegraph.runtime.scheduler.state.folder import require_own
 
 logger = logging.getLogger(__name__)
 
-_NAME: Final = "users-seen.json"
+_NAME: Final = "users-known.json"  # not ``users-seen.json``, which lacks revocations
 _LOOK_SECONDS: Final = 0.25
 
 
