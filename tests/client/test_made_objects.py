@@ -217,3 +217,28 @@ with tidegraph.Client(sys.argv[1]) as client:
 
 def test_so_it_has_those_that_are_arrays_models_or_functions(cluster):
     subprocess.run([sys.executable, "-c", NOT_PLAIN, cluster.cluster_file], check=True, timeout=240)
+
+
+EVICTED = """
+import functools, sys, numpy as np, tidegraph
+OFFSET = 0
+
+@functools.lru_cache(1)
+def grid(year):
+    return np.full(400_000, year + OFFSET)
+
+with tidegraph.Client(sys.argv[1]) as client:
+    grid(1)
+    kept = client.scatter(lambda year: grid(year)[0])
+    grid(2)
+    OFFSET = 10
+    assert client.submit(lambda function: function(1), kept).result() == 11
+    error = client.submit(lambda function: function(2), kept).exception()
+    assert "too large to send" in str(error), error
+    grid.cache_clear()
+    assert client.submit(lambda function: function(2), kept).result() == 12
+"""
+
+
+def test_a_large_cache_that_has_changed_refuses_only_what_it_holds(cluster):
+    subprocess.run([sys.executable, "-c", EVICTED, cluster.cluster_file], check=True, timeout=240)

@@ -123,3 +123,31 @@ def test_a_module_of_a_subclass_goes_by_its_name(client):
     zarr = pytest.importorskip("zarr")
     __import__("zarr.storage")
     assert client.submit(lambda: zarr.storage.MemoryStore().read_only).result() is False
+
+
+ALIKE = """
+import functools, sys, tidegraph
+from tidegraph.values import encode
+
+@functools.cache
+def area_weights(size):
+    return size
+@functools.singledispatch
+def to_kelvin(value):
+    return value
+class Field:
+    @functools.cached_property
+    def whole_area(self):
+        return area_weights(2) + to_kelvin(1)
+def load(_):
+    (field := Field()).whole_area
+    return bytes(encode(field))
+
+with tidegraph.Client(sys.argv[1]) as client:
+    made = [client.submit(load, 0).result() for _ in range(2)]
+    assert len({*made, *client.gather(client.map(load, range(20)))}) == 1
+"""
+
+
+def test_a_result_that_names_them_has_the_same_bytes_whatever_ran_before(cluster):
+    subprocess.run([sys.executable, "-c", ALIKE, cluster.cluster_file], check=True, timeout=240)

@@ -19,7 +19,7 @@ from tidegraph.client import notices
 from tidegraph.client.job import PersistedOutputs
 from tidegraph.graph.dask.persisted import Persisted
 from tidegraph.graph.recipes import frozen
-from tidegraph.values import classes, randomness, scripts
+from tidegraph.values import classes, definitions, randomness, scripts
 from tidegraph.values.codec import Parts, ValuePickler, decode, encode
 
 _MOST_BYTES: Final = 2 << 20  # of them all, since they travel in the preamble
@@ -93,9 +93,13 @@ def changed(among: Kinds | None = None) -> tuple[bytes, ...]:
                 )
         names = [x for x, digest in known if isinstance(x, scripts.Global) and _is_new(x, digest)]
         values = _values_within(names, room)
+        room -= sum(map(len, values.values()))
         for name in names:
             make = functools.partial(decode, values[name]) if name in values else None
-            found.append(bytes(encode(scripts.Changed(name.name, name.stamp, make))))
+            lean = b"" if make else _part_of(name, room)
+            part = functools.partial(decode, lean) if lean else None
+            found.append(bytes(encode(scripts.Changed(name.name, name.stamp, make, part))))
+            room -= len(lean)
     return tuple(found)
 
 
@@ -132,6 +136,17 @@ def _value_of(name: scripts.Global) -> bytes:
     encoded = _encoded(vars(sys.modules["__main__"]).get(name.name), named)
     if len(encoded) > _MOST_BYTES:
         _too_large[name] = name.stamp
+        return b""
+    classes.note_sent(named)
+    return bytes(encoded)
+
+
+def _part_of(name: scripts.Global, room: int) -> bytes:
+    """Of a cached function, whose entries come and go whenever it is called."""
+    if type(value := vars(sys.modules["__main__"]).get(name.name)) is not definitions.CACHED:
+        return b""
+    named: set[type] = set()
+    if len(encoded := _encoded(definitions.WithoutValues(value), named)) > room:
         return b""
     classes.note_sent(named)
     return bytes(encoded)

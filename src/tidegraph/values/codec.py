@@ -50,7 +50,7 @@ from tidegraph.values import (
 from tidegraph.values.computed import AMBIGUOUS, Computed
 from tidegraph.values.foreign import reduce_foreign
 from tidegraph.values.headers import PIECES
-from tidegraph.values.process_ids import reduce_without_ids, with_own_names
+from tidegraph.values.process_ids import name_globals_apart, reduce_without_ids, with_own_names
 from tidegraph.values.segments import LARGE
 
 ALIGNMENT: Final = 64
@@ -158,6 +158,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if isinstance(obj, type) and reduced is not NotImplemented:
             return classes.guard(obj, reduced, redefine=self.redefines_classes)
         if reduced is not NotImplemented and type(obj) is types.FunctionType:
+            if not self.names_sentinels:
+                name_globals_apart(reduced[2][1])
             reduced = self._sharing_cells(obj, *reduced) if obj.__closure__ else reduced
             return scripts.attach(obj, reduced, self.departure, is_value=not self.redefines_classes)
         return reduced

@@ -39,6 +39,21 @@ def _reduce_cached(cached: Any) -> Any:
     return _make_cached, (function, cached.cache_parameters()), state, None, None, _fill_cached
 
 
+class WithoutValues:
+    """Pickles as a cached function that raises if it is asked for something that it has cached."""
+
+    def __init__(self, cached: Any) -> None:
+        self._cached = cached
+
+    def __reduce__(self) -> Any:
+        make, arguments, (entries, attributes), *rest = _reduce_cached(self._cached)
+        return make, arguments, ([(key, _Unsent) for key, _ in entries], attributes), *rest
+
+
+class _Unsent:
+    """In place of a value in a cache."""
+
+
 def entries_of(cached: Any) -> list[tuple[Any, Any]]:
     """Only the collector can see them. A copy has those that it came with."""
     if "_recalling" in vars(cached):
@@ -73,6 +88,12 @@ class _Recalling:
         if self.entries:
             key: Any = functools._make_key(arguments, keywords, self._is_typed, (_KEYWORDS,))
             if (key := tuple(key) if isinstance(key, list) else key) in self._known:
+                if self._known[key] is _Unsent:
+                    raise RuntimeError(
+                        f"the cache of {self._function!r} has changed since a function that names "
+                        "it was kept on the cluster, and is too large to send again. Make what "
+                        "holds that function again"
+                    )
                 return self._known.pop(key)  # which the new cache may then evict
         return self._function(*arguments, **keywords)
 
@@ -104,6 +125,8 @@ def _fill_cached(cached: Any, state: tuple[list[tuple[Any, Any]], dict[str, Any]
 
 def _reduce_property(cached: Any) -> Any:
     state = {name: value for name, value in vars(cached).items() if name != "lock"}
+    if cached.attrname:  # which may or may not be the very key of an object's dictionary
+        state["attrname"] = "".join(cached.attrname)
     return functools.cached_property, (cached.func,), state
 
 

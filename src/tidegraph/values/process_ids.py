@@ -92,3 +92,8 @@ def with_own_names(make: Any, arguments: tuple[Any, ...]) -> Any:
         return "".join(item) if type(item) is str else item
 
     return make, apart(arguments)
+
+
+def name_globals_apart(slots: dict[str, Any]) -> None:
+    """Likewise of a function's state. Cloudpickle has those names from any equal code."""
+    slots["__globals__"] = {"".join(name): x for name, x in slots["__globals__"].items()}

@@ -33,6 +33,7 @@ _MOST_PICKLED: Final = 1 << 20  # bytes of a global's objects that are looked at
 _MOST_STAMPED: Final = 64 << 20  # and of its arrays, by a client, which does so for every reader
 
 _Look = list[Any] | bytes | None  # all of a plain value, a digest of another, or else nothing
+_Maker = Callable[[], Any] | None
 
 _counter: Final = itertools.count(1)
 _numbers: Final = weakref.WeakKeyDictionary[Any, int]()  # of this script's functions
@@ -97,21 +98,24 @@ def _marks(value: Any) -> tuple[Any, ...]:
 
 
 class Changed:
-    """Tells an executor what a global has become. ``make`` gives a copy, if one could be sent."""
+    """Tells an executor what a global has become. ``make`` gives a copy, if one could be sent.
 
-    def __init__(self, name: str, stamp: bytes, make: Callable[[], Any] | None) -> None:
-        self._arguments = name, stamp, make
+    ``part`` gives one that raises for only some uses, which is better than one that always does.
+    """
+
+    def __init__(self, name: str, stamp: bytes, make: _Maker, part: _Maker) -> None:
+        self._arguments = name, stamp, make, part
 
     def __reduce__(self) -> Any:
         return _changed, self._arguments
 
 
-def _changed(name: str, stamp: bytes, make: Callable[[], Any] | None) -> None:
-    classes.Namespace.current.globals[name] = stamp, make
+def _changed(name: str, stamp: bytes, make: _Maker, part: _Maker = None) -> None:
+    classes.Namespace.current.globals[name] = stamp, make, part
 
 
 def _bring_up_to_date(sent: dict[str, Any], stamps: dict[str, bytes]) -> None:
-    for name, (stamp, make) in classes.Namespace.current.globals.items():
+    for name, (stamp, make, part) in classes.Namespace.current.globals.items():
         own = stamps.get(name, b"")
         if name not in sent or own == stamp or (stamp[_ERA:] and own[_ERA:] == stamp[_ERA:]):
             continue
@@ -121,6 +125,9 @@ def _bring_up_to_date(sent: dict[str, Any], stamps: dict[str, bytes]) -> None:
                 continue
         if own[:_ERA] != stamp[:_ERA]:
             sent[name], stamps[name] = _Outdated(name), stamp
+            if part is not None:
+                with contextlib.suppress(Exception):
+                    sent[name] = part()
 
 
 class _Outdated:
