@@ -24,6 +24,7 @@ from tidegraph.net.connections import Listener
 from tidegraph.net.mux.transports import Multiplexer
 from tidegraph.net.sockets import is_proxy_for, split_address
 from tidegraph.net.stream.sessions import Sessions
+from tidegraph.protocol.control import Save
 from tidegraph.protocol.names import Record, split_graph_id
 from tidegraph.protocol.scheduler_io import (
     CancelRequested,
@@ -352,7 +353,8 @@ class Driver:
     def _state_error(self) -> str:
         if (state := self.state).stands_still():
             return f"{state.lapse}; all work waits for that, so that no detached job is lost"
-        return state.lapse or state.problem or state.shortage() or self._mirror.problem
+        copies = self._mirror.problem or self._shelves.problem
+        return state.lapse or state.problem or state.shortage() or copies
 
     def _tell_worker(self, worker: int, message: Record) -> None:
         if (session := self.members.workers.get(worker)) is not None:
@@ -430,6 +432,7 @@ class Driver:
         for instruction in instructions:
             if type(instruction) is ToWorker:
                 if (worker := workers.get(instruction.worker)) is not None:
+                    self._prepare_storage(instruction)
                     self._postponer.send(worker, instruction.messages)
                 continue
             match instruction:
@@ -450,6 +453,12 @@ class Driver:
                     workers[instruction.worker].dismiss(instruction.reason)
                 case Expel() if instruction.client in clients:
                     clients[instruction.client].end(instruction.reason)
+
+    def _prepare_storage(self, order: ToWorker) -> None:
+        if self._folders is not None:
+            for message in order.messages:
+                if type(message) is Save:
+                    self._folders.hurry(message.graph)
 
     def _forget(self, graph: int) -> None:
         self.jobs.forget(graph)
@@ -496,6 +505,7 @@ class Driver:
             self.relay.tick()
             self.turns.tick(seconds)
             self.state.tick()
+            self._shelves.tick()
             self._sessions.reassure()
             self._multiplexer.tick()
             self.logged.catch_up(self._now())

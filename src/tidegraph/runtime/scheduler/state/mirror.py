@@ -6,7 +6,7 @@
     epoch-<epoch>/            the state's files, as that epoch's scheduler has them
     epoch-<epoch>-<claimer>/  the same, once a successor has taken it
     set-aside/                the last whole copy of an earlier state
-    users-seen.json           see ``roster``
+    users-known.json          see ``roster``
 
 Each step is synced here too before anything that waited for it happens. Each scheduler fills a
 folder of its own, and removes its predecessor's only when that one is whole.
@@ -76,6 +76,9 @@ class NoMirror:
     def stand_down(self) -> None:
         """It is whole again after the next snapshot, and keeps what it has until then."""
 
+    def watch(self, note: Callable[[bool], None]) -> None:
+        """Say when it begins to fail, with ``False``, and before it is used again."""
+
     def begin_log(self, number: int) -> None:
         pass
 
@@ -124,6 +127,7 @@ class Mirror(NoMirror):
         self._failures = 0
         self._prepared: int | None = None  # how many there had been, as a whole draft was begun
         self._published = 0
+        self._note: Callable[[bool], None] = lambda _: None
 
     @contextlib.contextmanager
     def _trying(self, vital: bool = False) -> Iterator[None]:
@@ -133,6 +137,7 @@ class Mirror(NoMirror):
             self._failures += 1
             if not self.problem:
                 logger.error("cannot keep the state's mirror in %s: %s", self._root.parent, error)
+                self._note(False)
             self.problem = f"cannot keep its mirror in {self._root.parent}: {error}"
             if vital:
                 self.close()
@@ -201,6 +206,11 @@ class Mirror(NoMirror):
                     self._has.add(name)
 
     # Standing in.
+
+    def watch(self, note: Callable[[bool], None]) -> None:
+        self._note = note
+        if self.problem and not self.stands_in:
+            note(False)
 
     def take(self, copy: Path) -> None:
         copy.rename(self._path)  # which is empty, if it is there
@@ -298,6 +308,7 @@ class Mirror(NoMirror):
             self._declare_whole()
             self._published = number
             if self.problem and self._prepared == self._failures:
+                self._note(True)
                 logger.info("keeping the state's mirror in %s again", self._root.parent)
                 self.problem = ""
 
@@ -305,10 +316,10 @@ class Mirror(NoMirror):
         with contextlib.suppress(OSError):
             if self._published:
                 files.remove_unneeded(self._path, self._published, graphs)
-                self._remove_older()
+                self._remove_older(is_living)
             elif not (self._path / files.ABOUT).exists():  # it may be these that fill the disk
                 files.remove_unneeded(self._path, self._number, graphs)
-                self._remove_older()
+                self._remove_older(is_living)
             for name in filter(None, map(_RESULTS.fullmatch, os.listdir(self._path))):
                 if not is_living(int(name[1])):
                     self._forget(name[0])
@@ -318,14 +329,23 @@ class Mirror(NoMirror):
         if not (self._path / files.ABOUT).exists():
             write_private(self._path / files.ABOUT, self._about, make_folder=False)
 
-    def _remove_older(self) -> None:
+    def _remove_older(self, is_living: Callable[[int], bool] | None = None) -> None:
         for writer, path in self._ours_and_older():
             if writer < self._origin and (path / files.ABOUT).exists():  # it may be the last copy
                 shutil.rmtree(aside := self._root / SET_ASIDE, ignore_errors=True)
                 path.rename(aside)
                 logger.warning("the mirror of an earlier state is now in %s", aside)
             elif path != self._path:
+                if is_living and writer >= self._origin:
+                    self._rescue_results(path, is_living)
                 shutil.rmtree(path, ignore_errors=True)
+
+    def _rescue_results(self, copy: Path, is_living: Callable[[int], bool]) -> None:
+        """Nothing was inherited if the mirror was away at the start, and it may alone have them."""
+        for file in lacking(copy, self._path):
+            if (name := _RESULTS.fullmatch(file.name)) and is_living(int(name[1])):
+                file.rename(self._path / file.name)
+        sync_path(self._path)
 
     # Single files.
 
