@@ -993,3 +993,15 @@ Judged by an independent reviewer, who ran the old checks and the new on the see
 | Simulator: a pruned graph will free no room | Right, and as strict |
 | Simulator: `at_most_once` runs are judged against the slot cap as they ask to start | Right, and stricter. It caught two seeded bugs, but few seeds reach it |
 | H12's script runs by itself | Right as CI runs it. But it needs a dozen cores for its 200 workers, where it asked for two, so smaller machines skip it. With `ARGS` it never ran, which is mended |
+
+## The checks that changed with the third batch of fixes
+
+Judged by another independent reviewer.
+
+| Check | Verdict |
+|---|---|
+| Slurm: a job whose results are on disk keeps no worker, and two globs follow the output's folder | Right, and as strict |
+| The harnesses of `restore_deletes_newer_analysts_jobs.py`, `test_lasting_writes.py` and `test_scripts.py` | Right, and as strict |
+| The marks of K8 and K11, the mutant `paused-for-ever`, and `test_state_mirror.py` | Likewise |
+| `test_no_interrupt_keeps_a_later_write_waiting` and `test_no_other_thread_works_on_expressions` | Likewise |
+| Simulator: the time bound allows for the slot that writes must leave | Right, since that slot is promised to others. But it is weaker in that one case, and no tally shows how often it applies |
