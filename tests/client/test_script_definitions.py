@@ -83,6 +83,32 @@ class Unit(enum.Enum):
     KELVIN = "K", "kelvin", (1, 2)
 use = lambda: [Unit("kelvin"), Unit((1, 2)), Unit.KELVIN.__doc__, Unit.KELVIN._others_]
 """,
+    "an enumeration's metaclass": """
+class Lenient(enum.EnumType):
+    def __new__(meta, name, bases, body):
+        for member in body._member_names:
+            dict.__setitem__(body, member, body[member] + 1)
+        return super().__new__(meta, name, bases, body)
+    def __getitem__(cls, name):
+        return super().__getitem__(name.upper()) if name else Kind.A
+class Kind(enum.Enum, metaclass=Lenient):
+    A, b = 1.5, 2.5
+class Base(enum.Enum, metaclass=Lenient):
+    pass
+class Heir(Base):
+    C = 3
+use = lambda: [Kind["a"], Kind[""], Kind.b, Kind.A.value, Heir["c"], Heir.C.value]
+""",
+    "values whose class names their enumeration": """
+@dataclasses.dataclass(frozen=True)
+class Spec:
+    unit: str
+    def member(self):
+        return Variable(self)
+class Variable(enum.Enum):
+    TAS, PR = Spec("K"), Spec("mm")
+use = lambda: [Variable(Spec("K")), Spec("mm").member()]
+""",
     "other enumerations": """
 class Counted(enum.Enum):
     def __new__(cls):

@@ -9,8 +9,6 @@ import abc
 import collections
 import contextlib
 import enum
-import itertools
-import operator
 import sys
 import weakref
 from collections.abc import Callable, Iterator
@@ -85,7 +83,10 @@ def guard(kind: type, reduced: tuple[Any, ...], *, redefine: bool) -> tuple[Any,
             make, arguments = _make_enum, (*arguments[:3], members, *arguments[4:])
             for alias in members:
                 state[0].pop(alias, None)
-        set_state, state = _set_enum_state, (set_state, state, own, _further_values(kind))
+        set_state, state = (
+            _set_enum_state,
+            (set_state, state, own, _further_values(kind), type(kind)),
+        )
     elif state[0].get("__slots__") and type(kind) in (type, abc.ABCMeta):
         arguments[3]["__slots__"] = state[0]["__slots__"]  # or its objects would pickle otherwise
     made = cloudpickle._get_or_create_tracker_id(kind), make, arguments
@@ -142,13 +143,14 @@ def _make_enum(
         return member
 
     meta: Any = type(bases[-1])
-    body = meta.__prepare__(name, bases)
+    maker = meta if cloudpickle._should_pickle_by_reference(meta) else enum.EnumType
+    body = maker.__prepare__(name, bases)
     # A member is the one argument of a tuple's ``__new__``.
     body["__new__"] = lambda kind, *made: new(kind, *(made if made[1:] else made[0]))
     body["__init__"] = lambda *_: None
     for each, made in members.items():
         body[each] = made
-    kind = meta.__new__(meta, name, bases, body)
+    kind = maker.__new__(meta, name, bases, body)
     del kind.__init__, kind.__new_member__
     kind.__module__, kind.__qualname__ = module, qualname
     return cloudpickle._lookup_class_or_track(tracker, kind)
@@ -160,7 +162,11 @@ def reduce_member(member: Any) -> Any:
     if type(member._value_) in (int, str) or kind.__reduce_ex__ is not enum.Enum.__reduce_ex__:
         return NotImplemented
     is_named = kind.__members__.get(member._name_) is member
-    return (operator.getitem, (kind, member._name_)) if is_named else NotImplemented
+    return (_member, (kind, member._name_)) if is_named else NotImplemented
+
+
+def _member(kind: Any, name: str) -> Any:
+    return kind._member_map_[name]
 
 
 def _pickles(value: Any) -> bool:
@@ -172,14 +178,29 @@ def _pickles(value: Any) -> bool:
 
 
 def _set_enum_state(kind: Any, definition: tuple[Any, ...]) -> None:
-    set_state, state, members, *further = definition  # a saved recipe may be older than those
+    set_state, state, members, *newer = definition
+    further, meta = newer or ([], type(kind))  # a saved recipe may be from before those
     set_state(kind, state)
-    for name, attributes in members.items():
-        if name in kind.__members__:  # cloudpickle leaves aliases out
-            vars(kind[name]).update(attributes)
-    for value, name in itertools.chain(*further):
-        if name in kind.__members__:
-            kind._value2member_map_.setdefault(value, kind[name])
+    known = kind._member_map_  # of which cloudpickle leaves aliases out
+    for name in members.keys() & known.keys():
+        vars(known[name]).update(members[name])
+    for value, name in further:
+        if name in known:
+            kind._value2member_map_.setdefault(value, known[name])
+    if any(type(value).__flags__ & _HEAP_TYPE for value in kind._value2member_map_):
+        type.__setattr__(kind, "_value2member_map_", _ByValue(kind._value2member_map_))
+    if type(kind) is not meta:
+        type.__setattr__(kind, "__class__", meta)
+
+
+class _ByValue(dict[Any, Any]):
+    """Members by values whose class may have had no ``__hash__`` yet when they arrived."""
+
+    def __missing__(self, wanted: Any) -> Any:
+        for value, member in list(self.items()):
+            if hash(value) == hash(wanted) and value == wanted:
+                return member
+        raise KeyError(wanted)
 
 
 def name_by_fields(kind: Any) -> None:
