@@ -312,3 +312,24 @@ def test_whoever_an_earlier_release_has_revoked_stays_so(rig, running):
     with contextlib.suppress(ClusterError):
         rig.connect(rig.folder / "eve.json").status()
         expect(False, "she was let in")
+
+
+def test_a_mirror_that_comes_back_keeps_the_sound_copy_of_damaged_results(rig):
+    start(rig)
+    job = rig.client.submit({"x": (at_most_once(os.urandom), 300_000)}, "x", detach=True)
+    value, (mirror,) = job.result(PATIENCE), rig.folder.glob("mirror/*")
+    (results,) = mirror.glob("epoch-*/results-*")
+    sound = results.read_bytes()
+    stop_cleanly(rig)
+    rig.workers[0].kill()
+    rot(rig, "results-*")
+    mirror.rename(rig.folder / "away")
+    mirror.touch()
+    rig.start_scheduler()
+    rig.client = rig.connect()
+    assert rig.client.status().driver.state_error
+    mirror.unlink()
+    (rig.folder / "away").rename(mirror)
+    (own,) = rig.folder.glob(f"{PRIVATE}/state/epoch-*/results-*")
+    eventually(lambda: own.read_bytes() == sound, PATIENCE)
+    assert collect(rig, job.id) == value

@@ -1,16 +1,20 @@
 """The workers of ``tidegraph up``, whose own process goes on to be the scheduler."""
 
+import asyncio
 import contextlib
 import os
 import signal
 from collections.abc import AsyncIterator, Iterator
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Final
 
 from tidegraph.runtime.worker.config import WorkerConfig
 from tidegraph.runtime.worker.launcher import fork_child, run_workers
 
 if TYPE_CHECKING:  # the workers are forked before the scheduler is imported
-    from tidegraph.runtime.scheduler.driver import Service
+    from tidegraph.runtime.scheduler.driver import Driver, Service
+
+_EXIT_SECONDS: Final = 5.0
+_PEEK: Final = os.WEXITED | os.WNOHANG | os.WNOWAIT
 
 
 @contextlib.contextmanager
@@ -28,9 +32,13 @@ def local_workers(config: WorkerConfig, count: int) -> Iterator["Service"]:
         return run_workers(config, count) if os.read(cue, 1) else 0
 
     @contextlib.asynccontextmanager
-    async def start(driver: object) -> AsyncIterator[None]:
+    async def start(driver: "Driver") -> AsyncIterator[None]:
         os.write(give_cue, b"!")
-        yield
+        with contextlib.ExitStack() as stack:
+            if driver.config.checkpoint_dir and driver.config.state_dir:
+                draining = _drain_on_sigterm(driver, launcher, config.drain_grace)
+                stack.callback(asyncio.create_task(draining).cancel)
+            yield
 
     launcher = fork_child("launcher of workers", run_on_cue)
     os.close(cue)
@@ -40,3 +48,16 @@ def local_workers(config: WorkerConfig, count: int) -> Iterator["Service"]:
         os.close(give_cue)
         os.kill(launcher, signal.SIGINT)
         os.waitpid(launcher, 0)
+
+
+async def _drain_on_sigterm(driver: "Driver", launcher: int, grace: float) -> None:
+    """Storage then takes what cannot be made again. A second signal stops the scheduler at once."""
+    loop, asked = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_signal_handler(signal.SIGTERM, asked.set)
+    await asked.wait()
+    loop.add_signal_handler(signal.SIGTERM, driver.stop)
+    os.kill(launcher, signal.SIGTERM)
+    deadline = loop.time() + grace + _EXIT_SECONDS
+    while loop.time() < deadline and not os.waitid(os.P_PID, launcher, _PEEK):
+        await asyncio.sleep(0.05)
+    driver.stop()

@@ -66,9 +66,10 @@ class Policy(msgspec.Struct, frozen=True):
         return self._by_every_name(filter(self._leads_safely, self.read_only))
 
     def _by_every_name(self, paths: Iterable[str]) -> list[Path]:
-        named = _outermost(paths)
-        others = filter(self.can_protect_real, map(Path, other_names(map(str, named))))
-        return _outermost(map(str, [*named, *extra])) if (extra := list(others)) else named
+        # Not only the outermost, since one that is inside another may be a mount of its own.
+        named = {os.path.realpath(path) for path in paths if os.path.exists(path)}
+        others = (name for name in other_names(named) if self.can_protect_real(Path(name)))
+        return _outermost([*named, *others])
 
     def _leads_safely(self, path: str) -> bool:
         real = os.path.realpath(path)

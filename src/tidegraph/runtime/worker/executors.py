@@ -330,6 +330,10 @@ class ExecutorPool:
             self._idle.pop().child.kill()
 
     @property
+    def serves_a_client(self) -> bool:
+        return any(e.ready and e.client != NO_CLIENT and not e.retired for e in self._living)
+
+    @property
     def resting(self) -> bool:
         return all(executor.resting for executor in self._idle)
 

@@ -212,8 +212,11 @@ class Slot:
         return self._starting > _STUCK_SECONDS
 
     def _time_start(self, executor: Executor, elapsed: float) -> None:
-        """A path that it must hide may hang. The executor that replaces it shows for how long."""
-        if executor.ready:
+        """A path that it must hide may hang. The executor that replaces it shows for how long.
+
+        A pause would stop the clients whose executors work, so they must all have gone first.
+        """
+        if executor.ready or self._pool.serves_a_client:
             self._starting = 0.0
         elif self._out is not None and executor.child.pid and not executor.child.dying:
             self._starting += elapsed

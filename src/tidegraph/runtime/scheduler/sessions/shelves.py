@@ -117,6 +117,7 @@ class Shelves:
         self._checker = DaemonPool(1, "tidegraph-mending")
         self._checked_at: dict[int, float] = {}
         self._lone: dict[int, int] = {}  # the bytes of each graph that only the mirror has
+        self._is_failing = bool(mirror.problem)
 
     def close(self) -> None:
         for task in self._saving.values():
@@ -307,12 +308,13 @@ class Shelves:
             try:
                 return read()
             except OSError:
-                if place == _WITH_STATE and self._is_away(graph):
-                    raise OSError("they may be in the mirror, which is not in use yet") from None
+                is_away = place == _WITH_STATE and self._is_away(graph)
                 for path in self._copies(graph) if place == _WITH_STATE else ():
                     with contextlib.suppress(Damaged, FileNotFoundError):
                         copy = Reader(path, self._key, self._origin, graph)
                         return copy, copy.piece(pull.assignments, pull.offset)
+                if is_away:
+                    raise OSError("they may be in the mirror, which is not in use yet") from None
                 raise
 
         try:
@@ -330,9 +332,7 @@ class Shelves:
         return RelayPiece(pull.ticket, *contents)
 
     def _is_away(self, graph: int) -> bool:
-        """This blocks. A mirror that was not there at the start may have the only copy."""
-        if any(map(os.path.exists, (self._path(_WITH_STATE, graph), *self._copies(graph)))):
-            return False
+        """This blocks. A mirror that was not there at the start may have the only sound copy."""
         try:
             return any((x / results_name(graph)).exists() for x in self._mirror.predecessors())
         except OSError:
@@ -346,6 +346,10 @@ class Shelves:
         return f"the results of {count} jobs are only in its mirror" if count else ""
 
     def tick(self) -> None:
+        was_failing, self._is_failing = self._is_failing, bool(self._mirror.problem)
+        if was_failing and not self._is_failing:  # either may have missed a change
+            self._checked_at.clear()
+            self.check_copies()
         for graph, size in list(self._lone.items()):
             with contextlib.suppress(OSError):
                 if not (own := self._path(_WITH_STATE, graph)).exists():
@@ -383,15 +387,14 @@ class Shelves:
 
     def _mend(self, graph: int) -> int:
         """This blocks. Gives the size of a copy that the state's own disk still lacks."""
-        if self._is_away(graph):
-            return 1  # so that it is looked for again
+        is_away = self._is_away(graph)
         sound: dict[Path, bytes] = {}
         own, mirrored, *_ = paths = self._path(_WITH_STATE, graph), *self._copies(graph)
         for path in paths:
             with contextlib.suppress(OSError):
                 sound[path] = Reader(path, self._key, self._origin, graph).check()
         if (best := next(iter(sound), None)) is None:
-            return 0
+            return int(is_away)  # so that it is looked for again
         if sound.get(mirrored) != sound[best]:
             self._mirror.keep(best)
         if best != own:

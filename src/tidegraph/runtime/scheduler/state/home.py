@@ -127,14 +127,17 @@ def _is_absent(mount: str | None) -> bool:
 async def require_named(
     cluster_file: Path, folders: list[Path], ours: About, only_mirrors: bool = False
 ) -> None:
-    """Before starting afresh."""
+    """Before starting afresh. ``folders`` are the state's and its mirror's, as they are given."""
 
     def states(folder: Path) -> list[Path]:
+        found: list[Path] = []
         with contextlib.suppress(OSError):
-            if not any(os.path.realpath(folder) == os.path.realpath(x) for x in folders):
-                own = [] if only_mirrors else folder.glob("epoch-*")
-                return [*own, *folder.glob(f"state-{ours.cluster}/epoch-*")]
-        return []
+            is_given = [os.path.realpath(folder) == os.path.realpath(x) for x in folders]
+            if not (only_mirrors or any(is_given[:1])):
+                found += folder.glob("epoch-*")
+            if not any(is_given[1:]):
+                found += folder.glob(f"state-{ours.cluster}/epoch-*")
+        return found
 
     for folder in map(Path, _read(cluster_file).mounts):
         looking = DaemonPool(1, "state-home").run(partial(states, folder))

@@ -290,6 +290,7 @@ class Mirror(NoMirror):
                 self._forget(file.name)
             self._make_folder()
             self._has.intersection_update(os.listdir(self._path))
+            self._rescue_results()
             results = [file for file in draft.parent.iterdir() if _RESULTS.fullmatch(file.name)]
             for file in (*needed, *results):
                 if file.name not in self._has:
@@ -314,12 +315,13 @@ class Mirror(NoMirror):
 
     def tidy(self, graphs: Mapping[int, GraphEntry], is_living: Callable[[int], bool]) -> None:
         with contextlib.suppress(OSError):
+            self._rescue_results()
             if self._published:
                 files.remove_unneeded(self._path, self._published, graphs)
-                self._remove_older(is_living)
+                self._remove_older()
             elif not (self._path / files.ABOUT).exists():  # it may be these that fill the disk
                 files.remove_unneeded(self._path, self._number, graphs)
-                self._remove_older(is_living)
+                self._remove_older()
             for name in filter(None, map(_RESULTS.fullmatch, os.listdir(self._path))):
                 if not is_living(int(name[1])):
                     self._forget(name[0])
@@ -329,23 +331,24 @@ class Mirror(NoMirror):
         if not (self._path / files.ABOUT).exists():
             write_private(self._path / files.ABOUT, self._about, make_folder=False)
 
-    def _remove_older(self, is_living: Callable[[int], bool] | None = None) -> None:
+    def _remove_older(self) -> None:
         for writer, path in self._ours_and_older():
             if writer < self._origin and (path / files.ABOUT).exists():  # it may be the last copy
                 shutil.rmtree(aside := self._root / SET_ASIDE, ignore_errors=True)
                 path.rename(aside)
                 logger.warning("the mirror of an earlier state is now in %s", aside)
             elif path != self._path:
-                if is_living and writer >= self._origin:
-                    self._rescue_results(path, is_living)
                 shutil.rmtree(path, ignore_errors=True)
 
-    def _rescue_results(self, copy: Path, is_living: Callable[[int], bool]) -> None:
-        """Nothing was inherited if the mirror was away at the start, and it may alone have them."""
-        for file in lacking(copy, self._path):
-            if (name := _RESULTS.fullmatch(file.name)) and is_living(int(name[1])):
-                file.rename(self._path / file.name)
-        sync_path(self._path)
+    def _rescue_results(self) -> None:
+        """If it was away at the start it has inherited none, and may have the only sound ones."""
+        for writer, copy in reversed(self._ours_and_older()):
+            if writer >= self._origin and copy != self._path:
+                for file in lacking(copy, self._path):
+                    if is_results(file.name):
+                        file.rename(self._path / file.name)
+                        self._has.add(file.name)
+                sync_path(self._path)
 
     # Single files.
 
