@@ -15,6 +15,6 @@ If the client's whole machine dies, the next client to open or save the file put
 Nor is the copy of a file that is written in place put back. Nothing can prove that what is at the path is half written, and not somebody's later work, and a writer that only seems dead would go on writing into the restored file.
 But it is no longer read in silence. Such a write has a notice too, and if its writer has died and the file has not changed since, a client that opens it or adds to it raises, and names the copy. Other programs cannot be told, and a read-only folder can hold no notice.
 
-**Test.** In `tests/client/test_previous_files.py`: `test_a_file_that_is_written_in_place_is_put_back` and `test_a_file_in_a_read_only_folder_is_put_back`. `test_the_previous_file_stays_at_its_path_until_a_lazy_save_is_computed` is expected to fail. In `tests/client/test_changed_targets.py`: `test_the_next_client_puts_back_what_a_dead_machine_displaced` and `test_a_file_that_a_dead_machine_was_writing_in_place_is_refused`.
+**Test.** In `tests/client/test_previous_files.py`: `test_a_file_that_is_written_in_place_is_put_back` and `test_a_file_in_a_read_only_folder_is_put_back`. `test_the_previous_file_stays_at_its_path_until_a_lazy_save_is_computed` is expected to fail. In `tests/client/test_changed_targets.py`: `test_the_next_client_puts_back_what_a_dead_machine_displaced` and `test_a_file_that_a_dead_machine_was_writing_in_place_is_refused`. `test_another_program_reads_no_half_written_file` is expected to fail.
 
 **Cost.** Such a file is copied before each save, and its notice is synced.

@@ -29,4 +29,4 @@ An independent tester found both, with no fault.
 
 **Still open.** We tried making that opening wait. It hung `test_a_file_does_not_wait_for_another`, which rightly reads the previous file while a write is held up. A path that a task works out cannot be seen. We tried making every graph wait for every write, and a write that waited for a later graph's work then never ended.
 
-**Tests.** The last three in `tests/faults/test_turns.py`. In `tests/bugs/test_admitted_losses.py`, `test_a_task_that_works_out_its_path_reads_what_an_earlier_graph_writes` is expected to fail.
+**Tests.** The last three in `tests/faults/test_turns.py`. In `tests/bugs/test_admitted_losses.py`, `test_a_task_that_works_out_its_path_reads_what_an_earlier_graph_writes` and `test_a_read_that_is_no_graph_gives_what_an_earlier_graph_writes` are expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [K5](bug-k5-late-writes-without-a-fence.md) begins a transaction before `DROP TABLE` and `CREATE TABLE`. Such a connection's `commit` does nothing, so both were undone as it closed.
 
-**Fix.** None is begun on such a connection. It is then one of K5's databases that commit `DROP TABLE` by themselves.
+**Fix.** On such a connection that transaction is committed as soon as its statement has run.
 
 **Test.** `test_a_table_is_written_through_a_connection_that_commits_by_itself` in `tests/client/test_changed_targets.py`. Before Python 3.12 it imitates such a connection.
 

@@ -5,12 +5,14 @@ import os
 import signal
 import sqlite3
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import dask
 import dask.array as da
 import numpy as np
 import pandas as pd
 import pytest
+import xarray as xr
 import zarr
 from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 from zarr.storage import FsspecStore
@@ -174,6 +176,78 @@ def test_a_late_statement_does_not_drop_a_newer_graphs_table(rig):
         return
     wake(executor)
     assert pd.read_sql("select n from t", uri).n.tolist() == [2] * SIZE
+
+
+@pytest.mark.parametrize(
+    "driver",
+    [
+        "pysqlite",
+        pytest.param("another", marks=open_bug("K5: nothing is held before the statement")),
+    ],
+)
+def test_a_late_statement_that_commits_itself_drops_no_newer_table(rig, driver):
+    def drops(name, known):
+        return name.endswith(".do_execute") and "DROP" in known["statement"]
+
+    def disguise():
+        from sqlalchemy.dialects.sqlite.pysqlite import dialect
+
+        dialect.driver = driver
+
+    rig.start(1, BRIEF)
+    frame(0).to_sql("t", uri := f"sqlite:///{rig.folder / 'db'}")
+    options = {"if_exists": "replace", "engine_kwargs": {"isolation_level": "AUTOCOMMIT"}}
+    write = frame(1).to_sql("t", uri, compute=False, **options)
+    rig.client.submit(disguise).result(PATIENCE)
+    rig.client.submit(stopping(rig.folder / "marker", drops)).result(PATIENCE)
+    executor = frozen_write(rig, write)
+    try:
+        frame(2).to_sql("t", uri, **options)
+    except TaskError as error:
+        assert "locked" in str(error)
+        return
+    wake(executor)
+    with contextlib.closing(sqlite3.connect(rig.folder / "db")) as connection:
+        expect(connection.execute("select * from sqlite_master").fetchall(), "it has been dropped")
+
+
+@open_bug("K5: only a lock can stop a write in place")
+def test_a_late_append_without_locks_does_not_reach_a_newer_graphs_file(rig):
+    def appends(name, known):
+        return name == "BufferedWriter.write" and "piece" in known
+
+    stop = stopping(rig.folder / "marker", appends)
+
+    def without_locks():
+        from tidegraph.graph.writes import in_place
+
+        in_place._lock = lambda *_: None
+        stop()
+
+    rig.start(1, BRIEF)
+    options = {"single_file": True, "header": False, "index": False}
+    frame(0).to_csv(path := rig.folder / "a.csv", **options)
+    os.link(path, rig.folder / "other name")
+    write = frame(1, without_locks).to_csv(path, mode="a", compute=False, **options)
+    executor = frozen_write(rig, write)
+    frame(2).to_csv(path, **options)
+    wake(executor)
+    expect(path.read_text() == "2\n" * SIZE, "it has the first graph's rows too")
+
+
+@open_bug("K6: a read that is no graph does not wait")
+def test_a_read_that_is_no_graph_gives_what_an_earlier_graph_writes(rig):
+    rig.start(1)
+    xr.Dataset({"n": ("t", [0])}).to_netcdf(path := rig.folder / "a.nc")
+    ones = da.from_delayed(dask.delayed(rig.diary.wait)("write", np.ones(1, int)), (1,), int)
+    writing = rig.client.submit(xr.Dataset({"n": ("t", ones)}).to_netcdf(path, compute=False))
+    with ThreadPoolExecutor() as threads:
+        reading = threads.submit(xr.load_dataset, path)
+        with contextlib.suppress(TimeoutError):  # with a fix, it would be waiting
+            reading.result(PATIENCE)
+        rig.diary.open("write")
+    writing.result(PATIENCE)
+    expect(reading.result().n[0] == 1, "it read the old value")
 
 
 @pytest.mark.parametrize("newer", ["w", "a"])

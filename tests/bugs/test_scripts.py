@@ -73,6 +73,7 @@ NEEDS = [
             "hung_home_",
         ),
     ),
+    ("mkfs.xfs", lambda: succeeds("mkfs.xfs", "-V"), ("power_cut_in_an_append_",)),
     ("root and Slurm", lambda: not os.geteuid() and shutil.which("sbatch"), ("slurm_output_",)),
     (
         "a network namespace",

@@ -186,6 +186,48 @@ def test_a_file_that_a_dead_machine_was_writing_in_place_is_refused(
     assert (xr.load_dataset(path).v == 2).all()
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("is_new", [False, True])
+def test_a_skeleton_that_a_dead_machine_was_making_is_refused(cluster, client, tmp_path, is_new):
+    script = f"""if True:
+        import os, tidegraph
+        from tests.client.test_changed_targets import days
+        from tidegraph.graph.writes import cleanup, sidecars
+        sidecars.note_new = lambda *_: (cleanup._child.kill(), os._exit(7))
+        client = tidegraph.Client({str(cluster.cluster_file)!r})
+        days(20, 1).to_netcdf({str(path := tmp_path / "a.nc")!r}, compute=False)
+    """
+    if not is_new:
+        days(20, 9).to_netcdf(path)
+    assert subprocess.run([sys.executable, "-c", script]).returncode == 7
+    with pytest.raises(OSError, match="may be half written"):
+        xr.load_dataset(path)
+    if not is_new:
+        (previous,) = tmp_path.glob("*/previous")
+        path.write_bytes(previous.read_bytes())
+        assert (xr.load_dataset(path).v == 9).all()
+    days(20, 2).to_netcdf(path)
+    assert (xr.load_dataset(path).v == 2).all()
+
+
+@pytest.mark.slow
+@open_bug("K4: other programs read what a dead machine was writing in place")
+def test_another_program_reads_no_half_written_file(cluster, client, tmp_path):
+    script = f"""if True:
+        import os, tidegraph
+        from tests.client.test_changed_targets import days
+        from tidegraph.graph.writes import cleanup, pieces
+        pieces.receive = lambda *_: (cleanup._child.kill(), os._exit(7))
+        client = tidegraph.Client({str(cluster.cluster_file)!r})
+        days(20, 1).to_netcdf({str(path := tmp_path / "a.nc")!r}, compute=False).compute()
+    """
+    days(20, 9).to_netcdf(path)
+    os.link(path, tmp_path / "other name")
+    before = path.read_bytes()
+    assert subprocess.run([sys.executable, "-c", script]).returncode == 7
+    expect(path.read_bytes() == before, "it is neither the old file nor the new")
+
+
 def test_a_task_lists_no_fence_of_its_graph_and_may_remove_the_folder(client, tmp_path):
     def publish(folder, _):
         listed = [path.name for path in folder.iterdir()], os.listdir(bytes(folder))

@@ -14,6 +14,7 @@ import dask.dataframe as dd
 import numpy as np
 import pandas as pd
 import pytest
+import xarray as xr
 import zarr
 from dask._task_spec import Task, TaskRef, convert_legacy_graph
 
@@ -24,7 +25,7 @@ from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
 from tidegraph import TaskError
 from tidegraph.graph.recipes import fencing
-from tidegraph.graph.writes import cleanup, diverting, fences, staging
+from tidegraph.graph.writes import cleanup, diverting, fences, own_writes, staging
 
 
 @pytest.fixture
@@ -115,6 +116,25 @@ def test_a_writer_that_finds_no_fence_suggests_a_missing_mount(out, monkeypatch)
     monkeypatch.setattr(fencing, "_fences", fencing.Fences({str(out): f"{out}/unseen"}, False))
     with pytest.raises(OSError, match="this worker lacks the mount"):
         fences.require_turn(f"{out}/a.csv")
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated")
+@pytest.mark.parametrize("how", [{"append_dim": "t"}, {"region": {"t": slice(1, 3)}}])
+def test_the_client_syncs_a_file_before_it_joins_earlier_data(client, out, monkeypatch, how):
+    def replace(source, target, original=os.replace):
+        if str(target).startswith(f"{out}/n/"):
+            synced = [state for line in log.read_text().splitlines() for state in json.loads(line)]
+            found.append(state_of(source)[0] in synced)
+        original(source, target)
+
+    xr.Dataset({"n": ("t", da.ones(4, chunks=4))}).to_zarr(out)
+    (log := out.parent / "log").touch()
+    found = []
+    monkeypatch.setattr(os, "fsync", recording(log))
+    monkeypatch.setattr(os, "replace", replace)
+    xr.Dataset({"n": ("t", [2.0, 2.0])}).to_zarr(out, **how)
+    assert set(found) == {True}
+    assert not own_writes.is_adding.get()
 
 
 def test_a_name_that_is_drawn_is_drawn_in_the_client(client, out):

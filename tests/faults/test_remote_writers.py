@@ -280,6 +280,25 @@ def test_a_request_that_was_under_way_cannot_replace_a_newer_graphs(rig, bucket,
     assert stored(kind, bucket) == {2}
 
 
+@open_bug("K5: an object is written as it was")
+def test_a_request_that_was_under_way_cannot_replace_an_object_written_as_it_was(rig, bucket):
+    marker = rig.folder / "marker"
+
+    def stop():
+        if not marker.exists():
+            marker.write_text(str(os.getpid()))
+            signal.raise_signal(signal.SIGSTOP)
+
+    rig.start(2, BRIEF)
+    dask.compute(writing("zarr", bucket, 2), scheduler="sync")
+    job = rig.client.submit(writing("zarr", bucket, 1, lambda: around_changes(before=stop)))
+    executor = paused(marker)
+    job.result(PATIENCE)
+    rig.client.compute(writing("zarr", bucket, 2))
+    wake(executor)
+    expect(stored("zarr", bucket) == {2}, "the first graph's values are back")
+
+
 @pytest.mark.parametrize("overwritten", [False, True])
 def test_a_persisted_write_that_is_lost_does_not_undo_a_later_one(rig, bucket, overwritten):
     rig.start(1, AMPLE)

@@ -320,6 +320,7 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
     is_lazy, began = is_dask_collection(data) or _has_lazy_nodes(data), time.time()
     for_graph = given["compute"] and is_lazy
     _saving_zarr.set((top, trees == [top]))
+    own_writes.is_adding.set(not is_new or given.get("append_dim") is not None)
     with holding(trees=trees, store=top, for_graph=for_graph):
         result = original(*args, **kwargs)
     if is_lazy and addresses.is_local(root):

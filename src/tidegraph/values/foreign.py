@@ -58,7 +58,10 @@ def reduce_foreign(obj: Any) -> Any:
     elif kind.__name__ == "S3File" and kind.__module__.startswith("s3fs."):
         # Its own pickle has neither the version that was opened, nor the condition that tells it.
         names = "version_id", "read_kw", "req_kw"
-        return *obj.__reduce__()[:2], {k: v for k, v in vars(obj).items() if k in names}
+        reopen, (*given, options) = obj.__reduce__()[:2]
+        if obj.version_id and obj.fs.version_aware and isinstance(options, dict):
+            options = options | {"version_id": obj.version_id}  # there may be no latest one
+        return reopen, (*given, options), {k: v for k, v in vars(obj).items() if k in names}
     elif kind.__module__ == "h5py._hl.dataset" and kind.__name__ == "Dataset":
         file = obj.file
         if file.mode == "r" and file.driver == "sec2":  # an ordinary file, which nobody changes

@@ -3,8 +3,8 @@
 While a skeleton waits to be filled, a *notice* beside it says whose it is. Whoever is to deal with
 the previous file first renames that notice into the folder that holds it, so only one does.
 
-A file that is being written in place has a notice too. Nothing can prove what its dead writer has
-left there, so it is not put back, but refused.
+A file that is being written in place has a notice too, as has a skeleton that is being made.
+Nothing can prove what its dead writer has left there, so it is not put back, but refused.
 """
 
 import contextlib
@@ -22,6 +22,9 @@ from tidegraph.graph.writes import cleanup, rivals, staging
 
 ADDED: Final = "added"
 """A file in that folder: somebody has added to the skeleton, and it is now another inode."""
+
+FIRST: Final = "first"
+"""Another: there was no file before the skeleton."""
 
 _TOUCH_SECONDS: Final = 5.0
 _SILENCE: Final = 120.0  # after which a process on another machine is taken to have died
@@ -50,6 +53,7 @@ def post(path: str, folder: str, *, is_filling: bool = False) -> None:
         notice = Notice(folder, skeleton, *_machine(), os.getpid())
         with open(draft := staging.temporary(folder), "w") as file:
             json.dump(notice, file)
+        staging.sync(draft)
         staging.commit(rivals.show(draft), cleanup.notice_of(path))
         _own.add(path)
         if _touching.acquire(blocking=False):
@@ -82,10 +86,10 @@ def settle(path: str, *, replacing: bool) -> Notice | None:
     if (notice := read(path)) is None or notice.is_ours:
         return None
     if notice.skeleton is None:
-        if not replacing and (kept := _if_half_written(path, notice)):
+        if not replacing and (advice := _if_half_written(path, notice)):
             raise OSError(
-                f"{path} may be half written, since its writer has died. What it held before is "
-                f"{kept}: copy that back, or remove that folder to use the file as it is"
+                f"{path} may be half written, since its writer has died. {advice}, "
+                "or remove that folder to use the file as it is"
             )
         return None
     is_unfilled = (cleanup.signature(path) or [])[1:] == notice.skeleton
@@ -102,19 +106,24 @@ def settle(path: str, *, replacing: bool) -> Notice | None:
 
 
 def _if_half_written(path: str, notice: Notice) -> str | None:
-    """The previous file, if the writer has died and nobody has written since."""
+    """What to do, if the writer has died and nobody has written since."""
     with contextlib.suppress(OSError):
         last_seen = os.stat(cleanup.notice_of(path)).st_mtime
-        is_its_work = os.stat(path).st_mtime < last_seen + 2 * _TOUCH_SECONDS
+        exists = os.path.exists(path)
+        is_its_work = not exists or os.stat(path).st_mtime < last_seen + 2 * _TOUCH_SECONDS
         if is_its_work and _has_died(path, notice) and not _is_a_strangers(notice.folder, path):
             for name in (cleanup.COPY, cleanup.PREVIOUS):
                 if os.path.isfile(kept := os.path.join(notice.folder, name)):
-                    return None if filecmp.cmp(kept, path, shallow=False) else kept
+                    is_back = exists and filecmp.cmp(kept, path, shallow=False)
+                    return None if is_back else f"What it held before is {kept}: copy that back"
+            if exists and os.path.exists(os.path.join(notice.folder, FIRST)):
+                return f"It was new, as {notice.folder} says: save it again"
     return None
 
 
 def _is_a_strangers(folder: str, path: str) -> bool:
-    return os.stat(folder).st_uid not in (os.stat(path).st_uid, os.geteuid()) and bool(
+    owner = os.stat(path).st_uid if os.path.exists(path) else None
+    return os.stat(folder).st_uid not in (owner, os.geteuid()) and bool(
         os.stat(os.path.dirname(path)).st_mode & stat.S_ISVTX
     )
 

@@ -29,6 +29,9 @@ class _Turn(NamedTuple):
 # Zarr and fsspec take it along to their own threads.
 _turns: Final = ContextVar[tuple[_Turn, ...]]("turns", default=())
 
+is_adding: Final = ContextVar("is_adding", default=False)
+"""The running call writes among earlier data, which a file that a power cut emptied would spoil."""
+
 
 @interrupts.contextmanager
 def under(claims: Claims, require: Callable[[str], None], roots: list[str]) -> Iterator[None]:
@@ -88,6 +91,8 @@ def _put(path: str, data: Any, like: str | None = None) -> None:
         os.makedirs(folder, exist_ok=True)
         with open(made, "wb") as file:
             file.write(data)
+        if is_adding.get() or os.path.exists(path):
+            staging.sync(made)
         if like is not None:
             staging.copy_access(like, made)
         os.replace(made := into_fence(made, path), path)
@@ -135,6 +140,9 @@ async def _change_remote(store: Any, address: str, key: str, data: Any) -> bool:
 
 async def _set(original: Any, store: Any, key: str, value: Any, *args: Any, **named: Any) -> None:
     address = _address(store, key)
+    is_region = address is None and is_adding.get() and not store.read_only  # which takes no turn
+    if is_region and "LocalStore" in class_names(store):
+        address = zarr_identity.absolute(store.root, key)
     if address is None or args or named or "Buffer" not in class_names(value):
         await original(store, key, value, *args, **named)
     elif zarr_identity.local_root(store) is not None:

@@ -154,7 +154,7 @@ def displacing(path: str, saving: Saving, *, in_place: bool) -> Iterator[None]:
             os.symlink(saving.fence, os.path.join(kept.folder, FENCE))
     cleanup.watch(kept.folder, path)
     try:
-        if kept.is_copy:
+        if kept.is_copy or earlier:
             abandoned.post(path, kept.folder, is_filling=True)
         if not earlier:
             if os.path.exists(previous):
@@ -198,11 +198,16 @@ def _keep_previous(path: str, *, in_place: bool) -> str:
             shutil.copyfile(path, partial := staging.temporary(folder))
             staging.finish(partial, like=path)
             staging.commit(partial, os.path.join(folder, COPY))
-        elif os.path.exists(path):
+        else:
+            if not (exists := os.path.exists(path)):
+                open(os.path.join(folder, abandoned.FIRST), "w").close()
             cleanup.watch(folder, path, [])  # if we die, and the path is empty
-            os.rename(path, os.path.join(folder, PREVIOUS))
+            abandoned.post(path, folder, is_filling=True)
+            if exists:
+                os.rename(path, os.path.join(folder, PREVIOUS))
     except BaseException:
         if not os.path.exists(os.path.join(folder, PREVIOUS)):
+            abandoned.withdraw(path, folder)
             close_folder(folder)
         raise
     return folder
@@ -277,6 +282,8 @@ def _record(path: str, kept: _Kept) -> None:
         os.utime(path, (earlier := time.time() - _COARSEST_TICK, earlier))
     _displaced[path] = _Displaced(kept, signature(path), os.getpid())
     cleanup.watch(kept.folder, path, signature(path))
+    with contextlib.suppress(OSError):  # or after a power cut it would pass for another's work
+        staging.sync(path)
     abandoned.post(path, kept.folder)
 
 

@@ -115,7 +115,8 @@ def _reduce_references(own: Any) -> Any:
         named = next(iter(own.storage_args), own.storage_options.get("fo"))
         if not (isinstance(named, str) and type(own.references) is dict):
             return NotImplemented
-        now = _version_of(named, own.storage_options)
+        held = list(own.references), list(own.references.values())  # which may have been edited
+        now = _version_of(named, own.storage_options), held
         if getattr(own, "_tidegraph_compared", [()])[0] != now:
             own._tidegraph_compared = now, _has_same_references(own)
         if not own._tidegraph_compared[1]:

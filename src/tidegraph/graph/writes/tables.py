@@ -16,6 +16,7 @@ from tidegraph.graph.writes import addresses, durability, fences, locks, writers
 from tidegraph.graph.writes.claims import Claims
 
 _COMMITS_ITSELF: Final = re.compile(r"\s*(DROP|CREATE) (TABLE|INDEX)")  # in Python's SQLite
+_DROPS: Final = re.compile(r"\s*DROP TABLE (.+)")
 
 
 def plan_tables(calls: list[Call], edits: Edits, claims: Claims) -> None:
@@ -82,16 +83,30 @@ def _checking(function: Any, check: Callable[..., None]) -> Iterator[None]:
         return
     from sqlalchemy import Engine, event
 
+    held: list[tuple[Any, str, str]] = []  # connections, each with how to finish and how to give up
+
     def before(connection: Any, cursor: Any, statement: str, *_: Any) -> None:
         if connection.dialect.driver == "pysqlite" and _COMMITS_ITSELF.match(statement):
-            own = cursor.connection
-            # Nobody would end the transaction. Python 3.12 has a second way to ask for that.
-            commits_itself = own.isolation_level is None or getattr(own, "autocommit", 0) is True
-            if not (commits_itself or own.in_transaction):
+            if not (own := cursor.connection).in_transaction:
                 cursor.execute("BEGIN IMMEDIATE")
+                if own.isolation_level is None or getattr(own, "autocommit", 0) is True:
+                    held.append((own, "COMMIT", "ROLLBACK"))  # since nobody else would
+        elif connection.dialect.name in ("mysql", "mariadb") and (drop := _DROPS.match(statement)):
+            with contextlib.suppress(Exception):  # not every user may, nor can every server
+                cursor.execute(f"LOCK TABLES {drop[1]} WRITE")
+                held.append((connection.connection.dbapi_connection, *["UNLOCK TABLES"] * 2))
         check()
 
-    moments: dict[str, Callable[..., None]] = {"before_cursor_execute": before, "commit": check}
+    def after(*_: Any) -> None:
+        while held:
+            held[-1][0].cursor().execute(held[-1][1])
+            held.pop()
+
+    moments: dict[str, Callable[..., None]] = {
+        "before_cursor_execute": before,
+        "after_cursor_execute": after,
+        "commit": check,
+    }
     for moment, action in moments.items():
         event.listen(Engine, moment, action)
     try:
@@ -99,6 +114,9 @@ def _checking(function: Any, check: Callable[..., None]) -> Iterator[None]:
     finally:
         for moment, action in moments.items():
             event.remove(Engine, moment, action)
+        for own, _, statement in held:
+            with contextlib.suppress(Exception):
+                own.cursor().execute(statement)
 
 
 def _file_of(call: Call) -> str | None:
