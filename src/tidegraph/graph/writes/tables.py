@@ -94,7 +94,8 @@ def _checking(function: Any, check: Callable[..., None]) -> Iterator[None]:
         elif connection.dialect.name in ("mysql", "mariadb") and (drop := _DROPS.match(statement)):
             with contextlib.suppress(Exception):  # not every user may, nor can every server
                 cursor.execute(f"LOCK TABLES {drop[1]} WRITE")
-                held.append((connection.connection.dbapi_connection, *["UNLOCK TABLES"] * 2))
+                own = connection.connection.dbapi_connection
+                held.append((own, "UNLOCK TABLES", "UNLOCK TABLES"))
         check()
 
     def after(*_: Any) -> None:
