@@ -1,7 +1,10 @@
 """A source or a target changes between the call that opens it and the graph that uses it."""
 
+import contextlib
 import os
+import re
 import shutil
+import sqlite3
 import subprocess
 import sys
 import uuid
@@ -183,6 +186,48 @@ def test_a_file_that_a_dead_machine_was_writing_in_place_is_refused(
     assert (xr.load_dataset(path).v == 2).all()
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("is_new", [False, True])
+def test_a_skeleton_that_a_dead_machine_was_making_is_refused(cluster, client, tmp_path, is_new):
+    script = f"""if True:
+        import os, tidegraph
+        from tests.client.test_changed_targets import days
+        from tidegraph.graph.writes import cleanup, sidecars
+        sidecars.note_new = lambda *_: (cleanup._child.kill(), os._exit(7))
+        client = tidegraph.Client({str(cluster.cluster_file)!r})
+        days(20, 1).to_netcdf({str(path := tmp_path / "a.nc")!r}, compute=False)
+    """
+    if not is_new:
+        days(20, 9).to_netcdf(path)
+    assert subprocess.run([sys.executable, "-c", script]).returncode == 7
+    with pytest.raises(OSError, match="may be half written"):
+        xr.load_dataset(path)
+    if not is_new:
+        (previous,) = tmp_path.glob("*/previous")
+        path.write_bytes(previous.read_bytes())
+        assert (xr.load_dataset(path).v == 9).all()
+    days(20, 2).to_netcdf(path)
+    assert (xr.load_dataset(path).v == 2).all()
+
+
+@pytest.mark.slow
+@open_bug("K4: other programs read what a dead machine was writing in place")
+def test_another_program_reads_no_half_written_file(cluster, client, tmp_path):
+    script = f"""if True:
+        import os, tidegraph
+        from tests.client.test_changed_targets import days
+        from tidegraph.graph.writes import cleanup, pieces
+        pieces.receive = lambda *_: (cleanup._child.kill(), os._exit(7))
+        client = tidegraph.Client({str(cluster.cluster_file)!r})
+        days(20, 1).to_netcdf({str(path := tmp_path / "a.nc")!r}, compute=False).compute()
+    """
+    days(20, 9).to_netcdf(path)
+    os.link(path, tmp_path / "other name")
+    before = path.read_bytes()
+    assert subprocess.run([sys.executable, "-c", script]).returncode == 7
+    expect(path.read_bytes() == before, "it is neither the old file nor the new")
+
+
 def test_a_task_lists_no_fence_of_its_graph_and_may_remove_the_folder(client, tmp_path):
     def publish(folder, _):
         listed = [path.name for path in folder.iterdir()], os.listdir(bytes(folder))
@@ -298,3 +343,36 @@ def test_a_file_that_is_open_here_can_be_read_by_a_task_but_not_written(client, 
         for write in lambda: print("more", file=file), lambda: file.writelines(["more"]):
             with pytest.raises(GraphError, match="pass its path"):
                 client.submit(write).result()
+
+
+def test_a_table_is_written_through_a_connection_that_commits_by_itself(client, tmp_path):
+    class Newer(sqlite3.Connection):
+        """As ``autocommit=True`` is from Python 3.12."""
+
+        autocommit = True
+
+        def cursor(self):
+            class Cursor(sqlite3.Cursor):
+                def executemany(self, *given):
+                    super().executemany(*given)
+                    sqlite3.Connection.commit(self.connection)
+
+            return super().cursor(Cursor)
+
+        def commit(self):
+            pass
+
+    options = {"autocommit": True} if sys.version_info >= (3, 12) else {"factory": Newer}
+    frame, uri = dd.from_pandas(pd.DataFrame({"n": range(4)}), 2), f"sqlite:///{tmp_path}/db"
+    for _ in range(2):
+        frame.to_sql("t", uri, if_exists="replace", engine_kwargs={"connect_args": options})
+    assert pd.read_sql("select n from t", uri).n.tolist() == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("lock", [None, True])
+@pytest.mark.parametrize(("driver", "holder"), [("ENVI", "a.hdr"), ("PCIDSK", "a.dat")])
+def test_a_raster_that_records_its_path_has_the_real_one(client, tmp_path, driver, holder, lock):
+    with contextlib.chdir(tmp_path):
+        grid(1).astype("u1").chunk(2).rio.to_raster("a.dat", driver=driver, lock=lock)
+    assert re.search(rb"[\n ]a\.dat[} ]", (tmp_path / holder).read_bytes()[:112])
+    assert rioxarray.open_rasterio(tmp_path / "a.dat").values.all()

@@ -17,10 +17,12 @@ from typing import Any, Final
 
 import dask.config
 from dask.base import is_dask_collection
+from fsspec.core import url_to_fs
 from fsspec.utils import stringify_path
 
-from tidegraph.client.holding import holding
+from tidegraph.client.holding import holding, is_scheduler
 from tidegraph.errors import GraphError
+from tidegraph.graph.recipes import cached_copies, listings
 from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.graph.writes import (
     abandoned,
@@ -59,6 +61,7 @@ def protect_files(wanted: bool) -> None:
     if wanted:
         sources.note_open()
         icechunk_files.install()
+        cached_copies.install()
 
 
 @interrupts.contextmanager
@@ -253,7 +256,10 @@ def _to_raster(original: Any, array: Any, raster_path: Any, *args: Any, **kwargs
     if lazy and mode == "w" and is_local and sidecars.is_raster(raster_path):
         skeletons.part_from_links(os.fsdecode(raster_path))  # GDAL removes the name, not the file
     with _protecting(raster_path, lazy=lazy, compute=compute, mode=mode, beside=beside) as place:
-        return _call(original, array, place, *args, **kwargs)
+        result = _call(original, array, place, *args, **kwargs)
+        if place is not raster_path:
+            sidecars.correct_path(place, os.fsdecode(raster_path))
+        return result
 
 
 @interrupts.guarded
@@ -268,9 +274,22 @@ def _to_parquet(original: Any, *args: Any, **kwargs: Any) -> Any:
     own = given.get("filesystem")
     path = stringify_path(given["path"])
     address = addresses.of(str(path), None if isinstance(own, str) else own)
+    scheduler = (given["compute_kwargs"] or {}).get("scheduler")
+    if given["overwrite"] and given["compute"] and is_scheduler(scheduler):
+        _refuse_before_emptying(path, own, given["storage_options"])
     # Other clusters see a claim beside the folder, which lasts when that is removed.
     with holding([address], [address], for_graph=given["compute"]):
         return original(*bound.args, **bound.kwargs)
+
+
+def _refuse_before_emptying(path: Any, own: Any, options: dict[str, Any] | None) -> None:
+    from tidegraph.graph.writes import files  # which imports more of Dask
+
+    if own is None or (isinstance(own, str) and own == "fsspec"):
+        with contextlib.suppress(Exception):  # Dask will say what is wrong with it
+            own = url_to_fs(path, **options or {})[0]
+    if objection := files.objection_to(own):
+        raise GraphError(f"to_parquet {objection}")
 
 
 @interrupts.guarded
@@ -301,6 +320,7 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
     is_lazy, began = is_dask_collection(data) or _has_lazy_nodes(data), time.time()
     for_graph = given["compute"] and is_lazy
     _saving_zarr.set((top, trees == [top]))
+    own_writes.is_adding.set(not is_new or given.get("append_dim") is not None)
     with holding(trees=trees, store=top, for_graph=for_graph):
         result = original(*args, **kwargs)
     if is_lazy and addresses.is_local(root):
@@ -417,6 +437,8 @@ def _iris_scheduler_type(original: Any) -> Any:
 _hooks: Final = Hooks(
     {
         **own_writes.HOOKS,
+        "fsspec.spec": own_writes.HOOKS["fsspec.spec"]
+        | {"AbstractFileSystem.__reduce__": listings.sending},
         "xarray.backends.file_manager": {
             "CachingFileManager._acquire_with_cache_info": sources.acquire
         },

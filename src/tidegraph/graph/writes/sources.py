@@ -100,9 +100,13 @@ def _reduce_archive(archive: Any) -> Any:
         descriptor = file.f.fileno()
     except (AttributeError, IndexError, OSError, ValueError):
         return NotImplemented
-    if type(file).__name__ != "LocalFileOpener" or _inode(file.path) == _inode(descriptor):
+    if type(file).__name__ != "LocalFileOpener":
         return NotImplemented
-    return _reopened(archive, _place_of(descriptor, file.path))
+    if _inode(file.path) != _inode(descriptor):
+        return _reopened(archive, _place_of(descriptor, file.path))
+    named = next(iter(archive.storage_args), archive.storage_options.get("fo"))
+    is_relative = isinstance(named, str | os.PathLike) and not os.path.isabs(named)
+    return _reopened(archive, file.path) if is_relative else NotImplemented
 
 
 def _reduce_references(own: Any) -> Any:
@@ -111,7 +115,8 @@ def _reduce_references(own: Any) -> Any:
         named = next(iter(own.storage_args), own.storage_options.get("fo"))
         if not (isinstance(named, str) and type(own.references) is dict):
             return NotImplemented
-        now = _version_of(named, own.storage_options)
+        held = list(own.references), list(own.references.values())  # which may have been edited
+        now = _version_of(named, own.storage_options), held
         if getattr(own, "_tidegraph_compared", [()])[0] != now:
             own._tidegraph_compared = now, _has_same_references(own)
         if not own._tidegraph_compared[1]:
