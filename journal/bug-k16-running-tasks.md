@@ -25,6 +25,6 @@ py-spy runs in a read-only copy of its executor's namespace, with no other proce
 | Hide an empty file, and rename the real one over it | The mount went with the old name, and the task read the secret |
 | Read an executor's memory from a Landlock domain that encloses its own | That works, and the executor cannot read back. So py-spy could be confined without mounts, but only by a second process that is forked with every executor and lives as long. That was not built, for a gap that needs a flaw in py-spy |
 
-**Test.** `tests/bugs/test_admitted_gaps.py`, where `test_a_running_task_has_no_moment_in_which_to_read_a_new_file` is expected to fail, and so is `test_the_profiler_is_confined` without mounts.
+**Test.** `tests/bugs/test_admitted_gaps.py`, where `test_a_running_task_has_no_moment_in_which_to_read_a_new_file` is expected to fail, and so are `test_without_namespaces_a_running_task_cannot_read_a_new_file`, and `test_the_profiler_is_confined` without mounts.
 
 **Cost.** Each worker starts one short process when a file is issued or a protected path changes, and one more Python for each flame graph.

@@ -14,9 +14,16 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from chaos import attacks
 from tests.bugs.marks import expect, open_bug
-from tests.cli.test_cli_confinement import call, skip_unless_confinable, started
+from tests.cli.test_cli_confinement import (
+    call,
+    skip_unless_confinable,
+    started,
+    worker_without_namespaces,
+)
 from tests.faults.rig import PATIENCE
+from tests.support.shell import Shell
 from tests.support.waiting import eventually, is_running
 from tidegraph.net.auth.users import add_user, write_issued
 from tidegraph.runtime import confinement
@@ -89,6 +96,28 @@ def test_a_running_task_has_no_moment_in_which_to_read_a_new_file(lab):
             worker.resume()
         job.result(PATIENCE)
     expect(not (signs / "read").exists(), "it read the file")
+
+
+@open_bug("K16: without mount namespaces, a new file stays open to the tasks that are running")
+def test_without_namespaces_a_running_task_cannot_read_a_new_file(lab, tmp_path_factory):
+    with contextlib.closing(Shell(tmp_path_factory.mktemp("inner"))) as shell:
+        (work := shell.folder / "work").mkdir()
+        (issued := shell.folder / "issued" / "bob.json").parent.mkdir()
+
+        def look():
+            (work / "started").touch()
+            while not (work / "go").exists():
+                time.sleep(0.01)
+            return attacks.read_files([str(issued)])
+
+        with worker_without_namespaces(lab, shell, work) as client:
+            job = client.submit({"look": (look,)}, "look")
+            eventually((work / "started").exists)
+            shell.succeed("user", "add", "bob", "-o", issued)
+            time.sleep(3)  # for the worker to hear of it
+            (work / "go").touch()
+            found = job.result(PATIENCE)
+    expect(not found, "it read the file")
 
 
 @open_bug("I4: a running task can take a placeholder's name once that has been removed")
