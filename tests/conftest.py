@@ -1,10 +1,21 @@
 """A real cluster for tests that do it no harm. Tests that inject faults start their own."""
 
+import os
 from collections.abc import Iterator
 
 import pytest
 
 from tidegraph import Client, LocalCluster
+from tidegraph.client import current
+
+
+@pytest.fixture(autouse=True)
+def _no_client_of_a_cluster_that_has_gone() -> None:
+    """One that an earlier test dropped is Dask's scheduler until it is collected."""
+    for reference in list(current._open.values()):
+        client = reference()
+        if client is not None and not os.path.exists(client._connection.cluster_file):
+            client.close()
 
 
 @pytest.fixture(scope="session")

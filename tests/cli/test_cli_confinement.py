@@ -43,6 +43,8 @@ class Lab:
         options = "--cluster-file=worker.json", "--slots=2", "--spill-dir=spill", *options
         self.worker = shell.start("worker", *options)
         self.gaps = shell.await_workers(1)["scheduler"]["unconfined"]
+        if not self.confined:  # it says so just after it has joined
+            self.gaps = eventually(lambda: shell.status()["scheduler"]["unconfined"])
 
     def client(self, name):
         return connect(self.shell.folder / f"{name}.json")

@@ -61,7 +61,7 @@ class History:
         self.unreported: dict[int, int] = {}  # each kept output's latest value, until then
         self.admitted = False
         self.announced = False  # as persisted or detached, so its results are to be kept
-        self.done_unheard = False  # it was called done while it had no client to tell
+        self.called_done = self.done_unheard = False  # the second, if it had no client to tell
         self.shelving = self.shelf = 0  # tickets: of the order that is unanswered, and of its shelf
         self.to_shelve: list[int] = []
         self.shelved: set[int] = set()
@@ -683,8 +683,12 @@ class Witness:
         self.irrevocable = ""
         self._returned.clear()
         for graph, g in self._scheduler.core.graphs.items():
-            if g.reported and not g.client:
-                self.histories[graph].done_unheard = True
+            if g.reported and not (history := self.histories[graph]).called_done:
+                history.called_done = True
+                if history.job.plan.keep_seconds and not (g.client or history.announced):
+                    history.done_unheard = True
+                    for task in filter(g.holder.__getitem__, g.outputs):
+                        self._check_copied(g.assignment[task], g.holder[task])
         if self._admitted:
             self._judge_admissions()
         if self._adrift:

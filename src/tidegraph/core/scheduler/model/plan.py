@@ -112,6 +112,7 @@ class Cuts:
     looping: bool = False
     guarding: bool = False  # it has had an importer; see ``policy.guards``
     guarded: dict[int, int] = field(default_factory=dict)  # the bytes of each, once it is made
+    guarded_bytes: int = 0
     sources_guarded: bool = False
     superseded: bool = False  # and it has packs, which go once it is retired
 

@@ -121,16 +121,16 @@ def _thin_out(s: Cluster, g: Graph) -> None:
     safe = [cut for cut in cuts.held if cut.safe]
     fallback = _fallback(s, g, safe)
     newest_saved = next((cut for cut in reversed(cuts.held) if not cut.kept), None)
-    spare = min(tuning.OLD_CUT_BYTES_PER_SLOT * s.slots, room(s) // 2) * bool(g.tally.outputs_left)
+    room = min(tuning.OLD_CUT_BYTES_PER_SLOT * s.slots, _room(s) // 2) * bool(g.tally.outputs_left)
     staying = []
     for cut in reversed(cuts.held):
         # Numbers with more trailing zeros last longer, so the gaps double with age.
         sparse = cuts.taken - cut.number <= 2 * (cut.number & -cut.number)
-        cheap = cut.bytes <= spare if cut.kept else cut.number + 2 > cuts.taken
+        cheap = cut.bytes <= room if cut.kept else cut.number + 2 > cuts.taken
         if cut in (*safe[-1:], newest_saved, cuts.held[-1]):
             staying.append(cut)
         elif (sparse and cheap) or cut is fallback:
-            spare -= cut.bytes * cut.kept
+            room -= cut.bytes * cut.kept
             staying.append(cut)
         else:
             _let_go(s, g, cut)
@@ -153,12 +153,12 @@ def _fallback(s: Cluster, g: Graph, safe: list[Cut]) -> Cut | None:
         sample = view(cut.tasks)[:: 1 + len(cut.tasks) // 100]
         newest = view(safe[-1].tasks)  # which is sorted
         shared = newest.searchsorted(sample, "right") - newest.searchsorted(sample)
-        if 2 * shared.sum() < len(sample) and cut.bytes <= 2 * room(s):  # a wave shrinks that
+        if 2 * shared.sum() < len(sample) and cut.bytes <= 2 * _room(s):  # a wave shrinks that
             return cut
     return None
 
 
-def room(s: Cluster) -> int:
+def _room(s: Cluster) -> int:
     """For one graph's newest cut."""
     sharers = sum([bool(g.tally.outputs_left) for g in s.graphs.values()])
     return int(tuning.CUT_MEMORY_SHARE * s.memory_limit / max(1, sharers))
@@ -270,7 +270,7 @@ def _worth_copying(
     safe = _is_saved(g, frontier) | (replication.backups(g, frontier) > 0)
     gain[safe | (view(g.size).take(frontier) < tuning.BULKY_BYTES)] = np.inf
     order = np.argsort(-gain, kind="stable")
-    fits = (1 + count) * view(g.size).take(frontier[order]).cumsum() <= room(s)
+    fits = (1 + count) * view(g.size).take(frontier[order]).cumsum() <= _room(s)
     chosen = safe[order] | ((gain[order] >= 1) & (fits | storing))
     absent = (order >= len(held)) & ~safe[order]
     wanted, rest = frontier[order[chosen & absent]], frontier[order[~chosen | absent]]

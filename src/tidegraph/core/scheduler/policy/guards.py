@@ -16,11 +16,13 @@ from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.results import Results
 from tidegraph.core.scheduler.model.tasks import ABSENT
-from tidegraph.core.scheduler.policy import cuts, replication
+from tidegraph.core.scheduler.policy import replication
 from tidegraph.core.scheduler.safety import commands
+from tidegraph.core.scheduler.tuning import CUT_MEMORY_SHARE
 from tidegraph.protocol.names import AT_MOST_ONCE, BARRIER, OUTPUT, SPLIT
 
 _MOST_VALUES: Final = 4096  # of one graph; each is looked at every tick
+_MEMORY_SHARE: Final = CUT_MEMORY_SHARE / 4  # of the cluster's, for all graphs
 
 
 def on_news(s: Cluster, g: Graph) -> None:
@@ -39,7 +41,7 @@ def _begin(s: Cluster, g: Graph) -> None:
     if g.cuts.guarding or not g.running or g.failure is not None:
         return
     g.cuts.guarding = True
-    if not g.copies.doubled or g.submit.separate or g.reported or len(s.workers) < 2:
+    if not g.copies.doubled or g.submit.separate or g.reported:
         return
     shared = (np.diff(view(g.reader_start)) > 1) & (view(g.state) != ABSENT)
     shared &= view(g.flags) & (OUTPUT | SPLIT | BARRIER | AT_MOST_ONCE) == 0
@@ -62,21 +64,23 @@ def _weigh(s: Cluster, g: Graph, tasks: list[int]) -> None:
     """These have been made. Let go of those for which there is no room."""
     if not tasks:
         return
-    guarded, room = g.cuts.guarded, 0 if g.user.share.over_cap_ticks else cuts.room(s) // 4
-    room, excess = room - sum(guarded.values()), []
+    guarded, excess = g.cuts.guarded, []
+    room = 0 if g.user.share.over_cap_ticks else _MEMORY_SHARE * s.memory_limit
+    room -= sum([x.cuts.guarded_bytes for x in s.graphs.values() if x is not g])
     for task in tasks:
-        if (size := g.size[task]) <= room + guarded[task]:
-            room, guarded[task] = room + guarded[task] - size, size
+        g.cuts.guarded_bytes -= guarded.pop(task)
+        if g.cuts.guarded_bytes + g.size[task] <= room:
+            guarded[task] = g.size[task]
+            g.cuts.guarded_bytes += g.size[task]
             s.counters["shared values guarded"] += 1
         else:
-            del guarded[task]
             excess.append(task)
     commands.unpin(s, g, excess)
 
 
 def give_up(s: Cluster, g: Graph) -> bool:
     """False if that frees nothing."""
-    guarded, g.cuts.guarded = g.cuts.guarded, {}
+    guarded, g.cuts.guarded, g.cuts.guarded_bytes = g.cuts.guarded, {}, 0
     if g.failure is None:
         commands.unpin(s, g, list(guarded))
     return any(guarded.values())

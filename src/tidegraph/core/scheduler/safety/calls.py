@@ -76,8 +76,8 @@ def on_find(s: Cluster, g: Graph, find: Find) -> None:
             found.assignments.append(g.assignment[task])
             found.sizes.append(g.size[task])
             found.holders.append(s.workers[holder].peer if holder else None)
-        elif g.state[task] == RESTORING:  # see ``storage.await_larger_worker``
-            g.attempts.bounced_at.setdefault((task, -g.copies.saved[task]), s.now)
+        elif g.state[task] == RESTORING:
+            g.copies.sought.add(task)
     s.tell_client(g.client, found)
 
 

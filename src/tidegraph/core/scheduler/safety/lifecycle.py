@@ -9,7 +9,7 @@ from tidegraph.core.scheduler.model.cluster import Cluster, Detached
 from tidegraph.core.scheduler.model.columns import ints, view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Client, User
-from tidegraph.core.scheduler.model.tasks import DONE
+from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
 from tidegraph.core.scheduler.safety import (
     calls,
     exchanges,
@@ -167,11 +167,15 @@ def _room_will_come(s: Cluster) -> bool:
 
 
 def _will_advance(s: Cluster, g: Graph) -> bool:
-    """Not if it waits for its client, or for a resource that nobody may ever bring."""
+    """Not if it waits for its client, or for a resource, worker or storage that may never come."""
     if any(load.runs for load in g.loads.values()):
         return True
     if not g.fully_arrived:
         return s.now < g.heard_at + s.settings.lease
+    if g.copies.saved and (g.reported or g.submit.separate or s.settings.storage_away):
+        unread = (view(g.state) == RESTORING) & (view(g.copies.backups[0]) == NO_WORKER)
+        if s.workers and (RESTORING in g.state if s.settings.storage_away else unread.any()):
+            return False
     needs = [g.submit.needs[index] for index in g.queues.needy]
     offers = [w.resources for w in s.workers.values()]
     met = (any(all(x.get(k, 0) >= n for k, n in need.items()) for x in offers) for need in needs)

@@ -65,6 +65,7 @@ def on_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
     s.counters["values restored"] += 1
     g.attempts.bounced_at.pop(tries := (task, -g.copies.saved[task]), None)
     g.attempts.bounces.pop(tries, None)
+    g.copies.sought.discard(task)
     g.state[task] = TO_DONE[g.state[task]]
     g.holder[task], g.copies.backups[0][task] = w.id, NO_WORKER
     g.tally.held_bytes += g.size[task]
@@ -102,11 +103,14 @@ def _is_worth_waiting_for(s: Cluster, g: Graph, task: int) -> bool:
         return False
     if s.settings.storage_away:
         return True  # until the scheduler is restarted, with the storage or without asking for it
-    tries = task, -g.copies.saved[task]
-    recent = (
-        s.now < g.attempts.bounced_at.setdefault(tries, s.now) + RETURN_LEASES * s.settings.lease
-    )
-    return recent or g.attempts.bounces[tries] < PRECIOUS_STRIKES
+    tries, lease = (task, -g.copies.saved[task]), s.settings.lease
+    # Giving one up calls for those that it was made from, which must not each wait in turn.
+    if tries in g.attempts.bounced_at or s.now >= s.pack_lost_at + lease:
+        since = g.attempts.bounced_at.setdefault(tries, s.now)
+        if s.now < since + RETURN_LEASES * lease or g.attempts.bounces[tries] < PRECIOUS_STRIKES:
+            return True
+    s.pack_lost_at = s.now
+    return False
 
 
 def await_larger_worker(s: Cluster, g: Graph, task: int) -> None:
@@ -115,7 +119,8 @@ def await_larger_worker(s: Cluster, g: Graph, task: int) -> None:
     But a result that its user has is kept for as long as nobody asks for it.
     """
     tries = task, -g.copies.saved[task]
-    if tries not in g.attempts.bounced_at and _is_only_kept(g, task):
+    if _is_only_kept(g, task):
+        g.attempts.bounced_at.pop(tries, None)
         return
     since = g.attempts.bounced_at.setdefault(tries, s.now)
     if s.now >= since + RETURN_LEASES * s.settings.lease:
@@ -125,12 +130,13 @@ def await_larger_worker(s: Cluster, g: Graph, task: int) -> None:
 def _is_only_kept(g: Graph, task: int) -> bool:
     told = g.submit.separate or (g.submit.persist and g.reported)
     read = g.needed[task] > 1 + g.copies.kept[task] + (task in g.copies.pinned)
-    asked = g.lending.claims.get(task) or task in g.lending.watchers
+    asked = g.lending.claims.get(task) or task in g.lending.watchers or task in g.copies.sought
     return told and g.flags[task] & (OUTPUT | INLINE) == OUTPUT and not (read or asked)
 
 
 def _give_up(s: Cluster, g: Graph, task: int) -> None:
     s.counters["values not restored"] += 1
+    g.copies.sought.discard(task)
     repair.unsave(s, g, task)
     if g.needed[task] > g.copies.kept[task]:
         repair.activate(s, g, task)
