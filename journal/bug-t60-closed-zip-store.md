@@ -6,7 +6,7 @@
 
 **Cause.** Zarr opens such a store as it is unpickled, in the mode that it had.
 
-**Fix.** A store that is not open is rebuilt without opening anything (`values/zip_stores.py`). If it is used it opens then, as in a serial run.
+**Fix.** A store that is not open is rebuilt without opening anything (`values/zip_stores.py`). If it is used it opens then, as in a serial run. It keeps its list of files: at first it did not, and an independent tester showed that its groups then had no members (`closed_zip_store_lists_nothing.py`).
 
 **Test.** `tests/bugs/writers/closed_zip_store_is_emptied.py`.
 

@@ -14,7 +14,7 @@ from typing import Any
 class _Listed(zipfile.ZipFile):
     """Reads by the writer's list. What that has stored stays where it is, whatever it adds."""
 
-    def __init__(self, path: str, entries: list[zipfile.ZipInfo]) -> None:
+    def __init__(self, path: str | io.BytesIO, entries: list[zipfile.ZipInfo]) -> None:
         super().__init__(path)
         self.filelist, self.NameToInfo = entries, {entry.filename: entry for entry in entries}
 
@@ -29,7 +29,7 @@ def reduce(store: Any) -> Any:
         return NotImplemented
     state = store.__getstate__() | {"path": store.path.absolute()}
     if not is_open:
-        return _rebuild_closed, (type(store), state)
+        return _rebuild_closed, (type(store), state, archive and list(archive.filelist))
     with store._lock:
         if archive._didModify:
             archive.fp.flush()
@@ -44,9 +44,13 @@ def _rebuild(kind: type, state: dict[str, Any], entries: list[zipfile.ZipInfo]) 
     return store
 
 
-def _rebuild_closed(kind: type, state: dict[str, Any]) -> Any:
+def _rebuild_closed(
+    kind: type, state: dict[str, Any], entries: list[zipfile.ZipInfo] | None
+) -> Any:
+    """Zarr lists a closed archive without opening it. One that was never open has no list."""
     store: Any = object.__new__(kind)
     vars(store).update(state, _is_open=False, _lock=threading.RLock())
-    store._zf = zipfile.ZipFile(io.BytesIO(), "w")  # so that it can be closed again
-    store._zf.close()
+    if entries is not None:
+        store._zf = _Listed(io.BytesIO(), entries)
+        store._zf.close()
     return store

@@ -106,7 +106,8 @@ def _reduce_archive(archive: Any) -> Any:
         return _reopened(archive, _place_of(descriptor, file.path))
     named = next(iter(archive.storage_args), archive.storage_options.get("fo"))
     is_relative = isinstance(named, str | os.PathLike) and not os.path.isabs(named)
-    return _reopened(archive, file.path) if is_relative else NotImplemented
+    is_direct = type(getattr(archive.of, "fs", None)).__name__ == "LocalFileSystem"
+    return _reopened(archive, file.path) if is_relative and is_direct else NotImplemented
 
 
 def _reduce_references(own: Any) -> Any:
