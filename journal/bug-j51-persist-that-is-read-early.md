@@ -12,4 +12,4 @@
 
 **Test.** `tests/bugs/core/one_death_fails_a_persist_that_is_being_read.py`, also with `--detach`. `test_one_death_does_not_fail_a_persist_that_is_read_early` is expected to fail if the reader comes late.
 
-**Cost.** Those values stay in memory, twice, until the graph is complete. They are given up under a cap or on a full worker. A `persist` that waits is not affected.
+**Cost.** Those values stay in memory, twice, until the graph is complete, and each crosses the network. An independent tester read two sums of 1.9 GB at once: 1 GB was sent where none had been, which took 1.7 times as long on loopback, and 6 to 9 times on links of 30 MB/s. They are given up under a cap or on a full worker. A `persist` that waits is not affected.

@@ -8,6 +8,6 @@
 
 **Fix.** That somebody has asked is noted apart from the clock, which starts at the first failure (`safety/storage.py`).
 
-**Test.** `tests/bugs/core/waiting_uses_up_a_saved_values_time.py`.
+**Test.** `tests/bugs/core/waiting_uses_up_a_saved_values_time.py` and `waiting_cuts_short_the_wait_for_a_mount.py`.
 
 **Cost.** None that we know of.

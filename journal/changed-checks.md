@@ -1005,3 +1005,15 @@ Judged by another independent reviewer.
 | The marks of K8 and K11, the mutant `paused-for-ever`, and `test_state_mirror.py` | Likewise |
 | `test_no_interrupt_keeps_a_later_write_waiting` and `test_no_other_thread_works_on_expressions` | Likewise |
 | Simulator: the time bound allows for the slot that writes must leave | Right, since that slot is promised to others. But it is weaker in that one case, and no tally shows how often it applies |
+
+## The checks that five more seeds changed
+
+Judged by an independent reviewer, who ran the old checks on the new core.
+
+| Check | Verdict |
+|---|---|
+| Simulator: complaints about a fragile graph's values are not counted while a link is really late | The old check was wrong, since a last copy must outlast a late link. The new one is slightly wider than the core's rule, but only while the fault lasts |
+| Simulator: a task begins to wait only once some worker suits its graph | The old check was wrong, and the new one hides nothing |
+| Simulator: a job that was called done with no client needs no second copy when one comes | The old check was wrong. The new one was **weaker; tightened** as the reviewer asked, to judge the copies when the job is called done |
+| `test_a_higher_priority_goes_first_among_futures` imports its module on both workers first | The assertion is unchanged, and the wait is stronger |
+| The drivers' stand-in for a slot is never `stalled` | No check changes. Those tests do not cover that path |

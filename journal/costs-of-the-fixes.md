@@ -30,3 +30,20 @@ The same figures were taken for 133b7ef and b15a20e, three times each in turn, o
 | A small calm night, in seconds | 21.8 (16.7 to 22.8) | 22.4 (18.6 to 23.1) |
 
 Every pair of ranges overlaps. Costs on other paths, and in memory, are in each bug's own file.
+
+## All the fixes
+
+The same figures for b0425c1 and 6ca548c, three times each in turn. The night was `real-night --engines tidegraph --nights calm --users 24 --scale 0.25 --keep-state`,
+with the workloads `anomaly`, `quadratic-means`, `vorticity`, `regional-means`, `resample` and `netcdf-files`.
+
+| | b0425c1 | 6ca548c |
+|---|---|---|
+| One task | 7.6 (7.1 to 11.0) | 10.0 (9.2 to 10.8) |
+| One call | 5.7 (5.6 to 9.9) | 8.2 (6.8 to 11.2) |
+| Persist 800 MB, and sum it | 362 (298 to 363) | 390 (356 to 408) |
+| A detached job of 80 MB | 70 (60 to 72) | 425 (370 to 469) |
+| Zarr, 200 chunks of 4 MB | 627 (614 to 788) | 846 (829 to 952) |
+| Zarr, 4,000 chunks of 8 kB | 3,882 (3,506 to 4,363) | 5,888 (5,559 to 6,539) |
+| A small calm night, in seconds | 12.9 (10.4 to 14.9) | 11.2 (9.5 to 12.1) |
+
+The detached job and both writes are slower beyond doubt. A round trip is probably 2 ms slower, though the ranges overlap. The night shows no cost.

@@ -61,7 +61,7 @@ class Copies:
     saved: "array[int]" = field(default_factory=_ints)  # a column of packs, once there are any
     packs: set[int] = field(default_factory=set)  # whose files may exist
     sought: set[int] = field(default_factory=set)  # being restored, and a client has asked
-    failed_saves: int = 0  # packs in a row that could not be written
+    failed_saves: dict[int, int] = field(default_factory=dict)  # in a row, by draining worker
     saving: "dict[int, tuple[int, list[int], list[int]]]" = field(default_factory=dict)
     """By pack: the worker that is writing it, its tasks and their assignments."""
 

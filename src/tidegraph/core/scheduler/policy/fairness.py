@@ -15,6 +15,7 @@ from collections import Counter
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User
+from tidegraph.core.scheduler.policy import suiting
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import (
     HEAD_START_MICROS,
@@ -87,12 +88,21 @@ def bill_running(s: Cluster) -> None:
     for user, micros in overrun.items():
         user.share.clock += micros - user.share.overrun
         user.share.overrun = micros
-    waiting = {g.user for g in s.runnable.values()}
+    waiting = {g.user for g in s.runnable.values() if _is_short_of_slots(s, g)}
     if not s.pool.idle:
         waiting.update(x for x in s.users.values() if sum(x.runs.values()) > running[x])
     for user in running:
         if waiting <= {user}:
             s.pool.share.front = max(s.pool.share.front, user.share.clock)
+
+
+def _is_short_of_slots(s: Cluster, g: Graph) -> bool:
+    """Whether that is why its ready tasks wait, and not a cap or a need that no worker meets."""
+    if 0 < g.user.slot_cap <= g.user.slots:
+        return False
+    if suiting.has_only_particular(g):
+        return any(suiting.is_wanted_by(w, g) for w in s.accepting.values())
+    return True
 
 
 def find_starved(s: Cluster) -> None:

@@ -84,7 +84,8 @@ def may_leave(s: Cluster, g: Graph, task: int) -> bool:
 
 def _is_to_be_saved(s: Cluster, g: Graph, task: int) -> bool:
     """Whether storage is to stand in for a second worker, and has not failed at that."""
-    wanted = s.settings.storage and len(s.accepting) < 2 and g.copies.failed_saves < MAX_STRIKES
+    failed = (n >= MAX_STRIKES and x in s.workers for x, n in g.copies.failed_saves.items())
+    wanted = s.settings.storage and len(s.accepting) < 2 and not any(failed)
     return wanted and not (g.copies.saved and g.copies.saved[task] > s.restart_ticket)
 
 

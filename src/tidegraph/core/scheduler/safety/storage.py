@@ -38,12 +38,13 @@ def save(s: Cluster, g: Graph, holder: Worker, tasks: list[int]) -> None:
     s.outbox(holder.id).append(Save(g.id, pack, names))
 
 
-def on_saved(s: Cluster, _: Worker, report: Saved) -> None:
+def on_saved(s: Cluster, w: Worker, report: Saved) -> None:
     g = s.graphs[report.graph]
     tasks, names = g.copies.saving.pop(report.pack)[1:]
     s.counters["packs saved" if report.ok else "packs not saved"] += 1
     s.stirred[g.id] = g
-    g.copies.failed_saves = 0 if report.ok else g.copies.failed_saves + 1
+    if s.leaving[w.id]:
+        g.copies.failed_saves[w.id] = 0 if report.ok else g.copies.failed_saves.get(w.id, 0) + 1
     if report.ok:
         index = columns.ints(tasks)
         same = view(g.assignment).take(index) == columns.ints(names)
