@@ -10,7 +10,7 @@
 
 - The first task of a graph or a `map` to be given a generator directly may draw. Later ones get a copy that raises if it is drawn from as it is. The first one's is watched, as below, among all its client's graphs and calls if it is a call of `delayed` or `map` ([N55](bug-n55-second-look-is-refused.md)), so a loop of `compute`s no longer repeats its numbers.
 - Anywhere else a copy is *watched*: inside an object, in a collection, in a task's result, in scattered data, or in a call that is submitted singly ([V22](bug-v22-calls-repeat-random-numbers.md)). At its first draw the task asks the scheduler whether another has drawn from that state of that generator, and raises if so. A rerun of the same task may. The scheduler remembers 32,768 states for each user and saves none, but after a restart workers remind it of their latest.
-- A global of one of the analyst's own modules is replaced by a watched copy when the module has been run (`runtime/executor/module_generators.py`). Draws during an import do not count, since every process rightly repeats them. Afterwards only one of a client's processes may draw from that state. A `random.Random` that something else holds too is watched where it is, by a change of its class.
+- A global of one of the analyst's own modules is replaced by a watched copy when the module has been run (`runtime/executor/module_generators.py`). Draws during an import do not count, since every process rightly repeats them. Afterwards only one of a client's processes may draw from that state. A `random.Random` that something else holds too is watched where it is, by a change of its class, unless its `seed` is bound elsewhere ([N63](bug-n63-reseeded-generators-are-refused.md)).
 
 **Still open,** because right code looks the same from outside:
 

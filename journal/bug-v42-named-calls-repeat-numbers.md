@@ -10,4 +10,4 @@
 
 **Test.** `test_a_loop_of_calls_is_watched_whatever_their_keys` and `tests/bugs/client/named_delayed_calls_repeat_numbers.py`.
 
-**Cost.** The first draw of such a task waits for the scheduler's disk, for up to 64 generators in a graph.
+**Cost.** The first draw of such a task waits for the scheduler's disk, for up to 64 generators in a graph. Setting a `Generator` back between such calls is now refused, as it is between plain ones ([N63](bug-n63-reseeded-generators-are-refused.md)).

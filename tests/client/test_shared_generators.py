@@ -520,3 +520,19 @@ def test_a_loop_of_calls_is_watched_whatever_their_keys(client, way):
     assert LOOPS[way](0, generator) == np.random.default_rng(0).random()
     with pytest.raises(TaskError, match="give each task a seed"):
         LOOPS[way](1, generator)
+
+
+def test_a_modules_generator_may_be_seeded_through_an_alias(client, tmp_path, monkeypatch):
+    (code := tmp_path / "code").mkdir()
+    source = "import random; own = random.Random(0); seed, choice = own.seed, own.choice"
+    (code / "aliased.py").write_text(source)
+    monkeypatch.syspath_prepend(code)
+
+    def use(i):
+        (tmp_path / f"met-{i}").touch()
+        while not (tmp_path / f"met-{1 - i}").exists():
+            time.sleep(0.01)
+        __import__("aliased").seed(0)
+        return __import__("aliased").choice(range(999))
+
+    assert client.gather(client.map(use, range(2))) == [random.Random(0).choice(range(999))] * 2

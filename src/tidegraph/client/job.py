@@ -28,6 +28,7 @@ from tidegraph.protocol.wire import AskProgress
 from tidegraph.values import decode
 
 _BAR_DELAY: Final = 0.5  # quicker graphs get no bar
+_COPY_SECONDS: Final = 10.0
 
 
 class Plan(NamedTuple):
@@ -325,7 +326,10 @@ class PersistedOutputs:
 
     def __init__(self, job: Job) -> None:
         self.job = job
-        self.copies: dict[int, Any] = {}  # by task: see ``kept_classes``
+        self._copying: Job | None = None  # see ``kept_classes``
+        self._copied_tasks: list[int] = []
+        self._copies: dict[int, Any] = {}
+        self._patience = _COPY_SECONDS
         self._hold = _Hold()
         # At exit the client closes, which frees everything at once.
         weakref.finalize(self._hold, job._connection.post, job._remote.retire).atexit = False
@@ -353,13 +357,23 @@ class PersistedOutputs:
     def fetch(self, handle: Persisted) -> Any:
         return self.job._client.get({"fetch": handle}, "fetch")
 
-    def copy_if_within(self, most_bytes: int) -> None:
+    def begin_to_copy(self, most_bytes: int) -> None:
+        """Fetch the outputs, unless they are larger. That needs a slot, so it does not wait."""
         graph, tasks = self.job._remote.graph, self.job._plan.outputs
         view = self.job._connection.ask(AskProgress, graph).result
         if isinstance(view, GraphView) and view.state == "done" and view.held_bytes <= most_bytes:
             fetching = {("fetch", task): Persisted(graph, task, self) for task in tasks}
-            values = self.start_unnoticed(fetching, list(fetching)).result()
-            self.copies = {task: x for (_, task), x in zip(fetching, values, strict=True)}
+            self._copying = self.start_unnoticed(fetching, list(fetching))
+            self._copied_tasks = [task for _, task in fetching]
+
+    def copies(self) -> dict[int, Any]:
+        """By task, if they have come. Only the first call waits for them."""
+        if (copying := self._copying) is not None:
+            patience, self._patience = self._patience, 0.0
+            if copying._done.wait(patience):
+                self._copying = None
+                self._copies = dict(zip(self._copied_tasks, copying.result(), strict=True))
+        return self._copies
 
     def failure(self) -> Exception | None:
         """Why the data can no longer be read, if it cannot."""

@@ -62,13 +62,10 @@ def note_kept(sent: set[Any]) -> Kinds:
 
 
 def note_persisted(outputs: PersistedOutputs) -> None:
-    """A task cannot read a handle, so a global that is bound to these must be sent with copies.
-
-    They are fetched now, while the caller is waiting for the cluster anyway.
-    """
+    """A task cannot read a handle, so a global that is bound to these must be sent with copies."""
     if any(x.has_graph and x.holders() for x in list(scripts.Global.known.values())):
         with contextlib.suppress(Exception):  # nothing may ever need them
-            outputs.copy_if_within(_MOST_BYTES)
+            outputs.begin_to_copy(_MOST_BYTES)
 
 
 def changed(among: Kinds | None = None) -> tuple[bytes, ...]:
@@ -169,7 +166,8 @@ class _WithChunks(_Pickler):
     def reducer_override(self, obj: Any) -> Any:
         if type(obj) is Persisted:
             key: Any = obj.key
-            if key.task in (copies := getattr(key.owner, "copies", {})):
+            copies = key.owner.copies() if isinstance(key.owner, PersistedOutputs) else {}
+            if key.task in copies:
                 return frozen.same, (copies[key.task],)
         return super().reducer_override(obj)
 

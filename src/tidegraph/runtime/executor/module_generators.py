@@ -5,11 +5,12 @@ Draws that are made during an import are rightly the same everywhere, and do not
 """
 
 import functools
+import gc
 import random
 import sys
 import zipimport
 from importlib.machinery import ModuleSpec, SourceFileLoader
-from types import ModuleType
+from types import MethodType, ModuleType
 from typing import Any, Final
 
 from tidegraph.values import randomness
@@ -45,5 +46,11 @@ def _replace_generators(module: ModuleType) -> None:
         if sys.getrefcount(named[name]) == _ONLY_ITS_MODULE:
             named[name] = randomness.of_module(named[name], f"{module.__name__}.{name}")
             _undrawn.append(named[name])
-        elif type(named[name]) is random.Random:
+        elif type(named[name]) is random.Random and not _is_seeded_unseen(named[name]):
             _undrawn.append(randomness.watch_in_place(named[name], f"{module.__name__}.{name}"))
+
+
+def _is_seeded_unseen(generator: random.Random) -> bool:
+    """A method that has been bound already is not that of its new class."""
+    bound = (holder for holder in gc.get_referrers(generator) if type(holder) is MethodType)
+    return any(getattr(method, "__name__", "") in ("seed", "setstate") for method in bound)
