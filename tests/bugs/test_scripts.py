@@ -119,7 +119,13 @@ NEEDS = [
     (
         "a C compiler",
         lambda: succeeds("cc", "--version"),
-        ("read_error_at_restart_", "spool_read_error_", "refused_submission_runs_on_slow_"),
+        (
+            "read_error_at_restart_",
+            "spool_read_error_",
+            "results_stay_in_a_mirror_",
+            "failing_state_disk_then_unreadable_",
+            "refused_submission_runs_on_slow_",
+        ),
     ),
     ("16 GB of free memory", lambda: psutil.virtual_memory().available > 16e9, ("huge_value_",)),
     (

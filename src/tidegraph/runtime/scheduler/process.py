@@ -38,7 +38,7 @@ from tidegraph.runtime.checkpoints.folders import Folders, make_root, root_of
 from tidegraph.runtime.scheduler import heap, standby
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.driver import Driver, Outdated, Service
-from tidegraph.runtime.scheduler.sessions.shelves import may_be_unmounted
+from tidegraph.runtime.scheduler.sessions.shelves import may_be_unmounted, results_lacking
 from tidegraph.runtime.scheduler.state import home, recovery, roster, stakes
 from tidegraph.runtime.scheduler.state.files import About
 from tidegraph.runtime.scheduler.state.folder import Forestalled, StateError, StateFolder
@@ -81,8 +81,12 @@ async def scheduler(
                 home.require_mounted(config.cluster_file, homes)
                 await home.require_named(config.cluster_file, homes, About.of(cluster))
             elif previous and not stakes.detached_jobs(recovered.core):
+                look = partial(_look_at, mirror, config.cluster_file, cluster, recovered)
                 about = About.of(cluster)
-                await home.require_mirror(config.cluster_file, homes, mirror, about, previous.epoch)
+                await home.require_mirror(config.cluster_file, homes, look, about, previous.epoch)
+            else:
+                lacking = results_lacking(recovered.core, state_folder.path)
+                await home.require_results(config.cluster_file, mirror.root, lacking)
             mirror.watch(partial(home.note_mirror, config.cluster_file, cluster.epoch))
             config = replace(config, mirrors=home.remember(config.cluster_file, homes, mirror.root))
             if mirror.root is not None:
@@ -187,6 +191,11 @@ def _recover(
             folder.root,
         )
     return state
+
+
+def _look_at(mirror: NoMirror, cluster_file: Path, cluster: ClusterFile, state: Recovered) -> None:
+    mirror.predecessors()
+    Marks(cluster_file, cluster, mirror.mark_file).require_mirrored(state.ledger)
 
 
 def _is_last(config: SchedulerConfig, cluster: ClusterFile) -> bool:

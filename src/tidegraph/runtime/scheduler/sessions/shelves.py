@@ -58,6 +58,11 @@ def storage_in_use(core: SchedulerCore) -> set[Path]:
     return {_folder_of(place).parent for place in places}
 
 
+def results_lacking(core: SchedulerCore, state: Path) -> list[str]:
+    saved = (g.id for g in core.graphs.values() if g.shelf.saved and g.shelf.place == _WITH_STATE)
+    return [name for name in map(results_name, saved) if not os.path.exists(state / name)]
+
+
 def _folder_of(place: str) -> Path:
     return Path(place.rpartition("#")[0])
 

@@ -19,11 +19,10 @@ import msgspec
 
 from tidegraph.net.auth.clusterfile import private_folder, sync_folder, write_private
 from tidegraph.runtime.checkpoints.threads import DaemonPool
-from tidegraph.runtime.confinement.paths import mount_table
+from tidegraph.runtime.confinement.paths import identity, mount_table
 from tidegraph.runtime.scheduler.state import recovery
 from tidegraph.runtime.scheduler.state.files import About
-from tidegraph.runtime.scheduler.state.folder import StateError
-from tidegraph.runtime.scheduler.state.mirror import NoMirror
+from tidegraph.runtime.scheduler.state.folder import StateError, sync_path
 
 _MOST_MIRRORS: Final = 8
 _LOOK_SECONDS: Final = 5.0  # it may be because the folder hangs that another has been given
@@ -64,29 +63,58 @@ def note_mirror(cluster_file: Path, epoch: int, may_stand_in: bool) -> None:
     path = _current_path(cluster_file)
     if not may_stand_in:
         with contextlib.suppress(OSError):
-            write_private(path, epoch, make_folder=False)
+            path.touch(0o600)
+            path.write_text(f"{epoch} {_stamp(path)}")
+            sync_path(path)
+            sync_folder(path.parent)
     elif path.exists():
         path.unlink()
         sync_folder(path.parent)
 
 
 async def require_mirror(
-    cluster_file: Path, folders: list[Path], mirror: NoMirror, ours: About, last_epoch: int
+    cluster_file: Path, folders: list[Path], look: Callable[[], None], ours: About, last_epoch: int
 ) -> None:
-    """Before resuming a state with no detached job: only such a one is left for its mirror."""
+    """Before resuming a state with no detached job: only such a one is left for its mirror.
+
+    ``look`` raises ``OSError`` if the mirror cannot be read.
+    """
     with contextlib.suppress(OSError, ValueError):
-        if int(_current_path(cluster_file).read_bytes()) >= last_epoch:
+        epoch, stamp = (path := _current_path(cluster_file)).read_text().split()
+        if int(epoch) >= last_epoch and stamp == _stamp(path):
             return
     try:
         if str(folders[-1]) in _read(cluster_file).mounts:
-            mirror.predecessors()
+            look()
     except OSError as error:
         raise StateError(
-            f"the last scheduler did not stop cleanly, and its mirror in {folders[-1]} may have "
+            f"the state is a copy, or did not stop cleanly. Its mirror in {folders[-1]} may have "
             f"jobs that the state lacks, but cannot be read: {error}. Mend that, or start without "
             "--state-mirror to give up any such jobs"
         ) from None
     await require_named(cluster_file, folders, ours, only_mirrors=True)
+
+
+async def require_results(cluster_file: Path, mirror: Path | None, lacking: list[str]) -> None:
+    """Before resuming without the last mirror, which alone may have the results that are named."""
+
+    def has(root: Path | None, name: str) -> bool:
+        with contextlib.suppress(OSError):
+            return root is not None and any(root.glob(f"epoch-*/{name}"))
+        return False
+
+    last = next(map(Path, _read(cluster_file).mirrors), None)
+    if not lacking or last is None or last == mirror:
+        return
+    looking = DaemonPool(1, "state-home").run(
+        lambda: any(has(last, name) and not has(mirror, name) for name in lacking)
+    )
+    await asyncio.wait([looking], timeout=_LOOK_SECONDS)
+    if looking.done() and looking.result():
+        raise StateError(
+            f"only the mirror in {last.parent} has some jobs' results. Give it as --state-mirror "
+            f"until status no longer counts them, or delete {_path(cluster_file)} to give them up"
+        )
 
 
 def mount_check(cluster_file: Path, folder: Path) -> Callable[[], None]:
@@ -164,6 +192,12 @@ def _path(cluster_file: Path) -> Path:
 
 def _current_path(cluster_file: Path) -> Path:
     return private_folder(cluster_file) / "state-current"
+
+
+def _stamp(path: Path) -> str:
+    """Which a copy from a backup does not share."""
+    _, number, birth = identity(str(path)) or (0, 0, b"")
+    return f"{number}-{birth.hex()}"
 
 
 def _read(cluster_file: Path) -> _Home:

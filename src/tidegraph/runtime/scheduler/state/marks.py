@@ -47,6 +47,11 @@ class Marks:
             with contextlib.suppress(OSError):
                 overwrite(file, msgspec.json.encode(mark).ljust(_FILE_BYTES))
 
+    def require_mirrored(self, ledger: Ledger) -> None:
+        """Raises ``OSError`` unless the mirror's mark can be read, and the state has its step."""
+        if self._mirrored and self.outdates(_read(self._mirrored), ledger):
+            raise OSError("it did not answer at first")
+
     def last_left(self) -> Mark | None:
         marks = [_read(self._file)]
         with contextlib.suppress(OSError):  # a mirror that fails stops nothing

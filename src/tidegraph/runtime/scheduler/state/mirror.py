@@ -315,7 +315,6 @@ class Mirror(NoMirror):
 
     def tidy(self, graphs: Mapping[int, GraphEntry], is_living: Callable[[int], bool]) -> None:
         with contextlib.suppress(OSError):
-            self._rescue_results()
             if self._published:
                 files.remove_unneeded(self._path, self._published, graphs)
                 self._remove_older()
@@ -332,6 +331,7 @@ class Mirror(NoMirror):
             write_private(self._path / files.ABOUT, self._about, make_folder=False)
 
     def _remove_older(self) -> None:
+        self._rescue_results()
         for writer, path in self._ours_and_older():
             if writer < self._origin and (path / files.ABOUT).exists():  # it may be the last copy
                 shutil.rmtree(aside := self._root / SET_ASIDE, ignore_errors=True)
@@ -341,7 +341,7 @@ class Mirror(NoMirror):
                 shutil.rmtree(path, ignore_errors=True)
 
     def _rescue_results(self) -> None:
-        """If it was away at the start it has inherited none, and may have the only sound ones."""
+        """Those that were not inherited, as when it was away, may be the only sound ones."""
         for writer, copy in reversed(self._ours_and_older()):
             if writer >= self._origin and copy != self._path:
                 for file in lacking(copy, self._path):
