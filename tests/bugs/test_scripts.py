@@ -104,6 +104,7 @@ NEEDS = [
             "second_mount_",
             "results_are_not_offered_",
             "results_stay_in_",
+            "lost_list_is_",
             "small_results_fill_",
             "spool_on_the_",
             "event_logs_fill_",
