@@ -104,6 +104,7 @@ NEEDS = [
             "second_mount_",
             "results_are_not_offered_",
             "results_stay_in_",
+            "lost_list_is_",
             "small_results_fill_",
             "spool_on_the_",
             "event_logs_fill_",
@@ -119,7 +120,13 @@ NEEDS = [
     (
         "a C compiler",
         lambda: succeeds("cc", "--version"),
-        ("read_error_at_restart_", "spool_read_error_", "refused_submission_runs_on_slow_"),
+        (
+            "read_error_at_restart_",
+            "spool_read_error_",
+            "results_stay_in_a_mirror_",
+            "failing_state_disk_then_unreadable_",
+            "refused_submission_runs_on_slow_",
+        ),
     ),
     ("16 GB of free memory", lambda: psutil.virtual_memory().available > 16e9, ("huge_value_",)),
     (
