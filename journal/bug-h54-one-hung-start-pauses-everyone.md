@@ -6,10 +6,8 @@
 
 **Cause.** The fix of K15 paused a worker for any executor that hung as it started.
 
-**Fix.** A worker pauses for that only if it has no client's executor that works, so that the pause stops nobody.
+**Fix.** While the worker has a client's executor that works, the pause lasts 2 s, which is enough to hand the tasks back. The first fix did not pause such a worker at all. An independent tester showed that one idle notebook then kept a new client's task stuck beside a healthy worker.
 
-**Still open.** An independent tester showed that an idle client counts too, so a new client's task can wait beside a healthy worker. `hung_home_folder_beside_an_idle_client.py` is expected to fail.
+**Test.** `tests/bugs/operating/hung_home_folder_pauses_busy_workers.py`, and `hung_home_folder_beside_an_idle_client.py`.
 
-**Test.** `tests/bugs/operating/hung_home_folder_pauses_busy_workers.py`.
-
-**Cost.** Such a worker keeps the new client's task until the folder answers or its other clients have gone, as it did before the fix of K15.
+**Cost.** While the folder hangs, such a worker may be given the new client's tasks again. Each time they wait 10 s, and its other clients a few seconds.

@@ -10,7 +10,7 @@ That large graphs on a crowded cluster took up to 133 s is from [runs of the cha
 
 **Fix.** Partly. Before each executor is forked, a helper hides the folder in a mount namespace, which the fork server keeps (`runtime/confinement/shelter.py`). While helpers get no answer within 2 s, executors start from the last such namespace, and never touch the storage. Libraries are not preloaded meanwhile, and tasks do not see what has been mounted privately since.
 
-Such a worker also kept the tasks that it had been given, for as long as the storage hung, though others stood idle. Now one whose executor has not started 10 s after it was forked ends it, pauses, and hands its tasks back. It goes on once the next has started. It does not pause while another client's executor works there ([H54](bug-h54-one-hung-start-pauses-everyone.md)). Draining it instead could lose the only copies of its values. Libraries are not preloaded during any such hang, since that would hold up the fork server.
+Such a worker also kept the tasks that it had been given, for as long as the storage hung, though others stood idle. Now one whose executor has not started 10 s after it was forked ends it, pauses, and hands its tasks back. It goes on once the next has started. It pauses only briefly if another client's executor works there ([H54](bug-h54-one-hung-start-pauses-everyone.md)). Draining it instead could lose the only copies of its values. Libraries are not preloaded during any such hang, since that would hold up the fork server.
 
 **Still open.** A worker that joins while the storage hangs has no such namespace, and nor has one with only Landlock. A folder cannot be hidden without being looked up, so the choices are all bad:
 

@@ -40,6 +40,7 @@ _HARVEST_SECONDS: Final = 0.01
 _BULKY_HARVEST_SECONDS: Final = 0.04
 _LONGEST_TICK: Final = 0.5  # a longer gap means that this machine was frozen
 _STUCK_SECONDS: Final = 10.0  # with a batch, and neither running it nor saying that it has ended
+_BRIEF_PAUSE_SECONDS: Final = 2.0
 _WATCH_SECONDS: Final = 0.02
 _LONGEST_NONE: Final = 64
 _SPARES: Final = 8  # or twice as many, for a bulky batch
@@ -214,15 +215,19 @@ class Slot:
     def _time_start(self, executor: Executor, elapsed: float) -> None:
         """A path that it must hide may hang. The executor that replaces it shows for how long.
 
-        A pause would stop the clients whose executors work, so they must all have gone first.
+        A pause stops the clients whose executors work too, so beside them it is only long enough
+        to hand the tasks back.
         """
-        if executor.ready or self._pool.serves_a_client:
+        is_over = self._starting > _STUCK_SECONDS + _BRIEF_PAUSE_SECONDS
+        if executor.ready or (is_over and self._pool.serves_a_client):
             self._starting = 0.0
-        elif self._out is not None and executor.child.pid and not executor.child.dying:
+            return
+        is_awaited = self._out is not None and executor.child.pid and not executor.child.dying
+        if is_awaited or self.stalled:
             self._starting += elapsed
-            if self.stalled:
-                logger.warning("An executor hangs as it starts, so this worker pauses")
-                executor.child.kill()
+        if is_awaited and self.stalled:
+            logger.warning("An executor hangs as it starts, so this worker pauses")
+            executor.child.kill()
 
     def _time_run(self, out: _Out, elapsed: float) -> None:
         """Count a tick against the run in progress. No fault of ours uses up a task's time."""

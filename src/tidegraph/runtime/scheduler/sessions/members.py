@@ -6,6 +6,7 @@ import os
 import socket
 import time
 from collections import Counter
+from concurrent.futures import Future
 
 import psutil
 
@@ -53,6 +54,7 @@ class Members:
         self._users: dict[Principal, User] = {}  # the analysts who are not revoked
         self._entries: list[User] = []  # of every list that there has been
         self._mender = DaemonPool(1, "tidegraph-users")
+        self._rewriting: Future[None] | None = None
         self._users_stamp: tuple[int, int] | None = None
         self._warned = False
         self._probing = Pace()
@@ -209,10 +211,12 @@ class Members:
             listed = read_entries(path)
         except FileNotFoundError:
             # Revoking never removes it: nobody has been added yet, its disk is away, or it is lost.
-            if self._users_stamp is not None and os.path.isdir(path.parent):
-                logger.warning("the list of users has gone, and is written again")
+            is_under_way = self._rewriting is not None and not self._rewriting.done()
+            if self._entries and not is_under_way and os.path.isdir(path.parent):
+                if self._users_stamp is not None:
+                    logger.warning("the list of users has gone, and is written again")
                 self._users_stamp = None
-                self._mender.submit(mend_list, cluster_file, self._entries)
+                self._rewriting = self._mender.submit(mend_list, cluster_file, self._entries)
             return
         except OSError as error:
             logger.warning("keeping the old list of users: %s", error)
