@@ -14,7 +14,7 @@ from tests.faults.test_failing_state_disk import collect, gated
 from tests.support.waiting import eventually
 from tidegraph import ClusterError, at_most_once
 from tidegraph.net.auth.clusterfile import write_private
-from tidegraph.net.auth.users import add_user, users_path
+from tidegraph.net.auth.users import add_user, revoke_user, users_path
 from tidegraph.runtime.scheduler.state import files
 from tidegraph.runtime.scheduler.state.ledger import Ledger
 
@@ -312,6 +312,28 @@ def test_whoever_an_earlier_release_has_revoked_stays_so(rig, running):
     with contextlib.suppress(ClusterError):
         rig.connect(rig.folder / "eve.json").status()
         expect(False, "she was let in")
+
+
+@pytest.mark.parametrize(
+    "harm",
+    [lambda _: b"", lambda data: data[:40], lambda data: data.replace(b"ada", b"a\xffa")],
+    ids=["emptied", "cut short", "garbled"],
+)
+def test_a_damaged_list_of_users_catches_up(rig, harm):
+    start(rig, 0)
+    for name in ("ada", "eve"):
+        add_user(rig.cluster_file, name).write(rig.folder / f"{name}.json")
+    revoke_user(rig.cluster_file, "eve")
+    known = rig.folder.glob
+    eventually(lambda: any(b'"name": ""' in x.read_bytes() for x in known("mirror/*/users-*.json")))
+    stop_cleanly(rig)
+    path = users_path(rig.cluster_file)
+    path.write_bytes(damaged := harm(path.read_bytes()))
+    rig.start_scheduler()
+    rig.connect(rig.folder / "ada.json").status()
+    with pytest.raises(ClusterError):
+        rig.connect(rig.folder / "eve.json").status()
+    assert path.with_name("users.damaged").read_bytes() == damaged
 
 
 def test_a_mirror_that_comes_back_keeps_the_sound_copy_of_damaged_results(rig):

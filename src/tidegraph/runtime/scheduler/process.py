@@ -88,7 +88,7 @@ async def scheduler(
                 lacking = results_lacking(recovered.core, state_folder.path)
                 await home.require_results(config.cluster_file, mirror.root, lacking)
             mirror.watch(partial(home.note_mirror, config.cluster_file, cluster.epoch))
-            config = replace(config, mirrors=home.remember(config.cluster_file, homes, mirror.root))
+            home.remember(config.cluster_file, homes, mirror.root)
             if mirror.root is not None:
                 following = roster.follow(config.cluster_file, mirror.root)
                 stack.callback(asyncio.create_task(following).cancel)
@@ -96,6 +96,8 @@ async def scheduler(
             if lease != config.settings.lease:
                 logger.warning("the lease stays at %g s, since workers still count on it", lease)
             config = _with_settings(config, durable=True, lease=lease)
+        copies = await home.other_copies(config.cluster_file, config.state_dir, mirror.root)
+        config = replace(config, copies=copies)
         folders, problem = None, ""
         try:
             folders = await _checkpoint_folders(config, cluster, recovered)
@@ -175,7 +177,7 @@ def _recover(
             folder.check()  # most likely, another standby has taken the state meanwhile
             raise
         if mirror.root is not None:
-            roster.catch_up(cluster_file, mirror.root)
+            roster.recover(cluster_file, mirror.root)
     if state is not None and state.ledger.graphs and previous and previous.tls != cluster.tls:
         was, flag = ("", "--tls") if previous.tls else ("not ", "--no-tls")
         raise StateError(

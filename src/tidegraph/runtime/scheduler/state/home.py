@@ -22,29 +22,55 @@ from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.confinement.paths import identity, mount_table
 from tidegraph.runtime.scheduler.state import recovery
 from tidegraph.runtime.scheduler.state.files import About
-from tidegraph.runtime.scheduler.state.folder import StateError, sync_path
+from tidegraph.runtime.scheduler.state.folder import StateError, parts_of, sync_path
 
-_MOST_MIRRORS: Final = 8
+_MOST_FORMER: Final = 8
 _LOOK_SECONDS: Final = 5.0  # it may be because the folder hangs that another has been given
+_GLANCE_SECONDS: Final = 2.0  # likewise, where every start would wait
 
 
 class _Home(msgspec.Struct):
     mounts: dict[str, str] = {}  # of the state and its mirror, by their paths as they were given
     mirrors: list[str] = []  # the latest that there have been, since they keep their files
     storage: dict[str, str] = {}  # the mount of the checkpoints, by their path as it was given
+    states: list[str] = []  # the folders before this one, which keep their files too
+
+    @property
+    def all_states(self) -> list[str]:
+        return [*dict.fromkeys([*list(self.mounts)[:1], *self.states])]
 
 
-def remember(cluster_file: Path, folders: list[Path], mirror: Path | None) -> list[str]:
-    """Any mirror's folder is the last. Gives the mirrors that tasks must be kept from."""
+def remember(cluster_file: Path, folders: list[Path], mirror: Path | None) -> None:
+    """Any mirror's folder is the last."""
     home = _read(cluster_file)
-    mirrors = [*dict.fromkeys([*([str(mirror)] if mirror else []), *home.mirrors])][:_MOST_MIRRORS]
+    states = [x for x in home.all_states if x != str(folders[0])][:_MOST_FORMER]
+    mirrors = [*dict.fromkeys([*([str(mirror)] if mirror else []), *home.mirrors])][:_MOST_FORMER]
     with contextlib.suppress(OSError, ValueError):
         mounts = {str(x): _mount_of(x) for x in folders}
         if mirror and _is_absent(noted := home.mounts.get(str(folders[-1]))):
             mounts[str(folders[-1])] = str(noted)
-        if (now := _Home(mounts, mirrors, home.storage)) != home:
+        if (now := _Home(mounts, mirrors, home.storage, states)) != home:
             write_private(_path(cluster_file), now)
-    return mirrors
+
+
+async def other_copies(cluster_file: Path, state: Path | None, mirror: Path | None) -> list[str]:
+    """Those that tasks must be kept from. A former state's folder may be put to other uses."""
+
+    def parts(folder: Path) -> list[str]:
+        with contextlib.suppress(OSError):
+            real = Path(os.path.realpath(folder))
+            if not any(real.is_relative_to(os.path.realpath(x)) for x in hidden):
+                return [str(x) for x in parts_of(real)]
+        return []
+
+    home = _read(cluster_file)
+    hidden = [x.absolute() for x in (private_folder(cluster_file), state) if x]
+    former = [x for x in map(Path, home.all_states) if x not in hidden]
+    looks = [DaemonPool(1, "state-home").run(partial(parts, x)) for x in former]
+    if looks:
+        await asyncio.wait(looks, timeout=_GLANCE_SECONDS)
+    found = [part for look in looks if look.done() for part in look.result()]
+    return [*([str(mirror)] if mirror else []), *home.mirrors, *found]
 
 
 def require_mounted(cluster_file: Path, folders: list[Path]) -> None:
