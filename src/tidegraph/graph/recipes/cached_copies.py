@@ -12,6 +12,7 @@ import os
 import sys
 import threading
 import time
+import weakref
 from collections.abc import Callable
 from contextvars import ContextVar
 from typing import Any, Final
@@ -42,6 +43,7 @@ _news = 0  # how many writes it has heard of
 _written: Final[dict[int, tuple[int, float]]] = {}  # by name: which of those, and when
 _checked: Final[dict[tuple[str, int], tuple[int, int]]] = {}  # by folder and name: era and news
 _stand_ins: Final[dict[tuple[Any, ...], Any]] = {}  # by folder, news and source
+_writing: Final = weakref.WeakValueDictionary[str, Any]()  # files being written, by their copies
 _asking = threading.RLock()
 _changing = threading.RLock()  # never held while waiting
 _opening: Final = ContextVar("opening", default=0)  # the id of a cache
@@ -116,6 +118,13 @@ def _latest(cache: Any, name: int) -> tuple[int, float]:
     return max(one[0], other[0]), max(one[1], other[1])
 
 
+def _is_unsent(cache: Any, copy: str) -> bool:
+    """A write is made to the copy, which is all there is of it until its commit."""
+    waiting = list(getattr(cache._transaction, "files", ()))
+    is_open = (own := _writing.get(copy)) is not None and (own.autocommit or not own.closed)
+    return is_open or any(getattr(file, "fn", None) == copy for file in waiting)
+
+
 def _drop_if_old(cache: Any, path: str) -> None:
     """A folder with a name may be shared with the writer, or with one who has fetched it since."""
     if _opening.get() == id(cache) or not hasattr(type(cache), "commit_many"):
@@ -123,8 +132,10 @@ def _drop_if_old(cache: Any, path: str) -> None:
     news, when = _latest(cache, name := _name(cache, path))
     with _changing, contextlib.suppress(OSError):
         if _checked.get((folder := cache.storage[-1], name), (0, 0)) < (_era, news):
-            _checked[folder, name] = _era, news
             copy = os.path.join(folder, cache._mapper(cache._strip_protocol(path)))
+            if _is_unsent(cache, copy):
+                return
+            _checked[folder, name] = _era, news
             if _is_temporary(cache) or os.stat(copy).st_mtime < when:
                 os.unlink(copy)
 
@@ -160,6 +171,11 @@ def _open(original: Any, cache: Any, path: str, *args: Any, **named: Any) -> Any
         _opening.reset(token)
 
 
+def _begin(original: Any, file: Any, *args: Any, **named: Any) -> None:
+    original(file, *args, **named)
+    _writing[file.fn] = file
+
+
 def _sent(file: Any) -> None:
     when = time.time()
     with contextlib.suppress(OSError):  # so that this copy does not pass for older than the write
@@ -169,8 +185,12 @@ def _sent(file: Any) -> None:
 
 
 def _commit(original: Any, file: Any) -> Any:
-    result = original(file)
-    _sent(file)
+    try:
+        result = original(file)
+        _sent(file)
+    finally:
+        if _writing.get(file.fn) is file:
+            _writing.pop(file.fn, None)
     return result
 
 
@@ -228,6 +248,7 @@ _hooks: Final = Hooks(
             "WholeFileCacheFileSystem._open": _open,
             "SimpleCacheFileSystem._check_file": _look_up,
             "SimpleCacheFileSystem._open": _open,
+            "LocalTempFile.__init__": _begin,
             "LocalTempFile.commit": _commit,
             "WriteCachedTransaction.complete": _complete,
         }
