@@ -189,8 +189,8 @@ def _commit(original: Any, file: Any) -> Any:
         result = original(file)
         _sent(file)
     finally:
-        if _writing.get(file.fn) is file:
-            _writing.pop(file.fn, None)
+        if _writing.get(copy := file.fn) is file:
+            _writing.pop(copy, None)
     return result
 
 
