@@ -1,6 +1,6 @@
 # J71: a damaged list of users stopped a start, though the mirror had a good one
 
-**Found by:** An independent tester gave the lead, and a developer reproduced it.
+**Found by:** An independent tester.
 
 **How it showed.** With the list empty, cut short or garbled, a scheduler that had a mirror refused to start. Had the list been deleted, it would have caught up.
 

@@ -26,18 +26,19 @@ def shows_bug():
     with Cluster() as cluster:
         (disk := cluster.folder / "disk").mkdir()
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=80m", "disk", disk], check=True)
-        cluster.options = ["--state-dir", disk / "state", "--lease", 30]
+        cluster.options = ["--state-dir", disk / "state", "--lease", 60]
         try:
             cluster.start_scheduler()
             (worker,) = cluster.start_workers(1)
-            (disk / "filler").write_bytes(bytes(58 << 20))
+            (disk / "filler").write_bytes(bytes(60 << 20))
             with tidegraph.Client(cluster.file, progress=False) as client:
-                jobs = [client.submit(tidegraph.at_most_once(os.urandom), n << 20, detach=True) for n in (70, 5)]
+                draw = tidegraph.at_most_once(os.urandom)
+                jobs = [client.submit(draw, n << 20, detach=True) for n in (62, 2)]
                 value = [job.result(90) for job in jobs][1]
                 if CONTROL:
                     jobs[0].cancel()
                 (disk / "filler").unlink()
-                deadline = time.monotonic() + 100
+                deadline = time.monotonic() + 150
                 while time.monotonic() < deadline and not client.status().cluster.counters.get("results saved"):
                     time.sleep(0.2)
             say("on disk:", [x.name for x in disk.glob("state/*/results-*")])

@@ -86,7 +86,8 @@ async def scheduler(
                 await home.require_mirror(config.cluster_file, homes, look, about, previous.epoch)
             else:
                 lacking = results_lacking(recovered.core, state_folder.path)
-                await home.require_results(config.cluster_file, mirror.root, lacking)
+                await home.require_results(config.cluster_file, homes, mirror.root, lacking)
+            home.drop_note(config.cluster_file)
             mirror.watch(partial(home.note_mirror, config.cluster_file, cluster.epoch))
             home.remember(config.cluster_file, homes, mirror.root)
             if mirror.root is not None:

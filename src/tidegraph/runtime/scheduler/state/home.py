@@ -88,6 +88,7 @@ def note_mirror(cluster_file: Path, epoch: int, may_stand_in: bool) -> None:
     """Raises ``OSError`` if an earlier note to the contrary cannot be taken back."""
     path = _current_path(cluster_file)
     if not may_stand_in:
+        drop_note(cluster_file)
         with contextlib.suppress(OSError):
             path.touch(0o600)
             path.write_text(f"{epoch} {_stamp(path)}")
@@ -96,6 +97,12 @@ def note_mirror(cluster_file: Path, epoch: int, may_stand_in: bool) -> None:
     elif path.exists():
         path.unlink()
         sync_folder(path.parent)
+
+
+def drop_note(cluster_file: Path) -> None:
+    """Once it has been used. A backup's could otherwise be copied back into the very same file."""
+    with contextlib.suppress(OSError):
+        note_mirror(cluster_file, 0, may_stand_in=True)
 
 
 async def require_mirror(
@@ -121,26 +128,41 @@ async def require_mirror(
     await require_named(cluster_file, folders, ours, only_mirrors=True)
 
 
-async def require_results(cluster_file: Path, mirror: Path | None, lacking: list[str]) -> None:
+async def require_results(
+    cluster_file: Path, folders: list[Path], mirror: Path | None, lacking: list[str]
+) -> None:
     """Before resuming without the last mirror, which alone may have the results that are named."""
 
-    def has(root: Path | None, name: str) -> bool:
-        with contextlib.suppress(OSError):
-            return root is not None and any(root.glob(f"epoch-*/{name}"))
-        return False
+    def missing_from(root: Path | None) -> set[str]:
+        names = set(lacking)
+        with contextlib.suppress(FileNotFoundError):
+            for copy in (x for x in root.iterdir() if x.match("epoch-*")) if root else ():
+                names.difference_update(os.listdir(copy))
+        return names
 
-    last = next(map(Path, _read(cluster_file).mirrors), None)
+    home, needed = _read(cluster_file), set(lacking)
+    last = next(map(Path, home.mirrors), None)
     if not lacking or last is None or last == mirror:
         return
-    looking = DaemonPool(1, "state-home").run(
-        lambda: any(has(last, name) and not has(mirror, name) for name in lacking)
-    )
+    with contextlib.suppress(OSError):
+        needed = missing_from(mirror)
+    if not needed:
+        return
+    looking = DaemonPool(1, "state-home").run(lambda: needed - missing_from(last))
     await asyncio.wait([looking], timeout=_LOOK_SECONDS)
-    if looking.done() and looking.result():
-        raise StateError(
-            f"only the mirror in {last.parent} has some jobs' results. Give it as --state-mirror "
-            f"until status no longer counts them, or delete {_path(cluster_file)} to give them up"
-        )
+    has_answered = looking.done() and not looking.exception()
+    # One that an earlier start has left out had none then, and has been given none since.
+    mounts = [on for x, on in list(home.mounts.items())[1:] if Path(x) not in folders[1:]]
+    if has_answered and looking.result():
+        why = f"only the mirror in {last.parent} has some jobs' results"
+    elif mounts and (not has_answered or _is_absent(mounts[0])):
+        why = f"only the mirror in {last.parent}, which is away, may have some jobs' results"
+    else:
+        return
+    raise StateError(
+        f"{why}. Give it as --state-mirror until status no longer counts them, "
+        f"or delete {_path(cluster_file)} to give them up"
+    )
 
 
 def mount_check(cluster_file: Path, folder: Path) -> Callable[[], None]:
