@@ -8,6 +8,6 @@
 
 **Fix.** Bytes are promised only once they fit beside those of the writes that are under way (`sessions/shelves.py`).
 
-**Test.** `tests/bugs/operating/results_wait_behind_ones_that_never_fit.py`.
+**Test.** `tests/scheduler/test_room_for_results.py`, and `tests/bugs/operating/results_wait_behind_ones_that_never_fit.py`, which showed it in about half of its runs.
 
 **Cost.** None.
