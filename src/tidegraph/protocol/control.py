@@ -253,7 +253,8 @@ class Unreachable(Record):
 class Saved(Record):
     graph: int
     pack: int
-    ok: bool  # every value is in the pack, which has been synced
+    ok: bool  # the pack has been synced
+    left_out: tuple[int, ...] = ()  # values that had gone, or could not be read back
 
 
 class Retracted(Record):

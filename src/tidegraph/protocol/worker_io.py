@@ -101,6 +101,7 @@ class Stored(Record):
     graph: int
     pack: int
     ok: bool
+    left_out: tuple[int, ...] = ()
 
 
 class Loaded(Record):

@@ -184,7 +184,7 @@ def _on_save(w: WorkerState, save: control.Save) -> None:
 
 
 def _on_stored(w: WorkerState, stored: worker_io.Stored) -> None:
-    w.reports.append(control.Saved(stored.graph, stored.pack, stored.ok))
+    w.reports.append(control.Saved(stored.graph, stored.pack, stored.ok, stored.left_out))
 
 
 def _on_executed(w: WorkerState, news: worker_io.Executed) -> None:

@@ -68,20 +68,23 @@ class PackTransfers:
         pack: int,
         values: list[int],
         pieces_of: Callable[[int], Iterable[memoryview]],
-    ) -> bool:
-        """Values are looked up one at a time, so a write that hangs keeps only one in memory."""
+    ) -> set[int]:
+        """Give those of the values that are in the pack. If there are none, there is no pack.
+
+        They are looked up one at a time, so a write that hangs keeps only one in memory.
+        """
         name = PackName(self._epoch, graph, pack)
         try:
-            size = await self._writers.run(
+            sizes = await self._writers.run(
                 lambda progress: packs.write(
                     self.root, self._key, name, values, pieces_of, progress
                 )
             )
         except OSError as error:
             self._warn("Cannot write a checkpoint: %s", error)
-            return False
-        self.bytes_saved += size
-        return True
+            return set()
+        self.bytes_saved += sum(sizes.values())
+        return set(sizes)
 
     async def restore(self, graph: int, pack: int, values: list[int]) -> dict[int, Stored]:
         """Those of the values that are intact. Raises ``OSError`` if the pack cannot be read."""

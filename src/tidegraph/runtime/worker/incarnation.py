@@ -391,10 +391,11 @@ class Incarnation:
 
     def _save(self, store: io.Store) -> None:
         async def save() -> None:
-            ok = await self._packs.save(
+            saved = await self._packs.save(
                 store.graph, store.pack, store.values, self._store.pieces_of
             )
-            self.post(io.Stored(store.graph, store.pack, ok))
+            left_out = tuple(x for x in store.values if x not in saved) if saved else ()
+            self.post(io.Stored(store.graph, store.pack, bool(saved), left_out))
 
         self._start(save())
 

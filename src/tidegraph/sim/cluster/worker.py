@@ -293,8 +293,8 @@ class Worker(JudgedWorker):
             self.store.memory[name] = landed[name]
 
     def _store(self, order: io.Store) -> None:
-        def done(ok: bool) -> None:
-            self.post(io.Stored(order.graph, order.pack, ok))
+        def done(ok: bool, left_out: tuple[int, ...]) -> None:
+            self.post(io.Stored(order.graph, order.pack, ok, left_out))
 
         self.world.tempt("save", self)
         self.scheduler.storage.write(self, order, self.store.serve(order.values), done)

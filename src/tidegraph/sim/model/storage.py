@@ -25,13 +25,13 @@ class Storage:
         writer: Process,
         order: io.Store,
         values: dict[int, Datum],
-        done: Callable[[bool], None],
+        done: Callable[[bool, tuple[int, ...]], None],
     ) -> None:
         def written() -> None:
-            ok = len(values) == len(order.values) and order.graph in self.graphs
+            ok = bool(values) and order.graph in self.graphs
             if ok and not self.failing:
                 self.graphs[order.graph][order.pack] = values
-            done(ok and not self.failing)
+            done(ok and not self.failing, tuple(x for x in order.values if x not in values))
 
         writer.after(self._seconds(values) + self.write_delay, written)
 

@@ -48,6 +48,8 @@ def on_saved(s: Cluster, w: Worker, report: Saved) -> None:
     if report.ok:
         index = columns.ints(tasks)
         same = view(g.assignment).take(index) == columns.ints(names)
+        if report.left_out:
+            same &= ~np.isin(names, report.left_out)
         view(g.copies.saved)[index[same & (view(g.state).take(index) >= DONE)]] = report.pack
 
 
@@ -91,26 +93,32 @@ def on_not_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
     if g.attempts.bounces[tries] < MAX_STRIKES:
         copies.release_backups(s, g, task)
         copies.expose(s, g, [task])
-    elif _is_worth_waiting_for(s, g, task):
+    elif _is_worth_waiting_for(s, w, g, task):
         copies.release_backups(s, g, task)  # the next tick finds it another reader
     else:
         _give_up(s, g, task)
 
 
-def _is_worth_waiting_for(s: Cluster, g: Graph, task: int) -> bool:
+def _is_worth_waiting_for(s: Cluster, w: Worker, g: Graph, task: int) -> bool:
     """Storage that is not mounted yet looks like a pack that has gone."""
     kept = g.flags[task] & OUTPUT and (g.submit.persist or g.submit.keep_seconds)
-    if not (kept or g.flags[task] & AT_MOST_ONCE):
+    if not (kept or g.flags[task] & AT_MOST_ONCE or task in g.copies.pinned):
         return False
     if s.settings.storage_away:
         return True  # until the scheduler is restarted, with the storage or without asking for it
     tries, lease = (task, -g.copies.saved[task]), s.settings.lease
-    # Giving one up calls for those that it was made from, which must not each wait in turn.
-    if tries in g.attempts.bounced_at or s.now >= s.pack_lost_at + lease:
+    # Giving one up calls for those that it was made from, which must not each wait in turn,
+    # unless this worker is too new to have had its time.
+    waited = s.now < g.copies.pack_lost_at + lease and s.now >= w.joined_at + RETURN_LEASES * lease
+    if tries in g.attempts.bounced_at or not waited:
         since = g.attempts.bounced_at.setdefault(tries, s.now)
         if s.now < since + RETURN_LEASES * lease or g.attempts.bounces[tries] < PRECIOUS_STRIKES:
             return True
-    s.pack_lost_at = s.now
+    pending = [g]
+    while pending:
+        if (x := pending.pop()).copies.pack_lost_at != s.now:
+            x.copies.pack_lost_at = s.now
+            pending += x.lending.sources.values()
     return False
 
 
