@@ -8,6 +8,6 @@
 
 **Fix.** Such a value is left out, and the report says which (`runtime/checkpoints/packs.py`). The simulator's storage does the same. A pack that the grace cuts short still saves nothing.
 
-**Test.** `tests/bugs/core/drain_saves_nothing_while_futures_are_dropped.py`, `tests/worker/test_packs.py`, and the seeded bug `left-out-value-believed`.
+**Test.** `tests/bugs/core/drain_saves_nothing_while_futures_are_dropped.py`, `drain_is_failed_by_one_damaged_value.py`, `tests/worker/test_packs.py` and `tests/sim/test_insurance.py`.
 
 **Cost.** `Saved` has one more field.

@@ -86,7 +86,9 @@ def _is_to_be_saved(s: Cluster, g: Graph, task: int) -> bool:
     """Whether storage is to stand in for a second worker, and has not failed at that."""
     failed = (n >= MAX_STRIKES and x in s.workers for x, n in g.copies.failed_saves.items())
     wanted = s.settings.storage and len(s.accepting) < 2 and not any(failed)
-    return wanted and not (g.copies.saved and g.copies.saved[task] > s.restart_ticket)
+    holder = s.workers.get(g.holder[task])
+    stale = max(s.restart_ticket, holder.drain_ticket if holder else 0)
+    return wanted and not (g.copies.saved and g.copies.saved[task] > stale)
 
 
 def is_confirmed(g: Graph) -> bool:

@@ -100,7 +100,7 @@ def on_status_changed(s: Cluster, w: Worker, change: StatusChanged) -> None:
 
 
 def _evacuate(s: Cluster, w: Worker) -> None:
-    s.leaving[w.id] = 1
+    s.leaving[w.id], w.drain_ticket = 1, s.last_ticket
     for g in s.graphs.values():
         if w.id in g.loads:
             repair.start_sweep(s, g)

@@ -50,7 +50,12 @@ def on_saved(s: Cluster, w: Worker, report: Saved) -> None:
         same = view(g.assignment).take(index) == columns.ints(names)
         if report.left_out:
             same &= ~np.isin(names, report.left_out)
-        view(g.copies.saved)[index[same & (view(g.state).take(index) >= DONE)]] = report.pack
+        saved, index = view(g.copies.saved), index[same & (view(g.state).take(index) >= DONE)]
+        earlier = set(saved.take(index).tolist()) - {0}
+        saved[index] = report.pack
+        if earlier and s.leaving[w.id]:  # or each drain would leave another copy
+            replaced = earlier.difference(np.unique(saved).tolist())
+            delete_packs(s, g, g.copies.packs - replaced)
 
 
 def delete_packs(s: Cluster, g: Graph, wanted: set[int]) -> None:
