@@ -1,0 +1,13 @@
+# H70: an executor that hung as it started, and could not be killed, kept its task
+
+**Found by:** An independent tester.
+
+**How it showed.** An analyst's home folder hung on one machine. A new client's task stayed on that worker, which showed as active, while a healthy one stood idle.
+
+**Cause.** If another process is already looking a path up, Linux has the next wait for it, and not even SIGKILL ends that. The fix of [H54](bug-h54-one-hung-start-pauses-everyone.md) killed the executor, but its batch came back only once it had exited.
+
+**Fix.** Half a second after it was killed, one that was never ready and has started no run is left to the pool, and its slot goes on as if it had exited (`runtime/worker/slot.py`). It cannot run anything with that signal pending.
+
+**Test.** `tests/bugs/operating/hung_home_folder_holds_a_killed_executor.py`.
+
+**Cost.** Such processes stay until the folder answers. So that they do not pile up, a worker that has 32 stays paused until then, also for clients whose executors work.
