@@ -112,6 +112,23 @@ def test_an_icechunk_snapshot_is_synced_however_it_is_made(client, out, monkeypa
         assert {state_of(path)[0] in synced for path in (out / folder).iterdir()} == {True}
 
 
+@pytest.mark.parametrize("how", ["create_tag", "create_branch_async", "reset_branch"])
+def test_an_icechunk_branch_or_tag_is_synced(client, out, monkeypatch, how):
+    icechunk = pytest.importorskip("icechunk")
+    repository = icechunk.Repository.create(icechunk.local_filesystem_storage(str(out)))
+    session = repository.writable_session("main")
+    da.store(da.ones(4, chunks=2), zarr.create_array(session.store, shape=4, dtype="f8"))
+    snapshot, name = session.flush("saved"), "main" if how == "reset_branch" else "new"
+    monkeypatch.setattr(os, "fsync", recording(log := out.parent / "log"))
+    log.touch()
+    if pending := getattr(repository, how)(name, snapshot):
+        asyncio.run(pending)
+    synced = [state for line in log.read_text().splitlines() for state in json.loads(line)]
+    [file] = out.glob(f"refs/*.{name}/ref.json")
+    for place in (file, file.parent, file.parent.parent):
+        assert all(state in synced for state in state_of(place))
+
+
 def test_a_writer_that_finds_no_fence_suggests_a_missing_mount(out, monkeypatch):
     monkeypatch.setattr(fencing, "_fences", fencing.Fences({str(out): f"{out}/unseen"}, False))
     with pytest.raises(OSError, match="this worker lacks the mount"):

@@ -15,6 +15,7 @@ import time
 import weakref
 from collections.abc import Callable
 from contextvars import ContextVar
+from pathlib import Path
 from typing import Any, Final
 
 from xxhash import xxh3_64_intdigest
@@ -27,6 +28,7 @@ from tidegraph.protocol.write_log import WriteLog
 _MODULE: Final = "fsspec.implementations.cached"
 _MOST_KNOWN: Final = 200_000
 _MOST_STAND_INS: Final = 64
+_EVICTED: Final = ".tidegraph-evicted"  # a suffix, for a mark beside a named block cache's copy
 _NOTHING: Final = 0, 0.0
 
 exchange: Callable[[CacheWrites], CacheWrites] | None = None
@@ -118,6 +120,10 @@ def _latest(cache: Any, name: int) -> tuple[int, float]:
     return max(one[0], other[0]), max(one[1], other[1])
 
 
+def _copy_of(cache: Any, path: str) -> str:
+    return os.path.join(cache.storage[-1], str(cache._mapper(cache._strip_protocol(path))))
+
+
 def _is_unsent(cache: Any, copy: str) -> bool:
     """A write is made to the copy, which is all there is of it until its commit."""
     waiting = list(getattr(cache._transaction, "files", ()))
@@ -132,18 +138,26 @@ def _drop_if_old(cache: Any, path: str) -> None:
     news, when = _latest(cache, name := _name(cache, path))
     with _changing, contextlib.suppress(OSError):
         if _checked.get((folder := cache.storage[-1], name), (0, 0)) < (_era, news):
-            copy = os.path.join(folder, cache._mapper(cache._strip_protocol(path)))
-            if _is_unsent(cache, copy):
+            if _is_unsent(cache, copy := _copy_of(cache, path)):
                 return
             _checked[folder, name] = _era, news
             if _is_temporary(cache) or os.stat(copy).st_mtime < when:
                 os.unlink(copy)
 
 
+def _evicted_at(cache: Any, path: str) -> int:
+    if not _is_temporary(cache):
+        with contextlib.suppress(OSError):
+            return os.stat(_copy_of(cache, path) + _EVICTED).st_mtime_ns
+    return 0
+
+
 def _open_blocks(
     original: Any, cache: Any, path: str, mode: str = "rb", *args: Any, **named: Any
 ) -> Any:
-    if "r" in mode and (news := _latest(cache, _name(cache, path))[0]):
+    if "r" in mode and any(
+        news := (_latest(cache, _name(cache, path))[0], _evicted_at(cache, path))
+    ):
         with _changing:
             key = cache.storage[-1], news, id(cache.fs), cache.compression
             if key not in _stand_ins:
@@ -210,7 +224,15 @@ def _emptied(cache: Any, name: int, when: float) -> None:
 
 
 def _evict(original: Any, cache: Any, path: str) -> Any:
+    """fsspec overlooks a copy that another process has made, and a named folder outlasts news."""
+    copy = _copy_of(cache, path)
+    is_there = not _is_temporary(cache) and (os.path.exists(copy) or _evicted_at(cache, path))
     result = original(cache, path)
+    with _changing, contextlib.suppress(OSError):
+        if is_there and not hasattr(type(cache), "commit_many"):
+            Path(copy + _EVICTED).touch()
+        elif is_there and cache.protocol == "filecache" and not _is_unsent(cache, copy):
+            os.unlink(copy)
     _emptied(cache, _name(cache, path), time.time())
     return result
 

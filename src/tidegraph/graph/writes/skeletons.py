@@ -201,6 +201,7 @@ def _keep_previous(path: str, *, in_place: bool) -> str:
         else:
             if not (exists := os.path.exists(path)):
                 open(os.path.join(folder, abandoned.FIRST), "w").close()
+            open(os.path.join(folder, abandoned.BEGAN), "w").close()
             cleanup.watch(folder, path, [])  # if we die, and the path is empty
             abandoned.post(path, folder, is_filling=True)
             if exists:
