@@ -99,6 +99,30 @@ class Heir(Base):
     C = 3
 use = lambda: [Kind["a"], Kind[""], Kind.b, Kind.A.value, Heir["c"], Heir.C.value]
 """,
+    "enumerations with other bases": """
+import abc, datetime
+class Both(enum.EnumType, abc.ABCMeta):
+    pass
+class Shape(abc.ABC):
+    @abc.abstractmethod
+    def sides(self): ...
+class Kind(Shape, enum.Enum, metaclass=Both):
+    SQUARE = 4
+    def sides(self):
+        return self.value
+class Day(Shape, datetime.date, enum.Enum, metaclass=Both):
+    FIRST = 2020, 1, 2
+class Moment(datetime.datetime, enum.Enum):
+    NOON = 2020, 1, 2, 12, 0, 0, 0, datetime.UTC
+class Hour(datetime.time, enum.Enum):
+    NOON = 12, 1
+class Span(datetime.timedelta, enum.Enum):
+    LONG = 7, 1
+def use():
+    members = [Kind.SQUARE, Day.FIRST, Moment.NOON, Hour.NOON, Span.LONG]
+    found = [(x, x.value, type(x)(x.value), isinstance(x, Shape)) for x in members]
+    return [*found, Kind.SQUARE.sides(), Day.FIRST.day, Moment.NOON.tzinfo, Span.LONG.seconds]
+""",
     "values whose class names their enumeration": """
 @dataclasses.dataclass(frozen=True)
 class Spec:

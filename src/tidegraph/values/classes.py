@@ -8,6 +8,7 @@ and a result would replace the methods of the analyst's own class with stale cop
 import abc
 import collections
 import contextlib
+import datetime
 import enum
 import sys
 import weakref
@@ -21,6 +22,7 @@ from tidegraph.values import makers
 
 _HEAP_TYPE: Final = 1 << 9
 _PLAIN_BASES: Final = (object, int, float, complex, str, bytes, tuple)
+_TIMES: Final = (datetime.date, datetime.datetime, datetime.time, datetime.timedelta)
 _EVERY_MEMBERS: Final = ("_value_", "_name_", "__objclass__", "_sort_order_", "_inverted_")
 
 _defined: Final["weakref.WeakSet[type]"] = weakref.WeakSet()
@@ -123,15 +125,21 @@ def _members_as_made(kind: Any, own: dict[str, dict[str, Any]]) -> dict[str, Any
     Cloudpickle makes them from their values, which need not be what ``__new__`` was given.
     """
     native = next(base for base in kind.__mro__ if not base.__flags__ & _HEAP_TYPE)
-    if native not in _PLAIN_BASES or any(vars(x).get("__slots__") for x in kind.__mro__):
+    is_known = native in _PLAIN_BASES or native in _TIMES
+    if not is_known or any(vars(x).get("__slots__") for x in kind.__mro__):
         return None
     members = kind.__members__
     if not members or any(len(own[name]) < len(_attributes(x)) for name, x in members.items()):
         return None
-    return {
-        name: (member._value_, native, () if native is object else native.__getnewargs__(member))
-        for name, member in members.items()
-    }
+    return {name: (x._value_, native, _arguments(native, x)) for name, x in members.items()}
+
+
+def _arguments(native: Any, member: Any) -> Any:
+    if native in (datetime.datetime, datetime.time):
+        return native.__reduce_ex__(member, 4)[1]  # an earlier protocol leaves out ``fold``
+    if native in _TIMES:
+        return native.__reduce__(member)[1]
+    return () if native is object else native.__getnewargs__(member)
 
 
 def _make_enum(
@@ -144,6 +152,8 @@ def _make_enum(
 
     meta: Any = type(bases[-1])
     maker = meta if cloudpickle._should_pickle_by_reference(meta) else enum.EnumType
+    if others := dict.fromkeys(type(x) for x in bases if not issubclass(meta, type(x))):
+        meta = _derived_from([meta, *others])  # until it is given its own
     body = maker.__prepare__(name, bases)
     # A member is the one argument of a tuple's ``__new__``.
     body["__new__"] = lambda kind, *made: new(kind, *(made if made[1:] else made[0]))
@@ -154,6 +164,11 @@ def _make_enum(
     del kind.__init__, kind.__new_member__
     kind.__module__, kind.__qualname__ = module, qualname
     return cloudpickle._lookup_class_or_track(tracker, kind)
+
+
+def _derived_from(kinds: list[type]) -> type:
+    bases = [kind for kind in kinds if not any(kind in other.__mro__[1:] for other in kinds)]
+    return bases[0] if len(bases) == 1 else type("EnumType", tuple(bases), {})
 
 
 def reduce_member(member: Any) -> Any:

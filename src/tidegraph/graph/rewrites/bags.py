@@ -12,7 +12,7 @@ from dask.highlevelgraph import HighLevelGraph
 
 from tidegraph.graph.exchange.pieces import Gathered, Pieces
 from tidegraph.graph.rewrites import buffers
-from tidegraph.graph.rewrites.layer import Exchanges, add_exchange
+from tidegraph.graph.rewrites.layer import Clonable, Exchanges, add_exchange
 from tidegraph.graph.rewrites.stages import USUAL_BRANCH, Stages
 from tidegraph.values import set_keys
 from tidegraph.values.codec import decode
@@ -49,7 +49,7 @@ def _group(
     outputs = (((name, part), part, (grouper,)) for part in range(partitions))
     layer = Exchanges(bag.npartitions * partitions, lambda: dict(dasks(shell, *theirs).dask))
     add_exchange(layer, "shuffle", token, 0, cut, inputs, join, outputs)
-    graph = HighLevelGraph.from_collections(name, layer, dependencies=[bag])
+    graph = HighLevelGraph.from_collections(name, Clonable(layer), dependencies=[bag])
     return type(bag)(graph, name, partitions)
 
 
