@@ -22,29 +22,55 @@ from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.confinement.paths import identity, mount_table
 from tidegraph.runtime.scheduler.state import recovery
 from tidegraph.runtime.scheduler.state.files import About
-from tidegraph.runtime.scheduler.state.folder import StateError, sync_path
+from tidegraph.runtime.scheduler.state.folder import StateError, parts_of, sync_path
 
-_MOST_MIRRORS: Final = 8
+_MOST_FORMER: Final = 8
 _LOOK_SECONDS: Final = 5.0  # it may be because the folder hangs that another has been given
+_GLANCE_SECONDS: Final = 2.0  # likewise, where every start would wait
 
 
 class _Home(msgspec.Struct):
     mounts: dict[str, str] = {}  # of the state and its mirror, by their paths as they were given
     mirrors: list[str] = []  # the latest that there have been, since they keep their files
     storage: dict[str, str] = {}  # the mount of the checkpoints, by their path as it was given
+    states: list[str] = []  # the folders before this one, which keep their files too
+
+    @property
+    def all_states(self) -> list[str]:
+        return [*dict.fromkeys([*list(self.mounts)[:1], *self.states])]
 
 
-def remember(cluster_file: Path, folders: list[Path], mirror: Path | None) -> list[str]:
-    """Any mirror's folder is the last. Gives the mirrors that tasks must be kept from."""
+def remember(cluster_file: Path, folders: list[Path], mirror: Path | None) -> None:
+    """Any mirror's folder is the last."""
     home = _read(cluster_file)
-    mirrors = [*dict.fromkeys([*([str(mirror)] if mirror else []), *home.mirrors])][:_MOST_MIRRORS]
+    states = [x for x in home.all_states if x != str(folders[0])][:_MOST_FORMER]
+    mirrors = [*dict.fromkeys([*([str(mirror)] if mirror else []), *home.mirrors])][:_MOST_FORMER]
     with contextlib.suppress(OSError, ValueError):
         mounts = {str(x): _mount_of(x) for x in folders}
         if mirror and _is_absent(noted := home.mounts.get(str(folders[-1]))):
             mounts[str(folders[-1])] = str(noted)
-        if (now := _Home(mounts, mirrors, home.storage)) != home:
+        if (now := _Home(mounts, mirrors, home.storage, states)) != home:
             write_private(_path(cluster_file), now)
-    return mirrors
+
+
+async def other_copies(cluster_file: Path, state: Path | None, mirror: Path | None) -> list[str]:
+    """Those that tasks must be kept from. A former state's folder may be put to other uses."""
+
+    def parts(folder: Path) -> list[str]:
+        with contextlib.suppress(OSError):
+            real = Path(os.path.realpath(folder))
+            if not any(real.is_relative_to(os.path.realpath(x)) for x in hidden):
+                return [str(x) for x in parts_of(real)]
+        return []
+
+    home = _read(cluster_file)
+    hidden = [x.absolute() for x in (private_folder(cluster_file), state) if x]
+    former = [x for x in map(Path, home.all_states) if x not in hidden]
+    looks = [DaemonPool(1, "state-home").run(partial(parts, x)) for x in former]
+    if looks:
+        await asyncio.wait(looks, timeout=_GLANCE_SECONDS)
+    found = [part for look in looks if look.done() for part in look.result()]
+    return [*([str(mirror)] if mirror else []), *home.mirrors, *found]
 
 
 def require_mounted(cluster_file: Path, folders: list[Path]) -> None:
@@ -62,6 +88,7 @@ def note_mirror(cluster_file: Path, epoch: int, may_stand_in: bool) -> None:
     """Raises ``OSError`` if an earlier note to the contrary cannot be taken back."""
     path = _current_path(cluster_file)
     if not may_stand_in:
+        drop_note(cluster_file)
         with contextlib.suppress(OSError):
             path.touch(0o600)
             path.write_text(f"{epoch} {_stamp(path)}")
@@ -70,6 +97,12 @@ def note_mirror(cluster_file: Path, epoch: int, may_stand_in: bool) -> None:
     elif path.exists():
         path.unlink()
         sync_folder(path.parent)
+
+
+def drop_note(cluster_file: Path) -> None:
+    """Once it has been used. A backup's could otherwise be copied back into the very same file."""
+    with contextlib.suppress(OSError):
+        note_mirror(cluster_file, 0, may_stand_in=True)
 
 
 async def require_mirror(
@@ -95,26 +128,41 @@ async def require_mirror(
     await require_named(cluster_file, folders, ours, only_mirrors=True)
 
 
-async def require_results(cluster_file: Path, mirror: Path | None, lacking: list[str]) -> None:
+async def require_results(
+    cluster_file: Path, folders: list[Path], mirror: Path | None, lacking: list[str]
+) -> None:
     """Before resuming without the last mirror, which alone may have the results that are named."""
 
-    def has(root: Path | None, name: str) -> bool:
-        with contextlib.suppress(OSError):
-            return root is not None and any(root.glob(f"epoch-*/{name}"))
-        return False
+    def missing_from(root: Path | None) -> set[str]:
+        names = set(lacking)
+        with contextlib.suppress(FileNotFoundError):
+            for copy in (x for x in root.iterdir() if x.match("epoch-*")) if root else ():
+                names.difference_update(os.listdir(copy))
+        return names
 
-    last = next(map(Path, _read(cluster_file).mirrors), None)
+    home, needed = _read(cluster_file), set(lacking)
+    last = next(map(Path, home.mirrors), None)
     if not lacking or last is None or last == mirror:
         return
-    looking = DaemonPool(1, "state-home").run(
-        lambda: any(has(last, name) and not has(mirror, name) for name in lacking)
-    )
+    with contextlib.suppress(OSError):
+        needed = missing_from(mirror)
+    if not needed:
+        return
+    looking = DaemonPool(1, "state-home").run(lambda: needed - missing_from(last))
     await asyncio.wait([looking], timeout=_LOOK_SECONDS)
-    if looking.done() and looking.result():
-        raise StateError(
-            f"only the mirror in {last.parent} has some jobs' results. Give it as --state-mirror "
-            f"until status no longer counts them, or delete {_path(cluster_file)} to give them up"
-        )
+    has_answered = looking.done() and not looking.exception()
+    # One that an earlier start has left out had none then, and has been given none since.
+    mounts = [on for x, on in list(home.mounts.items())[1:] if Path(x) not in folders[1:]]
+    if has_answered and looking.result():
+        why = f"only the mirror in {last.parent} has some jobs' results"
+    elif mounts and (not has_answered or _is_absent(mounts[0])):
+        why = f"only the mirror in {last.parent}, which is away, may have some jobs' results"
+    else:
+        return
+    raise StateError(
+        f"{why}. Give it as --state-mirror until status no longer counts them, "
+        f"or delete {_path(cluster_file)} to give them up"
+    )
 
 
 def mount_check(cluster_file: Path, folder: Path) -> Callable[[], None]:
