@@ -73,12 +73,12 @@ async def scheduler(
             await home.require_named(config.cluster_file, [], About.of(cluster))
         else:
             if config.state_mirror is not None:
-                check = home.mount_check(config.cluster_file, config.state_mirror)
+                check = home.mount_check(config.cluster_file, config.state_mirror, About.of(cluster))
                 mirror = Mirror(config.state_mirror, cluster, check)
             recovered = _recover(config.cluster_file, state_folder, mirror, previous, cluster)
             homes = [x.absolute() for x in (config.state_dir, config.state_mirror) if x]
             if recovered is None:
-                home.require_mounted(config.cluster_file, homes)
+                home.require_mounted(config.cluster_file, homes, mirror.root)
                 await home.require_named(config.cluster_file, homes, About.of(cluster))
             elif previous and not stakes.detached_jobs(recovered.core):
                 look = partial(_look_at, mirror, config.cluster_file, cluster, recovered)

@@ -1,7 +1,8 @@
 """Tell a state that has been deleted from one whose disk is not mounted, or that was not named.
 
 Starting afresh makes the real state an old copy, for good. So a file beside the cluster file says
-where and on which mount the state was last seen, and its mirror.
+where and on which mount the state was last seen, and its mirror. A container's volume is mounted
+even if the storage behind it is not, but then shows another part of a file system.
 
 A disk that turns read-only cannot even record that the mirror has stood in for it. So the opposite
 is recorded: that a scheduler stopped cleanly, or that its mirror was failing.
@@ -10,6 +11,7 @@ is recorded: that a scheduler stopped cleanly, or that its mirror was failing.
 import asyncio
 import contextlib
 import os
+import re
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -27,6 +29,7 @@ from tidegraph.runtime.scheduler.state.folder import StateError, parts_of, sync_
 _MOST_FORMER: Final = 8
 _LOOK_SECONDS: Final = 5.0  # it may be because the folder hangs that another has been given
 _GLANCE_SECONDS: Final = 2.0  # likewise, where every start would wait
+_DRAWN_NAME: Final = re.compile(r"[0-9a-f-]{32,}")  # as of a volume that each pod has anew
 
 
 class _Home(msgspec.Struct):
@@ -34,10 +37,17 @@ class _Home(msgspec.Struct):
     mirrors: list[str] = []  # the latest that there have been, since they keep their files
     storage: dict[str, str] = {}  # the mount of the checkpoints, by their path as it was given
     states: list[str] = []  # the folders before this one, which keep their files too
+    shown: dict[str, str] = {}  # for each of ``mounts``, which part of its file system that was
 
     @property
     def all_states(self) -> list[str]:
         return [*dict.fromkeys([*list(self.mounts)[:1], *self.states])]
+
+    def is_away(self, folder: Path | str, own_part: Path | None = None) -> bool:
+        """If our part of it is there, this machine merely reaches it in another way."""
+        mount, shown = self.mounts.get(str(folder)), self.shown.get(str(folder))
+        is_other = bool(mount and shown and shown != _shown_at(mount))
+        return _is_absent(mount) or (is_other and not (own_part and os.path.isdir(own_part)))
 
 
 def remember(cluster_file: Path, folders: list[Path], mirror: Path | None) -> None:
@@ -47,9 +57,10 @@ def remember(cluster_file: Path, folders: list[Path], mirror: Path | None) -> No
     mirrors = [*dict.fromkeys([*([str(mirror)] if mirror else []), *home.mirrors])][:_MOST_FORMER]
     with contextlib.suppress(OSError, ValueError):
         mounts = {str(x): _mount_of(x) for x in folders}
-        if mirror and _is_absent(noted := home.mounts.get(str(folders[-1]))):
-            mounts[str(folders[-1])] = str(noted)
-        if (now := _Home(mounts, mirrors, home.storage, states)) != home:
+        shown = {x: _shown_at(mount) for x, mount in mounts.items()}
+        if mirror and home.is_away(last := str(folders[-1]), mirror):
+            mounts[last], shown[last] = home.mounts[last], home.shown.get(last, "")
+        if (now := _Home(mounts, mirrors, home.storage, states, shown)) != home:
             write_private(_path(cluster_file), now)
 
 
@@ -73,11 +84,12 @@ async def other_copies(cluster_file: Path, state: Path | None, mirror: Path | No
     return [*([str(mirror)] if mirror else []), *home.mirrors, *found]
 
 
-def require_mounted(cluster_file: Path, folders: list[Path]) -> None:
+def require_mounted(cluster_file: Path, folders: list[Path], mirror: Path | None) -> None:
     """Before starting afresh."""
-    mounts = _read(cluster_file).mounts
-    for folder in folders:
-        if _is_absent(mount := mounts.get(str(folder))):
+    home = _read(cluster_file)
+    for folder, own_part in zip(folders, (None, mirror), strict=False):
+        if home.is_away(folder, own_part):
+            mount = home.mounts[str(folder)]
             raise StateError(
                 f"cannot resume the state in {folder}: it was on {mount}, which is not mounted. "
                 f"Mount that and start again, or delete {_path(cluster_file)} to give its graphs up"
@@ -152,10 +164,10 @@ async def require_results(
     await asyncio.wait([looking], timeout=_LOOK_SECONDS)
     has_answered = looking.done() and not looking.exception()
     # One that an earlier start has left out had none then, and has been given none since.
-    mounts = [on for x, on in list(home.mounts.items())[1:] if Path(x) not in folders[1:]]
+    left_out = [x for x in list(home.mounts)[1:] if Path(x) not in folders[1:]]
     if has_answered and looking.result():
         why = f"only the mirror in {last.parent} has some jobs' results"
-    elif mounts and (not has_answered or _is_absent(mounts[0])):
+    elif left_out and (not has_answered or home.is_away(left_out[0])):
         why = f"only the mirror in {last.parent}, which is away, may have some jobs' results"
     else:
         return
@@ -165,12 +177,13 @@ async def require_results(
     )
 
 
-def mount_check(cluster_file: Path, folder: Path) -> Callable[[], None]:
+def mount_check(cluster_file: Path, folder: Path, ours: About) -> Callable[[], None]:
     """For a mirror, which on a bare mount point may be on the state's own disk."""
-    mount = _read(cluster_file).mounts.get(str(folder.absolute())) or _mount_of(folder)
+    home, folder = _read(cluster_file), folder.absolute()
+    mount = home.mounts.get(str(folder)) or _mount_of(folder)
 
     def check() -> None:
-        if _is_absent(mount):
+        if _is_absent(mount) or home.is_away(folder, folder / f"state-{ours.cluster}"):
             raise OSError(_not_mounted(cluster_file, mount))
 
     return check
@@ -198,6 +211,11 @@ def _not_mounted(cluster_file: Path, mount: str | None) -> str:
 
 def _is_absent(mount: str | None) -> bool:
     return bool(mount) and mount not in _mount_points()
+
+
+def _shown_at(mount: str) -> str:
+    roots = {each.point: each.root for each in mount_table() if each.point != "/"}
+    return _DRAWN_NAME.sub("*", roots.get(mount, ""))
 
 
 async def require_named(
