@@ -5,6 +5,7 @@ import sys
 
 import pytest
 
+from tests.bugs.marks import expect, open_bug
 from tidegraph import wait
 
 CHECK = """
@@ -123,6 +124,40 @@ def use():
     found = [(x, x.value, type(x)(x.value), isinstance(x, Shape)) for x in members]
     return [*found, Kind.SQUARE.sides(), Day.FIRST.day, Moment.NOON.tzinfo, Span.LONG.seconds]
 """,
+    "a metaclass that finds members otherwise": """
+class ByName(enum.EnumType):
+    def __call__(cls, given):
+        return cls[given]
+class Turn(enum.Enum, metaclass=ByName):
+    N, S = "S", "N"
+use = lambda: [Turn.N, Turn.S.value]
+""",
+    "subclasses that register themselves": """
+class Base:
+    names, count = [], 0
+    def __init_subclass__(cls, *, unit):
+        Base.names.append((cls.__name__, unit))
+        Base.count += 1
+        cls.unit = unit
+class First(Base, unit="K"):
+    pass
+class Second(First, unit="K"):
+    pass
+class Third(Base, unit="m"):
+    pass
+def below(kind):
+    return [(x.__name__, below(x)) for x in kind.__subclasses__()]
+use = lambda: [Third, Second.unit, Base.names[:], Base.count, below(Base)]
+""",
+    "subclasses that register with a library": """
+import copyreg
+class Base:
+    def __init_subclass__(cls):
+        copyreg.pickle(cls, repr)
+class Heir(Base):
+    pass
+use = lambda: [isinstance(Heir(), Base), Heir in copyreg.dispatch_table]
+""",
     "values whose class names their enumeration": """
 @dataclasses.dataclass(frozen=True)
 class Spec:
@@ -158,10 +193,28 @@ def use():
 }
 
 
+COUNTED = """
+class Base:
+    names = []
+    def __init_subclass__(cls):
+        Base.names.append(sys.intern(cls.__name__))
+class Heir(Base):
+    pass
+use = lambda: Heir.names[:]
+"""
+
+
 @pytest.mark.parametrize("name", DEFINITIONS)
 def test_a_task_can_use_a_scripts_definition(cluster, name):
     command = [sys.executable, "-c", CHECK.format(DEFINITIONS[name]), cluster.cluster_file]
     subprocess.run(command, check=True, timeout=240)
+
+
+@open_bug("K8: a hook that may reach a library runs again for each copy")
+def test_a_hook_that_calls_a_library_counts_each_subclass_once(cluster):
+    script = CHECK.format(COUNTED)
+    ran = subprocess.run([sys.executable, "-c", script, cluster.cluster_file], timeout=240)
+    expect(ran.returncode == 0, "it counted otherwise")
 
 
 def test_a_set_of_futures_gives_a_list_if_their_values_cannot_be_hashed(client):

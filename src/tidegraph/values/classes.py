@@ -18,7 +18,8 @@ from typing import Any, Final
 
 from cloudpickle import cloudpickle
 
-from tidegraph.values import makers
+from tidegraph.values import lineage, makers
+from tidegraph.values.lineage import pickles
 
 _HEAP_TYPE: Final = 1 << 9
 _PLAIN_BASES: Final = (object, int, float, complex, str, bytes, tuple)
@@ -98,7 +99,7 @@ def guard(kind: type, reduced: tuple[Any, ...], *, redefine: bool) -> tuple[Any,
 def _members_own(kind: Any) -> dict[str, dict[str, Any]]:
     """What an enumeration's ``__init__`` gave them, which cloudpickle does not run."""
     return {
-        name: {key: value for key, value in _attributes(member).items() if _pickles(value)}
+        name: {key: value for key, value in _attributes(member).items() if pickles(value)}
         for name, member in kind.__members__.items()
     }
 
@@ -115,7 +116,7 @@ def _further_values(kind: Any) -> list[tuple[Any, str]]:
         if value is not member._value_
         and kind.__members__.get(member._name_) is member
         and not (isinstance(member, enum.Flag) and isinstance(value, int))
-        and _pickles(value)
+        and pickles(value)
     ]
 
 
@@ -172,9 +173,10 @@ def _derived_from(kinds: list[type]) -> type:
 
 
 def reduce_member(member: Any) -> Any:
-    """By its name, if a copy of its value might not be equal to that."""
+    """By its name, if a copy of its value might not find it."""
     kind: Any = type(member)
-    if type(member._value_) in (int, str) or kind.__reduce_ex__ is not enum.Enum.__reduce_ex__:
+    is_found = type(member._value_) in (int, str) and type(kind) is enum.EnumType
+    if is_found or kind.__reduce_ex__ is not enum.Enum.__reduce_ex__:
         return NotImplemented
     is_named = kind.__members__.get(member._name_) is member
     return (_member, (kind, member._name_)) if is_named else NotImplemented
@@ -182,14 +184,6 @@ def reduce_member(member: Any) -> Any:
 
 def _member(kind: Any, name: str) -> Any:
     return kind._member_map_[name]
-
-
-def _pickles(value: Any) -> bool:
-    try:
-        cloudpickle.dumps(value)
-    except Exception:  # tasks may have no use for it
-        return False
-    return True
 
 
 def _set_enum_state(kind: Any, definition: tuple[Any, ...]) -> None:
@@ -265,14 +259,21 @@ def _note_namesakes(names: dict[str, str]) -> None:
 
 
 def _find_or_make(tracker: str, make: Callable[..., type], arguments: tuple[Any, ...]) -> Any:
-    if tracker in _namesakes and tracker not in cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID:
+    """Cloudpickle makes a class even if it has one, which its bases might register instead."""
+    if (known := cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(tracker)) is not None:
+        return cloudpickle._lookup_class_or_track(tracker, known)
+    if tracker in _namesakes:
         found: Any = sys.modules["__main__"]
         for name in _namesakes[tracker].split("."):
             found = getattr(found, name, None)
         if _is_scripts(found, _namesakes[tracker]):
             _defined.add(found)
             return found
-    return make(*arguments)
+    is_scripts = make is cloudpickle._make_skeleton_class and not tracker.startswith(makers.PREFIX)
+    with lineage.without_repeated_hooks(arguments[2] if is_scripts else ()):
+        kind = make(*arguments)
+    lineage.copies.add(kind)
+    return kind
 
 
 def _define(kind: type, definition: tuple[Callable[[type, Any], Any], Any, bool]) -> None:

@@ -38,6 +38,7 @@ from tidegraph.values import (
     classes,
     definitions,
     frames,
+    lineage,
     makers,
     nans,
     origins,
@@ -46,6 +47,7 @@ from tidegraph.values import (
     sentinels,
     sets,
     sharing,
+    subclasses,
 )
 from tidegraph.values.computed import AMBIGUOUS, Computed
 from tidegraph.values.foreign import reduce_foreign
@@ -140,6 +142,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return reduced
         if isinstance(type(obj), enum.EnumType):
             return classes.reduce_member(obj)
+        if (reduced := subclasses.reduce_subclass(obj)) is not NotImplemented:
+            return reduced
         reduce = definitions.REDUCERS.get(id(type(obj)))
         if reduce and (reduced := reduce(obj)) is not NotImplemented:
             return reduced
@@ -161,7 +165,10 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             if not self.names_sentinels:
                 name_globals_apart(reduced[2][1])
             reduced = self._sharing_cells(obj, *reduced) if obj.__closure__ else reduced
-            return scripts.attach(obj, reduced, self.departure, is_value=not self.redefines_classes)
+            sent = reduced[2][1]["__globals__"]
+            is_value = not self.redefines_classes
+            reduced = scripts.attach(obj, reduced, self.departure, is_value=is_value)
+            lineage.send_heirs(obj, sent)
         return reduced
 
     def _sharing_cells(self, function: Any, make: Any, arguments: Any, *rest: Any) -> Any:
