@@ -60,7 +60,7 @@ class Copies:
     # Shared storage.
     saved: "array[int]" = field(default_factory=_ints)  # a column of packs, once there are any
     packs: set[int] = field(default_factory=set)  # whose files may exist
-    sought: set[int] = field(default_factory=set)  # being restored, and a client has asked
+    sought: dict[int, float] = field(default_factory=dict)  # restoring: when a client last asked
     pack_lost_at: float = -NEVER  # when a value of it or of a reader was waited for in vain
     failed_saves: dict[int, int] = field(default_factory=dict)  # in a row, by draining worker
     saving: "dict[int, tuple[int, list[int], list[int]]]" = field(default_factory=dict)

@@ -7,6 +7,7 @@ tried for a while, and by several workers.
 """
 
 from array import array
+from typing import Final
 
 import numpy as np
 
@@ -27,6 +28,8 @@ from tidegraph.core.scheduler.tuning import (
 from tidegraph.protocol.control import Save, Saved, Status
 from tidegraph.protocol.names import AT_MOST_ONCE, INLINE, NO_WORKER, OUTPUT
 from tidegraph.protocol.scheduler_io import DeletePacks
+
+_ASKING_SECONDS: Final = 5.0  # a client that still waits for a value asks again sooner
 
 
 def save(s: Cluster, g: Graph, holder: Worker, tasks: list[int]) -> None:
@@ -73,7 +76,7 @@ def on_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
     s.counters["values restored"] += 1
     g.attempts.bounced_at.pop(tries := (task, -g.copies.saved[task]), None)
     g.attempts.bounces.pop(tries, None)
-    g.copies.sought.discard(task)
+    g.copies.sought.pop(task, None)
     g.state[task] = TO_DONE[g.state[task]]
     g.holder[task], g.copies.backups[0][task] = w.id, NO_WORKER
     g.tally.held_bytes += g.size[task]
@@ -133,6 +136,8 @@ def await_larger_worker(s: Cluster, g: Graph, task: int) -> None:
     But a result that its user has is kept for as long as nobody asks for it.
     """
     tries = task, -g.copies.saved[task]
+    if g.copies.sought.get(task, s.now) < s.now - _ASKING_SECONDS:
+        del g.copies.sought[task]
     if _is_only_kept(g, task):
         g.attempts.bounced_at.pop(tries, None)
         return
@@ -150,7 +155,7 @@ def _is_only_kept(g: Graph, task: int) -> bool:
 
 def _give_up(s: Cluster, g: Graph, task: int) -> None:
     s.counters["values not restored"] += 1
-    g.copies.sought.discard(task)
+    g.copies.sought.pop(task, None)
     repair.unsave(s, g, task)
     if g.needed[task] > g.copies.kept[task]:
         repair.activate(s, g, task)
