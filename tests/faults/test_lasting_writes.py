@@ -25,7 +25,7 @@ from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
 from tidegraph import TaskError
 from tidegraph.graph.recipes import fencing
-from tidegraph.graph.writes import cleanup, diverting, fences, own_writes, staging
+from tidegraph.graph.writes import cleanup, diverting, fences, own_writes, pieces, staging
 
 
 @pytest.fixture
@@ -75,6 +75,14 @@ def test_every_file_and_name_is_synced_before_the_write_returns(client, out, mon
     for path in out.rglob("c/*" if "task" in name else "*"):
         assert [path.parent.stat().st_ino, path.name] in synced, path
         assert path.is_dir() or state_of(path)[0] in synced, path
+
+
+def test_a_chunk_that_waits_for_its_files_one_writer_is_synced(out, monkeypatch):
+    monkeypatch.setattr(os, "fsync", recording(log := out.parent / "log"))
+    log.touch()
+    name = pieces.save(str(out), np.arange(4))
+    synced = list(map(json.loads, log.read_text().splitlines()))
+    assert state_of(out / name) in synced and state_of(out) in synced
 
 
 def test_workers_sync_icechunks_chunks(client, out):
