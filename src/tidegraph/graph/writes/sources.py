@@ -119,7 +119,8 @@ def _given_anew(own: Any) -> tuple[tuple[Any, ...], dict[str, Any]] | None:
     if kind not in _ARCHIVES:
         below = _given_anew(own.fs) if options.get("target_protocol") else None
         return below and (arguments, options | {"target_options": below[1]})
-    named, opened = next(iter(arguments), options.get("fo")), getattr(own, "of", None)
+    named = next(iter(arguments), options.get("fo"))
+    opened: Any = getattr(own, "of", None)
     options = {name: x for name, x in options.items() if name not in _TARGET}
     if (source := _local_archive(opened, named)) is None:
         is_named = isinstance(named, str | os.PathLike) and hasattr(opened, "fs")
