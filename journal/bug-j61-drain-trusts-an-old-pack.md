@@ -6,7 +6,7 @@
 
 **Cause.** A value counted as saved until the scheduler restarted.
 
-**Fix.** A drain trusts only packs that were begun since it began (`policy/replication.py`, `safety/keeping.py`). An old pack serves until the new one is whole, and is deleted once no value needs it.
+**Fix.** A drain trusts only packs that were being written when it began, or are later (`policy/replication.py`, `safety/keeping.py`). An old pack serves until the new one is whole, and is deleted once no value needs it.
 
 **Test.** `tests/bugs/core/drain_is_failed_by_one_damaged_value.py --purged`, and `tests/sim/test_insurance.py`.
 

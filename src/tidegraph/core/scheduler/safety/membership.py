@@ -104,6 +104,8 @@ def _evacuate(s: Cluster, w: Worker) -> None:
     for g in s.graphs.values():
         if w.id in g.loads:
             repair.start_sweep(s, g)
+        writing = [pack - 1 for pack, order in g.copies.saving.items() if order[0] == w.id]
+        w.drain_ticket = min([w.drain_ticket, *writing])
 
 
 def dismiss(s: Cluster, w: Worker, reason: str) -> None:
