@@ -73,7 +73,9 @@ async def scheduler(
             await home.require_named(config.cluster_file, [], About.of(cluster))
         else:
             if config.state_mirror is not None:
-                check = home.mount_check(config.cluster_file, config.state_mirror, About.of(cluster))
+                check = home.mount_check(
+                    config.cluster_file, config.state_mirror, About.of(cluster)
+                )
                 mirror = Mirror(config.state_mirror, cluster, check)
             recovered = _recover(config.cluster_file, state_folder, mirror, previous, cluster)
             homes = [x.absolute() for x in (config.state_dir, config.state_mirror) if x]
