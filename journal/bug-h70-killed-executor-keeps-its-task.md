@@ -10,4 +10,4 @@
 
 **Test.** `tests/bugs/operating/hung_home_folder_holds_a_killed_executor.py`.
 
-**Cost.** Such processes stay until the folder answers. So that they do not pile up, a worker that has 32 stays paused until then, also for clients whose executors work.
+**Cost.** Such processes stay until the folder answers. So that they do not pile up, a worker that has 32 lets go of no more, and a further one keeps its task until then, as before. Pausing such a worker was tried, and taken back: where all workers see the folder, it would have stopped the clients whose executors work. As in H54, those wait while the new client's tasks have every slot: a tester saw 7 to over 20 s a call on a single worker.

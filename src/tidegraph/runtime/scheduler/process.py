@@ -229,7 +229,7 @@ async def _checkpoint_folders(
     if config.checkpoint_dir is None:
         return None
     wanted = root_of(config.checkpoint_dir, cluster.credential.key)
-    home.require_storage(config.cluster_file, config.checkpoint_dir)
+    await home.require_storage(config.cluster_file, config.checkpoint_dir)
     # If it were made anew where storage is not mounted, the results in it would pass for deleted.
     root = await make_root(wanted, may_be_unmounted(recovered.core) if recovered else None)
     home.remember_storage(config.cluster_file, config.checkpoint_dir, root)

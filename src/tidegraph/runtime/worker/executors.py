@@ -346,8 +346,8 @@ class ExecutorPool:
 
     @property
     def lingering(self) -> int:
-        """How many were killed as they started, and have yet to exit."""
-        return sum(e.child.dying and not e.ready for e in self._living)
+        """How many that no slot has were killed as they started, and have yet to exit."""
+        return sum(e.holder is self and e.child.dying and not e.ready for e in self._living)
 
     @property
     def resting(self) -> bool:

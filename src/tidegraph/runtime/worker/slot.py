@@ -224,16 +224,15 @@ class Slot:
         is_killed = executor.child.dying and executor.child.pid
         is_unused = is_killed and not (executor.ready or executor.journal.started())
         self._ending = self._ending + elapsed if is_unused else 0.0
-        return self._ending > _EXIT_SECONDS
+        return self._ending > _EXIT_SECONDS and self._pool.lingering < _MOST_LINGERING
 
     def _time_start(self, executor: Executor, elapsed: float) -> None:
         """A path that it must hide may hang. The executor that replaces it shows for how long.
 
         A pause stops the clients whose executors work too, so beside them it is only long enough
-        to hand the tasks back, unless that has left too many which cannot exit.
+        to hand the tasks back.
         """
         is_over = self._starting > _STUCK_SECONDS + _BRIEF_PAUSE_SECONDS
-        is_over = is_over and self._pool.lingering < _MOST_LINGERING
         if executor.ready or (is_over and self._pool.serves_a_client):
             self._starting = 0.0
             return

@@ -189,9 +189,12 @@ def mount_check(cluster_file: Path, folder: Path, ours: About) -> Callable[[], N
     return check
 
 
-def require_storage(cluster_file: Path, folder: Path) -> None:
+async def require_storage(cluster_file: Path, folder: Path) -> None:
     """Results that were saved on a bare mount point would be covered by the mount."""
     if _is_absent(mount := _read(cluster_file).storage.get(str(folder.absolute()))):
+        waking = partial(os.path.exists, f"{folder}/.")  # an automounter waits for this
+        await asyncio.wait([DaemonPool(1, "state-home").run(waking)], timeout=_LOOK_SECONDS)
+    if _is_absent(mount):
         raise OSError(_not_mounted(cluster_file, mount))
 
 
