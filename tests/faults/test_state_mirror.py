@@ -21,8 +21,7 @@ from tidegraph.runtime.scheduler.state.ledger import Ledger
 pytestmark = pytest.mark.slow
 
 PRIVATE = "cluster.json.private"
-OLD_COMMAND = open_bug("I19: a list that an earlier release has revoked from looks like an old one")
-HAS_A_JOB = open_bug("J44: a state with a detached job is resumed without asking for its mirror")
+ROLLED_BACK = open_bug("J44: a rolled back state with a job is resumed without its mirror")
 
 
 def start(rig, workers=1):
@@ -266,12 +265,12 @@ def test_a_start_needs_the_mirror_only_if_that_may_have_stood_in(rig, past):
         job.cancel()
 
 
-@pytest.mark.parametrize("had_a_job", [False, pytest.param(True, marks=HAS_A_JOB)])
+@pytest.mark.parametrize("had_a_job", [False, True, pytest.param("rolled back", marks=ROLLED_BACK)])
 def test_a_start_does_not_leave_out_a_mirror_that_has_a_job_which_the_state_lacks(rig, had_a_job):
     """As after it has stood in for a read-only disk, which keeps even the mark as it was."""
     rig.start(0, AMPLE)
     rig.restart(mirror := f"--state-mirror={rig.folder / 'mirror'}")
-    last = rig.client.submit({"x": (abs, -1)}, "x", detach=had_a_job)
+    last = rig.client.submit({"x": (abs, -1)}, "x", detach=bool(had_a_job))
     rig.scheduler.kill()
     shutil.copytree(rig.folder / PRIVATE, rig.folder / "backup" / PRIVATE)
     shutil.copy(rig.cluster_file, rig.folder / "backup")
@@ -280,7 +279,15 @@ def test_a_start_does_not_leave_out_a_mirror_that_has_a_job_which_the_state_lack
     last.cancel()
     rig.client.close()  # or it would show the next scheduler what that lacks
     rig.scheduler.kill()
+    folder = next(rig.folder.glob(f"{PRIVATE}/state/epoch-*")).rename(rig.folder / "same")
     put_back_with_cluster_file(rig)
+    if had_a_job == "rolled back":  # which leaves it the very folder that it was
+        (copy,) = rig.folder.glob(f"{PRIVATE}/state/epoch-*")
+        for file in folder.iterdir():
+            file.unlink()
+        for file in copy.iterdir():
+            file.rename(folder / file.name)
+        folder.rename(copy)
     before, process = rig.cluster_file.read_bytes(), rig.launch_scheduler().process
     eventually(lambda: process.poll() or rig.cluster_file.read_bytes() != before, PATIENCE)
     if process.poll() is None:
@@ -294,9 +301,12 @@ def test_a_start_does_not_leave_out_a_mirror_that_has_a_job_which_the_state_lack
     assert collect(rig, job.id) == 1
 
 
-@pytest.mark.parametrize("running", [False, pytest.param(True, marks=OLD_COMMAND)])
+@pytest.mark.parametrize("running", [False, True])
 def test_whoever_an_earlier_release_has_revoked_stays_so(rig, running):
-    """That left them out of the list, and kept what it had seen under another name."""
+    """That left them out of the list, and kept what it had seen under another name.
+
+    Its command took this lock first. If it fails there, it has revoked nobody, and says so.
+    """
     start(rig, 0)
     add_user(rig.cluster_file, "eve").write(rig.folder / "eve.json")
     with rig.connect(rig.folder / "eve.json") as eve:
@@ -306,7 +316,13 @@ def test_whoever_an_earlier_release_has_revoked_stays_so(rig, running):
         stop_cleanly(rig)
         for seen in list(rig.folder.rglob("users-*.json")):
             seen.rename(seen.with_name("users-seen.json"))
-    write_private(users_path(rig.cluster_file), [])
+    try:
+        if running:
+            os.close(os.open(f"{users_path(rig.cluster_file)}.lock", os.O_WRONLY | os.O_CREAT))
+    except IsADirectoryError:
+        revoke_user(rig.cluster_file, "eve")
+    else:
+        write_private(users_path(rig.cluster_file), [])
     if not running:
         rig.start_scheduler()
     with contextlib.suppress(ClusterError):

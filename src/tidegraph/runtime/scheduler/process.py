@@ -25,6 +25,7 @@ from tidegraph.net.auth.clusterfile import (
 )
 from tidegraph.net.auth.credentials import ADMIN, WORKER, Credential
 from tidegraph.net.auth.tls import generate_certificate
+from tidegraph.net.auth.users import prepare_list
 from tidegraph.net.failures import ClusterFileError
 from tidegraph.net.sockets import (
     is_loopback,
@@ -82,16 +83,17 @@ async def scheduler(
             if recovered is None:
                 home.require_mounted(config.cluster_file, homes, mirror.root)
                 await home.require_named(config.cluster_file, homes, About.of(cluster))
-            elif previous and not stakes.detached_jobs(recovered.core):
-                look = partial(_look_at, mirror, config.cluster_file, cluster, recovered)
-                about = About.of(cluster)
-                await home.require_mirror(config.cluster_file, homes, look, about, previous.epoch)
             else:
+                is_copy = home.is_copy(config.cluster_file, state_folder.path)
+                if previous and (is_copy or not stakes.detached_jobs(recovered.core)):
+                    look = partial(_look_at, mirror, config.cluster_file, cluster, recovered)
+                    about, epoch = About.of(cluster), previous.epoch
+                    await home.require_mirror(config.cluster_file, homes, look, about, epoch)
                 lacking = results_lacking(recovered.core, state_folder.path)
                 await home.require_results(config.cluster_file, homes, mirror.root, lacking)
             home.drop_note(config.cluster_file)
             mirror.watch(partial(home.note_mirror, config.cluster_file, cluster.epoch))
-            home.remember(config.cluster_file, homes, mirror.root)
+            home.remember(config.cluster_file, homes, mirror.root, state_folder.path)
             if mirror.root is not None:
                 following = roster.follow(config.cluster_file, mirror.root)
                 stack.callback(asyncio.create_task(following).cancel)
@@ -99,6 +101,7 @@ async def scheduler(
             if lease != config.settings.lease:
                 logger.warning("the lease stays at %g s, since workers still count on it", lease)
             config = _with_settings(config, durable=True, lease=lease)
+        prepare_list(config.cluster_file)
         copies = await home.other_copies(config.cluster_file, config.state_dir, mirror.root)
         config = replace(config, copies=copies)
         folders, problem = None, ""

@@ -38,6 +38,7 @@ class _Home(msgspec.Struct):
     storage: dict[str, str] = {}  # the mount of the checkpoints, by their path as it was given
     states: list[str] = []  # the folders before this one, which keep their files too
     shown: dict[str, str] = {}  # for each of ``mounts``, which part of its file system that was
+    stamp: str = ""  # of the state's own folder, which keeps it as it is renamed
 
     @property
     def all_states(self) -> list[str]:
@@ -50,7 +51,7 @@ class _Home(msgspec.Struct):
         return _is_absent(mount) or (is_other and not (own_part and os.path.isdir(own_part)))
 
 
-def remember(cluster_file: Path, folders: list[Path], mirror: Path | None) -> None:
+def remember(cluster_file: Path, folders: list[Path], mirror: Path | None, state: Path) -> None:
     """Any mirror's folder is the last."""
     home = _read(cluster_file)
     states = [x for x in home.all_states if x != str(folders[0])][:_MOST_FORMER]
@@ -60,7 +61,7 @@ def remember(cluster_file: Path, folders: list[Path], mirror: Path | None) -> No
         shown = {x: _shown_at(mount) for x, mount in mounts.items()}
         if mirror and home.is_away(last := str(folders[-1]), mirror):
             mounts[last], shown[last] = home.mounts[last], home.shown.get(last, "")
-        if (now := _Home(mounts, mirrors, home.storage, states, shown)) != home:
+        if (now := _Home(mounts, mirrors, home.storage, states, shown, _stamp(state))) != home:
             write_private(_path(cluster_file), now)
 
 
@@ -82,6 +83,10 @@ async def other_copies(cluster_file: Path, state: Path | None, mirror: Path | No
         await asyncio.wait(looks, timeout=_GLANCE_SECONDS)
     found = [part for look in looks if look.done() for part in look.result()]
     return [*([str(mirror)] if mirror else []), *home.mirrors, *found]
+
+
+def is_copy(cluster_file: Path, state: Path) -> bool:
+    return _read(cluster_file).stamp not in ("", _stamp(state))
 
 
 def require_mounted(cluster_file: Path, folders: list[Path], mirror: Path | None) -> None:
@@ -120,7 +125,7 @@ def drop_note(cluster_file: Path) -> None:
 async def require_mirror(
     cluster_file: Path, folders: list[Path], look: Callable[[], None], ours: About, last_epoch: int
 ) -> None:
-    """Before resuming a state with no detached job: only such a one is left for its mirror.
+    """Before resuming a copy, or a state with no detached job, which may be left for its mirror.
 
     ``look`` raises ``OSError`` if the mirror cannot be read.
     """
