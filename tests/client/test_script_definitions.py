@@ -65,6 +65,17 @@ def call(function: typing.Callable[P, Id], *arguments: P.args):
     return function(*arguments)
 use = lambda: [call(Id, 1)]
 """,
+    "a dataclass's fields": """
+@dataclasses.dataclass
+class Run:
+    name: str
+    _: dataclasses.KW_ONLY
+    steps: list = dataclasses.field(default_factory=list)
+    size: int = 1
+def use():
+    defaults = [(x.default, x.default_factory) for x in dataclasses.fields(Run)]
+    return [Run("a"), *(x is dataclasses.MISSING for pair in defaults for x in pair)]
+""",
     "a member that is not its value": """
 class Code(int, enum.Enum):
     def __new__(cls, number, value):
@@ -215,6 +226,15 @@ def test_a_hook_that_calls_a_library_counts_each_subclass_once(cluster):
     script = CHECK.format(COUNTED)
     ran = subprocess.run([sys.executable, "-c", script, cluster.cluster_file], timeout=240)
     expect(ran.returncode == 0, "it counted otherwise")
+
+
+@open_bug("V49: each process compiles it again")
+def test_a_compiled_function_keeps_the_globals_that_it_was_compiled_with(client):
+    numba, named = pytest.importorskip("numba"), {"SCALE": 2}
+    exec("def scaled(x): return x * SCALE", named)
+    scaled = numba.vectorize(["i8(i8)"])(named["scaled"])
+    named["SCALE"] = 5
+    expect(client.submit(lambda: scaled(1)).result() == scaled(1), "it has the newer one")
 
 
 def test_a_set_of_futures_gives_a_list_if_their_values_cannot_be_hashed(client):
