@@ -384,6 +384,15 @@ def _open_dataset(original: Any, *args: Any, **kwargs: Any) -> Any:
     return _opening(original, *args, **kwargs)
 
 
+def _load_dataset(original: Any, *args: Any, **kwargs: Any) -> Any:
+    """No graph follows that could wait, or be refused."""
+    named = next(iter(args), kwargs.get("filename_or_obj"))
+    with contextlib.suppress(GraphError, ValueError):
+        if path := file_targets.local_path(_expanded(named)):
+            reads.await_file(path)
+    return original(*args, **kwargs)
+
+
 def _reading_file(original: Any, *args: Any, **kwargs: Any) -> Any:
     return _reading(partial(_opening, original), *args, **kwargs)
 
@@ -462,6 +471,7 @@ _hooks: Final = Hooks(
             "open_datatree": _open_dataset,
             "open_groups": _open_dataset,
             "open_mfdataset": _reading,
+            **{f"load_{kind}": _load_dataset for kind in ("dataset", "dataarray", "datatree")},
         },
         "dask.dataframe": {
             **{f"read_{kind}": _reading for kind in _TABULAR},
