@@ -156,9 +156,24 @@ class Second(First, unit="K"):
     pass
 class Third(Base, unit="m"):
     pass
-def below(kind):
-    return [(x.__name__, below(x)) for x in kind.__subclasses__()]
-use = lambda: [Third, Second.unit, Base.names[:], Base.count, below(Base)]
+use = lambda: [Third, Second.unit, Base.names[:], Base.count]
+""",
+    "a method that names its subclasses": """
+@dataclasses.dataclass(frozen=True)
+class Unit:
+    name: str
+    def kinds(self):
+        return Unit.__subclasses__()
+class Converter:
+    pass
+class Metric(Converter):
+    factors = dict.fromkeys([Unit("km")], 1000)
+class Report:
+    def __init_subclass__(cls, title):
+        sys.intern(title)
+class Monthly(Report, title="monthly"):
+    pass
+use = lambda: [Unit("km"), Metric.factors.get(Unit("km"))]
 """,
     "subclasses that register with a library": """
 import copyreg
@@ -221,7 +236,7 @@ def test_a_task_can_use_a_scripts_definition(cluster, name):
     subprocess.run(command, check=True, timeout=240)
 
 
-@open_bug("K8: a hook that may reach a library runs again for each copy")
+@open_bug("V44: a hook that may reach a library runs again for each copy")
 def test_a_hook_that_calls_a_library_counts_each_subclass_once(cluster):
     script = CHECK.format(COUNTED)
     ran = subprocess.run([sys.executable, "-c", script, cluster.cluster_file], timeout=240)

@@ -2,6 +2,7 @@
 
 import collections
 import errno
+import threading
 from typing import ClassVar
 
 import pytest
@@ -58,6 +59,26 @@ class Tree(collections.defaultdict):
 class Attributes(collections.OrderedDict):
     def __init__(self):
         self.__dict__ = self
+
+
+class Tags(frozenset):
+    known: ClassVar = {}
+
+    def __new__(cls, items):
+        return cls.known.setdefault(frozenset(items), super().__new__(cls, items))
+
+
+class Only(Converting, dict):
+    known: ClassVar = {}
+
+    def __new__(cls):
+        return cls.known.setdefault(cls, super().__new__(cls))
+
+
+class Locked(collections.defaultdict):
+    def __init__(self, factory=int):
+        super().__init__(factory)
+        self.lock = threading.Lock()
 
 
 class Squares(list):
@@ -125,6 +146,10 @@ def test_what_only_a_constructor_can_give_is_kept():
     symbol, attributes = decode(bytes(encode([Symbol("a"), Attributes()])))
     assert symbol is Symbol("a")
     assert vars(attributes) is attributes
+    tags, only, locked = decode(bytes(encode([Tags([1]), Only(), Locked()])))
+    assert tags is Tags([1])
+    assert only is Only()
+    assert not locked.lock.locked()
 
 
 def test_it_may_hold_itself():

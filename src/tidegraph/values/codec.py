@@ -38,7 +38,6 @@ from tidegraph.values import (
     classes,
     definitions,
     frames,
-    lineage,
     makers,
     nans,
     origins,
@@ -165,10 +164,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             if not self.names_sentinels:
                 name_globals_apart(reduced[2][1])
             reduced = self._sharing_cells(obj, *reduced) if obj.__closure__ else reduced
-            sent = reduced[2][1]["__globals__"]
-            is_value = not self.redefines_classes
-            reduced = scripts.attach(obj, reduced, self.departure, is_value=is_value)
-            lineage.send_heirs(obj, sent)
+            return scripts.attach(obj, reduced, self.departure, is_value=not self.redefines_classes)
         return reduced
 
     def _sharing_cells(self, function: Any, make: Any, arguments: Any, *rest: Any) -> Any:

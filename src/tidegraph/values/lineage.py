@@ -2,9 +2,7 @@
 
 import contextlib
 import dis
-import graphlib
 import itertools
-import sys
 import types
 import weakref
 from collections.abc import Iterator
@@ -13,7 +11,6 @@ from typing import Any, Final, Generic
 from cloudpickle import cloudpickle
 
 _HOOK: Final = "__init_subclass__"
-_HEIRS: Final = "__tidegraph_heirs__"  # among a function's copied globals, which keeps them alive
 _EVERY_CLASSES: Final = frozenset({"__module__", "__doc__", "__dict__"})
 _CONTAINERS: Final = (dict, list, set, frozenset, tuple)
 _PLAIN: Final = (*_CONTAINERS, str, bytes, int, float, itertools.count, types.GetSetDescriptorType)
@@ -64,44 +61,6 @@ def _codes(code: types.CodeType) -> list[types.CodeType]:
     for each in codes:  # which grows
         codes += (x for x in each.co_consts if type(x) is types.CodeType)
     return codes
-
-
-def send_heirs(function: Any, sent: dict[str, Any]) -> None:
-    """A function that asks for ``__subclasses__`` is sent with the script's, in their order."""
-    if not any("__subclasses__" in code.co_names for code in _codes(function.__code__)):
-        return
-    named = function.__globals__
-    if named is not vars(sys.modules["__main__"]):
-        sent.update({_HEIRS: named[_HEIRS]} if _HEIRS in named else {})
-        return
-    bound = [x for x in list(named.values()) if issubclass(type(x), type)]
-    met = {id(x): x for kind in bound for x in kind.__mro__ if x.__module__ == "__main__"}
-    pending, order = list(met.values()), graphlib.TopologicalSorter[int]()
-    for kind in pending:  # which grows
-        heirs: list[type] = type.__subclasses__(kind)
-        pending += (x for x in heirs if id(x) not in met)
-        met |= {id(x): x for x in heirs}
-        for place, heir in enumerate(heirs):
-            order.add(id(heir), *map(id, heirs[:place][-1:]))
-    sent[_HEIRS] = _Heirs([met[x] for x in order.static_order() if pickles(met[x])])
-
-
-class _Heirs:
-    """Classes, each after its elder siblings, though their copies may arrive in any order."""
-
-    def __init__(self, kinds: list[type]) -> None:
-        self._kinds = kinds
-
-    def __reduce__(self) -> Any:
-        return _in_order, (self._kinds,)
-
-
-def _in_order(kinds: list[type]) -> _Heirs:
-    for kind in kinds:
-        if kind in copies:
-            with contextlib.suppress(TypeError):  # this makes it the last of each base's
-                type.__setattr__(kind, "__bases__", kind.__bases__)
-    return _Heirs(kinds)
 
 
 def pickles(value: Any) -> bool:

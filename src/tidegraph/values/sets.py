@@ -5,6 +5,7 @@ hash by address do not, nor does text that crosses between a client and an execu
 of those can be given another order, so the reader gets a subclass that remembers it.
 """
 
+import contextlib
 import functools
 import operator
 import pickle
@@ -239,7 +240,10 @@ def reduce_subclass(obj: Any) -> Any:
 
 
 def _has_constructor(kind: type) -> bool:
-    return subclasses.would_repeat(kind, ("__new__", "__init__"))
+    """A ``__new__`` may give an object that exists already, which we must not fill."""
+    if subclasses.would_repeat(kind, ("__new__",)):
+        return issubclass(kind, frozenset)
+    return subclasses.would_repeat(kind, ("__init__",))
 
 
 def _rebuild_subclass(kind: type, members: Members, flat: Any, is_bare: bool = False) -> Any:
@@ -247,6 +251,10 @@ def _rebuild_subclass(kind: type, members: Members, flat: Any, is_bare: bool = F
         if not is_bare:
             return maker(list(members))
         if issubclass(maker, frozenset):
+            with contextlib.suppress(Exception):  # it may keep one object for each value
+                own = maker.__new__(maker, list(members))
+                if type(own) is maker and frozenset(members) == frozenset(own):
+                    return own
             return frozenset.__new__(maker, members)
         set.__init__(made := set.__new__(maker), members)
         return made

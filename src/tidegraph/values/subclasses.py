@@ -15,6 +15,8 @@ import sysconfig
 import types
 from typing import Any, Final
 
+from tidegraph.values.lineage import pickles
+
 _IMMUTABLE_TYPE: Final = 1 << 8
 _VALUES: Final = (tuple, int, float, complex, str, bytes)
 _REPEATED: Final[dict[type, tuple[str, ...]]] = {
@@ -23,7 +25,7 @@ _REPEATED: Final[dict[type, tuple[str, ...]]] = {
     dict: ("__setitem__", "items"),
     collections.OrderedDict: ("__init__", "__setitem__", "items"),
     collections.defaultdict: ("__init__", "__setitem__", "items"),
-    BaseException: ("__new__", "__init__"),
+    BaseException: ("__init__",),
 }
 """The methods that a default pickle would run."""
 
@@ -59,6 +61,10 @@ def reduce_subclass(obj: Any) -> Any:
     state = object.__getstate__(obj)
     if native in _VALUES:
         return _value, (native, kind, native.__getnewargs__(obj)), state
+    if would_repeat(kind, ("__new__",)):
+        return NotImplemented  # which may give an object that exists already
+    if native is collections.defaultdict and state and not pickles(state):
+        return NotImplemented  # its default pickle leaves those to its constructor
     if is_error:
         contents = native.args.__get__(obj)
     else:

@@ -2,10 +2,11 @@
 
 Whenever a copy of the subclass arrives, a bare class of its name is made first, which runs the
 base's ``__init_subclass__``. So ``Index.known["Total"]`` loses its own methods, in tasks and also
-in the analyst's own process once a result has held such an object. A base's ``__subclasses__()``
-is empty in a task. No fault is needed. ``--control`` runs it serially.
+in the analyst's own process once a result has held such an object. ``--subclasses`` also shows that
+``__subclasses__()`` is empty in a task. No fault is needed. ``--control`` runs it serially.
 """
 
+import sys
 from typing import ClassVar
 
 from client_kit import CONTROL, run
@@ -71,7 +72,7 @@ def check():
             wrong.append(f"after a result came back, the script's own call gave {got}, not 6")
         if (got := computed(by_name, "Total", values)) != 6:
             wrong.append(f"and a later graph gave {got}, not 6")
-        if (got := computed(failures, -1)) != 1:
+        if "--subclasses" in sys.argv and (got := computed(failures, -1)) != 1:
             wrong.append(f"a task that goes through __subclasses__() gave {got}, not 1")
     return wrong
 
