@@ -8,6 +8,8 @@
 
 **Fix.** The last eight state folders are remembered beside the cluster file, like the mirrors. At each start, with a state or without, what they have of one is named to the workers as former storage (`state/home.py`). Not the whole folder, which may be put to other uses.
 
-**Test.** `tests/bugs/operating/former_state_is_open_to_tasks.py`, also with `--no-state`.
+**After testing the fix.** An independent tester gave a state up as the refusal says, by deleting the file that had those lists. They are now in `state-former.json`.
 
-**Cost.** Until the old copy is deleted, each executor's start takes one or two more forks. If that folder hangs, a scheduler's start waits 2 s, and the folder is not named, as `docs/security.md` says.
+**Test.** The scripts under `I30` in `tests/bugs/cases.toml`.
+
+**Cost.** One more small file is written at a start. Until the old copy is deleted, each executor's start takes one or two more forks. If that folder hangs, a scheduler's start waits 2 s, and the folder is not named, as `docs/security.md` says.

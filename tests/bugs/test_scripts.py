@@ -106,6 +106,7 @@ NEEDS = [
             "results_are_not_offered_",
             "results_stay_in_",
             "results_wait_behind_",
+            "scratch_volume_",
             "lost_list_is_",
             "small_results_fill_",
             "spool_on_the_",

@@ -24,7 +24,7 @@ async def test_storage_is_looked_at_before_it_counts_as_away(tmp_path, monkeypat
     table.clear()
     monkeypatch.setattr(os, "stat", stat)
     if comes:
-        await home.require_storage(cluster_file, storage)
+        await home.require_storage(cluster_file, storage, storage / "own")
     else:
         with pytest.raises(OSError, match="not mounted"):
-            await home.require_storage(cluster_file, storage)
+            await home.require_storage(cluster_file, storage, storage / "own")

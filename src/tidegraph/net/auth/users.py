@@ -87,11 +87,11 @@ def prepare_list(cluster_file: Path) -> None:
             old_lock.unlink(missing_ok=True)
             old_lock.mkdir(0o700)
     with contextlib.suppress(OSError):
-        if _spare_of(path).exists() and not path.exists():
+        if spare_of(path).exists() and not path.exists():
             mend_list(cluster_file, [])
 
 
-def _spare_of(path: Path) -> Path:
+def spare_of(path: Path) -> Path:
     return path.with_name(f"{path.name}.spare")
 
 
@@ -194,7 +194,7 @@ def _locked(cluster_file: Path) -> Iterator[list[User]]:
             entries = read_entries(path)
         except FileNotFoundError:
             with contextlib.suppress(FileNotFoundError, ClusterFileError):
-                entries = read_entries(_spare_of(path))
+                entries = read_entries(spare_of(path))
         yield entries
-        write_private(_spare_of(path), entries)  # first, so that it never lacks a revocation
+        write_private(spare_of(path), entries)  # first, so that it never lacks a revocation
         write_private(path, entries)

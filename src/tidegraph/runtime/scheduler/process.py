@@ -140,6 +140,9 @@ async def scheduler(
             recovery.give_up(state_folder, str(error))
             raise
         await driver.hand_over()
+        is_clean = state_folder and not (driver.state.lapse or driver.stopped.exception())
+        if is_clean and not (stakes.detached_jobs(driver.core) or driver.state.is_superseded()):
+            home.note_idle(config.cluster_file)
         if mirror.root and not (mirror.problem or driver.state.lapse or driver.stopped.exception()):
             home.note_mirror(config.cluster_file, cluster.epoch, False)
 
@@ -232,7 +235,7 @@ async def _checkpoint_folders(
     if config.checkpoint_dir is None:
         return None
     wanted = root_of(config.checkpoint_dir, cluster.credential.key)
-    await home.require_storage(config.cluster_file, config.checkpoint_dir)
+    await home.require_storage(config.cluster_file, config.checkpoint_dir, wanted)
     # If it were made anew where storage is not mounted, the results in it would pass for deleted.
     root = await make_root(wanted, may_be_unmounted(recovered.core) if recovered else None)
     home.remember_storage(config.cluster_file, config.checkpoint_dir, root)

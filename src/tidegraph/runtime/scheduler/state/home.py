@@ -29,20 +29,18 @@ from tidegraph.runtime.scheduler.state.folder import StateError, parts_of, sync_
 _MOST_FORMER: Final = 8
 _LOOK_SECONDS: Final = 5.0  # it may be because the folder hangs that another has been given
 _GLANCE_SECONDS: Final = 2.0  # likewise, where every start would wait
-_DRAWN_NAME: Final = re.compile(r"[0-9a-f-]{32,}")  # as of a volume that each pod has anew
+_DRAWN_NAME: Final = re.compile(r"[^/]*[0-9A-Z][^/]*")  # as of a volume that each run has anew
+_FORMER: Final = "state-former.json"  # apart, since the other file is deleted to give jobs up
 
 
 class _Home(msgspec.Struct):
     mounts: dict[str, str] = {}  # of the state and its mirror, by their paths as they were given
     mirrors: list[str] = []  # the latest that there have been, since they keep their files
     storage: dict[str, str] = {}  # the mount of the checkpoints, by their path as it was given
-    states: list[str] = []  # the folders before this one, which keep their files too
     shown: dict[str, str] = {}  # for each of ``mounts``, which part of its file system that was
     stamp: str = ""  # of the state's own folder, which keeps it as it is renamed
-
-    @property
-    def all_states(self) -> list[str]:
-        return [*dict.fromkeys([*list(self.mounts)[:1], *self.states])]
+    storage_shown: str = ""
+    is_idle: bool = False  # it stopped cleanly, with no detached job
 
     def is_away(self, folder: Path | str, own_part: Path | None = None) -> bool:
         """If our part of it is there, this machine merely reaches it in another way."""
@@ -51,18 +49,46 @@ class _Home(msgspec.Struct):
         return _is_absent(mount) or (is_other and not (own_part and os.path.isdir(own_part)))
 
 
+class _Former(msgspec.Struct):
+    """The latest that there have been, which keep their files."""
+
+    states: list[str] = []
+    mirrors: list[str] = []
+
+
+def _former(cluster_file: Path, state: Path | None, mirror: Path | None) -> _Former:
+    home, kept = _read(cluster_file), _Former()
+    with contextlib.suppress(OSError, ValueError):
+        data = _path(cluster_file).with_name(_FORMER).read_bytes()
+        kept = msgspec.json.decode(data, type=_Former)
+    states = _latest(state, *list(home.mounts)[:1], *kept.states)
+    return _Former(states, _latest(mirror, *home.mirrors, *kept.mirrors))
+
+
+def _latest(*folders: Path | str | None) -> list[str]:
+    return [*dict.fromkeys(str(x) for x in folders if x)][:_MOST_FORMER]
+
+
 def remember(cluster_file: Path, folders: list[Path], mirror: Path | None, state: Path) -> None:
     """Any mirror's folder is the last."""
-    home = _read(cluster_file)
-    states = [x for x in home.all_states if x != str(folders[0])][:_MOST_FORMER]
-    mirrors = [*dict.fromkeys([*([str(mirror)] if mirror else []), *home.mirrors])][:_MOST_FORMER]
+    home, former = _read(cluster_file), _former(cluster_file, folders[0], mirror)
+    with contextlib.suppress(OSError, ValueError):
+        write_private(_path(cluster_file).with_name(_FORMER), former)
+    mirrors = _latest(mirror, *home.mirrors)
     with contextlib.suppress(OSError, ValueError):
         mounts = {str(x): _mount_of(x) for x in folders}
         shown = {x: _shown_at(mount) for x, mount in mounts.items()}
         if mirror and home.is_away(last := str(folders[-1]), mirror):
             mounts[last], shown[last] = home.mounts[last], home.shown.get(last, "")
-        if (now := _Home(mounts, mirrors, home.storage, states, shown, _stamp(state))) != home:
+        now = _Home(mounts, mirrors, home.storage, shown, _stamp(state), home.storage_shown)
+        if now != home:
             write_private(_path(cluster_file), now)
+
+
+def note_idle(cluster_file: Path) -> None:
+    with contextlib.suppress(OSError, ValueError):
+        if (home := _read(cluster_file)).mounts:
+            write_private(_path(cluster_file), msgspec.structs.replace(home, is_idle=True))
 
 
 async def other_copies(cluster_file: Path, state: Path | None, mirror: Path | None) -> list[str]:
@@ -75,14 +101,14 @@ async def other_copies(cluster_file: Path, state: Path | None, mirror: Path | No
                 return [str(x) for x in parts_of(real)]
         return []
 
-    home = _read(cluster_file)
+    known = _former(cluster_file, None, mirror)
     hidden = [x.absolute() for x in (private_folder(cluster_file), state) if x]
-    former = [x for x in map(Path, home.all_states) if x not in hidden]
+    former = [x for x in map(Path, known.states) if x not in hidden]
     looks = [DaemonPool(1, "state-home").run(partial(parts, x)) for x in former]
     if looks:
         await asyncio.wait(looks, timeout=_GLANCE_SECONDS)
     found = [part for look in looks if look.done() for part in look.result()]
-    return [*([str(mirror)] if mirror else []), *home.mirrors, *found]
+    return [*known.mirrors, *found]
 
 
 def is_copy(cluster_file: Path, state: Path) -> bool:
@@ -194,20 +220,27 @@ def mount_check(cluster_file: Path, folder: Path, ours: About) -> Callable[[], N
     return check
 
 
-async def require_storage(cluster_file: Path, folder: Path) -> None:
+async def require_storage(cluster_file: Path, folder: Path, own_part: Path) -> None:
     """Results that were saved on a bare mount point would be covered by the mount."""
-    if _is_absent(mount := _read(cluster_file).storage.get(str(folder.absolute()))):
-        waking = partial(os.path.exists, f"{folder}/.")  # an automounter waits for this
-        await asyncio.wait([DaemonPool(1, "state-home").run(waking)], timeout=_LOOK_SECONDS)
-    if _is_absent(mount):
-        raise OSError(_not_mounted(cluster_file, mount))
+
+    def is_other() -> bool:
+        return bool(mount) and home.storage_shown not in ("", _shown_at(str(mount)))
+
+    mount = (home := _read(cluster_file)).storage.get(str(folder.absolute()))
+    if _is_absent(mount) or is_other():
+        # An automounter waits for this.
+        looking = DaemonPool(1, "state-home").run(partial(os.path.isdir, own_part))
+        await asyncio.wait([looking], timeout=_LOOK_SECONDS)
+        if _is_absent(mount) or (is_other() and not (looking.done() and looking.result())):
+            raise OSError(_not_mounted(cluster_file, mount))
 
 
 def remember_storage(cluster_file: Path, folder: Path, real: Path) -> None:
     with contextlib.suppress(OSError):
-        storage = {str(folder.absolute()): _mount_of_real(real)}
-        if (home := _read(cluster_file)).storage != storage:
-            write_private(_path(cluster_file), msgspec.structs.replace(home, storage=storage))
+        home, storage = _read(cluster_file), {str(folder.absolute()): (on := _mount_of_real(real))}
+        now = msgspec.structs.replace(home, storage=storage, storage_shown=_shown_at(on))
+        if now != home:
+            write_private(_path(cluster_file), now)
 
 
 def _not_mounted(cluster_file: Path, mount: str | None) -> str:
@@ -241,7 +274,7 @@ async def require_named(
                 found += folder.glob(f"state-{ours.cluster}/epoch-*")
         return found
 
-    for folder in map(Path, _read(cluster_file).mounts):
+    for folder in map(Path, (home := _read(cluster_file)).mounts):
         looking = DaemonPool(1, "state-home").run(partial(states, folder))
         await asyncio.wait([looking], timeout=_LOOK_SECONDS)
         if looking.done() and any(recovery.holds_jobs(x, ours) for x in looking.result()):
@@ -249,6 +282,12 @@ async def require_named(
                 f"the state was last in {folder}, and starting without it would lose its detached "
                 "jobs. Give --state-dir and --state-mirror as before, or delete "
                 f"{_path(cluster_file)} to give them up"
+            )
+        if not (only_mirrors or home.is_idle or folder in folders) and home.is_away(folder):
+            raise StateError(
+                f"the state was last in {folder}, on {home.mounts[str(folder)]}, which is not "
+                f"mounted. Mount that and start again, or delete {_path(cluster_file)} to give "
+                "its graphs up"
             )
 
 
