@@ -113,6 +113,8 @@ def reduce_layers(file_system: Any) -> Any:
 
 def _given_anew(own: Any) -> tuple[tuple[Any, ...], dict[str, Any]] | None:
     """Its arguments and options, if those that it was made with would now open another file."""
+    from fsspec.utils import infer_compression
+
     if (kind := type(own).__name__) not in _LAYERS or not hasattr(own, "storage_options"):
         return None
     arguments, options = own.storage_args, own.storage_options
@@ -128,6 +130,9 @@ def _given_anew(own: Any) -> tuple[tuple[Any, ...], dict[str, Any]] | None:
             return None
         source, protocol = opened.path, _LAYERS[type(opened.fs).__name__]
         options |= {"target_protocol": protocol, "target_options": below[1]}
+    is_inferred = kind == "TarFileSystem" and len(arguments) < 5 and not options.get("compression")
+    if is_inferred and all(own.fo is not file for file in opened.fobjects):
+        options["compression"] = infer_compression(opened.path)  # which its new name may not tell
     return ((source, *arguments[1:]), options) if arguments else ((), options | {"fo": source})
 
 
