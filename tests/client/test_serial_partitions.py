@@ -89,7 +89,10 @@ def indexed():
 
 
 def assigned(array):
-    return frame("u").assign(**{name: array + ord(name) for name in "abcdeft"})
+    df = frame("u")
+    for name in "abcdeft":
+        df[name] = array + ord(name)
+    return df
 
 
 def loaded():
@@ -178,14 +181,16 @@ def own(partition):
         pytest.param(lambda: column(numbers(20)[SCRAMBLED]), id="exchange"),
         pytest.param(lambda: column(crossed(numbers(20))), id="rechunked"),
         pytest.param(lambda: column(crossed(numbers(20).persist())), id="persisted and rechunked"),
-        pytest.param(
-            lambda: column(numbers(20)[SCRAMBLED]).persist(), id="exchange, persisted", marks=FUSED
-        ),
+        pytest.param(lambda: column(numbers(20)[SCRAMBLED]).persist(), id="exchange, persisted"),
+        pytest.param(lambda: (column(crossed(numbers(20))) * 2 + 1).persist(), id="then fused"),
+        pytest.param(lambda: grouped(records(), "tasks").persist(), id="grouped, persisted"),
         pytest.param(lambda: frame("u").assign(t=crossed(numbers(20))), id="assigned exchange"),
         pytest.param(lambda: frame("u").assign(t=numbers().persist()), id="assigned chunks"),
         pytest.param(lambda: frame("u").persist().assign(t=numbers()), id="assigned to persisted"),
         pytest.param(lambda: indexed().assign(t=numbers()), id="assigned to shuffled"),
         pytest.param(lambda: assigned(numbers().persist()), id="many assigned"),
+        pytest.param(lambda: assigned(crossed(numbers(20))).persist(), id="exchanges, persisted"),
+        pytest.param(lambda: frame("u").assign(t=numbers().persist()).persist(), id="one assigned"),
         pytest.param(
             lambda: assigned(numbers().persist()).persist(), id="assigned, persisted", marks=FUSED
         ),

@@ -18,7 +18,7 @@ import queue
 import threading
 import uuid
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextvars import ContextVar
 from typing import Any, Final, NamedTuple
 
@@ -40,6 +40,7 @@ wants_token: Final = ContextVar("wants_token", default=False)
 """True while ``from_graph`` is to raise ``Named``, so that Dask keeps no such expression."""
 
 _MOST_PIECES: Final = 10_000  # of exchanges, for each of which Dask would make a task
+_NOTES: Final = frozenset({"_serial_name", "_serial_token"})
 _recipes: Final = itertools.count()
 
 
@@ -267,6 +268,14 @@ def wants_dasks_own(shuffle: Any) -> bool:
     return wants_token.get() and shuffle.frame.npartitions * shuffle.npartitions <= _MOST_PIECES
 
 
+def _is_local(expression: Any) -> bool:
+    """Whether its serial name can be learnt without the cluster."""
+    return not any(
+        _handles(source) or not vars(source).get("_is_local", _NOTES.isdisjoint(vars(source)))
+        for source in expression.find_operations(_from_graph())
+    )
+
+
 def _operands_from(build: Callable[[Any], Any], argument: Any) -> tuple[Any, ...]:
     before = wants_token.set(True)
     try:
@@ -346,18 +355,20 @@ def note_made_from(
     """``build(made_from)``, with any ``index``, gave a frame with this expression.
 
     A ``_serial_token`` is too slow to learn unless divisions are chosen, so no heir waits for it.
+    One that ``_is_local`` needs no digests, and is learnt when an heir is persisted.
     """
     if not isinstance(made_from.dask, HighLevelGraph):
         return
     recipe = _Recipe(made_from, build, index)
     for source in expression.find_operations(_from_graph()):
-        if not (noted := vars(source)).keys().isdisjoint(("_serial_name", "_serial_token")):
+        if not (noted := vars(source)).keys().isdisjoint(_NOTES):
             continue
         if not any(_kept_layers(made_from).values()):
             if not (recipe.has_small_exchanges() or _has_other_tasks(index)):
                 continue
             noted["_serial_token"] = functools.cache(lambda: recipe.token({}, True))
-        elif recipe.is_bag or index is not None:
+            noted["_is_local"] = index is None or _is_local(index.expr)
+        elif recipe.is_bag or _has_other_tasks(index):
             noted["_serial_token"] = _FromChunks(source, made_from, recipe).token
         else:
             noted["_serial_name"] = _FromChunks(source, made_from, recipe)
@@ -409,8 +420,13 @@ def as_named_serially(expression: Any) -> Any:
 
 def _twins_in(expression: Any) -> dict[str, Any]:
     twins = {source._name: frame.computable(source) for source, frame in _persisted_in(expression)}
+    return twins | _with_tokens(expression.find_operations(_from_graph()))
+
+
+def _with_tokens(sources: Iterable[Any]) -> dict[str, Any]:
+    twins = {}
     # The oldest first, or each of many assigned columns would recurse into the one before.
-    for source in sorted(expression.find_operations(_from_graph()), key=_number_of):
+    for source in sorted(sources, key=_number_of):
         if (learn := vars(source).get("_serial_token")) and (token := learn()):
             twins[source._name] = twin = _from_graph()(*source.operands, _determ_token=token)
             if twin.operands[0] is source.operands[0] or vars(twin).get("_is_twin"):
@@ -433,17 +449,20 @@ def note_persisted(given: Any, optimized: Any, persisted: Any) -> None:
             other.resolve_if_ready()
             if source is given:  # whose own name is not the serial one
                 frame.prefix = key_split(f"{other.prefix}-{source.deterministic_token}")
-        if not sources:
+        local = [x for x in optimized.find_operations(_from_graph()) if vars(x).get("_is_local")]
+        if not (sources or local):
             return
         # The order of fused steps depends on their names, so they are fused once those are known.
         plain = _replaced(optimized, {}, unfuse=True)
         leaves = sum(not step.dependencies() for step in plain.walk())
         fuses = plain is not optimized and plain.fuse()._name == optimized._name
         stand_ins = {source._name: other.stand_in for source, other in sources}
-        expression = _replaced(plain if fuses else optimized, stand_ins)
+        expression = _replaced(plain if fuses else optimized, stand_ins | _with_tokens(local))
         for _, other in sources:
             other.heirs.add(frame)
         frame.origin = _Origin(expression, [other for _, other in sources], fuses)
+        if not sources:
+            return frame.resolve()
         later = _in_background()
         if leaves > len(sources):
             later(weakref.WeakSet([frame]))  # so that it can let go of its other inputs sooner
