@@ -37,3 +37,20 @@ def test_a_copy_of_a_class_or_a_sentinel_changes_nothing():
 
     assert token_of(keys(1)) == token_of(keys(1)) != token_of(keys(2))
     assert tokenize(object()) != tokenize(object())
+
+
+def test_what_a_key_holds_twice_is_read_once():
+    class Step:
+        def __init__(self, *inputs):
+            self.inputs = inputs
+
+        def __getstate__(self):
+            read.append(self)
+            return vars(self)
+
+    read, step = [], Step()
+    for _ in range(10):
+        step = Step(step, step)
+    token_of(step)
+    assert len(read) == 11
+    assert token_of(Step("ab", "ab")) == token_of(Step("ab", "".join(["a", "b"])))

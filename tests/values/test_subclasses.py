@@ -81,6 +81,11 @@ class Locked(collections.defaultdict):
         self.lock = threading.Lock()
 
 
+class Trie(dict):
+    def __setitem__(self, key, value):
+        super().__setitem__(key.upper(), value)
+
+
 class Squares(list):
     def extend(self, items):
         super().extend(x * x for x in items)
@@ -157,3 +162,10 @@ def test_it_may_hold_itself():
     tree["a"]["up"] = tree
     copy = decode(bytes(encode(tree)))
     assert copy["a"]["up"] is copy
+
+
+def test_it_may_be_nested_deeply():
+    node = root = Trie()
+    for _ in range(240):
+        node["below"] = node = Trie()
+    assert "BELOW" in decode(bytes(encode(root)))

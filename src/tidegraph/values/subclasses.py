@@ -67,9 +67,12 @@ def reduce_subclass(obj: Any) -> Any:
         return NotImplemented  # its default pickle leaves those to its constructor
     if is_error:
         contents = native.args.__get__(obj)
+    elif native is list:
+        contents = list.copy(obj)
     else:
-        contents = list.copy(obj) if native is list else list(native.items(obj))
-    return _new, (native, kind), (native, contents, _fields(native, obj), state), None, None, _fill
+        contents = [x for pair in native.items(obj) for x in pair]
+    flat = native, _fields(native, obj), state, *contents  # since each level uses up the stack
+    return _new, (native, kind), flat, None, None, _fill
 
 
 def would_repeat(kind: type, methods: tuple[str, ...]) -> bool:
@@ -127,14 +130,14 @@ def _new(native: Any, kind: type) -> Any:
     return native.__new__(kind)
 
 
-def _fill(obj: Any, definition: tuple[Any, Any, dict[str, Any], Any]) -> None:
-    native, contents, fields, state = definition
+def _fill(obj: Any, definition: tuple[Any, ...]) -> None:
+    native, fields, state, *contents = definition
     if issubclass(native, BaseException):
         native.args.__set__(obj, contents)
     elif native is list:
         list.extend(obj, contents)
     else:
-        for key, value in contents:
+        for key, value in zip(contents[::2], contents[1::2], strict=True):
             native.__setitem__(obj, key, value)
     for name, value in fields.items():
         _members(native)[name].__set__(obj, value)

@@ -14,6 +14,7 @@ from typing import Any, Final
 
 from cloudpickle import cloudpickle
 from dask.tokenize import tokenize, tokenize_lock
+from xxhash import xxh3_64_intdigest
 
 _HEAP_TYPE: Final = 1 << 9
 
@@ -32,22 +33,21 @@ def token_of(key: Any) -> str:
 class _ByName(cloudpickle.Pickler):  # type: ignore[misc]
     has_copies = False
 
-    def persistent_id(self, obj: Any) -> str | None:
+    def persistent_id(self, obj: Any) -> int | None:
+        """A number, since a pickle would show whether two equal strings are one object."""
         is_class = issubclass(type(obj), type) and obj.__flags__ & _HEAP_TYPE
         is_definition = is_class or type(obj) is types.FunctionType
-        if not is_definition or cloudpickle._should_pickle_by_reference(obj):
-            return None
-        self.has_copies = True
-        return str(obj.__name__)
+        if is_definition and not cloudpickle._should_pickle_by_reference(obj):
+            self.has_copies, obj = True, str(obj.__name__)
+        return xxh3_64_intdigest(obj.encode(errors="replace")) if type(obj) is str else None
 
 
 def _pickled(dasks: Callable[[Any], Any], obj: Any) -> Any:
-    for has_no_memo in (True, False):  # which shows what is shared, but a cycle needs
-        pickler = _ByName(file := io.BytesIO(), 5)
-        pickler.fast = has_no_memo
-        with contextlib.suppress(Exception):
-            pickler.dump(obj)
-            return file.getvalue() if pickler.has_copies else dasks(obj)
+    pickler = _ByName(file := io.BytesIO(), 5)
+    with contextlib.suppress(Exception):
+        pickler.dump(obj)
+        if pickler.has_copies:
+            return file.getvalue()
     return dasks(obj)
 
 
