@@ -8,6 +8,8 @@
 
 **Fix.** If the state lacks some results and so does any new mirror, the last start's mirror must be mounted, answer, and lack them too (`state/home.py`).
 
-**Test.** `tests/bugs/operating/results_stay_in_an_unmounted_mirror.py`.
+**After testing the fix.** An independent tester named the same mirror through a link, and its mount was not checked. The notes now follow its real path.
+
+**Test.** The scripts under `J72` in `tests/bugs/cases.toml`.
 
 **Cost.** With such results and a mirror that is gone for good, the operator has to delete the file that the refusal names.

@@ -78,6 +78,8 @@ async def scheduler(
                     config.cluster_file, config.state_mirror, About.of(cluster)
                 )
                 mirror = Mirror(config.state_mirror, cluster, check)
+                if not config.standby:  # whose machine may have other mounts
+                    home.require_own_disk(config.cluster_file, state_folder.root)
             recovered = _recover(config.cluster_file, state_folder, mirror, previous, cluster)
             homes = [x.absolute() for x in (config.state_dir, config.state_mirror) if x]
             if recovered is None:
@@ -85,10 +87,11 @@ async def scheduler(
                 await home.require_named(config.cluster_file, homes, About.of(cluster))
             else:
                 is_copy = home.is_copy(config.cluster_file, state_folder.path)
-                if previous and (is_copy or not stakes.detached_jobs(recovered.core)):
+                jobs = stakes.detached_jobs(recovered.core)
+                if previous and (is_copy or not jobs):
                     look = partial(_look_at, mirror, config.cluster_file, cluster, recovered)
                     about, epoch = About.of(cluster), previous.epoch
-                    await home.require_mirror(config.cluster_file, homes, look, about, epoch)
+                    await home.require_mirror(config.cluster_file, homes, look, about, epoch, jobs)
                 lacking = results_lacking(recovered.core, state_folder.path)
                 await home.require_results(config.cluster_file, homes, mirror.root, lacking)
             home.drop_note(config.cluster_file)

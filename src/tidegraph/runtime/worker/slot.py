@@ -210,7 +210,8 @@ class Slot:
         if self._out is not None:
             self._time_silence(self._out, elapsed)
         elif not executor.child.dying:
-            if executor.retired:
+            # While new ones hang, one that works must be there for whichever slot needs it.
+            if executor.retired or (executor.client != NO_CLIENT and self._pool.lingering):
                 self._take(NO_CLIENT)
             else:
                 executor.rest_if_due(now)

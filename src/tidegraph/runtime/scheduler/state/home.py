@@ -12,7 +12,7 @@ import asyncio
 import contextlib
 import os
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
 from pathlib import Path
 from typing import Final
@@ -23,7 +23,7 @@ from tidegraph.net.auth.clusterfile import private_folder, sync_folder, write_pr
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.confinement.paths import identity, mount_table
 from tidegraph.runtime.scheduler.state import recovery
-from tidegraph.runtime.scheduler.state.files import About
+from tidegraph.runtime.scheduler.state.files import ABOUT, About
 from tidegraph.runtime.scheduler.state.folder import StateError, parts_of, sync_path
 
 _MOST_FORMER: Final = 8
@@ -41,6 +41,15 @@ class _Home(msgspec.Struct):
     stamp: str = ""  # of the state's own folder, which keeps it as it is renamed
     storage_shown: str = ""
     is_idle: bool = False  # it stopped cleanly, with no detached job
+
+    def naming(self, folder: Path, mirror: Path | None) -> "_Home":
+        """If that is the last start's mirror by another name, it takes over the notes."""
+        is_same = len(self.mounts) == 2 and self.mirrors[:1] == [str(mirror)]
+        if not is_same or (name := str(folder)) in self.mounts:
+            return self
+        last = list(self.mounts)[1]
+        mounts, shown = {name: self.mounts[last]}, {name: self.shown.get(last, "")}
+        return msgspec.structs.replace(self, mounts=mounts, shown=shown)
 
     def is_away(self, folder: Path | str, own_part: Path | None = None) -> bool:
         """If our part of it is there, this machine merely reaches it in another way."""
@@ -78,8 +87,9 @@ def remember(cluster_file: Path, folders: list[Path], mirror: Path | None, state
     with contextlib.suppress(OSError, ValueError):
         mounts = {str(x): _mount_of(x) for x in folders}
         shown = {x: _shown_at(mount) for x, mount in mounts.items()}
-        if mirror and home.is_away(last := str(folders[-1]), mirror):
-            mounts[last], shown[last] = home.mounts[last], home.shown.get(last, "")
+        if mirror and (noted := home.naming(folders[-1], mirror)).is_away(folders[-1], mirror):
+            last = str(folders[-1])
+            mounts[last], shown[last] = noted.mounts[last], noted.shown.get(last, "")
         now = _Home(mounts, mirrors, home.storage, shown, _stamp(state), home.storage_shown)
         if now != home:
             write_private(_path(cluster_file), now)
@@ -127,6 +137,16 @@ def require_mounted(cluster_file: Path, folders: list[Path], mirror: Path | None
             )
 
 
+def require_own_disk(cluster_file: Path, state: Path) -> None:
+    """Before catching up from a mirror. A state on a bare mount point would be covered later."""
+    if (home := _read(cluster_file)).is_away(state) and not any(state.glob(f"epoch-*/{ABOUT}")):
+        raise StateError(
+            f"cannot resume the state in {state}: it was on {home.mounts[str(state)]}, which is "
+            f"not mounted. Mount that and start again, or delete {_path(cluster_file)} to catch "
+            "up from the mirror without it"
+        )
+
+
 def note_mirror(cluster_file: Path, epoch: int, may_stand_in: bool) -> None:
     """Raises ``OSError`` if an earlier note to the contrary cannot be taken back."""
     path = _current_path(cluster_file)
@@ -149,7 +169,12 @@ def drop_note(cluster_file: Path) -> None:
 
 
 async def require_mirror(
-    cluster_file: Path, folders: list[Path], look: Callable[[], None], ours: About, last_epoch: int
+    cluster_file: Path,
+    folders: list[Path],
+    look: Callable[[], None],
+    ours: About,
+    last_epoch: int,
+    jobs: Collection[int],
 ) -> None:
     """Before resuming a copy, or a state with no detached job, which may be left for its mirror.
 
@@ -168,7 +193,7 @@ async def require_mirror(
             f"jobs that the state lacks, but cannot be read: {error}. Mend that, or start without "
             "--state-mirror to give up any such jobs"
         ) from None
-    await require_named(cluster_file, folders, ours, only_mirrors=True)
+    await require_named(cluster_file, folders, ours, only_mirrors=True, jobs=jobs)
 
 
 async def require_results(
@@ -210,11 +235,12 @@ async def require_results(
 
 def mount_check(cluster_file: Path, folder: Path, ours: About) -> Callable[[], None]:
     """For a mirror, which on a bare mount point may be on the state's own disk."""
-    home, folder = _read(cluster_file), folder.absolute()
+    own_part = (folder := folder.absolute()) / f"state-{ours.cluster}"
+    home = _read(cluster_file).naming(folder, Path(os.path.realpath(own_part)))
     mount = home.mounts.get(str(folder)) or _mount_of(folder)
 
     def check() -> None:
-        if _is_absent(mount) or home.is_away(folder, folder / f"state-{ours.cluster}"):
+        if _is_absent(mount) or home.is_away(folder, own_part):
             raise OSError(_not_mounted(cluster_file, mount))
 
     return check
@@ -260,7 +286,11 @@ def _shown_at(mount: str) -> str:
 
 
 async def require_named(
-    cluster_file: Path, folders: list[Path], ours: About, only_mirrors: bool = False
+    cluster_file: Path,
+    folders: list[Path],
+    ours: About,
+    only_mirrors: bool = False,
+    jobs: Collection[int] = (),
 ) -> None:
     """Before starting afresh. ``folders`` are the state's and its mirror's, as they are given."""
 
@@ -277,7 +307,7 @@ async def require_named(
     for folder in map(Path, (home := _read(cluster_file)).mounts):
         looking = DaemonPool(1, "state-home").run(partial(states, folder))
         await asyncio.wait([looking], timeout=_LOOK_SECONDS)
-        if looking.done() and any(recovery.holds_jobs(x, ours) for x in looking.result()):
+        if looking.done() and any(recovery.holds_jobs(x, ours, jobs) for x in looking.result()):
             raise StateError(
                 f"the state was last in {folder}, and starting without it would lose its detached "
                 "jobs. Give --state-dir and --state-mirror as before, or delete "
