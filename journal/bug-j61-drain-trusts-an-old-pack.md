@@ -6,8 +6,8 @@
 
 **Cause.** A value counted as saved until the scheduler restarted.
 
-**Fix.** A drain trusts only packs that were being written when it began, or are later (`policy/replication.py`, `safety/keeping.py`). An old pack serves until the new one is whole, and is deleted once no value needs it.
+**Fix.** A draining worker looks at each older pack's index, and writes its values again if that has gone or is damaged (`policy/replication.py`, `safety/keeping.py`). The values' own bytes are not read. At first it wrote them again regardless. Another independent tester showed that this crowded out values that had no pack, and filled the storage.
 
-**Test.** `tests/bugs/core/drain_is_failed_by_one_damaged_value.py --purged`, and `tests/sim/test_insurance.py`.
+**Test.** `tests/bugs/core/drain_is_failed_by_one_damaged_value.py --purged`, `small_storage_is_filled_by_rewriting.py`, `each_drain_leaves_another_pack.py` and `tests/sim/test_insurance.py`.
 
-**Cost.** Each drain that has one heir or none writes its irreplaceable values again, and needs room for both packs meanwhile.
+**Cost.** A drain that has one heir or none reads an index for each older pack. `Save` and `Saved` have one more field each.

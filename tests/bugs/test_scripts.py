@@ -95,6 +95,7 @@ NEEDS = [
         (
             "one_upload_",
             "submit_confirms_",
+            "small_storage_",
             "cancel_and_revoke_",
             "interrupted_start_",
             "storage_mounted_",

@@ -141,7 +141,8 @@ def test_a_value_that_was_left_out_of_a_pack_is_saved_in_another():
     assert all(g.assignment[task] in packs[g.copies.saved[task]] for task in (0, 1))
 
 
-def test_each_drain_writes_its_own_pack_in_place_of_the_last():
+@pytest.mark.parametrize("purged", [False, True])
+def test_a_drain_writes_a_pack_again_only_if_it_has_gone(purged):
     world, g = drained_persist()
     seen = set()
     for turn in range(3):
@@ -152,7 +153,9 @@ def test_each_drain_writes_its_own_pack_in_place_of_the_last():
         seen.add(pack)
         world.add_worker(Machine(f"next-{turn}", f"next-{turn}"))
         world.run_for(3.0)
-    assert len(seen) == 3
+        if purged:
+            world.scheduler.storage.graphs[g.id].clear()
+    assert len(seen) == (3 if purged else 1)
 
 
 def test_a_saved_value_is_restored_only_where_it_fits():

@@ -122,6 +122,7 @@ class Save(Record):
     graph: int
     pack: int
     assignments: list[int]
+    unless: int = 0  # an earlier pack: if that is still there and has them all, write nothing
 
 
 class Release(Record):
@@ -255,6 +256,7 @@ class Saved(Record):
     pack: int
     ok: bool  # the pack has been synced
     left_out: tuple[int, ...] = ()  # values that had gone, or could not be read back
+    needless: bool = False  # and so not ``ok``: see ``Save.unless``
 
 
 class Retracted(Record):

@@ -86,6 +86,19 @@ class PackTransfers:
         self.bytes_saved += sum(sizes.values())
         return set(sizes)
 
+    async def has(self, graph: int, pack: int, values: list[int]) -> bool:
+        """Whether the pack is whole and lists them all. Their bytes are not read."""
+        name = PackName(self._epoch, graph, pack)
+
+        def find(progress: Progress) -> bool:
+            progress()
+            return len(packs.find(self.root, self._key, name, values)) == len(values)
+
+        try:
+            return await self._readers.run(find)
+        except OSError:
+            return False
+
     async def restore(self, graph: int, pack: int, values: list[int]) -> dict[int, Stored]:
         """Those of the values that are intact. Raises ``OSError`` if the pack cannot be read."""
         name = PackName(self._epoch, graph, pack)

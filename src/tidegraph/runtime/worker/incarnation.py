@@ -391,6 +391,9 @@ class Incarnation:
 
     def _save(self, store: io.Store) -> None:
         async def save() -> None:
+            if store.unless and await self._packs.has(store.graph, store.unless, store.values):
+                self.post(io.Stored(store.graph, store.pack, False, needless=True))
+                return
             saved = await self._packs.save(
                 store.graph, store.pack, store.values, self._store.pieces_of
             )

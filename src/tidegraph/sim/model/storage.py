@@ -35,6 +35,10 @@ class Storage:
 
         writer.after(self._seconds(values) + self.write_delay, written)
 
+    def has(self, graph: int, pack: int, values: list[int]) -> bool:
+        found = self.graphs.get(graph, {}).get(pack, {})
+        return not self.failing and all(name in found for name in values)
+
     def read(self, order: io.Fetch) -> tuple[float, dict[int, Datum] | None]:
         """How long it takes, and what it finds."""
         pack = self.graphs.get(int(order.peer.address), {}).get(-order.peer.worker)

@@ -82,9 +82,12 @@ def bill_running(s: Cluster) -> None:
     """
     overrun, running = dict.fromkeys(s.users.values(), 0.0), Counter[User]()
     taken: dict[User, dict[int, Worker]] = {}  # where each may be in a particular task's way
-    for w, g, run in s.running():
+    runs = s.running()
+    engaged = {w.id for w, g, run in runs if run.task in g.needs}  # slots are not what they lack
+    for w, g, run in runs:
         running[g.user] += 1
-        if w.id not in s.pool.idle or run.task in g.needs or run.task in g.attempts.needs_memory:
+        crowding = w.id not in s.pool.idle and w.id not in engaged
+        if crowding or run.task in g.needs or run.task in g.attempts.needs_memory:
             taken.setdefault(g.user, {})[w.id] = w
         seconds = min(run.seconds, s.now - g.submitted_at)
         overrun[g.user] += max(0.0, 1e6 * seconds - g.charged[run.task]) / g.user.weight

@@ -230,8 +230,7 @@ def _save_stranded(s: Cluster, g: Graph, tasks: Ints) -> None:
         tasks = tasks[(heirs == NO_WORKER) | unsound]
     under_way = [task for _, part, _ in g.copies.saving.values() for task in part]
     for holder, part in by_holder(s, g, tasks[~np.isin(tasks, under_way)]):
-        if g.copies.saved:  # an older pack may have been purged, or be on other storage
-            stale = max(s.restart_ticket, holder.drain_ticket)
-            part = part[view(g.copies.saved).take(part) <= stale]
-        if len(part):
-            commands.save(s, g, holder, part)
+        packs = view(g.copies.saved).take(part) if g.copies.saved else np.zeros_like(part)
+        for pack, group in columns.grouped(packs * (packs > s.restart_ticket), part):
+            if not commands.is_fresh(s, g, pack, holder.id):
+                commands.save(s, g, holder, columns.ints(group), unless=pack)

@@ -24,6 +24,8 @@ def on_joined(s: Cluster, joined: WorkerJoined) -> None:
         peer.worker, peer, joined.slots, joined.memory_limit, environment, joined.sent, s.now
     )
     w.resources, w.joined_at = joined.resources, s.now
+    for g in () if s.accepting else s.graphs.values():  # nobody has been trying their packs
+        g.attempts.bounced_at = {x: at for x, at in g.attempts.bounced_at.items() if x[1] >= 0}
     s.workers[w.id] = w
     s.responsive.append(1)
     s.leaving.append(0)

@@ -32,20 +32,25 @@ from tidegraph.protocol.scheduler_io import DeletePacks
 _ASKING_SECONDS: Final = 5.0  # a client that still waits for a value asks again sooner
 
 
-def save(s: Cluster, g: Graph, holder: Worker, tasks: list[int]) -> None:
+def save(s: Cluster, g: Graph, holder: Worker, tasks: list[int], unless: int = 0) -> None:
     if not g.copies.saved:
         g.copies.saved = array("q", [0]) * len(g.state)
     pack, names = s.next_ticket(), [g.assignment[task] for task in tasks]
     g.copies.packs.add(pack)
     g.copies.saving[pack] = holder.id, tasks, names
-    s.outbox(holder.id).append(Save(g.id, pack, names))
+    s.outbox(holder.id).append(Save(g.id, pack, names, unless))
 
 
 def on_saved(s: Cluster, w: Worker, report: Saved) -> None:
     g = s.graphs[report.graph]
     tasks, names = g.copies.saving.pop(report.pack)[1:]
-    s.counters["packs saved" if report.ok else "packs not saved"] += 1
     s.stirred[g.id] = g
+    if report.needless:
+        g.copies.packs.discard(report.pack)
+        for pack in {g.copies.saved[task] for task in tasks} - {0}:
+            g.copies.seen[pack] = max(report.pack, g.copies.seen.get(pack, 0))
+        return
+    s.counters["packs saved" if report.ok else "packs not saved"] += 1
     if s.leaving[w.id]:
         g.copies.failed_saves[w.id] = 0 if report.ok else g.copies.failed_saves.get(w.id, 0) + 1
     if report.ok:
@@ -53,12 +58,7 @@ def on_saved(s: Cluster, w: Worker, report: Saved) -> None:
         same = view(g.assignment).take(index) == columns.ints(names)
         if report.left_out:
             same &= ~np.isin(names, report.left_out)
-        saved, index = view(g.copies.saved), index[same & (view(g.state).take(index) >= DONE)]
-        earlier = set(saved.take(index).tolist()) - {0}
-        saved[index] = report.pack
-        if earlier and s.leaving[w.id]:  # or each drain would leave another copy
-            replaced = earlier.difference(np.unique(saved).tolist())
-            delete_packs(s, g, g.copies.packs - replaced)
+        view(g.copies.saved)[index[same & (view(g.state).take(index) >= DONE)]] = report.pack
 
 
 def delete_packs(s: Cluster, g: Graph, wanted: set[int]) -> None:
@@ -67,6 +67,7 @@ def delete_packs(s: Cluster, g: Graph, wanted: set[int]) -> None:
     busy = {*g.copies.saving, *saved[view(g.state) == RESTORING].tolist()}
     if doomed := sorted(g.copies.packs - wanted - busy):
         g.copies.packs.difference_update(doomed)
+        g.copies.seen = {x: at for x, at in g.copies.seen.items() if x in g.copies.packs}
         tasks = saved.nonzero()[0]
         saved[tasks[np.isin(saved.take(tasks), doomed)]] = 0
         s.afterwards.append(DeletePacks(g.id, doomed))
@@ -110,7 +111,8 @@ def on_not_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
 def _is_worth_waiting_for(s: Cluster, w: Worker, g: Graph, task: int) -> bool:
     """Storage that is not mounted yet looks like a pack that has gone."""
     kept = g.flags[task] & OUTPUT and (g.submit.persist or g.submit.keep_seconds)
-    if not (kept or g.flags[task] & AT_MOST_ONCE or task in g.copies.pinned):
+    relied_on = task in g.copies.pinned and g.lending.sealed
+    if not (kept or relied_on or g.flags[task] & AT_MOST_ONCE):
         return False
     if s.settings.storage_away:
         return True  # until the scheduler is restarted, with the storage or without asking for it
