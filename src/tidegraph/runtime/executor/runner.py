@@ -309,9 +309,9 @@ class Runner:
                 zarr_fences.install()
             graph.opened, graph.environment = (interpreter, modules), environment
         self._switcher.switch(graph.opened[1])
+        self._settings.switch(graph.environment.settings, graph.opened[1])
         if graph.environment.cleared:
             module_caches.follow(graph.environment.cleared, graph.opened[1].cleared)
-        self._settings.switch(graph.environment.settings, graph.opened[1])
         if len(graph.changed) < len(graph.environment.classes):
             graph.changed = list(map(_defined, graph.environment.classes))
         fencing.switch(graph.environment.fences, self._await_lease, self._late, lambda: self._task)
