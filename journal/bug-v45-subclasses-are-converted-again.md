@@ -12,4 +12,4 @@
 
 **Test.** `tests/values/test_subclasses.py`, whose `Counter` is expected to fail, and `tests/bugs/client/subclass_is_converted_again.py`.
 
-**Cost.** The attributes of such a `defaultdict` are pickled twice. Such containers can be nested less deeply, though 240 levels still travel. Earlier releases cannot load these pickles.
+**Cost.** The attributes of the first such `defaultdict` are pickled twice. Such containers can be nested less deeply, though 240 levels still travel. Earlier releases cannot load these pickles.

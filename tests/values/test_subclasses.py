@@ -169,3 +169,14 @@ def test_it_may_be_nested_deeply():
     for _ in range(240):
         node["below"] = node = Trie()
     assert "BELOW" in decode(bytes(encode(root)))
+
+
+def test_shared_attributes_are_not_pickled_for_each_holder():
+    class Shared:
+        def __reduce__(self):
+            asked.append(self)
+            return int, ()
+
+    asked, shared = [], Shared()
+    encode([Tree(shared) for _ in range(50)])
+    assert len(asked) <= 3

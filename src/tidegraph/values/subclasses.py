@@ -13,6 +13,7 @@ import site
 import sys
 import sysconfig
 import types
+import weakref
 from typing import Any, Final
 
 from tidegraph.values.lineage import pickles
@@ -44,6 +45,8 @@ _INSTALLED: Final = tuple(
     )
 )
 
+_verdicts: Final = weakref.WeakKeyDictionary[type, dict[Any, bool]]()
+
 
 def reduce_subclass(obj: Any) -> Any:
     """A reduction for ``obj``, or ``NotImplemented``."""
@@ -63,7 +66,7 @@ def reduce_subclass(obj: Any) -> Any:
         return _value, (native, kind, native.__getnewargs__(obj)), state
     if would_repeat(kind, ("__new__",)):
         return NotImplemented  # which may give an object that exists already
-    if native is collections.defaultdict and state and not pickles(state):
+    if native is collections.defaultdict and state and not _travels(kind, state):
         return NotImplemented  # its default pickle leaves those to its constructor
     if is_error:
         contents = native.args.__get__(obj)
@@ -83,6 +86,16 @@ def would_repeat(kind: type, methods: tuple[str, ...]) -> bool:
         and all(_HOOKS.isdisjoint(vars(x)) for x in written)
         and kind not in copyreg.dispatch_table
     )
+
+
+def _travels(kind: type, state: Any) -> bool:
+    """Tried once for attributes of the same types, since each object's may reach all the others."""
+    parts = state if type(state) is tuple else (state,)
+    form = tuple(id(type(value)) for part in parts for value in (part or {}).values())
+    known = _verdicts.setdefault(kind, {})
+    if form not in known:
+        known[form] = pickles(state)
+    return known[form]
 
 
 def _is_generated(kind: type) -> bool:
