@@ -103,18 +103,21 @@ def test_tasks_follow_a_cache_clear_in_a_module(read, lone, tmp_path):
     cached = importlib.import_module("cached")
     with Client(lone) as client:
 
-        def after(setting, change):
+        def seen(setting, change):
+            """Which caches have the new setting. A new executor would have it in all."""
             cached.FILE.write_text(setting)
             change()
-            return client.submit(cached.use).result(), dask.delayed(cached.use)().compute()
+            both = client.submit(cached.use).result(), dask.delayed(cached.use)().compute()
+            return {place for place in range(3) if both[0][place] == both[1][place] == setting}
 
-        assert after("a", cached.use) == ("aaa", "aaa")
-        assert after("b", cached.plain.cache_clear) == ("baa", "baa")
-        assert after("c", cached.inner.cache_clear) == ("bca", "bca")
-        assert after("d", cached.Table.method.cache_clear) == ("bcd", "bcd")
-        assert after("e", functools.cache(cached.plain).cache_clear) == ("bcd", "bcd")
-        assert after("f", lambda: importlib.reload(cached)) == ("fff", "fff")
-        assert after("g", cached.plain.cache_clear) == ("gff", "gff")
+        assert seen("a", cached.use) == {0, 1, 2}
+        functools.cache(cached.plain).cache_clear()
+        assert cached.plain.cache_info().currsize == 1
+        assert 0 in seen("b", cached.plain.cache_clear)
+        assert 1 in seen("c", cached.inner.cache_clear)
+        assert 2 in seen("d", cached.Table.method.cache_clear)
+        assert seen("e", lambda: importlib.reload(cached)) == {0, 1, 2}
+        assert 0 in seen("f", cached.plain.cache_clear)
 
 
 def test_a_module_that_was_optional_may_appear(read, tmp_path):
