@@ -6,7 +6,7 @@
 
 **Cause.** The fix of J42 gave each value its own two leases, and a value is called for only once its reader has been given up.
 
-**Fix.** A value that first fails within a lease of another's being given up has only the quick tries (`safety/storage.py`).
+**Fix.** A value that first fails within a lease of another's being given up has only the quick tries (`safety/storage.py`). J59 narrowed that.
 
 **Test.** `tests/bugs/core/lost_packs_cost_30_s_each.py`.
 

@@ -1,4 +1,4 @@
-# I19: an analyst whom an earlier release had revoked was let in again (partly open)
+# I19: an analyst whom an earlier release had revoked was let in again
 
 **Found by:** An independent tester.
 
@@ -8,8 +8,8 @@
 
 **Fix.** What a scheduler has seen of the list is kept under a new name, so that an earlier release's is not merged.
 
-**Still open.** A new scheduler that has seen the analyst cannot tell the old command's list from a backup: they may be the same bytes. Taking it for a revocation would bring back J36, which deleted jobs. A list that the old command cannot read would stop it, but also an old scheduler beside a new command, and going back to the old release. That was not built.
+**The rest.** A new scheduler that has seen the analyst cannot tell the old command's list from a backup: they may be the same bytes. Taking it for a revocation would bring back J36, which deleted jobs. So the old command is stopped instead. It opens `users.lock` before it changes anything, and a starting scheduler puts a folder there. The real earlier command then exits with "Is a directory". The list itself is as it was, so an old scheduler still reads it.
 
-**Test.** `test_whoever_an_earlier_release_has_revoked_stays_so`, in `tests/faults/test_state_mirror.py`, writes the files as that release did. With the scheduler running it is expected to fail.
+**Test.** `test_whoever_an_earlier_release_has_revoked_stays_so`, in `tests/faults/test_state_mirror.py`, writes the files as that release did.
 
-**Cost.** At the first start after an upgrade, the list cannot catch up from the mirror.
+**Cost.** At the first start after an upgrade, the list cannot catch up from the mirror. Whoever goes back to an earlier release must remove that folder.

@@ -10,4 +10,4 @@
 
 **Test.** `tests/bugs/operating/state_disk_mounted_late_loses_every_job.py`.
 
-**Cost.** To give up a disk for good and keep the path, the operator must delete that file, as the refusal says. It cannot tell if the missing disk is behind a bind mount that is there, as in a container.
+**Cost.** To give up a disk for good and keep the path, the operator must delete that file, as the refusal says. For a disk behind a bind mount, see [J74](bug-j74-storage-behind-a-bind-mount.md).

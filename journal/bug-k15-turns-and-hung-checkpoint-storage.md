@@ -4,7 +4,7 @@
 
 **How it showed.** With a file system that never answers mounted over `--checkpoint-dir`, a new client's trivial task was still waiting after 65 s.
 
-That large graphs on a crowded cluster took up to 133 s is from [runs of the chaos suite](audit-of-the-third-round.md#promise-4-on-a-saturated-cluster). It was not reproduced, nor tried, and has no test of its own. [H10](bug-h10-deep-debt.md) is a small case of a wait for a turn that passes 60 s.
+That large graphs on a crowded cluster took up to 133 s is from [runs of the chaos suite](audit-of-the-third-round.md#promise-4-on-a-saturated-cluster). A default run of that suite on an overloaded machine showed it once more, at fafc80a: of 12,163 submissions under 614 faults, one large graph took 63 s, and made steady progress throughout. Every other check passed. No fix has been tried. `test_a_graph_ends_within_a_minute_of_the_last_failure_and_its_compute_time`, in `tests/sim/test_busy_clusters.py`, shows such a wait in the simulator, and is expected to fail: among 60 users, a fair share of four slots cannot do 10 s of work in 70 s. [H10](bug-h10-deep-debt.md) is a small case of a wait for a turn that passes 60 s.
 
 **Cause.** A confined executor hides the checkpoints' folder before it runs anything, and waits for the storage to do so. A wait for a turn has no bound.
 

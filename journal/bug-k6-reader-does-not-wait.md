@@ -26,7 +26,8 @@ An independent tester found both, with no fault.
 - **A future's call** is searched as a graph is. It is held back like one that waits for an input, so `submit` returns at once.
 - **Other clusters** look for fences in the folders above what they write, and a write with `partition_on` looks in its partitions' folders.
 - **A netCDF file that is opened without `chunks`** during the write is the previous one. A graph that reads it afterwards is refused.
+- **`load_dataset` and its likes** wait until a worker has put the new file in place, or its graph has ended. Waiting for the whole graph hung `test_a_file_does_not_wait_for_another`, which rightly reads one finished file while another is held up. So they can no longer read the previous file meanwhile.
 
-**Still open.** We tried making that opening wait. It hung `test_a_file_does_not_wait_for_another`, which rightly reads the previous file while a write is held up. A path that a task works out cannot be seen. We tried making every graph wait for every write, and a write that waited for a later graph's work then never ended.
+**Still open.** `open_dataset` without `chunks` is documented to give the previous file. A load does not wait for a Zarr store or a file that the client fills, since the same graph's later tasks may run in the client, and would wait for themselves. A path that a task works out cannot be seen. We tried making every graph wait for every write, and a write that waited for a later graph's work then never ended.
 
-**Tests.** The last three in `tests/faults/test_turns.py`. In `tests/bugs/test_admitted_losses.py`, `test_a_task_that_works_out_its_path_reads_what_an_earlier_graph_writes` and `test_a_read_that_is_no_graph_gives_what_an_earlier_graph_writes` are expected to fail.
+**Tests.** The last three in `tests/faults/test_turns.py`. In `tests/bugs/test_admitted_losses.py`, `test_a_task_that_works_out_its_path_reads_what_an_earlier_graph_writes` and `test_a_file_that_is_opened_without_chunks_has_what_an_earlier_graph_writes` are expected to fail. `test_a_read_that_is_no_graph_gives_what_an_earlier_graph_writes` shows the wait of a load.

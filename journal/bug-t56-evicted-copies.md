@@ -22,6 +22,8 @@ The list is not saved. After a restart, or more than 10,000 writes that it has n
 
 **Still open.** A folder with a name on a worker's own disk outlives its client. It cannot hear of a program that does not talk to the cluster, and the only other way to know is the comparison that failed above. It goes by clocks too. And a report is lost to the client and to such folders if the scheduler dies before passing it on, and its worker does not repeat it.
 
+The reverse shows too. If a file is changed behind a temporary cache, a serial run goes on reading its copy, and an executor that has none fetches the new file. `test_a_task_reads_the_copy_that_its_clients_temporary_cache_has` is expected to fail. Only local archives are mended ([T80](bug-t80-layered-archives.md)).
+
 **Test.** `tests/bugs/writers/executors_cache_keeps_what_it_wrote.py`. In `tests/faults/test_remote_writers.py`: `test_a_cache_has_no_old_copy_after_a_tasks_own_write` and the four after it, of which `test_a_cache_on_a_workers_own_disk_hears_of_another_programs_write` is expected to fail.
 
 **Cost.** A new message, `CacheWrites`. A round trip to the scheduler for each file that a task writes through a cache, and for each batch of tasks with inputs that uses one. Such a task waits while the scheduler is away.

@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [T53](bug-t53-stale-listing-after-a-tasks-write.md) drops listings from the client's thread. s3fs, on a thread of its own, sees that it has a listing and then takes it.
 
-**Fix.** They are dropped on the file system's own event loop. If that is held up for 0.2 s, or the file system has none, as Zarr's has not, they are dropped as before: an old listing would be worse than this error.
+**Fix.** They are dropped on the file system's own event loop. If that is held up for 0.2 s, or the file system has none ([T78](bug-t78-zarr-listing-dropped-under-its-reader.md) is about Zarr's), they are dropped as before: an old listing would be worse than this error.
 
 **Test.** `tests/graph/test_listings.py`.
 

@@ -1,4 +1,4 @@
-# T74: a dead writer's notice refuses a good file (open)
+# T74: a dead writer's notice refuses a good file (partly open)
 
 **Found by:** An independent tester.
 
@@ -6,8 +6,10 @@
 
 **Cause.** The fix of [T70](bug-t70-power-cut-at-a-lazy-save.md) posts a notice for every lazy save, and a file passes for its writer's work by its time of writing alone.
 
-**Fix.** None has been tried, for lack of time. The file's `st_ctime` would tell one that was moved there more than a few seconds later.
+**Fix.** The save's folder notes when it began. It makes a new file, so one that is older than that is not its work. Two minutes are allowed for clocks. We did not go by `st_ctime`: a `chmod` or a backup's hard link would then let a half-written file be read.
 
-**Test.** `tests/bugs/writers/dead_notice_refuses_a_good_file.py`, which is expected to fail.
+**Still open.** A more recent file cannot be told from the writer's own, nor can any after a save in place. An empty path is refused while the previous file is set aside, since the writer may have left it so.
 
-**Cost.** None.
+**Test.** `tests/bugs/writers/dead_notice_refuses_a_good_file.py`, and `test_a_file_from_before_a_dead_machines_save_is_read` in `tests/client/test_changed_targets.py`, whose last case is expected to fail.
+
+**Cost.** An empty file in the staging folder of each lazy save.

@@ -13,7 +13,8 @@
 - The order of fused steps depends on their names, so a frame's steps are fused again once the names of the frames that it read are known.
 - A frame from `from_dask_array` is named after its tasks, and Dask fuses persisted chunks into those. So Dask builds it again, on the digests of the chunks.
 - The digest of text covers each Arrow chunk, and the whole of each buffer that the chunk is a slice of. So in a graph that persists a frame, a column that travels keeps its token (`values/arrow_tokens.py`): it keeps its chunks, and a buffer that was cut ends with the digest of the whole. Its shuffles take Dask's route, and send slices of what Dask would slice.
-- A frame from a persisted bag is built again in the same way, on its partitions' tokens. So is one from `dask.optimize` of a persisted frame, and one from an array or a bag that went through exchanges, on the tasks that Dask would have had for those. A grouped bag has Dask's name for that. All of this is done only when divisions are chosen.
+- A frame from a persisted bag is built again in the same way, on its partitions' tokens. So is one from `dask.optimize` of a persisted frame, and one from an array or a bag that went through exchanges, on the tasks that Dask would have had for those. A grouped bag has Dask's name for that. All of this is done only when divisions are chosen, except that a name which needs no digests is also learnt when a frame that was made from it is persisted.
+- An array that is assigned as a column, or added to one, is given the frame's index, and is named after that index's tasks too. So those are made again as Dask would have them, shuffles and persisted partitions included. An independent tester suspected this. It was compared with serial runs on 12 kinds of frame and 4 of array. A bag of dataclasses was suspected too, but had the serial divisions in seven forms.
 
 The rule for text replaced an earlier fix, which made a frame again in the client. That served only small frames from `from_pandas` with no function of the user's, and an independent tester found that a merge with a persisted table escaped it too. It also caused [H33](bug-h33-loop-of-persists-is-replayed.md) and [N48](bug-n48-frame-keeps-its-inputs.md). The new rule was compared with serial runs on 11 sources and 28 operations: files, `from_map`, nulls, nested types, shuffles in stages, merges and repartitions.
 
@@ -21,7 +22,7 @@ The rule for text replaced an earlier fix, which made a frame again in the clien
 
 - After a cast of a slice between Arrow's `string` and `large_string`. Of 25 operations on 8 types, it alone gave another digest. Arrow fills the new offsets with a zero for each earlier row of the whole, and counts from the whole's first byte, so only a copy as large as the whole gives the same.
 - After exchanges of over 10,000 pieces in all. The serial name is a digest of Dask's own tasks for them. For a permutation of 400 chunks, building those and the frame took the client 34 s and 316,000 tasks, against 1.5 s and 1,601, and that grows with the square of the chunks.
-- If a frame that was made from an exchange, a persisted bag or `dask.optimize` is itself persisted before `set_index`. Its name would have to be learnt at every such `persist`, or else its inputs kept, which is N48. We tried that for bags, and it gave the serial divisions. But Dask takes 23 µs for each record's token, which every program that drops such a bag would pay, whether or not it ever sorts.
+- If a frame that was made from a persisted bag or `dask.optimize`, or by assigning an array to one with persisted data, is itself persisted before `set_index`. Its name would have to be learnt at every such `persist`, or else its inputs kept, which is N48. We tried that for bags, and it gave the serial divisions. But Dask takes 23 µs for each record's token, which every program that drops such a bag would pay, whether or not it ever sorts.
 - For a persisted bag of named tuples, which Dask takes for tasks. Its optimiser builds each of those again from its arguments, so nothing can stand for a partition.
 - For a frame made from an array of a persisted frame. That frame's name is in the array's, and so in those of all that is made from it, which cannot be worked out again later. We tried giving the frame its serial name when the array is made. The array then had the serial name, though the divisions still differed, since its partitions are fused into the next frame's tasks. And `to_dask_array` had to wait for every partition of a `persist(wait=False)`, which is [H29](bug-h29-persisting-a-part-digests-the-whole.md) again.
 - For a frame made from text that `compute` returned. Seals would serve, if the client's own `tokenize` read them. But Dask's token leaves out where a slice begins, so two equally long slices of one column would then be one frame to Dask, as they are serially. That gives wrong rows, which is worse.
@@ -29,4 +30,4 @@ The rule for text replaced an earlier fix, which made a frame again in the clien
 
 **Test.** `test_set_index_chooses_the_serial_divisions`, whose open forms are expected to fail, `tests/values/test_arrow_tokens.py`, and `tests/bugs/client/text_merged_with_persisted_numbers_divides_otherwise.py`. The fuzzer sorts merged frames.
 
-**Cost.** A merge sends its frames' indexes again: in the test of that, 40 MB for 32 MB of columns, and 52 MB above 32 partitions. A shuffle's piece has a byte more for each column, and its output is copied once more. `set_index` of a persisted frame or array reads it once more, and so does dropping one while a persisted frame that was made from it lives. A persisted shuffle of text pickles its pieces, and above 32 partitions sends them once for each stage. With 3 million rows on two workers, one run each, that took 0.85 s for 0.66 at 16 partitions, 1.9 for 2.0 at 100, and 6.4 for 5.9 at 400. See also [H29](bug-h29-persisting-a-part-digests-the-whole.md). The first `set_index` of a frame from a persisted bag takes the workers 23 µs for each record, and one after an exchange takes the client up to 2.4 s for each array.
+**Cost.** A merge sends its frames' indexes again: in the test of that, 40 MB for 32 MB of columns, and 52 MB above 32 partitions. A shuffle's piece has a byte more for each column, and its output is copied once more. `set_index` of a persisted frame or array reads it once more, and so does dropping one while a persisted frame that was made from it lives. A persisted shuffle of text pickles its pieces, and above 32 partitions sends them once for each stage. With 3 million rows on two workers, one run each, that took 0.85 s for 0.66 at 16 partitions, 1.9 for 2.0 at 100, and 6.4 for 5.9 at 400. See also [H29](bug-h29-persisting-a-part-digests-the-whole.md). The first `set_index` of a frame from a persisted bag takes the workers 23 µs for each record, and one after an exchange, or a `persist` of such a frame, takes the client up to 2.4 s for each array. One after such assignments repeats Dask's work for them, which took 5 s for 30 columns, and the frame then keeps those tasks.

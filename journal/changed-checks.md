@@ -1017,3 +1017,15 @@ Judged by an independent reviewer, who ran the old checks on the new core.
 | Simulator: a job that was called done with no client needs no second copy when one comes | The old check was wrong. The new one was **weaker; tightened** as the reviewer asked, to judge the copies when the job is called done |
 | `test_a_higher_priority_goes_first_among_futures` imports its module on both workers first | The assertion is unchanged, and the wait is stronger |
 | The drivers' stand-in for a slot is never `stalled` | No check changes. Those tests do not cover that path |
+
+## The last checks to change
+
+Judged by two independent testers, who read them and did not run them.
+
+| Check | Verdict |
+|---|---|
+| `test_an_analyst_can_fetch_only_their_own_values` waits for the value | The old one could ask too early. The counts are unchanged |
+| The unconfined lab of `test_cli_confinement.py` waits for its gaps | Likewise. The confined lab's check for no gaps can still pass too early, as it could before |
+| Clients whose cluster file has gone are closed between tests | No assertion is weaker. It hides a leak between tests, whose source was not found |
+| Simulator: two copies are judged in the step that calls a job done | As strict as the old check, which the first form was not |
+| A pack with one missing value used to have to fail, in `test_packs.py` and the simulator's storage | That was J58. The new checks are as strict: a missing value never counts as saved |

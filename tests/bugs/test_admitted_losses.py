@@ -235,7 +235,6 @@ def test_a_late_append_without_locks_does_not_reach_a_newer_graphs_file(rig):
     expect(path.read_text() == "2\n" * SIZE, "it has the first graph's rows too")
 
 
-@open_bug("K6: a read that is no graph does not wait")
 def test_a_read_that_is_no_graph_gives_what_an_earlier_graph_writes(rig):
     rig.start(1)
     xr.Dataset({"n": ("t", [0])}).to_netcdf(path := rig.folder / "a.nc")
@@ -248,6 +247,22 @@ def test_a_read_that_is_no_graph_gives_what_an_earlier_graph_writes(rig):
         rig.diary.open("write")
     writing.result(PATIENCE)
     expect(reading.result().n[0] == 1, "it read the old value")
+
+
+@open_bug("K6: most reads that are no graph do not wait")
+def test_a_file_that_is_opened_without_chunks_has_what_an_earlier_graph_writes(rig):
+    rig.start(1)
+    xr.Dataset({"n": ("t", [0])}).to_netcdf(path := rig.folder / "a.nc")
+    ones = da.from_delayed(dask.delayed(rig.diary.wait)("write", np.ones(1, int)), (1,), int)
+    writing = rig.client.submit(xr.Dataset({"n": ("t", ones)}).to_netcdf(path, compute=False))
+    with ThreadPoolExecutor() as threads:
+        reading = threads.submit(xr.open_dataset, path)
+        with contextlib.suppress(TimeoutError):  # with a fix, it would be waiting
+            reading.result(PATIENCE)
+        rig.diary.open("write")
+    writing.result(PATIENCE)
+    with reading.result() as opened:
+        expect(opened.n[0] == 1, "it read the old value")
 
 
 @pytest.mark.parametrize("newer", ["w", "a"])

@@ -37,6 +37,17 @@ def test_up_runs_graphs_and_leaves_no_process(shell, ending):
     assert "cannot reach the scheduler" in shell.fail("status")
 
 
+@pytest.mark.slow
+def test_up_stops_though_a_worker_is_frozen(shell):
+    up = shell.start("up", "--workers", 2)
+    status = shell.await_workers(2)
+    family = psutil.Process(up.pid).children(recursive=True)
+    psutil.Process(min(status["scheduler"]["worker_pids"].values())).suspend()
+    up.terminate()
+    assert up.wait(90) == 0
+    eventually(lambda: all(map(has_ended, family)))
+
+
 def test_status_why_cancel_and_drain(shell):
     with reserved_address() as http:
         shell.start("scheduler", "--tls", "--http", http)

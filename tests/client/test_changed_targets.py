@@ -211,6 +211,34 @@ def test_a_skeleton_that_a_dead_machine_was_making_is_refused(cluster, client, t
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize(
+    ("is_new", "age"),
+    [(False, 3600), (True, 3600), pytest.param(True, 0, marks=open_bug("T74: it is too recent"))],
+)
+def test_a_file_from_before_a_dead_machines_save_is_read(cluster, client, tmp_path, is_new, age):
+    script = f"""if True:
+        import os, tidegraph
+        from tests.client.test_changed_targets import days
+        from tidegraph.graph.writes import cleanup, sidecars
+        sidecars.note_new = lambda *_: (cleanup._child.kill(), os._exit(7))
+        client = tidegraph.Client({str(cluster.cluster_file)!r})
+        days(20, 1).to_netcdf({str(path := tmp_path / "a.nc")!r}, compute=False)
+    """
+    for name in ["good.nc"] if is_new else ["good.nc", "a.nc"]:
+        days(20, len(name)).to_netcdf(tmp_path / name)
+    assert subprocess.run([sys.executable, "-c", script]).returncode == 7
+    with pytest.raises(OSError, match="may be half written"):
+        xr.load_dataset(path)
+    (began,) = tmp_path.glob("*/began")
+    os.utime(tmp_path / "good.nc", (began.stat().st_mtime - age,) * 2)
+    os.replace(tmp_path / "good.nc", path)
+    found = None
+    with contextlib.suppress(OSError):
+        found = xr.load_dataset(path).v.mean()
+    expect(found == len("good.nc"), "the good file was not read")
+
+
+@pytest.mark.slow
 @open_bug("K4: other programs read what a dead machine was writing in place")
 def test_another_program_reads_no_half_written_file(cluster, client, tmp_path):
     script = f"""if True:

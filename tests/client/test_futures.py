@@ -304,6 +304,20 @@ def test_wait_takes_a_persisted_collection(client, tmp_path):
     tidegraph.progress(persisted, client.map(abs, range(3)))
 
 
+def test_wait_takes_a_persisted_tree(client, tmp_path):
+    xr, gate = pytest.importorskip("xarray"), Gate(tmp_path)
+    if not hasattr(getattr(xr, "DataTree", None), "persist"):
+        pytest.skip("this xarray cannot persist a tree")
+    array = da.ones(2, chunks=1).map_blocks(gate, meta=np.ones(0))
+    tree = xr.DataTree.from_dict({"a/b": xr.Dataset({"v": ("x", array)})}).persist(wait=False)
+    try:
+        with pytest.raises(TimeoutError):
+            wait(tree, timeout=0.05)
+    finally:
+        gate.open()
+    assert len(wait(tree).done) == 2
+
+
 def test_what_cannot_be_sent_is_refused_at_the_call(client, cluster):
     with pytest.raises(GraphError, match="cannot be pickled"):
         client.map(id, [1, threading.Lock()])

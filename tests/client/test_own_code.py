@@ -1,5 +1,6 @@
 """Tasks run the code that a serial run would: the analyst's modules and classes as they now are."""
 
+import functools
 import importlib
 import os
 import subprocess
@@ -76,6 +77,47 @@ def test_an_edit_that_keeps_its_time_is_seen(read, tmp_path):
         write(file := tmp_path / "code/copied.py", f"X = {version}")
         os.utime(file, (1e9, 1e9))
         assert read("copied") == version
+
+
+CACHES = """
+import functools, pathlib
+FILE = pathlib.Path(__file__).with_name("setting")
+@functools.cache
+def plain():
+    return FILE.read_text()
+@functools.wraps(inner := functools.cache(lambda: FILE.read_text()))
+def decorated():
+    return inner()
+class Table:
+    @staticmethod
+    @functools.lru_cache(2)
+    def method():
+        return FILE.read_text()
+def use():
+    return plain() + decorated() + Table.method()
+"""
+
+
+def test_tasks_follow_a_cache_clear_in_a_module(read, lone, tmp_path):
+    write(tmp_path / "code/cached.py", CACHES)
+    cached = importlib.import_module("cached")
+    with Client(lone) as client:
+
+        def seen(setting, change):
+            """Which caches have the new setting. A new executor would have it in all."""
+            cached.FILE.write_text(setting)
+            change()
+            both = client.submit(cached.use).result(), dask.delayed(cached.use)().compute()
+            return {place for place in range(3) if both[0][place] == both[1][place] == setting}
+
+        assert seen("a", cached.use) == {0, 1, 2}
+        functools.cache(cached.plain).cache_clear()
+        assert cached.plain.cache_info().currsize == 1
+        assert 0 in seen("b", cached.plain.cache_clear)
+        assert 1 in seen("c", cached.inner.cache_clear)
+        assert 2 in seen("d", cached.Table.method.cache_clear)
+        assert seen("e", lambda: importlib.reload(cached)) == {0, 1, 2}
+        assert 0 in seen("f", cached.plain.cache_clear)
 
 
 def test_a_module_that_was_optional_may_appear(read, tmp_path):

@@ -5,6 +5,7 @@ import sys
 
 import pytest
 
+from tests.bugs.marks import expect, open_bug
 from tidegraph import wait
 
 CHECK = """
@@ -64,6 +65,17 @@ def call(function: typing.Callable[P, Id], *arguments: P.args):
     return function(*arguments)
 use = lambda: [call(Id, 1)]
 """,
+    "a dataclass's fields": """
+@dataclasses.dataclass
+class Run:
+    name: str
+    _: dataclasses.KW_ONLY
+    steps: list = dataclasses.field(default_factory=list)
+    size: int = 1
+def use():
+    defaults = [(x.default, x.default_factory) for x in dataclasses.fields(Run)]
+    return [Run("a"), *(x is dataclasses.MISSING for pair in defaults for x in pair)]
+""",
     "a member that is not its value": """
 class Code(int, enum.Enum):
     def __new__(cls, number, value):
@@ -98,6 +110,79 @@ class Base(enum.Enum, metaclass=Lenient):
 class Heir(Base):
     C = 3
 use = lambda: [Kind["a"], Kind[""], Kind.b, Kind.A.value, Heir["c"], Heir.C.value]
+""",
+    "enumerations with other bases": """
+import abc, datetime
+class Both(enum.EnumType, abc.ABCMeta):
+    pass
+class Shape(abc.ABC):
+    @abc.abstractmethod
+    def sides(self): ...
+class Kind(Shape, enum.Enum, metaclass=Both):
+    SQUARE = 4
+    def sides(self):
+        return self.value
+class Day(Shape, datetime.date, enum.Enum, metaclass=Both):
+    FIRST = 2020, 1, 2
+class Moment(datetime.datetime, enum.Enum):
+    NOON = 2020, 1, 2, 12, 0, 0, 0, datetime.UTC
+class Hour(datetime.time, enum.Enum):
+    NOON = 12, 1
+class Span(datetime.timedelta, enum.Enum):
+    LONG = 7, 1
+def use():
+    members = [Kind.SQUARE, Day.FIRST, Moment.NOON, Hour.NOON, Span.LONG]
+    found = [(x, x.value, type(x)(x.value), isinstance(x, Shape)) for x in members]
+    return [*found, Kind.SQUARE.sides(), Day.FIRST.day, Moment.NOON.tzinfo, Span.LONG.seconds]
+""",
+    "a metaclass that finds members otherwise": """
+class ByName(enum.EnumType):
+    def __call__(cls, given):
+        return cls[given]
+class Turn(enum.Enum, metaclass=ByName):
+    N, S = "S", "N"
+use = lambda: [Turn.N, Turn.S.value]
+""",
+    "subclasses that register themselves": """
+class Base:
+    names, count = [], 0
+    def __init_subclass__(cls, *, unit):
+        Base.names.append((cls.__name__, unit))
+        Base.count += 1
+        cls.unit = unit
+class First(Base, unit="K"):
+    pass
+class Second(First, unit="K"):
+    pass
+class Third(Base, unit="m"):
+    pass
+use = lambda: [Third, Second.unit, Base.names[:], Base.count]
+""",
+    "a method that names its subclasses": """
+@dataclasses.dataclass(frozen=True)
+class Unit:
+    name: str
+    def kinds(self):
+        return Unit.__subclasses__()
+class Converter:
+    pass
+class Metric(Converter):
+    factors = dict.fromkeys([Unit("km")], 1000)
+class Report:
+    def __init_subclass__(cls, title):
+        sys.intern(title)
+class Monthly(Report, title="monthly"):
+    pass
+use = lambda: [Unit("km"), Metric.factors.get(Unit("km"))]
+""",
+    "subclasses that register with a library": """
+import copyreg
+class Base:
+    def __init_subclass__(cls):
+        copyreg.pickle(cls, repr)
+class Heir(Base):
+    pass
+use = lambda: [isinstance(Heir(), Base), Heir in copyreg.dispatch_table]
 """,
     "values whose class names their enumeration": """
 @dataclasses.dataclass(frozen=True)
@@ -134,10 +219,37 @@ def use():
 }
 
 
+COUNTED = """
+class Base:
+    names = []
+    def __init_subclass__(cls):
+        Base.names.append(sys.intern(cls.__name__))
+class Heir(Base):
+    pass
+use = lambda: Heir.names[:]
+"""
+
+
 @pytest.mark.parametrize("name", DEFINITIONS)
 def test_a_task_can_use_a_scripts_definition(cluster, name):
     command = [sys.executable, "-c", CHECK.format(DEFINITIONS[name]), cluster.cluster_file]
     subprocess.run(command, check=True, timeout=240)
+
+
+@open_bug("V44: a hook that may reach a library runs again for each copy")
+def test_a_hook_that_calls_a_library_counts_each_subclass_once(cluster):
+    script = CHECK.format(COUNTED)
+    ran = subprocess.run([sys.executable, "-c", script, cluster.cluster_file], timeout=240)
+    expect(ran.returncode == 0, "it counted otherwise")
+
+
+@open_bug("V49: each process compiles it again")
+def test_a_compiled_function_keeps_the_globals_that_it_was_compiled_with(client):
+    numba, named = pytest.importorskip("numba"), {"SCALE": 2}
+    exec("def scaled(x): return x * SCALE", named)
+    scaled = numba.vectorize(["i8(i8)"])(named["scaled"])
+    named["SCALE"] = 5
+    expect(client.submit(lambda: scaled(1)).result() == scaled(1), "it has the newer one")
 
 
 def test_a_set_of_futures_gives_a_list_if_their_values_cannot_be_hashed(client):

@@ -18,6 +18,7 @@ import pandas as pd
 import pytest
 import xarray as xr
 from dask._expr import Expr
+from dask.graph_manipulation import bind
 
 from tests.bugs.marks import expect, open_bug
 from tests.rewrites.comparing import exchanging
@@ -81,6 +82,17 @@ def scrambled_widely():
 
 def crossed(array):
     return (array[:, None] * np.arange(1, 21)).rechunk((-1, 1)).rechunk((1000, 1))[:, 3]
+
+
+def indexed():
+    return frame("u").set_index("k", divisions=[0, 1000, 2000, 3000, 3999]).optimize()
+
+
+def assigned(array):
+    df = frame("u")
+    for name in "abcdeft":
+        df[name] = array + ord(name)
+    return df
 
 
 def loaded():
@@ -169,8 +181,18 @@ def own(partition):
         pytest.param(lambda: column(numbers(20)[SCRAMBLED]), id="exchange"),
         pytest.param(lambda: column(crossed(numbers(20))), id="rechunked"),
         pytest.param(lambda: column(crossed(numbers(20).persist())), id="persisted and rechunked"),
+        pytest.param(lambda: column(numbers(20)[SCRAMBLED]).persist(), id="exchange, persisted"),
+        pytest.param(lambda: (column(crossed(numbers(20))) * 2 + 1).persist(), id="then fused"),
+        pytest.param(lambda: grouped(records(), "tasks").persist(), id="grouped, persisted"),
+        pytest.param(lambda: frame("u").assign(t=crossed(numbers(20))), id="assigned exchange"),
+        pytest.param(lambda: frame("u").assign(t=numbers().persist()), id="assigned chunks"),
+        pytest.param(lambda: frame("u").persist().assign(t=numbers()), id="assigned to persisted"),
+        pytest.param(lambda: indexed().assign(t=numbers()), id="assigned to shuffled"),
+        pytest.param(lambda: assigned(numbers().persist()), id="many assigned"),
+        pytest.param(lambda: assigned(crossed(numbers(20))).persist(), id="exchanges, persisted"),
+        pytest.param(lambda: frame("u").assign(t=numbers().persist()).persist(), id="one assigned"),
         pytest.param(
-            lambda: column(numbers(20)[SCRAMBLED]).persist(), id="exchange, persisted", marks=FUSED
+            lambda: assigned(numbers().persist()).persist(), id="assigned, persisted", marks=FUSED
         ),
         pytest.param(lambda: column(scrambled_widely()), id="large exchange", marks=FUSED),
         pytest.param(
@@ -306,3 +328,14 @@ def test_equal_sets_meet_whether_the_client_or_a_task_made_them(cluster):
     environment = os.environ | {"PYTHONHASHSEED": "12345"}
     counts = subprocess.check_output(command, env=environment, text=True, timeout=240).split()
     assert counts == ["60"] * 9
+
+
+@pytest.mark.parametrize("method", ["tasks", "disk"])
+@pytest.mark.parametrize("omits", [False, True])
+def test_a_grouped_bag_can_be_bound(client, tmp_path, method, omits):
+    def remainder(number):
+        return number % int((tmp_path / "divisor").read_text())
+
+    bag, first = db.range(40, 5), dask.delayed((tmp_path / "divisor").write_text)("3")
+    bound = bind(bag.groupby(remainder, shuffle=method), first, omit=bag if omits else None)
+    assert dict(bound.compute()) == {key: list(range(key, 40, 3)) for key in range(3)}

@@ -209,3 +209,16 @@ def test_joblib_sends_an_array_again_once_it_has_changed(client):
         weights += 1
         assert joblib.Parallel()(first(weights) for _ in range(4)) == [1] * 4
         unread.close()
+
+
+def test_a_literal_that_makes_its_attributes_is_not_asked_for_any(client):
+    class Tree(dict):
+        def __getattr__(self, name):
+            if name.startswith("_"):
+                raise AttributeError(name)
+            return self.setdefault(name, Tree())
+
+    tree = Tree(a=1)
+    assert dask.delayed(len)(dask.delayed(tree, traverse=False)).compute() == 1
+    assert client.get({"tree": tree, "size": (len, "tree")}, "size") == 1
+    assert list(tree) == ["a"]

@@ -25,7 +25,7 @@ from tests.support.tasks import waits_for
 from tests.support.waiting import eventually
 from tidegraph import TaskError
 from tidegraph.graph.recipes import fencing
-from tidegraph.graph.writes import cleanup, diverting, fences, own_writes, staging
+from tidegraph.graph.writes import cleanup, diverting, fences, own_writes, pieces, staging
 
 
 @pytest.fixture
@@ -77,6 +77,14 @@ def test_every_file_and_name_is_synced_before_the_write_returns(client, out, mon
         assert path.is_dir() or state_of(path)[0] in synced, path
 
 
+def test_a_chunk_that_waits_for_its_files_one_writer_is_synced(out, monkeypatch):
+    monkeypatch.setattr(os, "fsync", recording(log := out.parent / "log"))
+    log.touch()
+    name = pieces.save(str(out), np.arange(4))
+    synced = list(map(json.loads, log.read_text().splitlines()))
+    assert state_of(out / name) in synced and state_of(out) in synced
+
+
 def test_workers_sync_icechunks_chunks(client, out):
     icechunk = pytest.importorskip("icechunk")
     from icechunk.dask import store_dask
@@ -110,6 +118,23 @@ def test_an_icechunk_snapshot_is_synced_however_it_is_made(client, out, monkeypa
     synced = [state for line in log.read_text().splitlines() for state in json.loads(line)]
     for folder in ("chunks", "manifests", "snapshots"):
         assert {state_of(path)[0] in synced for path in (out / folder).iterdir()} == {True}
+
+
+@pytest.mark.parametrize("how", ["create_tag", "create_branch_async", "reset_branch"])
+def test_an_icechunk_branch_or_tag_is_synced(client, out, monkeypatch, how):
+    icechunk = pytest.importorskip("icechunk")
+    repository = icechunk.Repository.create(icechunk.local_filesystem_storage(str(out)))
+    session = repository.writable_session("main")
+    da.store(da.ones(4, chunks=2), zarr.create_array(session.store, shape=4, dtype="f8"))
+    snapshot, name = session.flush("saved"), "main" if how == "reset_branch" else "new"
+    monkeypatch.setattr(os, "fsync", recording(log := out.parent / "log"))
+    log.touch()
+    if pending := getattr(repository, how)(name, snapshot):
+        asyncio.run(pending)
+    synced = [state for line in log.read_text().splitlines() for state in json.loads(line)]
+    [file] = out.glob(f"refs/*.{name}/ref.json")
+    for place in (file, file.parent, file.parent.parent):
+        assert all(state in synced for state in state_of(place))
 
 
 def test_a_writer_that_finds_no_fence_suggests_a_missing_mount(out, monkeypatch):

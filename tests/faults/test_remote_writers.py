@@ -479,6 +479,16 @@ def test_a_cache_on_a_workers_own_disk_hears_of_another_programs_write(client, b
         expect(client.submit(read).result(PATIENCE) == day, "it read the old copy")
 
 
+@open_bug("T56: a temporary cache is each process's own")
+def test_a_task_reads_the_copy_that_its_clients_temporary_cache_has(client, tmp_path):
+    cache = fsspec.filesystem("simplecache", target_protocol="file", skip_instance_cache=True)
+    (path := tmp_path / "a").write_bytes(b"old")
+    assert cache.cat(str(path)) == b"old"
+    path.write_bytes(b"new")
+    found = client.submit(lambda own: own.cat(str(path)), cache).result(PATIENCE)
+    expect(found == cache.cat(str(path)), "the task and its client read different files")
+
+
 def test_a_write_through_a_cache_spares_other_copies_and_its_own(rig, bucket, tmp_path):
     def use(name, *data, **more):
         with fsspec.open(f"{url}/{name}", "wb" if data else "rb", **options, **more) as file:

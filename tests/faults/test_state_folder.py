@@ -28,7 +28,9 @@ from tidegraph.runtime.scheduler.state.recovery import claim_and_recover
 
 pytestmark = pytest.mark.slow
 
-NO_LIST = open_bug("J41: with the list lost and no scheduler running, a name gets new credentials")
+NO_LIST = open_bug(
+    "J41: with both lists lost and no scheduler running, a name gets new credentials"
+)
 
 
 @pytest.fixture
@@ -294,14 +296,19 @@ def test_an_old_list_of_users_revokes_nobody(rig, running):
     kept.cancel()
 
 
-@pytest.mark.parametrize("running", [True, pytest.param(False, marks=NO_LIST)])
-def test_an_analyst_who_is_added_again_to_a_lost_list_keeps_their_jobs(rig, running):
+@pytest.mark.parametrize(
+    ("running", "spare_too"),
+    [(True, False), (True, True), (False, False), pytest.param(False, True, marks=NO_LIST)],
+)
+def test_an_analyst_who_is_added_again_to_a_lost_list_keeps_their_jobs(rig, running, spare_too):
     rig.start(1)
     add_user(rig.cluster_file, "ada").write(rig.folder / "ada.json")
     with rig.connect(rig.folder / "ada.json") as ada:
         job = ada.submit({"x": (abs, -1)}, "x", detach=True)
     if not running:
         rig.scheduler.kill()
+    if spare_too:
+        users_path(rig.cluster_file).with_name("users.spare").unlink(missing_ok=True)
     users_path(rig.cluster_file).unlink()
     if running:
         eventually(lambda: list_users(rig.cluster_file))
@@ -316,3 +323,14 @@ def test_an_analyst_who_is_added_again_to_a_lost_list_keeps_their_jobs(rig, runn
         finally:
             (kept := rig.connect(user="ada").job(job.id)).result(PATIENCE)
             kept.cancel()
+
+
+def test_a_start_takes_a_lost_list_of_users_from_its_spare(rig):
+    rig.start()
+    for name in ("ada", "eve"):
+        add_user(rig.cluster_file, name)
+    rig.scheduler.kill()
+    revoke_user(rig.cluster_file, "eve")
+    users_path(rig.cluster_file).unlink()
+    rig.start_scheduler()
+    assert [user.name for user in list_users(rig.cluster_file)] == ["ada"]

@@ -14,15 +14,14 @@ from tests.faults.test_failing_state_disk import collect, gated
 from tests.support.waiting import eventually
 from tidegraph import ClusterError, at_most_once
 from tidegraph.net.auth.clusterfile import write_private
-from tidegraph.net.auth.users import add_user, users_path
+from tidegraph.net.auth.users import add_user, revoke_user, users_path
 from tidegraph.runtime.scheduler.state import files
 from tidegraph.runtime.scheduler.state.ledger import Ledger
 
 pytestmark = pytest.mark.slow
 
 PRIVATE = "cluster.json.private"
-OLD_COMMAND = open_bug("I19: a list that an earlier release has revoked from looks like an old one")
-HAS_A_JOB = open_bug("J44: a state with a detached job is resumed without asking for its mirror")
+ROLLED_BACK = open_bug("J44: a rolled back state with a job is resumed without its mirror")
 
 
 def start(rig, workers=1):
@@ -266,12 +265,12 @@ def test_a_start_needs_the_mirror_only_if_that_may_have_stood_in(rig, past):
         job.cancel()
 
 
-@pytest.mark.parametrize("had_a_job", [False, pytest.param(True, marks=HAS_A_JOB)])
+@pytest.mark.parametrize("had_a_job", [False, True, pytest.param("rolled back", marks=ROLLED_BACK)])
 def test_a_start_does_not_leave_out_a_mirror_that_has_a_job_which_the_state_lacks(rig, had_a_job):
     """As after it has stood in for a read-only disk, which keeps even the mark as it was."""
     rig.start(0, AMPLE)
     rig.restart(mirror := f"--state-mirror={rig.folder / 'mirror'}")
-    last = rig.client.submit({"x": (abs, -1)}, "x", detach=had_a_job)
+    last = rig.client.submit({"x": (abs, -1)}, "x", detach=bool(had_a_job))
     rig.scheduler.kill()
     shutil.copytree(rig.folder / PRIVATE, rig.folder / "backup" / PRIVATE)
     shutil.copy(rig.cluster_file, rig.folder / "backup")
@@ -280,7 +279,15 @@ def test_a_start_does_not_leave_out_a_mirror_that_has_a_job_which_the_state_lack
     last.cancel()
     rig.client.close()  # or it would show the next scheduler what that lacks
     rig.scheduler.kill()
+    folder = next(rig.folder.glob(f"{PRIVATE}/state/epoch-*")).rename(rig.folder / "same")
     put_back_with_cluster_file(rig)
+    if had_a_job == "rolled back":  # which leaves it the very folder that it was
+        (copy,) = rig.folder.glob(f"{PRIVATE}/state/epoch-*")
+        for file in folder.iterdir():
+            file.unlink()
+        for file in copy.iterdir():
+            file.rename(folder / file.name)
+        folder.rename(copy)
     before, process = rig.cluster_file.read_bytes(), rig.launch_scheduler().process
     eventually(lambda: process.poll() or rig.cluster_file.read_bytes() != before, PATIENCE)
     if process.poll() is None:
@@ -294,9 +301,12 @@ def test_a_start_does_not_leave_out_a_mirror_that_has_a_job_which_the_state_lack
     assert collect(rig, job.id) == 1
 
 
-@pytest.mark.parametrize("running", [False, pytest.param(True, marks=OLD_COMMAND)])
+@pytest.mark.parametrize("running", [False, True])
 def test_whoever_an_earlier_release_has_revoked_stays_so(rig, running):
-    """That left them out of the list, and kept what it had seen under another name."""
+    """That left them out of the list, and kept what it had seen under another name.
+
+    Its command took this lock first. If it fails there, it has revoked nobody, and says so.
+    """
     start(rig, 0)
     add_user(rig.cluster_file, "eve").write(rig.folder / "eve.json")
     with rig.connect(rig.folder / "eve.json") as eve:
@@ -306,12 +316,40 @@ def test_whoever_an_earlier_release_has_revoked_stays_so(rig, running):
         stop_cleanly(rig)
         for seen in list(rig.folder.rglob("users-*.json")):
             seen.rename(seen.with_name("users-seen.json"))
-    write_private(users_path(rig.cluster_file), [])
+    try:
+        if running:
+            os.close(os.open(f"{users_path(rig.cluster_file)}.lock", os.O_WRONLY | os.O_CREAT))
+    except IsADirectoryError:
+        revoke_user(rig.cluster_file, "eve")
+    else:
+        write_private(users_path(rig.cluster_file), [])
     if not running:
         rig.start_scheduler()
     with contextlib.suppress(ClusterError):
         rig.connect(rig.folder / "eve.json").status()
         expect(False, "she was let in")
+
+
+@pytest.mark.parametrize(
+    "harm",
+    [lambda _: b"", lambda data: data[:40], lambda data: data.replace(b"ada", b"a\xffa")],
+    ids=["emptied", "cut short", "garbled"],
+)
+def test_a_damaged_list_of_users_catches_up(rig, harm):
+    start(rig, 0)
+    for name in ("ada", "eve"):
+        add_user(rig.cluster_file, name).write(rig.folder / f"{name}.json")
+    revoke_user(rig.cluster_file, "eve")
+    known = rig.folder.glob
+    eventually(lambda: any(b'"name": ""' in x.read_bytes() for x in known("mirror/*/users-*.json")))
+    stop_cleanly(rig)
+    path = users_path(rig.cluster_file)
+    path.write_bytes(damaged := harm(path.read_bytes()))
+    rig.start_scheduler()
+    rig.connect(rig.folder / "ada.json").status()
+    with pytest.raises(ClusterError):
+        rig.connect(rig.folder / "eve.json").status()
+    assert path.with_name("users.damaged").read_bytes() == damaged
 
 
 def test_a_mirror_that_comes_back_keeps_the_sound_copy_of_damaged_results(rig):

@@ -480,3 +480,25 @@ def test_a_file_that_was_opened_too_early_is_not_taken_for_the_new_one(client, o
     gate.touch()
     with pytest.raises(GraphError, match="open it again"):
         early.n.sum().compute()
+
+
+def test_a_writer_that_falls_silent_in_its_upload_is_told_that_it_lost_its_turn(rig, out):
+    def silent(_):
+        from tidegraph.client.turns import SessionTurns
+        from tidegraph.client.upload import Upload
+
+        async def keep(*_):
+            pass
+
+        SessionTurns._keep, Upload.first_frame, Upload.pump = keep, lambda _: [], lambda _: None
+        with contextlib.suppress(GraphLost):
+            da.store(da.ones(4, chunks=2), zarr.open_array(path, mode="r+"))
+            raise SystemExit("it returned")
+
+    array = zarr.create_array(path := str(out / "a"), shape=4, chunks=2, dtype=float)
+    rig.start(1, 4 * BRIEF)
+    first = elsewhere(rig, silent)
+    eventually(lambda: rig.client.status().cluster.graphs, PATIENCE)
+    da.store(da.full(4, 2.0, chunks=2), array)
+    assert first.process.wait(PATIENCE) == 0
+    assert array[:].tolist() == [2] * 4

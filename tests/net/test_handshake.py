@@ -141,6 +141,18 @@ async def test_other_protocol_versions_are_refused_by_number():
 
 
 @on_loop
+async def test_builds_that_send_functions_in_the_earlier_form_are_refused():
+    with contextlib.closing(Port()) as port:
+        exchange = handshake.knock(port.cluster.worker_ticket(), version=3)
+        reader, writer = await asyncio.open_connection(*split_address(port.address))
+        greeting, size = next(exchange)
+        writer.write(greeting)
+        with pytest.raises(Rejected, match="version 3 here"):
+            exchange.send(await reader.readexactly(size))
+        writer.close()
+
+
+@on_loop
 async def test_tls_hides_everything():
     with contextlib.closing(Port(tls=True)) as port:
         async with Proxy(port.address) as proxy:

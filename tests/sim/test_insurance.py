@@ -118,6 +118,46 @@ def test_a_graph_that_moves_to_other_libraries_begins_again_unless_it_has_had_ef
     assert job.starts[:25] == [1 if effects else 2] * 25
 
 
+def drained_persist():
+    world = cluster(1, storage=True)
+    plan = Plan("kept", [[], []], [0.1] * 2, [LARGE] * 2, [0, 1], random={0, 1}, persist=True)
+    job = world.add_client().submit(plan)
+    world.run_for(1.0)
+    return world, world.scheduler.core.graphs[job.graph]
+
+
+def test_a_value_that_was_left_out_of_a_pack_is_saved_in_another():
+    world, g = drained_persist()
+    (worker,) = world.living_workers()
+    serve = worker.store.serve
+
+    def serve_one(names):
+        return serve(names[:1])
+
+    worker.store.serve = serve_one
+    world.scheduler.post(io.DrainOrdered(worker.id, 10.0))
+    world.run_for(9.0)
+    packs = world.scheduler.storage.graphs[g.id]
+    assert all(g.assignment[task] in packs[g.copies.saved[task]] for task in (0, 1))
+
+
+@pytest.mark.parametrize("purged", [False, True])
+def test_a_drain_writes_a_pack_again_only_if_it_has_gone(purged):
+    world, g = drained_persist()
+    seen = set()
+    for turn in range(3):
+        (worker,) = world.living_workers()
+        world.scheduler.post(io.DrainOrdered(worker.id, 5.0))
+        world.run_for(7.0)
+        (pack,) = world.scheduler.storage.graphs[g.id]
+        seen.add(pack)
+        world.add_worker(Machine(f"next-{turn}", f"next-{turn}"))
+        world.run_for(3.0)
+        if purged:
+            world.scheduler.storage.graphs[g.id].clear()
+    assert len(seen) == (3 if purged else 1)
+
+
 def test_a_saved_value_is_restored_only_where_it_fits():
     world = cluster(0, storage=True)
     large = world.add_worker(Machine("large", "large", memory_limit=2000 << 20))

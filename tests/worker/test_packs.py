@@ -48,8 +48,26 @@ def test_values_are_saved_from_memory_and_from_disk(tmp_path):
         assert await packs.save(GRAPH, PACK, list(values), store.pieces_of)
         restored = await packs.restore(GRAPH, PACK, [*values, 99])
         assert {name: bytes(view_of(stored)) for name, stored in restored.items()} == values
-        assert not await packs.save(GRAPH, PACK + 1, [1, 99], store.pieces_of)
+        assert not await packs.save(GRAPH, PACK + 1, [98, 99], store.pieces_of)
         assert [path.name for path in tmp_path.glob("*/*")] == [f"{PACK}.pack"]
+
+    scenario(play, tmp_path)
+
+
+def test_a_value_that_cannot_be_had_is_left_out_and_the_rest_are_saved(tmp_path):
+    values = {1: b"first", 2: os.urandom(PIECE_BYTES + 1), 3: b"third"}
+
+    async def play(_, store, packs):
+        def pieces_of(value):
+            yield from store.pieces_of(value)
+            if value == 2:
+                raise OSError("the rest cannot be read back")
+
+        store.add(values)
+        for pack, names in enumerate(([99, 1, 2, 3], [1, 3, 2]), PACK):
+            assert await packs.save(GRAPH, pack, names, pieces_of) == {1, 3}
+            restored = await packs.restore(GRAPH, pack, names)
+            assert {x: bytes(view_of(y)) for x, y in restored.items()} == {1: b"first", 3: b"third"}
 
     scenario(play, tmp_path)
 

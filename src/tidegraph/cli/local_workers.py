@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import signal
+import time
 from collections.abc import AsyncIterator, Iterator
 from typing import TYPE_CHECKING, Final
 
@@ -14,6 +15,7 @@ if TYPE_CHECKING:  # the workers are forked before the scheduler is imported
     from tidegraph.runtime.scheduler.driver import Driver, Service
 
 _EXIT_SECONDS: Final = 5.0
+_STOP_SECONDS: Final = 20.0
 _PEEK: Final = os.WEXITED | os.WNOHANG | os.WNOWAIT
 
 
@@ -47,6 +49,10 @@ def local_workers(config: WorkerConfig, count: int) -> Iterator["Service"]:
     finally:
         os.close(give_cue)
         os.kill(launcher, signal.SIGINT)
+        deadline = time.monotonic() + _STOP_SECONDS
+        while not os.waitid(os.P_PID, launcher, _PEEK) and time.monotonic() < deadline:
+            time.sleep(0.01)
+        os.kill(launcher, signal.SIGKILL)  # a worker may be frozen, and all of them die with this
         os.waitpid(launcher, 0)
 
 

@@ -18,7 +18,7 @@ import xxhash
 
 from tidegraph.client import notices
 from tidegraph.errors import GraphError
-from tidegraph.graph.recipes import settings
+from tidegraph.graph.recipes import module_caches, settings
 from tidegraph.graph.recipes.environment import Environment
 from tidegraph.graph.recipes.sources import Editions
 
@@ -36,14 +36,17 @@ def describe(
         cwd = os.getcwd()
     except FileNotFoundError:
         cwd = ""
+    imported = list(sys.modules)
+    cleared = module_caches.cleared(_own_with_submodules(len(imported), imported[-1]))
     if not address.startswith(("127.", "[::1]", "localhost:")):
-        return Environment(cwd=cwd, modules=digest, settings=captured, client=client)
+        return Environment((), cwd, digest, settings=captured, client=client, cleared=cleared)
     candidates, order = _search_path(tuple(sys.path), cwd)
     own = tuple(filter(os.path.exists, candidates))  # each time, since a folder may be made later
     homes = _homes(order)
     named: dict[str, Any] = {
         "homes": homes,
         "client": client,
+        "cleared": cleared,
         "edition": editions.current() if editions and (own or homes) else "",
     }
     return Environment(own, cwd, digest, order if own else (), captured, **named)
@@ -63,6 +66,15 @@ def _own_modules(_count: int, _last: str) -> list[str]:
     installed = tuple(f"{folder}/" for folder in _installed())
     specs = filter(None, map(_spec_of, list(sys.modules)))
     return [spec.name for spec in specs if not str(spec.origin).startswith(installed)]
+
+
+@functools.lru_cache(maxsize=1)
+def _own_with_submodules(_count: int, _last: str) -> list[str]:
+    others = (*(f"{folder}/" for folder in _installed()), f"{Path(__file__).parents[1]}/")
+    script, modules = sys.modules.get("__main__"), sys.modules.copy().items()
+    plain = ((name, x) for name, x in modules if type(x) is ModuleType and x is not script)
+    files = ((name, str(vars(module).get("__file__"))) for name, module in plain)
+    return [name for name, file in files if file.endswith(".py") and not file.startswith(others)]
 
 
 def _spec_of(name: str) -> ModuleSpec | None:

@@ -115,9 +115,11 @@ def _lower_shuffle(original: Any, shuffle: Any) -> Any:
 def _shuffle_layer(original: Any, shuffle: Any) -> Any:
     if not installed_is_known():
         return original(shuffle)
+    from tidegraph.graph.dask.serial_names import wants_dasks_own
     from tidegraph.graph.rewrites.shuffle import can_exchange, shuffle_layer
 
-    return shuffle_layer(shuffle) if can_exchange(shuffle) else original(shuffle)
+    is_ours = can_exchange(shuffle) and not wants_dasks_own(shuffle)
+    return shuffle_layer(shuffle) if is_ours else original(shuffle)
 
 
 def _calculate_divisions(original: Any, frame: Any, column: Any, *others: Any, **named: Any) -> Any:
@@ -132,10 +134,11 @@ def _from_dask_array(
     original: Any, x: Any, columns: Any = None, index: Any = None, meta: Any = None
 ) -> Any:
     frame = original(x, columns, index, meta)
-    if index is None and installed_is_known():
+    if installed_is_known():
         from tidegraph.graph.dask.serial_names import note_made_from
 
-        note_made_from(x, functools.partial(original, columns=columns, meta=meta), frame.expr)
+        build = functools.partial(original, columns=columns, meta=meta)
+        note_made_from(x, build, frame.expr, index)
     return frame
 
 

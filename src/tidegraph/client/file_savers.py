@@ -274,21 +274,24 @@ def _to_parquet(original: Any, *args: Any, **kwargs: Any) -> Any:
     own = given.get("filesystem")
     path = stringify_path(given["path"])
     address = addresses.of(str(path), None if isinstance(own, str) else own)
-    scheduler = (given["compute_kwargs"] or {}).get("scheduler")
-    if given["overwrite"] and given["compute"] and is_scheduler(scheduler):
-        _refuse_before_emptying(path, own, given["storage_options"])
+    scheduler = (given["compute_kwargs"] or {}).get("scheduler") if given["compute"] else None
+    if given["overwrite"] and is_scheduler(scheduler):
+        _refuse_before_emptying(path, own, given["storage_options"], given["compute"])
     # Other clusters see a claim beside the folder, which lasts when that is removed.
     with holding([address], [address], for_graph=given["compute"]):
         return original(*bound.args, **bound.kwargs)
 
 
-def _refuse_before_emptying(path: Any, own: Any, options: dict[str, Any] | None) -> None:
+def _refuse_before_emptying(
+    path: Any, own: Any, options: dict[str, Any] | None, compute: bool
+) -> None:
+    """A lazy write may yet be given to another scheduler, so it goes on if nothing is at stake."""
     from tidegraph.graph.writes import files  # which imports more of Dask
 
     if own is None or (isinstance(own, str) and own == "fsspec"):
         with contextlib.suppress(Exception):  # Dask will say what is wrong with it
             own = url_to_fs(path, **options or {})[0]
-    if objection := files.objection_to(own):
+    if (objection := files.objection_to(own)) and (compute or own.exists(path)):
         raise GraphError(f"to_parquet {objection}")
 
 
@@ -381,6 +384,15 @@ def _open_dataset(original: Any, *args: Any, **kwargs: Any) -> Any:
     return _opening(original, *args, **kwargs)
 
 
+def _load_dataset(original: Any, *args: Any, **kwargs: Any) -> Any:
+    """No graph follows that could wait, or be refused."""
+    named = next(iter(args), kwargs.get("filename_or_obj"))
+    with contextlib.suppress(GraphError, ValueError):
+        if path := file_targets.local_path(_expanded(named)):
+            reads.await_file(path)
+    return original(*args, **kwargs)
+
+
 def _reading_file(original: Any, *args: Any, **kwargs: Any) -> Any:
     return _reading(partial(_opening, original), *args, **kwargs)
 
@@ -459,6 +471,7 @@ _hooks: Final = Hooks(
             "open_datatree": _open_dataset,
             "open_groups": _open_dataset,
             "open_mfdataset": _reading,
+            **{f"load_{kind}": _load_dataset for kind in ("dataset", "dataarray", "datatree")},
         },
         "dask.dataframe": {
             **{f"read_{kind}": _reading for kind in _TABULAR},

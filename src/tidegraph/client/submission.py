@@ -63,12 +63,14 @@ def launch(
     kind: Callable[..., RemoteGraph] = RemoteGraph,
     surroundings: Environment | None = None,
     refusable: bool = True,
+    patient: bool = True,
 ) -> RemoteGraph:
     """Return once the scheduler has accepted the graph, and all of it has been pickled.
 
     The caller may then change its arguments freely. Tasks start running well before that.
     None starts if this raises ``SchedulerUnavailable``. A detached one starts once it is saved.
-    A graph that is not ``refusable`` is left waiting for a silent scheduler, not yet accepted.
+    A graph that is not ``refusable`` is left waiting for a silent scheduler, not yet accepted:
+    at once, unless we are ``patient``.
     """
     chunks = compiled.recipes()
     first = next(chunks)  # most graphs that cannot be pickled never reach the scheduler
@@ -128,7 +130,7 @@ def launch(
             )
             submit.tentative = True
             connection.post(remote.open, submit, _description(remote.graph, compiled, options))
-        while not remote.accepted.is_set() and patience.wait(remote.accepted, session):
+        while patient and not remote.accepted.is_set() and patience.wait(remote.accepted, session):
             pass
         if (refusable or connection.closed) and remote.withdraw():
             raise connection.unavailable()

@@ -10,6 +10,7 @@ from tidegraph.client.job import Job
 from tidegraph.errors import ClusterError, GraphLost, JobCancelled
 from tidegraph.graph.writes import addresses, durability, file_targets
 from tidegraph.graph.writes.file_writes import FileWrites
+from tidegraph.protocol.jobs import Ending
 
 
 class WritingJob(Job):
@@ -58,6 +59,7 @@ class WritingJob(Job):
         remote.settled.wait()
         try:
             with contextlib.closing(files):
+                self._explain_cancellation()
                 if remote.failure is None and files.client_tasks is not None:
                     self._write_here()
                 # A detached graph runs on when this client loses sight of it.
@@ -68,6 +70,18 @@ class WritingJob(Job):
         finally:
             self._running.discard(self)
             self._done.set()
+
+    def _explain_cancellation(self) -> None:
+        """The scheduler cancels a graph whose client loses its turn before it has sent it all."""
+        remote, claims = self._remote, self._files.claims
+        is_cancelled = getattr(remote.failure, "ending", None) is Ending.CANCELLED
+        if is_cancelled and not remote.detached and claims.scheduler is not None:
+            try:
+                claims.scheduler.require(claims.name, is_fenced=True)
+            except GraphLost as error:
+                remote.failure = error
+            except ClusterError:
+                pass
 
     def _write_here(self) -> None:
         if self._files.ousted():

@@ -122,6 +122,7 @@ class Save(Record):
     graph: int
     pack: int
     assignments: list[int]
+    unless: int = 0  # an earlier pack: if that is still there and has them all, write nothing
 
 
 class Release(Record):
@@ -253,7 +254,9 @@ class Unreachable(Record):
 class Saved(Record):
     graph: int
     pack: int
-    ok: bool  # every value is in the pack, which has been synced
+    ok: bool  # the pack has been synced
+    left_out: tuple[int, ...] = ()  # values that had gone, or could not be read back
+    needless: bool = False  # and so not ``ok``: see ``Save.unless``
 
 
 class Retracted(Record):

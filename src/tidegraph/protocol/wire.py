@@ -73,7 +73,7 @@ class Welcome(Record):
     state_dir: str = ""  # if there is one, the session may outlive this scheduler
     heard: int = 0  # for a client whose session has done so: as in ``Synced``
     storage_setting: str = ""  # the ``checkpoint_dir`` that was asked for, even if it failed
-    former_storage: list[str] = []  # others that have jobs' results, and the state's mirrors
+    former_storage: list[str] = []  # others that have jobs' results, and copies of the state
 
 
 class Synced(Record):

@@ -101,6 +101,8 @@ class Stored(Record):
     graph: int
     pack: int
     ok: bool
+    left_out: tuple[int, ...] = ()
+    needless: bool = False
 
 
 class Loaded(Record):
@@ -237,12 +239,13 @@ class Spill(Record):
 class Store(Record):
     """Write these values, from memory or disk, to a pack on shared storage. Ends in ``Stored``.
 
-    That is not ``ok`` if one of them has gone, or if storage fails or takes too long.
+    That is not ``ok`` if all of them have gone, or if storage fails or takes too long.
     """
 
     graph: int
     pack: int
     values: list[int]
+    unless: int = 0  # see ``Save``
 
 
 class Evict(Record):

@@ -8,6 +8,7 @@ and a result would replace the methods of the analyst's own class with stale cop
 import abc
 import collections
 import contextlib
+import datetime
 import enum
 import sys
 import weakref
@@ -17,10 +18,12 @@ from typing import Any, Final
 
 from cloudpickle import cloudpickle
 
-from tidegraph.values import makers
+from tidegraph.values import lineage, makers
+from tidegraph.values.lineage import pickles
 
 _HEAP_TYPE: Final = 1 << 9
 _PLAIN_BASES: Final = (object, int, float, complex, str, bytes, tuple)
+_TIMES: Final = (datetime.date, datetime.datetime, datetime.time, datetime.timedelta)
 _EVERY_MEMBERS: Final = ("_value_", "_name_", "__objclass__", "_sort_order_", "_inverted_")
 
 _defined: Final["weakref.WeakSet[type]"] = weakref.WeakSet()
@@ -96,7 +99,7 @@ def guard(kind: type, reduced: tuple[Any, ...], *, redefine: bool) -> tuple[Any,
 def _members_own(kind: Any) -> dict[str, dict[str, Any]]:
     """What an enumeration's ``__init__`` gave them, which cloudpickle does not run."""
     return {
-        name: {key: value for key, value in _attributes(member).items() if _pickles(value)}
+        name: {key: value for key, value in _attributes(member).items() if pickles(value)}
         for name, member in kind.__members__.items()
     }
 
@@ -113,7 +116,7 @@ def _further_values(kind: Any) -> list[tuple[Any, str]]:
         if value is not member._value_
         and kind.__members__.get(member._name_) is member
         and not (isinstance(member, enum.Flag) and isinstance(value, int))
-        and _pickles(value)
+        and pickles(value)
     ]
 
 
@@ -123,15 +126,21 @@ def _members_as_made(kind: Any, own: dict[str, dict[str, Any]]) -> dict[str, Any
     Cloudpickle makes them from their values, which need not be what ``__new__`` was given.
     """
     native = next(base for base in kind.__mro__ if not base.__flags__ & _HEAP_TYPE)
-    if native not in _PLAIN_BASES or any(vars(x).get("__slots__") for x in kind.__mro__):
+    is_known = native in _PLAIN_BASES or native in _TIMES
+    if not is_known or any(vars(x).get("__slots__") for x in kind.__mro__):
         return None
     members = kind.__members__
     if not members or any(len(own[name]) < len(_attributes(x)) for name, x in members.items()):
         return None
-    return {
-        name: (member._value_, native, () if native is object else native.__getnewargs__(member))
-        for name, member in members.items()
-    }
+    return {name: (x._value_, native, _arguments(native, x)) for name, x in members.items()}
+
+
+def _arguments(native: Any, member: Any) -> Any:
+    if native in (datetime.datetime, datetime.time):
+        return native.__reduce_ex__(member, 4)[1]  # an earlier protocol leaves out ``fold``
+    if native in _TIMES:
+        return native.__reduce__(member)[1]
+    return () if native is object else native.__getnewargs__(member)
 
 
 def _make_enum(
@@ -144,6 +153,8 @@ def _make_enum(
 
     meta: Any = type(bases[-1])
     maker = meta if cloudpickle._should_pickle_by_reference(meta) else enum.EnumType
+    if others := dict.fromkeys(type(x) for x in bases if not issubclass(meta, type(x))):
+        meta = _derived_from([meta, *others])  # until it is given its own
     body = maker.__prepare__(name, bases)
     # A member is the one argument of a tuple's ``__new__``.
     body["__new__"] = lambda kind, *made: new(kind, *(made if made[1:] else made[0]))
@@ -156,10 +167,16 @@ def _make_enum(
     return cloudpickle._lookup_class_or_track(tracker, kind)
 
 
+def _derived_from(kinds: list[type]) -> type:
+    bases = [kind for kind in kinds if not any(kind in other.__mro__[1:] for other in kinds)]
+    return bases[0] if len(bases) == 1 else type("EnumType", tuple(bases), {})
+
+
 def reduce_member(member: Any) -> Any:
-    """By its name, if a copy of its value might not be equal to that."""
+    """By its name, if a copy of its value might not find it."""
     kind: Any = type(member)
-    if type(member._value_) in (int, str) or kind.__reduce_ex__ is not enum.Enum.__reduce_ex__:
+    is_found = type(member._value_) in (int, str) and type(kind) is enum.EnumType
+    if is_found or kind.__reduce_ex__ is not enum.Enum.__reduce_ex__:
         return NotImplemented
     is_named = kind.__members__.get(member._name_) is member
     return (_member, (kind, member._name_)) if is_named else NotImplemented
@@ -167,14 +184,6 @@ def reduce_member(member: Any) -> Any:
 
 def _member(kind: Any, name: str) -> Any:
     return kind._member_map_[name]
-
-
-def _pickles(value: Any) -> bool:
-    try:
-        cloudpickle.dumps(value)
-    except Exception:  # tasks may have no use for it
-        return False
-    return True
 
 
 def _set_enum_state(kind: Any, definition: tuple[Any, ...]) -> None:
@@ -250,14 +259,21 @@ def _note_namesakes(names: dict[str, str]) -> None:
 
 
 def _find_or_make(tracker: str, make: Callable[..., type], arguments: tuple[Any, ...]) -> Any:
-    if tracker in _namesakes and tracker not in cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID:
+    """Cloudpickle makes a class even if it has one, which its bases might register instead."""
+    if (known := cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(tracker)) is not None:
+        return cloudpickle._lookup_class_or_track(tracker, known)
+    if tracker in _namesakes:
         found: Any = sys.modules["__main__"]
         for name in _namesakes[tracker].split("."):
             found = getattr(found, name, None)
         if _is_scripts(found, _namesakes[tracker]):
             _defined.add(found)
             return found
-    return make(*arguments)
+    is_scripts = make is cloudpickle._make_skeleton_class and not tracker.startswith(makers.PREFIX)
+    with lineage.without_repeated_hooks(arguments[2] if is_scripts else ()):
+        kind = make(*arguments)
+    lineage.copies.add(kind)
+    return kind
 
 
 def _define(kind: type, definition: tuple[Callable[[type, Any], Any], Any, bool]) -> None:

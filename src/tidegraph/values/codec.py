@@ -46,6 +46,7 @@ from tidegraph.values import (
     sentinels,
     sets,
     sharing,
+    subclasses,
 )
 from tidegraph.values.computed import AMBIGUOUS, Computed
 from tidegraph.values.foreign import reduce_foreign
@@ -140,6 +141,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return reduced
         if isinstance(type(obj), enum.EnumType):
             return classes.reduce_member(obj)
+        if (reduced := subclasses.reduce_subclass(obj)) is not NotImplemented:
+            return reduced
         reduce = definitions.REDUCERS.get(id(type(obj)))
         if reduce and (reduced := reduce(obj)) is not NotImplemented:
             return reduced

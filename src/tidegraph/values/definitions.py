@@ -4,6 +4,7 @@ Some pickle by a name that no worker has, and others hold a lock or a weak refer
 """
 
 import contextlib
+import dataclasses
 import functools
 import gc
 import pickle
@@ -160,6 +161,12 @@ def _reduce_function(function: Any) -> Any:
     return (pkgutil.resolve_name, (_SUBSCRIPT,)) if function is _subscript() else NotImplemented
 
 
+def _reduce_mark(mark: Any) -> Any:
+    """Code that reads a dataclass's fields knows these by their identity."""
+    names = [name for name in ("MISSING", "KW_ONLY") if getattr(dataclasses, name) is mark]
+    return (pkgutil.resolve_name, (f"dataclasses:{names[0]}",)) if names else NotImplemented
+
+
 @functools.cache
 def _subscript() -> Any:
     with contextlib.suppress(AttributeError):
@@ -169,6 +176,8 @@ def _subscript() -> Any:
 _REDUCERS: Final[dict[Any, Callable[[Any], Any]]] = {
     CACHED: _reduce_cached,
     functools.cached_property: _reduce_property,
+    type(dataclasses.MISSING): _reduce_mark,
+    type(dataclasses.KW_ONLY): _reduce_mark,
     typing.NewType: _reduce_new_type,
     typing.ParamSpec: _reduce_parameter,
     typing.TypeVarTuple: _reduce_parameter,

@@ -5,6 +5,7 @@ hash by address do not, nor does text that crosses between a client and an execu
 of those can be given another order, so the reader gets a subclass that remembers it.
 """
 
+import contextlib
 import functools
 import operator
 import pickle
@@ -12,7 +13,7 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Final
 
-from tidegraph.values import nans, set_tables
+from tidegraph.values import nans, set_tables, subclasses
 from tidegraph.values.set_tables import Table
 
 Members = tuple[Any, ...]
@@ -227,18 +228,41 @@ def reduce_subclass(obj: Any) -> Any:
         kind, base = type(obj), set if isinstance(obj, set) else frozenset
         hooks = "__reduce__", "__reduce_ex__", "__iter__"
         has_hooks = any(getattr(kind, hook) is not getattr(base, hook) for hook in hooks)
-        if has_hooks or set_tables.is_trivial(obj):
+        if has_hooks or (set_tables.is_trivial(obj) and not _has_constructor(kind)):
             return NotImplemented
         state = obj.__reduce__()[2]
     table = _table_of(obj)
-    return _rebuild_subclass, (kind, tuple(obj), table and tuple(table)), state
+    return (
+        _rebuild_subclass,
+        (kind, tuple(obj), table and tuple(table), _has_constructor(kind)),
+        state,
+    )
 
 
-def _rebuild_subclass(kind: type, members: Members, flat: Any) -> Any:
-    made, table = kind(list(members)), flat and Table(*flat)
+def _has_constructor(kind: type) -> bool:
+    """A ``__new__`` may give an object that exists already, which we must not fill."""
+    if subclasses.would_repeat(kind, ("__new__",)):
+        return issubclass(kind, frozenset)
+    return subclasses.would_repeat(kind, ("__init__",))
+
+
+def _rebuild_subclass(kind: type, members: Members, flat: Any, is_bare: bool = False) -> Any:
+    def build(maker: Any) -> Any:
+        if not is_bare:
+            return maker(list(members))
+        if issubclass(maker, frozenset):
+            with contextlib.suppress(Exception):  # it may keep one object for each value
+                own = maker.__new__(maker, list(members))
+                if type(own) is maker and frozenset(members) == frozenset(own):
+                    return own
+            return frozenset.__new__(maker, members)
+        set.__init__(made := set.__new__(maker), members)
+        return made
+
+    made, table = build(kind), flat and Table(*flat)
     if (table and set_tables.write(made, members, table)) or len(members) <= 1:
         return made
-    made = _remembering(kind)(list(members))
+    made = build(_remembering(kind))
     made._kept_order, made._kept_origin = OrderedDict.fromkeys(members), (members, table)
     return made
 

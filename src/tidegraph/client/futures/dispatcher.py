@@ -225,9 +225,12 @@ class Dispatcher:
             if group is None:
                 groups.append((terms, group := []))
             group += run
+        silences = self._silences
+        for terms, items in groups:
+            self._refuse_late(terms, items)
         for terms, items in groups:
             try:
-                self._send(terms, items)
+                self._send(terms, items, patient=self._silences == silences)
             except Exception as error:
                 self._silences += isinstance(error, SchedulerUnavailable)
                 self._fail(items, error)
@@ -272,10 +275,16 @@ class Dispatcher:
                     ready.append(item)
         return ready
 
-    def _send(self, terms: Terms, items: list[Unsent]) -> None:
-        if terms.refusable:  # those that queued behind a silence must not wait out another
+    def _refuse_late(self, terms: Terms, items: list[Unsent]) -> None:
+        """Those that queued behind a silence must not wait out another."""
+        if terms.refusable:
             late = [item for item in items if item.silences < self._silences]
             self._fail(late, self._connection.unavailable())
+
+    def _send(self, terms: Terms, items: list[Unsent], patient: bool) -> None:
+        """A turn waits out one silence at most, since new calls queue behind it."""
+        self._refuse_late(terms, items)
+        patient |= terms.refusable
         with collector_paused():
             tasks, imports, calls = _build_graph(items)
         if not tasks:
@@ -294,10 +303,17 @@ class Dispatcher:
         )
         plan = Plan.of(compiled, None)
         batch = submission.launch(
-            connection, compiled, plan, terms.options, kind, terms.environment, terms.refusable
+            connection,
+            compiled,
+            plan,
+            terms.options,
+            kind,
+            terms.environment,
+            terms.refusable,
+            patient,
         )
         assert isinstance(batch, Batch)
-        self._silences += not batch.accepted.is_set()
+        self._silences += patient and not batch.accepted.is_set()
         self._busy.append(batch)
 
 

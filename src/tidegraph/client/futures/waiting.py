@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import queue
+import sys
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, KeysView, ValuesView
@@ -83,6 +84,13 @@ def _leaves(holder: Any) -> Iterator[Future | Job | Chunk]:
             yield from _leaves(item)
     elif is_dask_collection(holder):
         yield from _read_by(list(holder.__dask_graph__().values()))
+    elif _is_tree(holder):
+        yield from _leaves([node.variables.values() for node in holder.subtree])
+
+
+def _is_tree(holder: Any) -> bool:
+    """Unlike xarray's other objects, it is no Dask collection."""
+    return isinstance(holder, getattr(sys.modules.get("xarray"), "DataTree", ()))
 
 
 def _read_by(parts: list[Any]) -> Iterator[Future | Chunk]:

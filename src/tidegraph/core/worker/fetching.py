@@ -43,6 +43,7 @@ from tidegraph.protocol.worker_io import Fetch, Fetched, FetchFailed, Keep, Knoc
 MAX_TRANSFERS: Final = 64
 FETCH_BYTES: Final = 32 << 20
 FETCH_VALUES: Final = 4096
+RESTORING_SHARE: Final = 0.25  # of the memory limit, for reads of packs that are under way
 TIMED_BYTES: Final = 1 << 20  # the time of a smaller fetch is mostly latency
 # Long enough that news of a killed peer normally arrives before the second attempt.
 RETRY_DELAY: Final = 0.25
@@ -52,10 +53,16 @@ LONGEST_RELAY_SPELL: Final = 300.0
 
 
 def start_fetches(w: WorkerState) -> None:
+    """A transfer that has begun cannot be held back, so packs are read only a few at a time."""
+    restoring = sum([x.size for x in w.transfers.values() if x.link.peer.worker < 0])
+    room = RESTORING_SHARE * w.settings.memory_limit
     for link in list(w.backlogged.values()):
         if len(w.transfers) >= MAX_TRANSFERS:
             return
         if link.retry_at > w.now:
+            continue
+        is_pack = link.peer.worker < 0
+        if is_pack and restoring and link.queue and restoring + link.queue[0].size > room:
             continue
         del w.backlogged[link.peer.worker]
         values = _take_wanted(link)
@@ -66,7 +73,8 @@ def start_fetches(w: WorkerState) -> None:
         transfer = Transfer(w.next_operation(), link, values, relay, w.now)
         link.transfer = w.transfers[transfer.name] = transfer
         names = [value.name for value in values]
-        size = sum([value.size for value in values])
+        size = transfer.size = sum([value.size for value in values])
+        restoring += size * is_pack
         fetch = Fetch(transfer.name, link.peer, names, relay, link.patience, size, values[0].slice)
         w.instructions.append(fetch)
 

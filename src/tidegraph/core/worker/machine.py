@@ -180,11 +180,13 @@ def _on_drop_graph(w: WorkerState, drop: control.DropGraph) -> None:
 
 
 def _on_save(w: WorkerState, save: control.Save) -> None:
-    w.instructions.append(worker_io.Store(save.graph, save.pack, save.assignments))
+    w.instructions.append(worker_io.Store(save.graph, save.pack, save.assignments, save.unless))
 
 
 def _on_stored(w: WorkerState, stored: worker_io.Stored) -> None:
-    w.reports.append(control.Saved(stored.graph, stored.pack, stored.ok))
+    w.reports.append(
+        control.Saved(stored.graph, stored.pack, stored.ok, stored.left_out, stored.needless)
+    )
 
 
 def _on_executed(w: WorkerState, news: worker_io.Executed) -> None:

@@ -253,6 +253,7 @@ class Transfer:
         self.values = values
         self.relay = relay
         self.started = started
+        self.size = 0
 
 
 class WorkerState:

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.edges import Indexes
+from tidegraph.graph.probing import peek
 
 _MAX_GROUPS: Final = 1 << 10
 _MAX_NAME: Final = 80
@@ -50,8 +51,8 @@ def group_tasks(scan: Scan, nodes: Indexes) -> tuple[NDArray[np.uint16], list[st
 def _label(scan: Scan, node: int) -> tuple[str, str]:
     """The stem of the task's key and the name of its function."""
     key, task = scan.keys[node], scan.tasks[node]
-    function: Any = task[0] if type(task) is tuple else getattr(task, "func", task)
-    function = getattr(function, "func", function)
+    function: Any = task[0] if type(task) is tuple else peek(task, "func", task)
+    function = peek(function, "func", function)
     called = str(getattr(function, "__name__", type(function).__name__))
     name = key[0] if type(key) is tuple and key else key
     stem = _SERIAL.sub("", name, 1) if isinstance(name, str) else ""

@@ -15,6 +15,7 @@ import numpy as np
 
 from tidegraph.graph.dask.scan import Scan, reads
 from tidegraph.graph.edges import Indexes
+from tidegraph.graph.probing import peek
 
 Name = tuple[str, str]  # a module, and a qualified name
 Wanted = Callable[[Name], bool]
@@ -72,7 +73,7 @@ def last_call(task: Any) -> Any:
     """The step of a fused task whose result is the task's. Any other task is its own."""
     from dask._task_spec import Alias, _execute_subgraph
 
-    while getattr(task, "func", None) is _execute_subgraph:
+    while peek(task, "func", None) is _execute_subgraph:
         subgraph, result = task.args[:2]
         while isinstance(task := subgraph.get(result), Alias):
             result = task.target

@@ -20,6 +20,7 @@ from tidegraph.errors import GraphError
 from tidegraph.graph.dask.blocks import Block, BlockReader
 from tidegraph.graph.dask.key_table import KeyTable, objects
 from tidegraph.graph.edges import Edges, Indexes
+from tidegraph.graph.probing import peek
 from tidegraph.values.codec import ATOMS, encode
 from tidegraph.values.randomness import is_generator
 
@@ -291,7 +292,7 @@ class Scan:
             for name in reads(task):
                 source = get(name)
                 inputs.append(self._reach_outside(name) if source is None else source)
-        function = getattr(task, "func", form)
+        function = peek(task, "func", form)
         if type(key) is tuple and key:
             return self._kind(function, key[0])
         # Fused tasks all have one function, so only their names can tell them apart.

@@ -13,11 +13,12 @@ have had in its place.
 
 import contextlib
 import functools
+import itertools
 import queue
 import threading
 import uuid
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextvars import ContextVar
 from typing import Any, Final, NamedTuple
 
@@ -39,6 +40,8 @@ wants_token: Final = ContextVar("wants_token", default=False)
 """True while ``from_graph`` is to raise ``Named``, so that Dask keeps no such expression."""
 
 _MOST_PIECES: Final = 10_000  # of exchanges, for each of which Dask would make a task
+_NOTES: Final = frozenset({"_serial_name", "_serial_token"})
+_recipes: Final = itertools.count()
 
 
 class Named(Exception):
@@ -199,10 +202,12 @@ class _Frame:
 class _Recipe:
     """How a frame was made from an array or a bag, less any persisted chunks."""
 
-    def __init__(self, made_from: Any, build: Callable[[Any], Any]) -> None:
+    def __init__(self, made_from: Any, build: Callable[..., Any], index: Any) -> None:
         graph, kept = made_from.dask, _kept_layers(made_from)
         self._layers = {name: layer for name, layer in graph.layers.items() if name not in kept}
         self._needs, self._build = graph.dependencies, build
+        self._index, self.number = index, next(_recipes)
+        self.tasks: Any = {}  # the frame's, as they would be serially, once its token is known
         self.is_bag = not hasattr(made_from, "chunks")
         rest = ("npartitions",) if self.is_bag else ("chunks", "dtype", "_meta")
         self._kind = type(made_from)
@@ -220,19 +225,70 @@ class _Recipe:
         layers = self._layers | kept
         if is_wanted_now and self.has_small_exchanges():
             layers |= {name: each.dasks_own() for name, each in self._exchanges().items()}
-        graph = HighLevelGraph(layers, self._needs)
-        return _token_from(self._build, self._kind(graph, *self._arguments))
+        graph, build = HighLevelGraph(layers, self._needs), self._build
+        if self._index is not None:
+            build = functools.partial(build, index=_with_serial_tasks(self._index))
+        if operands := _operands_from(build, self._kind(graph, *self._arguments)):
+            self.tasks = operands[0]
+        return _token_of(operands)
 
 
-def _token_from(build: Callable[[Any], Any], argument: Any) -> str | None:
+def _with_serial_tasks(index: Any) -> Any:
+    """A frame is named after its index's tasks too. This one cannot be computed."""
+    twins = _twins_in(index.expr)
+    sources = index.expr.find_operations(_from_graph())
+    recipes = {twins.get(x._name, x)._name: vars(x).get("_serial_recipe") for x in sources}
+    twin, tasks = type(index)(_replaced(index.expr, twins)), {}
+    steps, seen, before = [twin.expr.lower_completely()], set(), wants_token.set(True)
+    try:
+        while steps:  # in Dask's order, since two may each have a task of one key
+            if (step := steps.pop())._name not in seen:
+                seen.add(step._name)
+                tasks.update(step._layer())
+                tasks.update(getattr(recipes.get(step._name), "tasks", {}))
+                steps += step.dependencies()
+    finally:
+        wants_token.reset(before)
+    tasks |= {key: _Chunk(x._digest) for key, x in tasks.items() if type(x) is _Digested}
+    vars(twin)["__dask_graph__"] = lambda: tasks
+    return twin
+
+
+def _has_other_tasks(index: Any) -> bool:
+    """Than it would have serially."""
+    return index is not None and any(
+        type(step).__name__ == "TaskShuffle"
+        or (isinstance(step, _from_graph()) and ("_serial_recipe" in vars(step) or _handles(step)))
+        for step in index.expr.walk()
+    )
+
+
+def wants_dasks_own(shuffle: Any) -> bool:
+    """Whether its tasks are being made only for their token."""
+    return wants_token.get() and shuffle.frame.npartitions * shuffle.npartitions <= _MOST_PIECES
+
+
+def _is_local(expression: Any) -> bool:
+    """Whether its serial name can be learnt without the cluster."""
+    return not any(
+        _handles(source) or not vars(source).get("_is_local", _NOTES.isdisjoint(vars(source)))
+        for source in expression.find_operations(_from_graph())
+    )
+
+
+def _operands_from(build: Callable[[Any], Any], argument: Any) -> tuple[Any, ...]:
     before = wants_token.set(True)
     try:
         build(argument)
     except Named as named:
-        return tokenize(_from_graph(), *named.args)
+        return named.args
     finally:
         wants_token.reset(before)
-    return None
+    return ()
+
+
+def _token_of(operands: tuple[Any, ...]) -> str | None:
+    return tokenize(_from_graph(), *operands) if operands else None
 
 
 class _FromChunks(_Frame):
@@ -293,30 +349,36 @@ def _kept_layers(collection: Any) -> dict[str, Any]:
     }
 
 
-def note_made_from(made_from: Any, build: Callable[[Any], Any], expression: Any) -> None:
-    """``build(made_from)`` gave a frame with this expression.
+def note_made_from(
+    made_from: Any, build: Callable[..., Any], expression: Any, index: Any = None
+) -> None:
+    """``build(made_from)``, with any ``index``, gave a frame with this expression.
 
     A ``_serial_token`` is too slow to learn unless divisions are chosen, so no heir waits for it.
+    One that ``_is_local`` needs no digests, and is learnt when an heir is persisted.
     """
     if not isinstance(made_from.dask, HighLevelGraph):
         return
-    recipe = _Recipe(made_from, build)
+    recipe = _Recipe(made_from, build, index)
     for source in expression.find_operations(_from_graph()):
-        if not (noted := vars(source)).keys().isdisjoint(("_serial_name", "_serial_token")):
+        if not (noted := vars(source)).keys().isdisjoint(_NOTES):
             continue
         if not any(_kept_layers(made_from).values()):
-            if recipe.has_small_exchanges():
-                noted["_serial_token"] = functools.cache(lambda: recipe.token({}, True))
-        elif recipe.is_bag:
+            if not (recipe.has_small_exchanges() or _has_other_tasks(index)):
+                continue
+            noted["_serial_token"] = functools.cache(lambda: recipe.token({}, True))
+            noted["_is_local"] = index is None or _is_local(index.expr)
+        elif recipe.is_bag or _has_other_tasks(index):
             noted["_serial_token"] = _FromChunks(source, made_from, recipe).token
         else:
             noted["_serial_name"] = _FromChunks(source, made_from, recipe)
+        noted["_serial_recipe"] = recipe
 
 
 def note_optimized(given: Any, build: Callable[[Any], Any], source: Any) -> None:
     """``build(given)`` gave a frame of its tasks, with ``source``. Both are expressions."""
     if isinstance(source, _from_graph()) and _persisted_in(given):
-        learn = functools.cache(lambda: _token_from(build, as_named_serially(given)))
+        learn = functools.cache(lambda: _token_of(_operands_from(build, as_named_serially(given))))
         vars(source)["_serial_token"] = learn
 
 
@@ -353,13 +415,27 @@ def _persisted_in(expression: Any) -> list[tuple[Any, _Frame]]:
 
 def as_named_serially(expression: Any) -> Any:
     """Keep it briefly: Dask would take it for any other expression of that name."""
+    return _replaced(expression, twins) if (twins := _twins_in(expression)) else expression
+
+
+def _twins_in(expression: Any) -> dict[str, Any]:
     twins = {source._name: frame.computable(source) for source, frame in _persisted_in(expression)}
-    for source in expression.find_operations(_from_graph()):
+    return twins | _with_tokens(expression.find_operations(_from_graph()))
+
+
+def _with_tokens(sources: Iterable[Any]) -> dict[str, Any]:
+    twins = {}
+    # The oldest first, or each of many assigned columns would recurse into the one before.
+    for source in sorted(sources, key=_number_of):
         if (learn := vars(source).get("_serial_token")) and (token := learn()):
             twins[source._name] = twin = _from_graph()(*source.operands, _determ_token=token)
             if twin.operands[0] is source.operands[0] or vars(twin).get("_is_twin"):
                 twin.operands, vars(twin)["_is_twin"] = list(source.operands), True
-    return _replaced(expression, twins) if twins else expression
+    return twins
+
+
+def _number_of(source: Any) -> int:
+    return getattr(vars(source).get("_serial_recipe"), "number", -1)
 
 
 def note_persisted(given: Any, optimized: Any, persisted: Any) -> None:
@@ -373,17 +449,20 @@ def note_persisted(given: Any, optimized: Any, persisted: Any) -> None:
             other.resolve_if_ready()
             if source is given:  # whose own name is not the serial one
                 frame.prefix = key_split(f"{other.prefix}-{source.deterministic_token}")
-        if not sources:
+        local = [x for x in optimized.find_operations(_from_graph()) if vars(x).get("_is_local")]
+        if not (sources or local):
             return
         # The order of fused steps depends on their names, so they are fused once those are known.
         plain = _replaced(optimized, {}, unfuse=True)
         leaves = sum(not step.dependencies() for step in plain.walk())
         fuses = plain is not optimized and plain.fuse()._name == optimized._name
         stand_ins = {source._name: other.stand_in for source, other in sources}
-        expression = _replaced(plain if fuses else optimized, stand_ins)
+        expression = _replaced(plain if fuses else optimized, stand_ins | _with_tokens(local))
         for _, other in sources:
             other.heirs.add(frame)
         frame.origin = _Origin(expression, [other for _, other in sources], fuses)
+        if not sources:
+            return frame.resolve()
         later = _in_background()
         if leaves > len(sources):
             later(weakref.WeakSet([frame]))  # so that it can let go of its other inputs sooner

@@ -10,6 +10,8 @@ from typing import Any
 
 from dask._task_spec import Alias, Task, _execute_subgraph
 
+from tidegraph.graph.probing import peek
+
 
 def merge_slices(
     graph: dict[Any, Any], annotations: dict[str, dict[Hashable, Any]], expression: Any
@@ -21,7 +23,7 @@ def merge_slices(
 
     def is_getter(key: Hashable) -> bool:
         task = graph.get(key)
-        function = task[0] if type(task) is tuple and task else getattr(task, "func", None)
+        function = task[0] if type(task) is tuple and task else peek(task, "func", None)
         return any(function is getter for getter in GETTERS)
 
     if not any(map(is_getter, graph)):

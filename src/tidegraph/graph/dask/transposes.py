@@ -14,6 +14,7 @@ from dask.utils import methodcaller
 
 from tidegraph.graph.dask.calls import name_of
 from tidegraph.graph.dask.scan import Scan
+from tidegraph.graph.probing import peek
 
 _FUNCTIONS: Final = frozenset({"transpose", "swapaxes", "moveaxis", "matrix_transpose"})
 
@@ -51,7 +52,7 @@ def inline_transposes(graph: Mapping[Any, Any], scan: Scan) -> dict[Hashable, di
 def _may_transpose(task: Any) -> bool:
     if type(task) is tuple and task and callable(task[0]):  # a flat call
         task = Task(None, task[0])
-    return getattr(task, "func", None) is getattr or _transposes(task)
+    return peek(task, "func", None) is getattr or _transposes(task)
 
 
 def _transposes(task: Any) -> bool:

@@ -12,8 +12,10 @@ import os
 import sys
 import threading
 import time
+import weakref
 from collections.abc import Callable
 from contextvars import ContextVar
+from pathlib import Path
 from typing import Any, Final
 
 from xxhash import xxh3_64_intdigest
@@ -26,6 +28,7 @@ from tidegraph.protocol.write_log import WriteLog
 _MODULE: Final = "fsspec.implementations.cached"
 _MOST_KNOWN: Final = 200_000
 _MOST_STAND_INS: Final = 64
+_EVICTED: Final = ".tidegraph-evicted"  # a suffix, for a mark beside a named block cache's copy
 _NOTHING: Final = 0, 0.0
 
 exchange: Callable[[CacheWrites], CacheWrites] | None = None
@@ -42,6 +45,7 @@ _news = 0  # how many writes it has heard of
 _written: Final[dict[int, tuple[int, float]]] = {}  # by name: which of those, and when
 _checked: Final[dict[tuple[str, int], tuple[int, int]]] = {}  # by folder and name: era and news
 _stand_ins: Final[dict[tuple[Any, ...], Any]] = {}  # by folder, news and source
+_writing: Final = weakref.WeakValueDictionary[str, Any]()  # files being written, by their copies
 _asking = threading.RLock()
 _changing = threading.RLock()  # never held while waiting
 _opening: Final = ContextVar("opening", default=0)  # the id of a cache
@@ -116,6 +120,17 @@ def _latest(cache: Any, name: int) -> tuple[int, float]:
     return max(one[0], other[0]), max(one[1], other[1])
 
 
+def _copy_of(cache: Any, path: str) -> str:
+    return os.path.join(cache.storage[-1], str(cache._mapper(cache._strip_protocol(path))))
+
+
+def _is_unsent(cache: Any, copy: str) -> bool:
+    """A write is made to the copy, which is all there is of it until its commit."""
+    waiting = list(getattr(cache._transaction, "files", ()))
+    is_open = (own := _writing.get(copy)) is not None and (own.autocommit or not own.closed)
+    return is_open or any(getattr(file, "fn", None) == copy for file in waiting)
+
+
 def _drop_if_old(cache: Any, path: str) -> None:
     """A folder with a name may be shared with the writer, or with one who has fetched it since."""
     if _opening.get() == id(cache) or not hasattr(type(cache), "commit_many"):
@@ -123,16 +138,26 @@ def _drop_if_old(cache: Any, path: str) -> None:
     news, when = _latest(cache, name := _name(cache, path))
     with _changing, contextlib.suppress(OSError):
         if _checked.get((folder := cache.storage[-1], name), (0, 0)) < (_era, news):
+            if _is_unsent(cache, copy := _copy_of(cache, path)):
+                return
             _checked[folder, name] = _era, news
-            copy = os.path.join(folder, cache._mapper(cache._strip_protocol(path)))
             if _is_temporary(cache) or os.stat(copy).st_mtime < when:
                 os.unlink(copy)
+
+
+def _evicted_at(cache: Any, path: str) -> int:
+    if not _is_temporary(cache):
+        with contextlib.suppress(OSError):
+            return os.stat(_copy_of(cache, path) + _EVICTED).st_mtime_ns
+    return 0
 
 
 def _open_blocks(
     original: Any, cache: Any, path: str, mode: str = "rb", *args: Any, **named: Any
 ) -> Any:
-    if "r" in mode and (news := _latest(cache, _name(cache, path))[0]):
+    if "r" in mode and any(
+        news := (_latest(cache, _name(cache, path))[0], _evicted_at(cache, path))
+    ):
         with _changing:
             key = cache.storage[-1], news, id(cache.fs), cache.compression
             if key not in _stand_ins:
@@ -160,6 +185,11 @@ def _open(original: Any, cache: Any, path: str, *args: Any, **named: Any) -> Any
         _opening.reset(token)
 
 
+def _begin(original: Any, file: Any, *args: Any, **named: Any) -> None:
+    original(file, *args, **named)
+    _writing[file.fn] = file
+
+
 def _sent(file: Any) -> None:
     when = time.time()
     with contextlib.suppress(OSError):  # so that this copy does not pass for older than the write
@@ -169,8 +199,12 @@ def _sent(file: Any) -> None:
 
 
 def _commit(original: Any, file: Any) -> Any:
-    result = original(file)
-    _sent(file)
+    try:
+        result = original(file)
+        _sent(file)
+    finally:
+        if _writing.get(copy := file.fn) is file:
+            _writing.pop(copy, None)
     return result
 
 
@@ -190,7 +224,15 @@ def _emptied(cache: Any, name: int, when: float) -> None:
 
 
 def _evict(original: Any, cache: Any, path: str) -> Any:
+    """fsspec overlooks a copy that another process has made, and a named folder outlasts news."""
+    copy = _copy_of(cache, path)
+    is_there = not _is_temporary(cache) and (os.path.exists(copy) or _evicted_at(cache, path))
     result = original(cache, path)
+    with _changing, contextlib.suppress(OSError):
+        if is_there and not hasattr(type(cache), "commit_many"):
+            Path(copy + _EVICTED).touch()
+        elif is_there and cache.protocol == "filecache" and not _is_unsent(cache, copy):
+            os.unlink(copy)
     _emptied(cache, _name(cache, path), time.time())
     return result
 
@@ -228,6 +270,7 @@ _hooks: Final = Hooks(
             "WholeFileCacheFileSystem._open": _open,
             "SimpleCacheFileSystem._check_file": _look_up,
             "SimpleCacheFileSystem._open": _open,
+            "LocalTempFile.__init__": _begin,
             "LocalTempFile.commit": _commit,
             "WriteCachedTransaction.complete": _complete,
         }

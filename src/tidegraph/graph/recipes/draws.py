@@ -20,6 +20,7 @@ from collections import deque
 from collections.abc import Callable, Hashable, Iterable, Sequence
 from typing import Any, Final
 
+from tidegraph.graph.probing import peek
 from tidegraph.graph.recipes import entangled, frozen
 from tidegraph.values import randomness
 from tidegraph.values.codec import ATOMS
@@ -70,7 +71,7 @@ def forget(generator: Any) -> None:
 
 def _lasting_key(key: Hashable, task: Any) -> Hashable:
     """Any but a chunk's or a fused task's, which Dask may name after whatever reads it."""
-    is_fused = getattr(getattr(task, "func", None), "__name__", "") == "_execute_subgraph"
+    is_fused = getattr(peek(task, "func", None), "__name__", "") == "_execute_subgraph"
     is_chunk = not isinstance(key, str) and _TOKEN.search(str(key))
     return None if is_fused or is_chunk else key
 

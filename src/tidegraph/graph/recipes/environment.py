@@ -26,6 +26,7 @@ class Environment(msgspec.Struct, array_like=True, frozen=True):
     classes: tuple[bytes, ...] = ()  # encoded, that have changed since the data it reads was made
     client: str = ""  # unlike any other client's, so that what its tasks make is too
     edition: str = ""  # of the modules in ``paths``: see ``sources``
+    cleared: tuple[tuple[str, str, int], ...] = ()  # cached functions: see ``module_caches``
 
 
 def pack_preamble(recipes_preamble: bytes, environment: Environment) -> bytes:

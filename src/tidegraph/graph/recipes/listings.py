@@ -34,6 +34,8 @@ def forget(others: Iterable[Any] = ()) -> None:
 def _forget(file_system: Any) -> None:
     """On its own event loop, whose code sees that a listing is there and then counts on it."""
     loop, is_done = getattr(file_system, "_loop", None), threading.Event()
+    if loop is None and getattr(file_system, "asynchronous", False):  # most likely Zarr's
+        loop = getattr(sys.modules.get("zarr.core.sync"), "loop", [None])[0]
 
     def clear() -> None:
         with contextlib.suppress(Exception):

@@ -12,7 +12,8 @@ from dask.highlevelgraph import HighLevelGraph
 
 from tidegraph.graph.exchange.pieces import Gathered, Pieces
 from tidegraph.graph.rewrites import buffers
-from tidegraph.graph.rewrites.layer import Exchanges, add_exchange
+from tidegraph.graph.rewrites.key_tokens import token_of
+from tidegraph.graph.rewrites.layer import Clonable, Exchanges, add_exchange
 from tidegraph.graph.rewrites.stages import USUAL_BRANCH, Stages
 from tidegraph.values import set_keys
 from tidegraph.values.codec import decode
@@ -49,7 +50,7 @@ def _group(
     outputs = (((name, part), part, (grouper,)) for part in range(partitions))
     layer = Exchanges(bag.npartitions * partitions, lambda: dict(dasks(shell, *theirs).dask))
     add_exchange(layer, "shuffle", token, 0, cut, inputs, join, outputs)
-    graph = HighLevelGraph.from_collections(name, layer, dependencies=[bag])
+    graph = HighLevelGraph.from_collections(name, Clonable(layer), dependencies=[bag])
     return type(bag)(graph, name, partitions)
 
 
@@ -87,7 +88,7 @@ def _digest_settled(key: Any) -> int:
 
 
 def _digest(key: Any) -> int:
-    return _digest_of_plain(key) if type(key) in (int, str) else int(tokenize(key), 16)
+    return _digest_of_plain(key) if type(key) in (int, str) else int(token_of(key), 16)
 
 
 @functools.lru_cache(2**16)

@@ -1,9 +1,11 @@
 """The tasks of one exchange, whatever it carries."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Hashable, Iterable
 from typing import Any, Final
 
 from dask._task_spec import List, Task, TaskRef
+from dask.base import clone_key
+from dask.highlevelgraph import MaterializedLayer
 
 from tidegraph.graph.exchange.pieces import barrier, take
 
@@ -34,6 +36,25 @@ class Exchanges(dict[Any, Any]):
 
     def __reduce__(self) -> Any:
         return dict, (), None, None, iter(self.items())
+
+
+class Clonable(MaterializedLayer):
+    """Dask's ``clone`` and ``bind`` rename the references in tuples, but not in a ``Task``."""
+
+    def clone(self, keys: set[Any], seed: Hashable, bind_to: Any = None) -> tuple[Any, bool]:
+        from dask.graph_manipulation import chunks
+
+        layer, is_bound = {}, False
+        for key, task in self.items():
+            if key not in keys:
+                layer[key] = task
+                continue
+            new = clone_key(key, seed)
+            names = {other: clone_key(other, seed) for other in task.dependencies if other in keys}
+            layer[new] = task.substitute(names, key=new)
+            if bind_to is not None and not names:
+                layer[new], is_bound = Task(new, chunks.bind, layer[new], TaskRef(bind_to)), True
+        return Clonable(layer), is_bound
 
 
 def is_many_to_many(pieces: int, splits: int, merges: int) -> bool:

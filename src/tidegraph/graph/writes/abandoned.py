@@ -26,6 +26,9 @@ ADDED: Final = "added"
 FIRST: Final = "first"
 """Another: there was no file before the skeleton."""
 
+BEGAN: Final = "began"
+"""Another, as old as the save. There is none if it is made in place, to a file that is older."""
+
 _TOUCH_SECONDS: Final = 5.0
 _SILENCE: Final = 120.0  # after which a process on another machine is taken to have died
 
@@ -111,6 +114,9 @@ def _if_half_written(path: str, notice: Notice) -> str | None:
         last_seen = os.stat(cleanup.notice_of(path)).st_mtime
         exists = os.path.exists(path)
         is_its_work = not exists or os.stat(path).st_mtime < last_seen + 2 * _TOUCH_SECONDS
+        with contextlib.suppress(OSError):
+            began = os.stat(os.path.join(notice.folder, BEGAN)).st_mtime
+            is_its_work &= os.stat(path).st_mtime > began - _SILENCE
         if is_its_work and _has_died(path, notice) and not _is_a_strangers(notice.folder, path):
             for name in (cleanup.COPY, cleanup.PREVIOUS):
                 if os.path.isfile(kept := os.path.join(notice.folder, name)):

@@ -10,6 +10,7 @@ import time
 from typing import Any, Final
 
 from tidegraph.graph.dask.calls import class_names
+from tidegraph.graph.writes import sources
 
 _MOST_NAMED: Final = 10_000
 _INDEX: Final = "cache"  # the file in which some kinds list their copies
@@ -70,10 +71,12 @@ def _is_temporary(cache: Any) -> bool:
 
 
 def _reduce(cache: Any) -> Any:
+    reduced = sources.reduce_layers(cache)
     if not (_written and is_cached(cache)):
-        return NotImplemented
+        return reduced
+    made = cache.__reduce__() if reduced is NotImplemented else reduced
     written = {} if _is_temporary(cache) else dict(_written)
-    return _rebuild, (*cache.__reduce__(), next(reversed(_written.values())), written)
+    return _rebuild, (*made, next(reversed(_written.values())), written)
 
 
 def _rebuild(

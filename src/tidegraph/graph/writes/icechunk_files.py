@@ -24,6 +24,10 @@ _CROCKFORD: Final = bytes.maketrans(
 )
 _HISTORY: Final = ("manifests", "snapshots", "transactions")  # whose files never change
 _COMMITS: Final = ("commit", "flush", "amend")  # each makes a snapshot
+_MOVES: Final = (  # each changes a branch or a tag
+    *("create_branch", "reset_branch", "delete_branch"),
+    *("create_tag", "delete_tag", "rewrite_manifests"),
+)
 _WRITTEN_BACK: Final = 3600.0  # seconds, by when the system has synced a file unasked
 _MOST_KNOWN: Final = 1_000_000
 
@@ -38,10 +42,16 @@ def install() -> None:
 def _read(holder: Any) -> tuple[str | None, set[bytes]]:
     """Of a session or its store: the local folder, and its chunks that may not be synced."""
     session = getattr(holder, "session", holder)
-    if session.read_only or not (found := _ROOT.search(state := session._session.as_bytes())):
+    if session.read_only or (root := _root_in(state := session._session.as_bytes())) is None:
         return None, set()
+    return root, set(_ID.findall(state)) - _known
+
+
+def _root_in(state: bytes) -> str | None:
+    if not (found := _ROOT.search(state)):
+        return None
     length = found[1][0] & 0x1F if found[1] else int.from_bytes(found[2] or found[3])
-    return os.fsdecode(state[found.end() : found.end() + length]), set(_ID.findall(state)) - _known
+    return os.fsdecode(state[found.end() : found.end() + length])
 
 
 def _note(names: set[Any]) -> None:
@@ -102,6 +112,18 @@ async def _commit_later(original: Any, session: Any, *args: Any, **named: Any) -
     return snapshot
 
 
+def _move(original: Any, repository: Any, *args: Any, **named: Any) -> Any:
+    result = original(repository, *args, **named)
+    _sync_history(_root_in(repository._repository.as_bytes()))
+    return result
+
+
+async def _move_later(original: Any, repository: Any, *args: Any, **named: Any) -> Any:
+    result = await original(repository, *args, **named)
+    _sync_history(_root_in(repository._repository.as_bytes()))
+    return result
+
+
 async def _set(original: Any, store: Any, *args: Any, **named: Any) -> None:
     """Icechunk would make the folder on this worker's own disk, and the commit would succeed."""
     if store._for_fork and not hasattr(store, "_tidegraph_root"):
@@ -122,6 +144,10 @@ _hooks: Final = Hooks(
             **{f"Session.{name}_async": _commit_later for name in _COMMITS},
             "ForkSession.__getstate__": _send,
             "ForkSession.__setstate__": _receive,
+        },
+        "icechunk.repository": {
+            **{f"Repository.{name}": _move for name in _MOVES},
+            **{f"Repository.{name}_async": _move_later for name in _MOVES},
         },
         "icechunk.store": {
             "IcechunkStore.__getstate__": _send,

@@ -25,7 +25,9 @@ def save(folder: str, value: Any) -> str:
     except FileNotFoundError:
         reason = "the file must be on storage that every worker can reach"
         raise FileNotFoundError(f"this worker cannot see {folder}: {reason}") from None
+    staging.sync(partial)  # since a record that it is done may outlast a power cut
     os.replace(partial, os.path.join(folder, name))
+    staging.sync(folder)
     return name
 
 

@@ -7,15 +7,17 @@ Zarr arrays, and for text that names a target, its folder, or a pattern in that 
 import os
 import posixpath
 import re
+import time
 from collections.abc import Iterable
 from typing import Any, Final
 
-from tidegraph.graph.writes import addresses, claims, zarr_identity
+from tidegraph.graph.writes import addresses, claims, skeletons, zarr_identity
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.graph.writes.referents import held_by
 
 _PATTERN: Final = re.compile(r"[*?\[]")
 _LONGEST_PATH: Final = 4096
+_POLL_SECONDS: Final = 0.02
 
 
 def await_writers_of(places: Iterable[Any], file_system: Any = None) -> None:
@@ -26,6 +28,12 @@ def await_writers_of(places: Iterable[Any], file_system: Any = None) -> None:
         folders = tuple(f"{_address(text, file_system)}/" for text in texts)
         below = [x for x in earlier if any(f"{own}/".startswith(folders) for own in x.addresses)]
         claims.await_end(below + [x for x in earlier if any(map(x.covers, folders))])
+
+
+def await_file(path: str) -> None:
+    """Only until it is in place, since its graph may go on to write others."""
+    while skeletons.is_outgoing(path) and any(path in x.addresses for x in claims.under_way()):
+        time.sleep(_POLL_SECONDS)
 
 
 def await_earlier_writers(graph: Any, own: FileWrites | None, opaque: tuple[type, ...]) -> None:

@@ -61,6 +61,7 @@ class _Displaced(NamedTuple):
 _displaced: Final[dict[str, _Displaced]] = {}
 _restored: Final[dict[str, Signature]] = {}  # previous files, back after a failure
 _claimed: Final[dict[str, object]] = {}  # with whoever has each
+_outgoing: Final[dict[str, Signature]] = {}  # what is there until a worker replaces it
 _guard: Final = threading.RLock()  # taken itself: Ctrl-C can part a condition from its ``with``
 _changed: Final = threading.Condition(_guard)
 
@@ -81,6 +82,11 @@ def await_writers(*paths: str) -> None:
     """Wait for this process's graphs that write these files, as a serial program would have."""
     with _guard:
         _changed.wait_for(lambda: _claimed.keys().isdisjoint(paths))
+
+
+def is_outgoing(path: str) -> bool:
+    """Whether a worker has yet to put this file in place, for one of this process's graphs."""
+    return (before := _outgoing.get(path, ())) != () and before == signature(path)
 
 
 def can_swap(path: str) -> bool:
@@ -201,6 +207,7 @@ def _keep_previous(path: str, *, in_place: bool) -> str:
         else:
             if not (exists := os.path.exists(path)):
                 open(os.path.join(folder, abandoned.FIRST), "w").close()
+            open(os.path.join(folder, abandoned.BEGAN), "w").close()
             cleanup.watch(folder, path, [])  # if we die, and the path is empty
             abandoned.post(path, folder, is_filling=True)
             if exists:
@@ -356,6 +363,7 @@ class Claim:
                 self._kept = None
                 _restore(path, kept)
             self._withdrawn, self._before = True, signature(path)
+            _outgoing[path] = self._before
             if kept is None or kept.saving.appending:
                 locks.note_basis(self.folder, path)
             staging.sync(self.skeleton, self.folder, os.path.dirname(path))
@@ -399,4 +407,5 @@ def release(owner: object) -> None:
     with _guard:
         for path in [path for path in _claimed if _claimed[path] is owner]:
             del _claimed[path]
+            _outgoing.pop(path, None)
         _changed.notify_all()

@@ -5,6 +5,7 @@ one that has been moved is sent by its new name, and one that has none is copied
 """
 
 import contextlib
+import io
 import os
 import re
 import sys
@@ -25,10 +26,19 @@ _PART: Final = re.compile(
 )  # of a file, as GDAL names it
 _SIGNS: Final = ("size", "ino", "mtime", "ETag", "etag", "Last-Modified")  # of a change
 _GONE: Final = " (deleted)"
+_TARGET: Final = ("target_protocol", "target_options")
+_ARCHIVES: Final = {"ZipFileSystem": "zip", "TarFileSystem": "tar"}  # with their protocols
+_LAYERS: Final = _ARCHIVES | {
+    "CachingFileSystem": "blockcache",
+    "WholeFileCacheFileSystem": "filecache",
+    "SimpleCacheFileSystem": "simplecache",
+    "DirFileSystem": "dir",
+}
 
 _opened: Final[dict[tuple[int, str], _Inode]] = {}  # by the id of a handle, and its name
 _early: Final[set[tuple[int, str]]] = set()  # those opened while a graph was to replace the file
 _copies: Final[dict[tuple[int, ...], str]] = {}
+_compared: Final[dict[tuple[Any, ...], bool]] = {}  # by the states of two files
 _copying: Final = threading.Lock()
 
 
@@ -93,21 +103,78 @@ def _reduce_zip_store(store: Any) -> Any:
     return _blank, (type(store),), store.__getstate__() | {"path": path}
 
 
-def _reduce_archive(archive: Any) -> Any:
-    """One of fsspec's file systems, if it was given a local file."""
+def reduce_layers(file_system: Any) -> Any:
+    """One of fsspec's archives, or a file system that is on top of one."""
+    if (given := _given_anew(file_system)) is None:
+        return NotImplemented
+    make, (kind, *_) = file_system.__reduce__()
+    return make, (kind, *given)
+
+
+def _given_anew(own: Any) -> tuple[tuple[Any, ...], dict[str, Any]] | None:
+    """Its arguments and options, if those that it was made with would now open another file."""
+    from fsspec.utils import infer_compression
+
+    if (kind := type(own).__name__) not in _LAYERS or not hasattr(own, "storage_options"):
+        return None
+    arguments, options = own.storage_args, own.storage_options
+    if kind not in _ARCHIVES:
+        below = _given_anew(own.fs) if options.get("target_protocol") else None
+        return below and (arguments, options | {"target_options": below[1]})
+    named = next(iter(arguments), options.get("fo"))
+    opened: Any = getattr(own, "of", None)
+    options = {name: x for name, x in options.items() if name not in _TARGET}
+    if (source := _local_archive(opened, named)) is None:
+        is_named = isinstance(named, str | os.PathLike) and hasattr(opened, "fs")
+        if not is_named or (below := _given_anew(opened.fs)) is None:
+            return None
+        source, protocol = opened.path, _LAYERS[type(opened.fs).__name__]
+        options |= {"target_protocol": protocol, "target_options": below[1]}
+    is_inferred = kind == "TarFileSystem" and len(arguments) < 5 and not options.get("compression")
+    if is_inferred and all(own.fo is not file for file in opened.fobjects):
+        options["compression"] = infer_compression(opened.path)  # which its new name may not tell
+    return ((source, *arguments[1:]), options) if arguments else ((), options | {"fo": source})
+
+
+def _local_archive(opened: Any, named: Any) -> str | None:
+    """Where it is, if it is on this machine's disks and its name may not lead to it."""
     try:
-        file = archive.of.fobjects[0]
-        descriptor = file.f.fileno()
+        file = opened.fobjects[0]
+        is_own = type(file).__name__ == "LocalFileOpener"
+        descriptor = (file.f if is_own else file).fileno()
+        if not (is_own or (isinstance(file, io.BufferedReader) and _copies_privately(opened.fs))):
+            return None
     except (AttributeError, IndexError, OSError, ValueError):
-        return NotImplemented
-    if type(file).__name__ != "LocalFileOpener":
-        return NotImplemented
+        return None
+    if not is_own:  # a cache's copy, which workers do not see
+        path = os.path.realpath(opened.path)
+        return None if _has_same_bytes(descriptor, path) else _copy(descriptor, path)
     if _inode(file.path) != _inode(descriptor):
-        return _reopened(archive, _place_of(descriptor, file.path))
-    named = next(iter(archive.storage_args), archive.storage_options.get("fo"))
+        return _place_of(descriptor, file.path)
     is_relative = isinstance(named, str | os.PathLike) and not os.path.isabs(named)
-    is_direct = type(getattr(archive.of, "fs", None)).__name__ == "LocalFileSystem"
-    return _reopened(archive, file.path) if is_relative and is_direct else NotImplemented
+    return file.path if is_relative and _is_local(getattr(opened, "fs", None)) else None
+
+
+def _copies_privately(cache: Any) -> bool:
+    is_temporary = cache.storage_options.get("cache_storage", "TMP") == "TMP"
+    return is_temporary and not cache.compression and _is_local(cache.fs)
+
+
+def _is_local(file_system: Any) -> bool:
+    return type(file_system).__name__ == "LocalFileSystem"
+
+
+def _has_same_bytes(descriptor: int, path: str) -> bool:
+    with contextlib.suppress(OSError), open(path, "rb") as file:
+        both = os.fstat(descriptor), os.fstat(file.fileno())
+        key = tuple((x.st_dev, x.st_ino, x.st_size, x.st_ctime_ns) for x in both)
+        if key not in _compared:
+            _compared[key] = both[0].st_size == both[1].st_size and all(
+                os.pread(descriptor, _BLOCK, start) == file.read(_BLOCK)
+                for start in range(0, both[0].st_size, _BLOCK)
+            )
+        return _compared[key]
+    return False
 
 
 def _reduce_references(own: Any) -> Any:
@@ -246,7 +313,8 @@ REDUCERS: Final[dict[str, Callable[[Any], Any]]] = {
     "URIManager": _reduce,
     "LocalFileOpener": _reduce_opener,
     "ZipStore": _reduce_zip_store,
-    "ZipFileSystem": _reduce_archive,
-    "TarFileSystem": _reduce_archive,
+    "ZipFileSystem": reduce_layers,
+    "TarFileSystem": reduce_layers,
+    "DirFileSystem": reduce_layers,
     "ReferenceFileSystem": _reduce_references,
 }

@@ -4,7 +4,7 @@ The list is a file in the scheduler's private folder. It holds no secrets, and c
 whether or not the scheduler is running: a running one notices within a second.
 
 A revoked analyst stays in it, without a name. So an old copy of the list, which merely lacks
-somebody, revokes nobody, and two copies can be merged.
+somebody, revokes nobody, and two copies can be merged. A spare stands in for one that is lost.
 """
 
 import contextlib
@@ -74,6 +74,25 @@ def mend_list(cluster_file: Path, known: list[User], is_newer: bool = False) -> 
     """Give the list what it lacks of these entries."""
     with _as_owner(cluster_file), _locked(cluster_file) as entries:
         entries[:] = merged(entries, known) if is_newer else merged(known, entries)
+
+
+def prepare_list(cluster_file: Path) -> None:
+    """As a scheduler starts. It keeps earlier releases' commands out, by a folder for their lock.
+
+    They revoke by leaving a name out, which would now be taken for an old copy, and undone.
+    """
+    path = users_path(cluster_file)
+    with contextlib.suppress(OSError):
+        if not (old_lock := Path(f"{path}.lock")).is_dir():
+            old_lock.unlink(missing_ok=True)
+            old_lock.mkdir(0o700)
+    with contextlib.suppress(OSError):
+        if spare_of(path).exists() and not path.exists():
+            mend_list(cluster_file, [])
+
+
+def spare_of(path: Path) -> Path:
+    return path.with_name(f"{path.name}.spare")
 
 
 def read_entries(path: Path) -> list[User]:
@@ -168,10 +187,14 @@ def _locked(cluster_file: Path) -> Iterator[list[User]]:
     make_private_folder(cluster_file)
     # Without the lock, an addition could overwrite a revocation made at the same moment.
     path = users_path(cluster_file)
-    with open(os.open(f"{path}.lock", os.O_WRONLY | os.O_CREAT, 0o600), "wb") as lock:
+    with open(os.open(f"{path}.turn", os.O_WRONLY | os.O_CREAT, 0o600), "wb") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         entries = []
-        with contextlib.suppress(FileNotFoundError):
+        try:
             entries = read_entries(path)
+        except FileNotFoundError:
+            with contextlib.suppress(FileNotFoundError, ClusterFileError):
+                entries = read_entries(spare_of(path))
         yield entries
+        write_private(spare_of(path), entries)  # first, so that it never lacks a revocation
         write_private(path, entries)

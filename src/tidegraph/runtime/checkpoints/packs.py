@@ -11,7 +11,7 @@ import hmac
 import itertools
 import os
 import struct
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from hashlib import sha256
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -67,22 +67,31 @@ def write(
     assignments: list[int],
     pieces_of: Callable[[int], Iterable[memoryview]],
     progress: Progress,
-) -> int:
-    """Write the whole pack and give its size, or raise ``OSError`` and leave nothing.
+) -> dict[int, int]:
+    """Write the pack and give the sizes of its values, or raise ``OSError`` and leave nothing.
 
+    A value that ``pieces_of`` cannot give is left out, since the others may have no other copy.
     This makes no folder, so a writer that is too late for its graph fails.
     """
-    index, unfinished = _Index(name, assignments, [], []), name.unfinished_path(root)
+    index, unfinished = _Index(name, [], [], []), name.unfinished_path(root)
     try:
         with open(unfinished, "xb", buffering=PIECE_BYTES // 4) as file:
             for assignment in assignments:
                 checksum, size = sha256(), 0
-                for piece in pieces_of(assignment):
+                for piece in _or_none(pieces_of, assignment):
+                    if piece is None:
+                        if size:
+                            file.truncate(file.seek(-size, os.SEEK_CUR))
+                        break
                     progress()
                     checksum.update(piece)
                     size += file.write(piece)
-                index.sizes.append(size)
-                index.checksums.append(checksum.digest())
+                else:
+                    index.assignments.append(assignment)
+                    index.sizes.append(size)
+                    index.checksums.append(checksum.digest())
+            if not index.assignments:
+                raise OSError("its values were released, or cannot be read back")
             encoded = msgspec.msgpack.encode(index)
             file.write(encoded + _FOOTER.pack(len(encoded), _sign(key, encoded)))
             file.flush()
@@ -93,7 +102,17 @@ def write(
         with contextlib.suppress(OSError):
             unfinished.unlink()
         raise
-    return sum(index.sizes)
+    return dict(zip(index.assignments, index.sizes, strict=True))
+
+
+def _or_none(
+    pieces_of: Callable[[int], Iterable[memoryview]], assignment: int
+) -> Iterator[memoryview | None]:
+    """A value's pieces, and ``None`` in place of the first that cannot be had."""
+    try:
+        yield from pieces_of(assignment)
+    except OSError:
+        yield None
 
 
 def find(root: Path, key: bytes, name: PackName, wanted: list[int]) -> dict[int, Entry]:

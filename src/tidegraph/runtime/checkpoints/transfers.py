@@ -68,20 +68,36 @@ class PackTransfers:
         pack: int,
         values: list[int],
         pieces_of: Callable[[int], Iterable[memoryview]],
-    ) -> bool:
-        """Values are looked up one at a time, so a write that hangs keeps only one in memory."""
+    ) -> set[int]:
+        """Give those of the values that are in the pack. If there are none, there is no pack.
+
+        They are looked up one at a time, so a write that hangs keeps only one in memory.
+        """
         name = PackName(self._epoch, graph, pack)
         try:
-            size = await self._writers.run(
+            sizes = await self._writers.run(
                 lambda progress: packs.write(
                     self.root, self._key, name, values, pieces_of, progress
                 )
             )
         except OSError as error:
             self._warn("Cannot write a checkpoint: %s", error)
+            return set()
+        self.bytes_saved += sum(sizes.values())
+        return set(sizes)
+
+    async def has(self, graph: int, pack: int, values: list[int]) -> bool:
+        """Whether the pack is whole and lists them all. Their bytes are not read."""
+        name = PackName(self._epoch, graph, pack)
+
+        def find(progress: Progress) -> bool:
+            progress()
+            return len(packs.find(self.root, self._key, name, values)) == len(values)
+
+        try:
+            return await self._readers.run(find)
+        except OSError:
             return False
-        self.bytes_saved += size
-        return True
 
     async def restore(self, graph: int, pack: int, values: list[int]) -> dict[int, Stored]:
         """Those of the values that are intact. Raises ``OSError`` if the pack cannot be read."""

@@ -50,6 +50,7 @@ class Modules:
     ) -> None:
         """``essential`` names what the executor itself runs on, which nothing can replace."""
         self.cwd = environment.cwd
+        self.cleared: dict[tuple[str, str], int] = {}  # see ``module_caches``
         self._edition = environment.edition
         self._read: set[str] = set()  # files, before any edit
         self._order = environment.order
@@ -254,7 +255,9 @@ class ModuleSwitcher:
         self, environment: Environment, archive: Callable[[], bytes | bytearray | memoryview]
     ) -> Modules:
         # These are no matter to imports.
-        environment = msgspec.structs.replace(environment, settings=b"", fences=None, classes=())
+        environment = msgspec.structs.replace(
+            environment, settings=b"", fences=None, classes=(), cleared=()
+        )
         modules = self._recent.pop(environment, None)
         if modules is None or modules.is_outdated():  # graphs under way keep the old ones
             for folder in modules.folders_met() if modules else ():

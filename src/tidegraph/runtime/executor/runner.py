@@ -11,7 +11,7 @@ from typing import Any, Final, NoReturn
 import msgspec
 from xxhash import xxh3_64_intdigest
 
-from tidegraph.graph.recipes import cached_copies, fencing, listings, unlisted
+from tidegraph.graph.recipes import cached_copies, fencing, listings, module_caches, unlisted
 from tidegraph.graph.recipes.environment import MODULES_BLOB, Environment, unpack_preamble
 from tidegraph.graph.recipes.interpreter import Interpreter, RecipeError, is_private
 from tidegraph.protocol.names import NONE_SIZE, client_of, fencing_token
@@ -310,6 +310,8 @@ class Runner:
             graph.opened, graph.environment = (interpreter, modules), environment
         self._switcher.switch(graph.opened[1])
         self._settings.switch(graph.environment.settings, graph.opened[1])
+        if graph.environment.cleared:
+            module_caches.follow(graph.environment.cleared, graph.opened[1].cleared)
         if len(graph.changed) < len(graph.environment.classes):
             graph.changed = list(map(_defined, graph.environment.classes))
         fencing.switch(graph.environment.fences, self._await_lease, self._late, lambda: self._task)

@@ -21,7 +21,7 @@ class SchedulerConfig:
     checkpoint_dir: Path | None = None  # on storage that every worker sees at the same path
     state_dir: Path | None = None  # without one, no graph survives a restart
     state_mirror: Path | None = None  # for a second copy of that, on other storage
-    mirrors: Sequence[str] = ()  # set at the start: the real paths of this one and former ones
+    copies: Sequence[str] = ()  # set at the start: the real paths of mirrors and former states
     standby: bool = False  # wait for the scheduler that has the state, rather than refuse to start
     direct_connections: int = 64  # with more workers than this, new ones go to the multiplexer
 

@@ -25,6 +25,7 @@ from tidegraph.net.auth.clusterfile import (
 )
 from tidegraph.net.auth.credentials import ADMIN, WORKER, Credential
 from tidegraph.net.auth.tls import generate_certificate
+from tidegraph.net.auth.users import prepare_list
 from tidegraph.net.failures import ClusterFileError
 from tidegraph.net.sockets import (
     is_loopback,
@@ -73,22 +74,29 @@ async def scheduler(
             await home.require_named(config.cluster_file, [], About.of(cluster))
         else:
             if config.state_mirror is not None:
-                check = home.mount_check(config.cluster_file, config.state_mirror)
+                check = home.mount_check(
+                    config.cluster_file, config.state_mirror, About.of(cluster)
+                )
                 mirror = Mirror(config.state_mirror, cluster, check)
+                if not config.standby:  # whose machine may have other mounts
+                    home.require_own_disk(config.cluster_file, state_folder.root)
             recovered = _recover(config.cluster_file, state_folder, mirror, previous, cluster)
             homes = [x.absolute() for x in (config.state_dir, config.state_mirror) if x]
             if recovered is None:
-                home.require_mounted(config.cluster_file, homes)
+                home.require_mounted(config.cluster_file, homes, mirror.root)
                 await home.require_named(config.cluster_file, homes, About.of(cluster))
-            elif previous and not stakes.detached_jobs(recovered.core):
-                look = partial(_look_at, mirror, config.cluster_file, cluster, recovered)
-                about = About.of(cluster)
-                await home.require_mirror(config.cluster_file, homes, look, about, previous.epoch)
             else:
+                is_copy = home.is_copy(config.cluster_file, state_folder.path)
+                jobs = stakes.detached_jobs(recovered.core)
+                if previous and (is_copy or not jobs):
+                    look = partial(_look_at, mirror, config.cluster_file, cluster, recovered)
+                    about, epoch = About.of(cluster), previous.epoch
+                    await home.require_mirror(config.cluster_file, homes, look, about, epoch, jobs)
                 lacking = results_lacking(recovered.core, state_folder.path)
-                await home.require_results(config.cluster_file, mirror.root, lacking)
+                await home.require_results(config.cluster_file, homes, mirror.root, lacking)
+            home.drop_note(config.cluster_file)
             mirror.watch(partial(home.note_mirror, config.cluster_file, cluster.epoch))
-            config = replace(config, mirrors=home.remember(config.cluster_file, homes, mirror.root))
+            home.remember(config.cluster_file, homes, mirror.root, state_folder.path)
             if mirror.root is not None:
                 following = roster.follow(config.cluster_file, mirror.root)
                 stack.callback(asyncio.create_task(following).cancel)
@@ -96,6 +104,9 @@ async def scheduler(
             if lease != config.settings.lease:
                 logger.warning("the lease stays at %g s, since workers still count on it", lease)
             config = _with_settings(config, durable=True, lease=lease)
+        prepare_list(config.cluster_file)
+        copies = await home.other_copies(config.cluster_file, config.state_dir, mirror.root)
+        config = replace(config, copies=copies)
         folders, problem = None, ""
         try:
             folders = await _checkpoint_folders(config, cluster, recovered)
@@ -132,6 +143,9 @@ async def scheduler(
             recovery.give_up(state_folder, str(error))
             raise
         await driver.hand_over()
+        is_clean = state_folder and not (driver.state.lapse or driver.stopped.exception())
+        if is_clean and not (stakes.detached_jobs(driver.core) or driver.state.is_superseded()):
+            home.note_idle(config.cluster_file)
         if mirror.root and not (mirror.problem or driver.state.lapse or driver.stopped.exception()):
             home.note_mirror(config.cluster_file, cluster.epoch, False)
 
@@ -175,7 +189,7 @@ def _recover(
             folder.check()  # most likely, another standby has taken the state meanwhile
             raise
         if mirror.root is not None:
-            roster.catch_up(cluster_file, mirror.root)
+            roster.recover(cluster_file, mirror.root)
     if state is not None and state.ledger.graphs and previous and previous.tls != cluster.tls:
         was, flag = ("", "--tls") if previous.tls else ("not ", "--no-tls")
         raise StateError(
@@ -224,7 +238,7 @@ async def _checkpoint_folders(
     if config.checkpoint_dir is None:
         return None
     wanted = root_of(config.checkpoint_dir, cluster.credential.key)
-    home.require_storage(config.cluster_file, config.checkpoint_dir)
+    await home.require_storage(config.cluster_file, config.checkpoint_dir, wanted)
     # If it were made anew where storage is not mounted, the results in it would pass for deleted.
     root = await make_root(wanted, may_be_unmounted(recovered.core) if recovered else None)
     home.remember_storage(config.cluster_file, config.checkpoint_dir, root)

@@ -345,6 +345,11 @@ class ExecutorPool:
         return any(e.ready and e.client != NO_CLIENT and not e.retired for e in self._living)
 
     @property
+    def lingering(self) -> int:
+        """How many that no slot has were killed as they started, and have yet to exit."""
+        return sum(e.holder is self and e.child.dying and not e.ready for e in self._living)
+
+    @property
     def resting(self) -> bool:
         return all(executor.resting for executor in self._idle)
 

@@ -391,10 +391,14 @@ class Incarnation:
 
     def _save(self, store: io.Store) -> None:
         async def save() -> None:
-            ok = await self._packs.save(
+            if store.unless and await self._packs.has(store.graph, store.unless, store.values):
+                self.post(io.Stored(store.graph, store.pack, False, needless=True))
+                return
+            saved = await self._packs.save(
                 store.graph, store.pack, store.values, self._store.pieces_of
             )
-            self.post(io.Stored(store.graph, store.pack, ok))
+            left_out = tuple(x for x in store.values if x not in saved) if saved else ()
+            self.post(io.Stored(store.graph, store.pack, bool(saved), left_out))
 
         self._start(save())
 

@@ -41,6 +41,8 @@ _BULKY_HARVEST_SECONDS: Final = 0.04
 _LONGEST_TICK: Final = 0.5  # a longer gap means that this machine was frozen
 _STUCK_SECONDS: Final = 10.0  # with a batch, and neither running it nor saying that it has ended
 _BRIEF_PAUSE_SECONDS: Final = 2.0
+_EXIT_SECONDS: Final = 0.5
+_MOST_LINGERING: Final = 32
 _WATCH_SECONDS: Final = 0.02
 _LONGEST_NONE: Final = 64
 _SPARES: Final = 8  # or twice as many, for a bulky batch
@@ -118,6 +120,7 @@ class Slot:
         self._lease = self._ticked_at = 0.0
         self._false_starts = 0
         self._starting = 0.0  # seconds for which batches have waited for an executor's confinement
+        self._ending = 0.0  # and since one was killed before that was done
         self._executor: Executor | None = pool.take(NO_CLIENT, self)  # None while it restarts
 
     @property
@@ -196,6 +199,10 @@ class Slot:
         if (executor := self._executor) is None:
             return
         executor.child.check()
+        if self._lingers(executor, elapsed):
+            executor.holder = self._pool
+            self.executor_gone(executor, -signal.SIGKILL)
+            return
         self._time_start(executor, elapsed)
         if self._out is not None and self._out.timeouts:
             held_up = executor.awaits_blob or now > self._lease
@@ -203,7 +210,8 @@ class Slot:
         if self._out is not None:
             self._time_silence(self._out, elapsed)
         elif not executor.child.dying:
-            if executor.retired:
+            # While new ones hang, one that works must be there for whichever slot needs it.
+            if executor.retired or (executor.client != NO_CLIENT and self._pool.lingering):
                 self._take(NO_CLIENT)
             else:
                 executor.rest_if_due(now)
@@ -211,6 +219,13 @@ class Slot:
     @property
     def stalled(self) -> bool:
         return self._starting > _STUCK_SECONDS
+
+    def _lingers(self, executor: Executor, elapsed: float) -> bool:
+        """A path that hangs can keep it from exiting. Once killed, it can start nothing."""
+        is_killed = executor.child.dying and executor.child.pid
+        is_unused = is_killed and not (executor.ready or executor.journal.started())
+        self._ending = self._ending + elapsed if is_unused else 0.0
+        return self._ending > _EXIT_SECONDS and self._pool.lingering < _MOST_LINGERING
 
     def _time_start(self, executor: Executor, elapsed: float) -> None:
         """A path that it must hide may hang. The executor that replaces it shows for how long.
@@ -432,7 +447,7 @@ class Slot:
             self._harvest = None
 
     def executor_gone(self, executor: Executor, status: int) -> None:
-        out, culprit = self._out, 0
+        out, culprit, self._ending = self._out, 0, 0.0
         if out is not None:
             finished = executor.journal.finished()
             if finished > out.reported and not (self._pool.closed or out.forged):

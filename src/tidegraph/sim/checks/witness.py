@@ -295,8 +295,8 @@ class Witness:
                 self.accused.update(peers)
                 for part in returned:
                     self.note_report(worker, part)
-            case control.Saved(_, pack, ok):
-                self._packs[pack] = self._packs[pack][0], ok
+            case control.Saved(_, pack, ok, left_out):
+                self._packs[pack] = [x for x in self._packs[pack][0] if x not in left_out], ok
             case control.Inventory():
                 self._note_inventory(worker, report)
             case control.Pong(sent=sent):

@@ -293,10 +293,13 @@ class Worker(JudgedWorker):
             self.store.memory[name] = landed[name]
 
     def _store(self, order: io.Store) -> None:
-        def done(ok: bool) -> None:
-            self.post(io.Stored(order.graph, order.pack, ok))
+        def done(ok: bool, left_out: tuple[int, ...]) -> None:
+            self.post(io.Stored(order.graph, order.pack, ok, left_out))
 
         self.world.tempt("save", self)
+        if order.unless and self.scheduler.storage.has(order.graph, order.unless, order.values):
+            self.after(1e-3, self.post, io.Stored(order.graph, order.pack, False, needless=True))
+            return
         self.scheduler.storage.write(self, order, self.store.serve(order.values), done)
 
     def _upload(self, upload: io.Upload) -> None:

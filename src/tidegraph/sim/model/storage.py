@@ -25,15 +25,19 @@ class Storage:
         writer: Process,
         order: io.Store,
         values: dict[int, Datum],
-        done: Callable[[bool], None],
+        done: Callable[[bool, tuple[int, ...]], None],
     ) -> None:
         def written() -> None:
-            ok = len(values) == len(order.values) and order.graph in self.graphs
+            ok = bool(values) and order.graph in self.graphs
             if ok and not self.failing:
                 self.graphs[order.graph][order.pack] = values
-            done(ok and not self.failing)
+            done(ok and not self.failing, tuple(x for x in order.values if x not in values))
 
         writer.after(self._seconds(values) + self.write_delay, written)
+
+    def has(self, graph: int, pack: int, values: list[int]) -> bool:
+        found = self.graphs.get(graph, {}).get(pack, {})
+        return not self.failing and all(name in found for name in values)
 
     def read(self, order: io.Fetch) -> tuple[float, dict[int, Datum] | None]:
         """How long it takes, and what it finds."""

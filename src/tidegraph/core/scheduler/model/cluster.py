@@ -40,7 +40,6 @@ class Cluster:
         self.excusing_until = 0.0  # a timeout that the stall caused is heard of by then
         self.last_ticket = 0
         self.restart_ticket = 0  # packs up to this may be on storage that is no longer used
-        self.pack_lost_at = -NEVER  # when a value that was worth waiting for was last given up
         self.finished = 0
         self.counters: Counter[str] = Counter()
 

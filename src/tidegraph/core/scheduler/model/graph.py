@@ -23,7 +23,7 @@ from typing import Final
 import numpy as np
 
 from tidegraph.core.scheduler.model.columns import Ints, Mask, StateColumn, ints, view
-from tidegraph.core.scheduler.model.parties import Load, Share, User
+from tidegraph.core.scheduler.model.parties import NEVER, Load, Share, User
 from tidegraph.core.scheduler.model.plan import Crew, Cuts, Profile, Queues
 from tidegraph.protocol.control import Directory
 from tidegraph.protocol.jobs import GraphFailed, Submit
@@ -60,7 +60,9 @@ class Copies:
     # Shared storage.
     saved: "array[int]" = field(default_factory=_ints)  # a column of packs, once there are any
     packs: set[int] = field(default_factory=set)  # whose files may exist
-    sought: set[int] = field(default_factory=set)  # being restored, and a client has asked
+    seen: dict[int, int] = field(default_factory=dict)  # by pack: the ticket that last found it
+    sought: dict[int, float] = field(default_factory=dict)  # restoring: when a client last asked
+    pack_lost_at: float = -NEVER  # when a value of it or of a reader was waited for in vain
     failed_saves: dict[int, int] = field(default_factory=dict)  # in a row, by draining worker
     saving: "dict[int, tuple[int, list[int], list[int]]]" = field(default_factory=dict)
     """By pack: the worker that is writing it, its tasks and their assignments."""

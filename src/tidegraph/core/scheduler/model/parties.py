@@ -37,6 +37,7 @@ class Worker:
     resources: dict[str, float] = field(default_factory=dict)
     status: Status = Status.ACTIVE
     grace: float = 0.0  # of a drain that was ordered
+    drain_ticket: int = 0  # packs up to this were written before its drain
     linked: bool = True
     isolated: bool = False  # from its peers, so it is given nothing; see ``policy.links``
     silent_ticks: int = 0

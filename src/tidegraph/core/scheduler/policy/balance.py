@@ -19,6 +19,7 @@ from tidegraph.core.scheduler.policy import (
     newcomers,
     resources,
     stretches,
+    suiting,
     windows,
 )
 from tidegraph.core.scheduler.safety import commands
@@ -85,6 +86,8 @@ def dispatch(s: Cluster) -> None:
     _serve_in_turn(s, pool.idle, sharing=True)
     if pool.held_back:
         _serve_veterans(s)
+    if rehoming:
+        _serve_large_enough(s)
     # Whatever idle workers did not want, those it suits may have.
     for w in unfilled:
         if s.budget <= 0:
@@ -102,6 +105,14 @@ def _serve_in_turn(s: Cluster, workers: dict[int, Worker], sharing: bool) -> Non
                 break
             if not _serve(s, w, sharing):
                 workers[w.id] = workers.pop(w.id)  # another gets the first try next time
+                break
+
+
+def _serve_large_enough(s: Cluster) -> None:
+    """A worker that is too small ends the round too, and the task would return to a busy one."""
+    for g in [g for g in s.runnable.values() if g.queues.oversized]:
+        for w in [w for w in s.pool.idle.values() if suiting.is_wanted_by(w, g)]:
+            if s.budget <= 0 or not g.queues.oversized or not _serve(s, w, sharing=True):
                 break
 
 

@@ -14,7 +14,7 @@ from collections import Counter
 
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import User
+from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.policy import suiting
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import (
@@ -81,18 +81,30 @@ def bill_running(s: Cluster) -> None:
     Time that nobody else wanted is owed to nobody, so the front keeps up with it.
     """
     overrun, running = dict.fromkeys(s.users.values(), 0.0), Counter[User]()
-    for _, g, run in s.running():
+    taken: dict[User, dict[int, Worker]] = {}  # where each may be in a particular task's way
+    runs = s.running()
+    engaged = {w.id for w, g, run in runs if run.task in g.needs}  # slots are not what they lack
+    for w, g, run in runs:
         running[g.user] += 1
+        crowding = w.id not in s.pool.idle and w.id not in engaged
+        if crowding or run.task in g.needs or run.task in g.attempts.needs_memory:
+            taken.setdefault(g.user, {})[w.id] = w
         seconds = min(run.seconds, s.now - g.submitted_at)
         overrun[g.user] += max(0.0, 1e6 * seconds - g.charged[run.task]) / g.user.weight
     for user, micros in overrun.items():
         user.share.clock += micros - user.share.overrun
         user.share.overrun = micros
-    waiting = {g.user for g in s.runnable.values() if _is_short_of_slots(s, g)}
+    short = [g for g in s.runnable.values() if _is_short_of_slots(s, g)]
+    waiting = {g.user for g in short if not suiting.has_only_particular(g)}
+    particular = {g.user: g for g in short if g.user not in waiting}
     if not s.pool.idle:
         waiting.update(x for x in s.users.values() if sum(x.runs.values()) > running[x])
     for user in running:
-        if waiting <= {user}:
+        others = (g for g in particular.values() if g.user is not user)
+        workers = taken.get(user, {}).values()
+        if waiting <= {user} and not any(
+            suiting.is_wanted_by(w, g) for g in others for w in workers
+        ):
             s.pool.share.front = max(s.pool.share.front, user.share.clock)
 
 

@@ -228,8 +228,9 @@ def _save_stranded(s: Cluster, g: Graph, tasks: Ints) -> None:
         heirs = np.maximum(view(column).take(tasks), NO_WORKER)
         unsound = (view(s.leaving).take(heirs) != 0) | (view(s.responsive).take(heirs) == 0)
         tasks = tasks[(heirs == NO_WORKER) | unsound]
-    if g.copies.saved:
-        tasks = tasks[view(g.copies.saved).take(tasks) <= s.restart_ticket]
     under_way = [task for _, part, _ in g.copies.saving.values() for task in part]
     for holder, part in by_holder(s, g, tasks[~np.isin(tasks, under_way)]):
-        commands.save(s, g, holder, part)
+        packs = view(g.copies.saved).take(part) if g.copies.saved else np.zeros_like(part)
+        for pack, group in columns.grouped(packs * (packs > s.restart_ticket), part):
+            if not commands.is_fresh(s, g, pack, holder.id):
+                commands.save(s, g, holder, columns.ints(group), unless=pack)

@@ -77,7 +77,7 @@ def on_find(s: Cluster, g: Graph, find: Find) -> None:
             found.sizes.append(g.size[task])
             found.holders.append(s.workers[holder].peer if holder else None)
         elif g.state[task] == RESTORING:
-            g.copies.sought.add(task)
+            g.copies.sought[task] = s.now
     s.tell_client(g.client, found)
 
 

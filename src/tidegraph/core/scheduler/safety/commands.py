@@ -25,6 +25,7 @@ from tidegraph.core.scheduler.safety.imports import end_holds
 from tidegraph.core.scheduler.safety.keeping import (
     end_for_room,
     is_confirmed,
+    is_fresh,
     may_be_ended,
     may_write_off,
 )
@@ -54,6 +55,7 @@ __all__ = [
     "has_inner_values",
     "has_sources",
     "is_confirmed",
+    "is_fresh",
     "lacking_copies",
     "make_room",
     "may_be_ended",
@@ -166,9 +168,9 @@ def drop_third_copy(s: Cluster, g: Graph, task: int, worker: int) -> None:
     copies.strike_off(s, g, task, worker)
 
 
-def save(s: Cluster, g: Graph, holder: Worker, tasks: Ints) -> None:
+def save(s: Cluster, g: Graph, holder: Worker, tasks: Ints, unless: int = 0) -> None:
     assert s.settings.storage and _are_held_by(g, holder, tasks)
-    storage.save(s, g, holder, tasks.tolist())
+    storage.save(s, g, holder, tasks.tolist(), unless)
 
 
 def _are_held_by(g: Graph, w: Worker, tasks: Ints) -> bool:

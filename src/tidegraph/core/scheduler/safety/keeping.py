@@ -86,7 +86,14 @@ def _is_to_be_saved(s: Cluster, g: Graph, task: int) -> bool:
     """Whether storage is to stand in for a second worker, and has not failed at that."""
     failed = (n >= MAX_STRIKES and x in s.workers for x, n in g.copies.failed_saves.items())
     wanted = s.settings.storage and len(s.accepting) < 2 and not any(failed)
-    return wanted and not (g.copies.saved and g.copies.saved[task] > s.restart_ticket)
+    pack = g.copies.saved[task] if g.copies.saved else 0
+    return wanted and not is_fresh(s, g, pack, g.holder[task])
+
+
+def is_fresh(s: Cluster, g: Graph, pack: int, holder: int) -> bool:
+    """Whether a drain may rely on a pack. An older one may be on other storage, or purged."""
+    began = s.workers[holder].drain_ticket if holder in s.workers else 0
+    return pack > s.restart_ticket and g.copies.seen.get(pack, pack) > began
 
 
 def is_confirmed(g: Graph) -> bool:

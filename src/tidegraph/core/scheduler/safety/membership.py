@@ -24,6 +24,8 @@ def on_joined(s: Cluster, joined: WorkerJoined) -> None:
         peer.worker, peer, joined.slots, joined.memory_limit, environment, joined.sent, s.now
     )
     w.resources, w.joined_at = joined.resources, s.now
+    for g in () if s.accepting else s.graphs.values():  # nobody has been trying their packs
+        g.attempts.bounced_at = {x: at for x, at in g.attempts.bounced_at.items() if x[1] >= 0}
     s.workers[w.id] = w
     s.responsive.append(1)
     s.leaving.append(0)
@@ -100,10 +102,12 @@ def on_status_changed(s: Cluster, w: Worker, change: StatusChanged) -> None:
 
 
 def _evacuate(s: Cluster, w: Worker) -> None:
-    s.leaving[w.id] = 1
+    s.leaving[w.id], w.drain_ticket = 1, s.last_ticket
     for g in s.graphs.values():
         if w.id in g.loads:
             repair.start_sweep(s, g)
+        writing = [pack - 1 for pack, order in g.copies.saving.items() if order[0] == w.id]
+        w.drain_ticket = min([w.drain_ticket, *writing])
 
 
 def dismiss(s: Cluster, w: Worker, reason: str) -> None:

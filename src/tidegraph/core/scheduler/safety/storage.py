@@ -7,6 +7,7 @@ tried for a while, and by several workers.
 """
 
 from array import array
+from typing import Final
 
 import numpy as np
 
@@ -28,26 +29,35 @@ from tidegraph.protocol.control import Save, Saved, Status
 from tidegraph.protocol.names import AT_MOST_ONCE, INLINE, NO_WORKER, OUTPUT
 from tidegraph.protocol.scheduler_io import DeletePacks
 
+_ASKING_SECONDS: Final = 5.0  # a client that still waits for a value asks again sooner
 
-def save(s: Cluster, g: Graph, holder: Worker, tasks: list[int]) -> None:
+
+def save(s: Cluster, g: Graph, holder: Worker, tasks: list[int], unless: int = 0) -> None:
     if not g.copies.saved:
         g.copies.saved = array("q", [0]) * len(g.state)
     pack, names = s.next_ticket(), [g.assignment[task] for task in tasks]
     g.copies.packs.add(pack)
     g.copies.saving[pack] = holder.id, tasks, names
-    s.outbox(holder.id).append(Save(g.id, pack, names))
+    s.outbox(holder.id).append(Save(g.id, pack, names, unless))
 
 
 def on_saved(s: Cluster, w: Worker, report: Saved) -> None:
     g = s.graphs[report.graph]
     tasks, names = g.copies.saving.pop(report.pack)[1:]
-    s.counters["packs saved" if report.ok else "packs not saved"] += 1
     s.stirred[g.id] = g
+    if report.needless:
+        g.copies.packs.discard(report.pack)
+        for pack in {g.copies.saved[task] for task in tasks} - {0}:
+            g.copies.seen[pack] = max(report.pack, g.copies.seen.get(pack, 0))
+        return
+    s.counters["packs saved" if report.ok else "packs not saved"] += 1
     if s.leaving[w.id]:
         g.copies.failed_saves[w.id] = 0 if report.ok else g.copies.failed_saves.get(w.id, 0) + 1
     if report.ok:
         index = columns.ints(tasks)
         same = view(g.assignment).take(index) == columns.ints(names)
+        if report.left_out:
+            same &= ~np.isin(names, report.left_out)
         view(g.copies.saved)[index[same & (view(g.state).take(index) >= DONE)]] = report.pack
 
 
@@ -57,6 +67,7 @@ def delete_packs(s: Cluster, g: Graph, wanted: set[int]) -> None:
     busy = {*g.copies.saving, *saved[view(g.state) == RESTORING].tolist()}
     if doomed := sorted(g.copies.packs - wanted - busy):
         g.copies.packs.difference_update(doomed)
+        g.copies.seen = {x: at for x, at in g.copies.seen.items() if x in g.copies.packs}
         tasks = saved.nonzero()[0]
         saved[tasks[np.isin(saved.take(tasks), doomed)]] = 0
         s.afterwards.append(DeletePacks(g.id, doomed))
@@ -66,7 +77,7 @@ def on_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
     s.counters["values restored"] += 1
     g.attempts.bounced_at.pop(tries := (task, -g.copies.saved[task]), None)
     g.attempts.bounces.pop(tries, None)
-    g.copies.sought.discard(task)
+    g.copies.sought.pop(task, None)
     g.state[task] = TO_DONE[g.state[task]]
     g.holder[task], g.copies.backups[0][task] = w.id, NO_WORKER
     g.tally.held_bytes += g.size[task]
@@ -91,26 +102,33 @@ def on_not_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
     if g.attempts.bounces[tries] < MAX_STRIKES:
         copies.release_backups(s, g, task)
         copies.expose(s, g, [task])
-    elif _is_worth_waiting_for(s, g, task):
+    elif _is_worth_waiting_for(s, w, g, task):
         copies.release_backups(s, g, task)  # the next tick finds it another reader
     else:
         _give_up(s, g, task)
 
 
-def _is_worth_waiting_for(s: Cluster, g: Graph, task: int) -> bool:
+def _is_worth_waiting_for(s: Cluster, w: Worker, g: Graph, task: int) -> bool:
     """Storage that is not mounted yet looks like a pack that has gone."""
     kept = g.flags[task] & OUTPUT and (g.submit.persist or g.submit.keep_seconds)
-    if not (kept or g.flags[task] & AT_MOST_ONCE):
+    relied_on = task in g.copies.pinned and g.lending.sealed
+    if not (kept or relied_on or g.flags[task] & AT_MOST_ONCE):
         return False
     if s.settings.storage_away:
         return True  # until the scheduler is restarted, with the storage or without asking for it
     tries, lease = (task, -g.copies.saved[task]), s.settings.lease
-    # Giving one up calls for those that it was made from, which must not each wait in turn.
-    if tries in g.attempts.bounced_at or s.now >= s.pack_lost_at + lease:
+    # Giving one up calls for those that it was made from, which must not each wait in turn,
+    # unless this worker is too new to have had its time.
+    waited = s.now < g.copies.pack_lost_at + lease and s.now >= w.joined_at + RETURN_LEASES * lease
+    if tries in g.attempts.bounced_at or not waited:
         since = g.attempts.bounced_at.setdefault(tries, s.now)
         if s.now < since + RETURN_LEASES * lease or g.attempts.bounces[tries] < PRECIOUS_STRIKES:
             return True
-    s.pack_lost_at = s.now
+    pending = [g]
+    while pending:
+        if (x := pending.pop()).copies.pack_lost_at != s.now:
+            x.copies.pack_lost_at = s.now
+            pending += x.lending.sources.values()
     return False
 
 
@@ -120,6 +138,8 @@ def await_larger_worker(s: Cluster, g: Graph, task: int) -> None:
     But a result that its user has is kept for as long as nobody asks for it.
     """
     tries = task, -g.copies.saved[task]
+    if g.copies.sought.get(task, s.now) < s.now - _ASKING_SECONDS:
+        del g.copies.sought[task]
     if _is_only_kept(g, task):
         g.attempts.bounced_at.pop(tries, None)
         return
@@ -137,7 +157,7 @@ def _is_only_kept(g: Graph, task: int) -> bool:
 
 def _give_up(s: Cluster, g: Graph, task: int) -> None:
     s.counters["values not restored"] += 1
-    g.copies.sought.discard(task)
+    g.copies.sought.pop(task, None)
     repair.unsave(s, g, task)
     if g.needed[task] > g.copies.kept[task]:
         repair.activate(s, g, task)

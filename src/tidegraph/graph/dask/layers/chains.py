@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from tidegraph.graph.dask.layers.layered_scan import LayeredScan
 from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.edges import Edges, Indexes
+from tidegraph.graph.probing import peek
 
 _MANY_PICKS: Final = 8  # of one chunk. Fewer might all be short, as an array's last chunk is
 
@@ -33,7 +34,7 @@ class Chains:
         sole[ends] = False
         sole[len(scan.graph) :] = False  # outside the graph
         examples = _examples(scan)
-        free = np.array([not getattr(task, "block_fusion", False) for task in examples])[scan.kinds]
+        free = np.array([not peek(task, "block_fusion", False) for task in examples])[scan.kinds]
         free[apart] = False
         is_getter = np.array(list(map(_is_getter, examples)))[scan.kinds]
         readers = (needed & (edges.counts == 1)).nonzero()[0]
@@ -148,7 +149,7 @@ def _sides(edges: Edges, picks: NDArray[np.bool_], hosts: NDArray[np.bool_]) -> 
 
 def _is_pick(task: Any) -> bool:
     """Whether it is a whole chunk of a ``take``, and comes from one old chunk."""
-    is_part = getattr(task, "func", None) is getattr(_shuffle, "_getitem", object)
+    is_part = peek(task, "func", None) is getattr(_shuffle, "_getitem", object)
     return is_part and not task.key[0].startswith("shuffle-split")
 
 
@@ -169,7 +170,7 @@ def _examples(scan: Scan) -> list[Any]:
 
 
 def _is_getter(task: Any) -> bool:
-    function = task[0] if type(task) is tuple else getattr(task, "func", None)
+    function = task[0] if type(task) is tuple else peek(task, "func", None)
     return any(function is getter for getter in GETTERS)
 
 

@@ -195,7 +195,7 @@ class Members:
         storage, key = self._config.checkpoint_dir, self._context.cluster.credential.key
         setting = str(root_of(storage, key)) if storage else ""
         former = sorted(
-            {*map(str, self._context.shelves.inherited), *self._config.mirrors} - {packs}
+            {*map(str, self._context.shelves.inherited), *self._config.copies} - {packs}
         )
         first = epoch, number, lease, logs, user, *private, packs, preloaded
         return Welcome(*first, origin, state, heard, setting, former)

@@ -8,6 +8,7 @@ If only the mirror has room, it goes there, and is copied to the state's disk on
 
 import asyncio
 import contextlib
+import errno
 import logging
 import math
 import os
@@ -225,9 +226,8 @@ class Shelves:
         path = mirrored or self._path(place, order.graph)
         own, left = place == _WITH_STATE, sum(memoryview(order.sizes).cast("q"))
         writer = Writer(path, self._key, self._origin, order.graph, order.assignments, order.sizes)
-        self._promised[own] += left
+        await self._promise_room(place, path.parent, left)
         try:
-            await self._on_disk(place, partial(check_room, path.parent, self._promised[own]))
             await self._on_disk(place, writer.open)
             async for data in self._pieces(order):
                 await self._on_disk(place, partial(writer.add, data))
@@ -241,6 +241,14 @@ class Shelves:
             is_removed = order.graph not in self._places
             self._pools[own].run(partial(_discard, writer, path) if is_removed else writer.close)
         return place
+
+    async def _promise_room(self, place: str, folder: Path, size: int) -> None:
+        """Only what fits is counted, or results that never do would keep all others out."""
+        before = self._promised[own := place == _WITH_STATE]
+        more = await self._on_disk(place, partial(check_room, folder, size))
+        if (others := max(before, self._promised[own])) > more:
+            raise OSError(errno.ENOSPC, f"no room for {size:,} bytes, after {others:,} of others")
+        self._promised[own] += size
 
     async def _pieces(self, order: Shelve) -> AsyncIterator[bytes]:
         """The values end to end, each from whichever worker has it by then."""

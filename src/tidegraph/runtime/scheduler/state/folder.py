@@ -164,6 +164,12 @@ class StateFolder:
                 return
 
 
+def parts_of(root: Path) -> list[Path]:
+    """A former state's two folders. Any later ones, or links, may be a task's."""
+    named = [root / x for x in os.listdir(root) if x == SET_ASIDE or _CLAIM.fullmatch(x)]
+    return sorted((x for x in named if not x.is_symlink()), key=os.path.getctime)[:2]
+
+
 def require_own(folder: Path) -> None:
     if folder.stat().st_uid not in (0, os.getuid()):
         raise StateError(f"{folder} belongs to another user, who could change the state")

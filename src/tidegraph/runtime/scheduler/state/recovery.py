@@ -7,7 +7,7 @@ says nothing about the state, so it stops the start, and the files stay as they 
 import contextlib
 import logging
 import shutil
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Final
@@ -131,12 +131,12 @@ def _change_places(folder: StateFolder, ours: About) -> None:
         shutil.rmtree(aside)
 
 
-def holds_jobs(path: Path, ours: About) -> bool:
-    """Whether this is a state of ours with a detached job. It changes nothing."""
+def holds_jobs(path: Path, ours: About, known: Iterable[int] = ()) -> bool:
+    """Whether this is a state of ours with a detached job besides those. It changes nothing."""
     try:
         if (about := files.read_about(path, ours)) is None or about.cluster != ours.cluster:
             return False
-        return bool(stakes.detached_jobs(_read(path, about)[0].core))
+        return bool(set(stakes.detached_jobs(_read(path, about)[0].core)).difference(known))
     except StateError:  # another release could tell
         return True
     except (OSError, LogError):

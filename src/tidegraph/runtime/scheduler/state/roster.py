@@ -15,7 +15,8 @@ from typing import Final
 import msgspec
 
 from tidegraph.net.auth.clusterfile import private_folder, write_private
-from tidegraph.net.auth.users import User, mend_list, merged, read_entries, users_path
+from tidegraph.net.auth.users import User, mend_list, merged, read_entries, spare_of, users_path
+from tidegraph.net.failures import ClusterFileError
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.scheduler.state.folder import require_own
 
@@ -28,6 +29,18 @@ _LOOK_SECONDS: Final = 0.25
 class _Seen(msgspec.Struct):
     time: int = 0
     users: list[User] = []
+
+
+def recover(cluster_file: Path, mirror: Path) -> None:
+    """At a start, a list that is damaged counts as lost. Later, somebody may be writing it."""
+    try:
+        catch_up(cluster_file, mirror)
+    except ClusterFileError as error:
+        if not (_read(mirror).users or spare_of(users_path(cluster_file)).exists()):
+            raise
+        (path := users_path(cluster_file)).rename(aside := path.with_name("users.damaged"))
+        logger.error("%s. It is now %s. Check that `user list` has the last changes", error, aside)
+        catch_up(cluster_file, mirror)
 
 
 def catch_up(cluster_file: Path, mirror: Path) -> None:

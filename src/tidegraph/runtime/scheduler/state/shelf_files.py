@@ -10,6 +10,7 @@ import contextlib
 import errno
 import hmac
 import itertools
+import math
 import os
 import secrets
 import struct
@@ -94,12 +95,15 @@ class Writer:
             os.fsync(self._file)
 
 
-def check_room(folder: Path, size: int) -> None:
+def check_room(folder: Path, size: int) -> float:
+    """Gives how much more would fit."""
     disk = os.statvfs(folder)
     wanted = _SPARE_BYTES if size > _SMALL_BYTES else _LEAST_SPARE_BYTES
     spare = min(wanted, disk.f_blocks * disk.f_frsize // 4)
-    if disk.f_blocks and disk.f_bavail * disk.f_frsize < size + spare:
+    more = disk.f_bavail * disk.f_frsize - size - spare if disk.f_blocks else math.inf
+    if more < 0:
         raise OSError(errno.ENOSPC, f"no room for {size:,} bytes, with {spare:,} to spare")
+    return more
 
 
 def _checksum(block: bytes | bytearray, seed: bytes, number: int) -> bytes:

@@ -1,0 +1,13 @@
+# J61: a drain trusted a pack of any age
+
+**Found by:** An independent tester.
+
+**How it showed.** One drain saved some futures, the next worker restored them, and the old packs were purged. That worker then drained beside working storage, wrote nothing, and all were lost.
+
+**Cause.** A value counted as saved until the scheduler restarted.
+
+**Fix.** A draining worker looks at each older pack's index, and writes its values again if that has gone or is damaged (`policy/replication.py`, `safety/keeping.py`). The values' own bytes are not read. At first it wrote them again regardless. Another independent tester showed that this crowded out values that had no pack, and filled the storage.
+
+**Test.** `tests/bugs/core/drain_is_failed_by_one_damaged_value.py --purged`, `small_storage_is_filled_by_rewriting.py`, `each_drain_leaves_another_pack.py` and `tests/sim/test_insurance.py`.
+
+**Cost.** A drain that has one heir or none reads an index for each older pack. `Save` and `Saved` have one more field each.

@@ -1,0 +1,54 @@
+"""An executor that hangs as it starts, and cannot be killed, keeps its task beside a healthy worker (B9, B12).
+
+An analyst's home folder hangs on one worker's machine only. If something else is already looking that path up, the kernel makes the
+executor wait for it uninterruptibly. SIGKILL then does not end it, and its batch is given back only when it has exited.
+
+--control has the executor look first, so that it can be killed. Needs root, `unshare` and /dev/fuse.
+"""
+
+import os
+import subprocess
+import sys
+import time
+
+if "--inside" not in sys.argv:
+    os.execvp("unshare", ["unshare", "-m", sys.executable, *sys.argv, "--inside"])
+
+from operator_kit import CONTROL, Cluster, main, say
+
+import tidegraph
+
+
+def step(number):
+    time.sleep(0.2)
+
+
+def shows_bug():
+    with Cluster() as cluster:
+        (home := cluster.folder / "home").mkdir()
+        cluster.start_scheduler()
+        cluster.cli("user", "add", "ada", "-o", home / "ada.json")
+        for name in ("bob", "eve"):
+            cluster.cli("user", "add", name, "-o", cluster.folder / f"{name}.json")
+        (sick,) = cluster.start_workers(1, "--slots", 4, prefix=["unshare", "-m", "--propagation", "shared"])
+        bob = tidegraph.Client(cluster.folder / "bob.json", progress=False)
+        bob.submit(len, "abc").result(30)
+        cluster.start_workers(1)
+        time.sleep(2)
+        fd = os.open("/dev/fuse", os.O_RDWR)  # which nobody answers
+        try:
+            mount = ["mount", "-i", "-t", "fuse", "-o", f"fd={fd},rootmode=40000,user_id=0,group_id=0", "nfs", home]
+            subprocess.run(["nsenter", f"--target={sick.pid}", "--mount", *mount], pass_fds=[fd], check=True)
+            time.sleep(0 if CONTROL else 4)  # the worker itself looks at that path now and then
+            eve = tidegraph.Client(cluster.folder / "eve.json", progress=False, default=False)
+            futures, began = eve.map(step, range(20)), time.monotonic()
+            while (done := sum(x.done() for x in futures)) < 20 and time.monotonic() < began + 100:
+                time.sleep(0.2)
+            workers = [(x.state, x.assigned) for x in eve.status().cluster.workers]
+            say(f"{done} of Eve's 20 tasks are done after {time.monotonic() - began:.0f} s", workers)
+            return done < 20
+        finally:
+            os.close(fd)
+
+
+main(shows_bug)

@@ -1,0 +1,43 @@
+"""What a cluster that is merely busy does to a healthy worker, and to a large graph."""
+
+import pytest
+
+from tests.bugs.marks import expect, open_bug
+from tests.sim.test_sharing_slots import flat
+from tidegraph.sim.cluster.liveness import GRACE
+from tidegraph.sim.cluster.world import World
+from tidegraph.sim.model.environment import Conditions
+from tidegraph.sim.model.nodes import Machine
+
+STALLED = open_bug("K14: tries that a stall has failed count against a worker's links")
+CROWDED = open_bug("K15: a wait for a turn has no bound")
+
+
+def cluster(machines):
+    world = World(Conditions(audit_stride=1000))
+    return world, [world.add_worker(Machine(f"w{n}", f"host{n}")) for n in range(machines)]
+
+
+@pytest.mark.parametrize("stall", [0.0, pytest.param(3.3, marks=STALLED), 6.0])
+def test_a_worker_that_stalls_once_is_not_isolated(stall):
+    """It stalls just before its links are first tried."""
+    world, (worker, *_) = cluster(6)
+    world.run_for(0.3)
+    worker.freeze()
+    world.run_for(stall)
+    worker.thaw()
+    for _ in range(20):
+        world.run_for(0.5)
+        expect(not world.scheduler.core.workers[worker.id].isolated, "it is isolated")
+
+
+@pytest.mark.parametrize("users", [1, pytest.param(60, marks=CROWDED)])
+def test_a_graph_ends_within_a_minute_of_the_last_failure_and_its_compute_time(users):
+    world, (worker, *_) = cluster(5)
+    for n in range(1, users):
+        world.add_client(f"user{n}").submit(flat(f"other{n}", 50, 0.25))
+    job = world.add_client("ada").submit(plan := flat("large", 1000, 0.01))
+    world.run_for(1.0)
+    worker.kill()
+    world.run_for(GRACE + sum(plan.seconds))
+    expect(job.outcome == "answered", "it is still waiting for its turns")

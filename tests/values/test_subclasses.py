@@ -1,0 +1,182 @@
+"""An object of a subclass of a built-in type is not converted again when it is copied."""
+
+import collections
+import errno
+import threading
+from typing import ClassVar
+
+import pytest
+
+from tests.bugs.marks import expect, open_bug
+from tidegraph.values import decode, encode
+
+
+class Doubled(collections.namedtuple("Doubled", "x y")):
+    def __new__(cls, x, y):
+        return super().__new__(cls, 2 * x, 2 * y)
+
+
+class Kelvin(float):
+    def __new__(cls, celsius, station):
+        made = super().__new__(cls, celsius + 273)
+        made.station = station
+        return made
+
+
+class Symbol(str):
+    known: ClassVar = {}
+
+    def __new__(cls, name):
+        return cls.known.setdefault(name, super().__new__(cls, name))
+
+
+class Converting:
+    __slots__ = ()
+
+    def __setitem__(self, key, value):
+        super().__setitem__(key, value + 1)
+
+
+class Table(Converting, dict):
+    __slots__ = ("unit",)
+
+    def __init__(self):
+        self["a"], self.unit = 1, "K"
+
+
+class Ordered(Converting, collections.OrderedDict):
+    def __init__(self, size):
+        self["a"] = self["b"] = self.size = size
+        self.move_to_end("a")
+
+
+class Tree(collections.defaultdict):
+    def __init__(self, name="root"):
+        super().__init__(Tree)
+        self.name = name
+
+
+class Attributes(collections.OrderedDict):
+    def __init__(self):
+        self.__dict__ = self
+
+
+class Tags(frozenset):
+    known: ClassVar = {}
+
+    def __new__(cls, items):
+        return cls.known.setdefault(frozenset(items), super().__new__(cls, items))
+
+
+class Only(Converting, dict):
+    known: ClassVar = {}
+
+    def __new__(cls):
+        return cls.known.setdefault(cls, super().__new__(cls))
+
+
+class Locked(collections.defaultdict):
+    def __init__(self, factory=int):
+        super().__init__(factory)
+        self.lock = threading.Lock()
+
+
+class Trie(dict):
+    def __setitem__(self, key, value):
+        super().__setitem__(key.upper(), value)
+
+
+class Squares(list):
+    def extend(self, items):
+        super().extend(x * x for x in items)
+
+
+class Shifted(set):
+    def __init__(self, items):
+        super().__init__(x + 1 for x in items)
+
+
+class Labels(frozenset):
+    def __new__(cls, *items):
+        return super().__new__(cls, (f"<{x}>" for x in items))
+
+
+class Tally(collections.Counter):
+    def __init__(self, items):
+        super().__init__(f"<{x}>" for x in items)
+
+
+class GapError(KeyError):
+    def __init__(self, station, year):
+        super().__init__(f"{station} lacks {year}")
+        self.year = year
+
+
+class AbsentError(ValueError, FileNotFoundError):
+    def __init__(self, path):
+        FileNotFoundError.__init__(self, errno.ENOENT, "absent", f"/{path}")
+
+
+def look(value):
+    named = "unit", "default_factory", "args", "errno", "filename"
+    parts = [getattr(value, name, None) for name in (*named, "__dict__")]
+    return str(value), parts
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        Doubled(1, 2),
+        Kelvin(7, "Oslo"),
+        Table(),
+        Ordered(3),
+        Tree("top"),
+        Squares([2, 3]),
+        Shifted([1]),
+        Shifted(range(20)),
+        Labels("a", "b", "c"),
+        GapError("Oslo", 1990),
+        AbsentError("file"),
+        pytest.param(Tally("ab"), marks=open_bug("K9: a Counter's own pickle calls its class")),
+    ],
+    ids=lambda value: type(value).__name__,
+)
+def test_a_copy_is_as_the_original_is(value):
+    copy = decode(bytes(encode(decode(bytes(encode(value))))))
+    assert type(copy) is type(value)
+    expect(look(copy) == look(value), "they differ")
+
+
+def test_what_only_a_constructor_can_give_is_kept():
+    symbol, attributes = decode(bytes(encode([Symbol("a"), Attributes()])))
+    assert symbol is Symbol("a")
+    assert vars(attributes) is attributes
+    tags, only, locked = decode(bytes(encode([Tags([1]), Only(), Locked()])))
+    assert tags is Tags([1])
+    assert only is Only()
+    assert not locked.lock.locked()
+
+
+def test_it_may_hold_itself():
+    tree = Tree()
+    tree["a"]["up"] = tree
+    copy = decode(bytes(encode(tree)))
+    assert copy["a"]["up"] is copy
+
+
+def test_it_may_be_nested_deeply():
+    node = root = Trie()
+    for _ in range(240):
+        node["below"] = node = Trie()
+    assert "BELOW" in decode(bytes(encode(root)))
+
+
+def test_shared_attributes_are_not_pickled_for_each_holder():
+    class Shared:
+        def __reduce__(self):
+            asked.append(self)
+            return int, ()
+
+    asked, shared = [], Shared()
+    encode([Tree(shared) for _ in range(50)])
+    assert len(asked) <= 3
