@@ -8,6 +8,7 @@ import signal
 import subprocess
 import threading
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -221,35 +222,46 @@ def test_a_scheduler_that_starts_on_a_full_disk_leaves_the_state_alone(small_dis
         rig.audit()
 
 
-def test_jobs_confirmed_between_spells_of_a_full_disk_all_survive(small_disk, tmp_path):
+def test_jobs_confirmed_between_spells_of_a_full_disk_all_survive(small_disk, tmp_path, caplog):
     if small_disk is None:
         return
     confirmed, refused, enough = {}, [], threading.Event()
     edges = []  # one for each spell's beginning, and one for when it has been mended
     outages = []  # likewise for each restart, which ends when every client is served again
+    counts = defaultdict(itertools.count)
+
+    def submit(client, name: str) -> None:
+        count = next(counts[name])
+        label, data = f"{name}/{count}", os.urandom(5000 if count % 10 else 400_000)
+        once = at_most_once(rig.diary.note)
+        graph = {"blend": (blend, label, 32, data), (name, count): (once, "blend")}
+        before, outages_before, began = len(edges), len(outages), time.monotonic()
+        try:
+            job = client.submit(graph, (name, count), detach=True)
+            confirmed[job.id] = blend(label, 32, data)
+        except ClusterError as error:
+            in_spell = before % 2 or len(edges) != before
+            in_outage = outages_before % 2 or len(outages) != outages_before
+            outwaited = in_outage and time.monotonic() - began >= REFUSAL_SECONDS
+            held_up = (in_spell or outwaited) and isinstance(error, SchedulerUnavailable)
+            assert "cannot be kept" in str(error) or held_up
+            refused.append((name, count))
 
     def submit_steadily(client, name: str) -> None:
-        for count in itertools.count():
-            label, data = f"{name}/{count}", os.urandom(5000 if count % 10 else 400_000)
-            once = at_most_once(rig.diary.note)
-            graph = {"blend": (blend, label, 32, data), (name, count): (once, "blend")}
-            before, outages_before, began = len(edges), len(outages), time.monotonic()
-            try:
-                job = client.submit(graph, (name, count), detach=True)
-                confirmed[job.id] = blend(label, 32, data)
-            except ClusterError as error:
-                in_spell = before % 2 or len(edges) != before
-                in_outage = outages_before % 2 or len(outages) != outages_before
-                outwaited = in_outage and time.monotonic() - began >= REFUSAL_SECONDS
-                held_up = (in_spell or outwaited) and isinstance(error, SchedulerUnavailable)
-                assert "cannot be kept" in str(error) or held_up
-                refused.append((name, count))
-            if enough.wait(0.05):
-                return
+        submit(client, name)
+        while not enough.wait(0.05):
+            submit(client, name)
 
     def await_more(outcomes, count: int) -> None:
+        def has_them() -> bool:
+            # A job that began just as the disk filled must wait. If all did, nobody is refused.
+            waiting = {x.thread for x in caplog.records if "waits to be saved" in x.getMessage()}
+            if outcomes is refused and len(waiting) == len(load):
+                submit(rig.client, "d")
+            return len(outcomes) >= goal or any(each.done() for each in load)
+
         goal = len(outcomes) + count
-        eventually(lambda: len(outcomes) >= goal or any(each.done() for each in load))
+        eventually(has_them)
         assert not [each.result() for each in load if each.done()]
 
     with Rig(tmp_path) as rig, ThreadPoolExecutor(3) as pool:
@@ -259,6 +271,7 @@ def test_jobs_confirmed_between_spells_of_a_full_disk_all_survive(small_disk, tm
         try:
             for _ in range(3):
                 await_more(confirmed, 20)
+                caplog.clear()
                 edges.append("full")
                 with filled(small_disk):
                     await_more(refused, 5)
