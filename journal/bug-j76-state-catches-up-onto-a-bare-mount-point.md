@@ -12,4 +12,4 @@
 
 **Test.** The scripts under `J76` in `tests/bugs/cases.toml`. With `--standby` it is expected to fail.
 
-**Cost.** To go on from the mirror without a dead disk, the operator must delete the file that the refusal names.
+**Cost.** To go on from the mirror without a dead disk, the operator must give another `--state-dir`. See [J77](bug-j77-advice-to-delete-the-notes-loses-jobs.md).

@@ -311,7 +311,7 @@ def test_an_analyst_who_is_added_again_to_a_lost_list_keeps_their_jobs(rig, runn
         users_path(rig.cluster_file).with_name("users.spare").unlink(missing_ok=True)
     users_path(rig.cluster_file).unlink()
     if running:
-        eventually(lambda: list_users(rig.cluster_file))
+        eventually(lambda: users_path(rig.cluster_file).exists() and list_users(rig.cluster_file))
     add_user(rig.cluster_file, "ada", weight=2).write(rig.folder / "ada.json")
     if not running:
         rig.start_scheduler()
@@ -332,5 +332,7 @@ def test_a_start_takes_a_lost_list_of_users_from_its_spare(rig):
     rig.scheduler.kill()
     revoke_user(rig.cluster_file, "eve")
     users_path(rig.cluster_file).unlink()
+    assert [user.name for user in list_users(rig.cluster_file)] == ["ada"]
     rig.start_scheduler()
+    assert users_path(rig.cluster_file).exists()
     assert [user.name for user in list_users(rig.cluster_file)] == ["ada"]

@@ -4,11 +4,13 @@ The list is a file in the scheduler's private folder. It holds no secrets, and c
 whether or not the scheduler is running: a running one notices within a second.
 
 A revoked analyst stays in it, without a name. So an old copy of the list, which merely lacks
-somebody, revokes nobody, and two copies can be merged. A spare stands in for one that is lost.
+somebody, revokes nobody, and two copies can be merged. A spare stands in for one that is lost,
+and gives an old one its revocations.
 """
 
 import contextlib
 import fcntl
+import logging
 import math
 import os
 import re
@@ -28,6 +30,8 @@ from tidegraph.net.auth.clusterfile import (
 )
 from tidegraph.net.auth.credentials import NAME_BYTES, Principal, Role
 from tidegraph.net.failures import ClusterFileError
+
+logger = logging.getLogger(__name__)
 
 _NAME = re.compile(rf"\w[\w.@-]{{0,{NAME_BYTES - 1}}}", re.ASCII)
 
@@ -52,7 +56,7 @@ def list_users(cluster_file: Path) -> list[User]:
     try:
         return read_users(users_path(cluster_file))
     except FileNotFoundError:
-        return []
+        return [user for user in _spare_entries(users_path(cluster_file)) if user.name]
 
 
 def read_users(path: Path) -> list[User]:
@@ -87,8 +91,30 @@ def prepare_list(cluster_file: Path) -> None:
             old_lock.unlink(missing_ok=True)
             old_lock.mkdir(0o700)
     with contextlib.suppress(OSError):
-        if spare_of(path).exists() and not path.exists():
-            mend_list(cluster_file, [])
+        _catch_up_from_spare(cluster_file)
+
+
+def _catch_up_from_spare(cluster_file: Path) -> None:
+    spare = read_entries(spare_of(path := users_path(cluster_file)))
+    try:
+        if revoked_in(spare) <= revoked_in(read_entries(path)):
+            return
+    except ClusterFileError as error:
+        set_aside(path, error)
+    except FileNotFoundError:
+        pass
+    mend_list(cluster_file, [])
+
+
+def set_aside(path: Path, damage: ClusterFileError) -> None:
+    path.rename(aside := path.with_name("users.damaged"))
+    logger.error("%s. It is now %s. Check that `user list` has the last changes", damage, aside)
+
+
+def _spare_entries(path: Path) -> list[User]:
+    with contextlib.suppress(FileNotFoundError, ClusterFileError):
+        return read_entries(spare_of(path))
+    return []
 
 
 def spare_of(path: Path) -> Path:
@@ -189,12 +215,13 @@ def _locked(cluster_file: Path) -> Iterator[list[User]]:
     path = users_path(cluster_file)
     with open(os.open(f"{path}.turn", os.O_WRONLY | os.O_CREAT, 0o600), "wb") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        entries = []
         try:
             entries = read_entries(path)
         except FileNotFoundError:
-            with contextlib.suppress(FileNotFoundError, ClusterFileError):
-                entries = read_entries(spare_of(path))
+            entries = _spare_entries(path)
+        # Not its names, since an earlier release revokes by leaving one out, and keeps no spare.
+        with contextlib.suppress(OSError):
+            entries = merged([x for x in _spare_entries(path) if not x.name], entries)
         yield entries
         write_private(spare_of(path), entries)  # first, so that it never lacks a revocation
         write_private(path, entries)

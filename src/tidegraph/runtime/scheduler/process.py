@@ -91,7 +91,9 @@ async def scheduler(
                 if previous and (is_copy or not jobs):
                     look = partial(_look_at, mirror, config.cluster_file, cluster, recovered)
                     about, epoch = About.of(cluster), previous.epoch
-                    await home.require_mirror(config.cluster_file, homes, look, about, epoch, jobs)
+                    await home.require_mirror(
+                        config.cluster_file, homes, mirror.root, look, about, epoch, jobs
+                    )
                 lacking = results_lacking(recovered.core, state_folder.path)
                 await home.require_results(config.cluster_file, homes, mirror.root, lacking)
             home.drop_note(config.cluster_file)

@@ -41,6 +41,22 @@ class _Home(msgspec.Struct):
     stamp: str = ""  # of the state's own folder, which keeps it as it is renamed
     storage_shown: str = ""
     is_idle: bool = False  # it stopped cleanly, with no detached job
+    earlier: dict[str, tuple[str, str]] = {}  # ``mounts`` and ``shown`` of the starts before that
+
+    def recalling(self, folder: Path, real: Path | None = None) -> "_Home":
+        """With the notes of an earlier start, if the last one left that folder out."""
+        note = self.earlier.get(name := str(folder)) or self.earlier.get(str(real))
+        if note is None or name in self.mounts:
+            return self
+        return msgspec.structs.replace(self, mounts={name: note[0]}, shown={name: note[1]})
+
+    def all_notes(self) -> dict[str, tuple[str, str]]:
+        """The latest first. A mirror's is under its real path too."""
+        notes = {x: (mount, self.shown.get(x, "")) for x, mount in self.mounts.items()}
+        if len(notes) == 2 and self.mirrors:
+            notes[self.mirrors[0]] = list(notes.values())[1]
+        notes |= {x: note for x, note in self.earlier.items() if x not in notes}
+        return dict(list(notes.items())[: 3 * _MOST_FORMER])
 
     def naming(self, folder: Path, mirror: Path | None) -> "_Home":
         """If that is the last start's mirror by another name, it takes over the notes."""
@@ -87,10 +103,12 @@ def remember(cluster_file: Path, folders: list[Path], mirror: Path | None, state
     with contextlib.suppress(OSError, ValueError):
         mounts = {str(x): _mount_of(x) for x in folders}
         shown = {x: _shown_at(mount) for x, mount in mounts.items()}
-        if mirror and (noted := home.naming(folders[-1], mirror)).is_away(folders[-1], mirror):
+        noted = home.naming(folders[-1], mirror).recalling(folders[-1], mirror)
+        if mirror and noted.is_away(folders[-1], mirror):
             last = str(folders[-1])
             mounts[last], shown[last] = noted.mounts[last], noted.shown.get(last, "")
         now = _Home(mounts, mirrors, home.storage, shown, _stamp(state), home.storage_shown)
+        now.earlier = {x: note for x, note in home.all_notes().items() if x not in mounts}
         if now != home:
             write_private(_path(cluster_file), now)
 
@@ -138,13 +156,29 @@ def require_mounted(cluster_file: Path, folders: list[Path], mirror: Path | None
 
 
 def require_own_disk(cluster_file: Path, state: Path) -> None:
-    """Before catching up from a mirror. A state on a bare mount point would be covered later."""
-    if (home := _read(cluster_file)).is_away(state) and not any(state.glob(f"epoch-*/{ABOUT}")):
+    """Before catching up from a mirror. A state on a bare mount point would be covered later.
+
+    The way out must not be to delete the notes, which also tell whether the mirror is mounted.
+    """
+    home = _read(cluster_file)
+    last = next(iter(home.mounts.values()), "/")
+    if (noted := home.recalling(state)).is_away(state):
+        mount = noted.mounts[str(state)]
+    elif _is_absent(last) and _is_on_bare(state, last):  # by another name
+        mount = last
+    else:
+        return
+    if not any(state.glob(f"epoch-*/{ABOUT}")):
         raise StateError(
-            f"cannot resume the state in {state}: it was on {home.mounts[str(state)]}, which is "
-            f"not mounted. Mount that and start again, or delete {_path(cluster_file)} to catch "
-            "up from the mirror without it"
+            f"cannot resume the state in {state}: it was on {mount}, which is not mounted. "
+            "Mount that and start again, or give a --state-dir on another disk to catch up from "
+            "the mirror"
         )
+
+
+def _is_on_bare(folder: Path, mount: str) -> bool:
+    real = Path(os.path.realpath(folder))
+    return real.is_relative_to(mount) and not Path(_mount_of_real(real)).is_relative_to(mount)
 
 
 def note_mirror(cluster_file: Path, epoch: int, may_stand_in: bool) -> None:
@@ -171,6 +205,7 @@ def drop_note(cluster_file: Path) -> None:
 async def require_mirror(
     cluster_file: Path,
     folders: list[Path],
+    mirror: Path | None,
     look: Callable[[], None],
     ours: About,
     last_epoch: int,
@@ -185,7 +220,7 @@ async def require_mirror(
         if int(epoch) >= last_epoch and stamp == _stamp(path):
             return
     try:
-        if str(folders[-1]) in _read(cluster_file).mounts:
+        if str(folders[-1]) in _read(cluster_file).naming(folders[-1], mirror).mounts:
             look()
     except OSError as error:
         raise StateError(
@@ -236,7 +271,8 @@ async def require_results(
 def mount_check(cluster_file: Path, folder: Path, ours: About) -> Callable[[], None]:
     """For a mirror, which on a bare mount point may be on the state's own disk."""
     own_part = (folder := folder.absolute()) / f"state-{ours.cluster}"
-    home = _read(cluster_file).naming(folder, Path(os.path.realpath(own_part)))
+    real = Path(os.path.realpath(own_part))
+    home = _read(cluster_file).naming(folder, real).recalling(folder, real)
     mount = home.mounts.get(str(folder)) or _mount_of(folder)
 
     def check() -> None:

@@ -15,7 +15,15 @@ from typing import Final
 import msgspec
 
 from tidegraph.net.auth.clusterfile import private_folder, write_private
-from tidegraph.net.auth.users import User, mend_list, merged, read_entries, spare_of, users_path
+from tidegraph.net.auth.users import (
+    User,
+    mend_list,
+    merged,
+    read_entries,
+    set_aside,
+    spare_of,
+    users_path,
+)
 from tidegraph.net.failures import ClusterFileError
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.scheduler.state.folder import require_own
@@ -38,8 +46,7 @@ def recover(cluster_file: Path, mirror: Path) -> None:
     except ClusterFileError as error:
         if not (_read(mirror).users or spare_of(users_path(cluster_file)).exists()):
             raise
-        (path := users_path(cluster_file)).rename(aside := path.with_name("users.damaged"))
-        logger.error("%s. It is now %s. Check that `user list` has the last changes", error, aside)
+        set_aside(users_path(cluster_file), error)
         catch_up(cluster_file, mirror)
 
 
