@@ -289,3 +289,49 @@ with tidegraph.Client(sys.argv[1]) as client:
 
 def test_a_result_that_names_them_has_the_same_bytes_whatever_ran_before(cluster):
     subprocess.run([sys.executable, "-c", ALIKE, cluster.cluster_file], check=True, timeout=240)
+
+
+KINDS = """
+import collections, dataclasses, enum, sys, tidegraph
+from tidegraph.values import encode
+
+class Base:
+    __slots__ = ("own_slot",)
+    known = {}
+    def __init_subclass__(cls):
+        Base.known[cls.__name__] = cls
+    def __init__(self):
+        self.own_slot = 1
+class Derived(Base):
+    pass
+@dataclasses.dataclass
+class Record:
+    first_year: int = 1
+@dataclasses.dataclass
+class Longer(Record):
+    last_year: int = 2
+class Point(collections.namedtuple("Point", "east north", defaults=(1, 2))):
+    pass
+class Labelled(enum.Enum):
+    def __init__(self, number, label):
+        self.label = label
+class Unit(Labelled):
+    METRE = 1, "one metre"
+class Careless:
+    def __init__(self):
+        self.handle = None
+    def __getstate__(self):
+        del self.__dict__["handle"]
+        return self.__dict__
+def load(_, make):
+    return bytes(encode([make()]))
+
+with tidegraph.Client(sys.argv[1]) as client:
+    for make in Base, Derived, Record, Longer, Point, Careless, lambda: Unit.METRE:
+        first = client.submit(load, 0, make).result()
+        assert {*client.gather(client.map(load, range(20), [make] * 20))} == {first}, make
+"""
+
+
+def test_a_result_has_the_same_bytes_however_often_its_class_has_arrived(cluster):
+    subprocess.run([sys.executable, "-c", KINDS, cluster.cluster_file], check=True, timeout=240)

@@ -72,6 +72,12 @@ def note_sent(kinds: set[Any]) -> None:
         sent |= kinds
 
 
+def may_need_definition(obj: Any) -> bool:
+    """Whether it is a class of a script or of a function, or an object of one."""
+    kind = obj if issubclass(type(obj), type) else type(obj)
+    return getattr(kind, "__module__", "") == "__main__" or "<locals>" in kind.__qualname__
+
+
 def guard(kind: type, reduced: tuple[Any, ...], *, redefine: bool) -> tuple[Any, ...]:
     """Amend cloudpickle's reduction of a class, so that it leaves an existing one as it is."""
     if len(reduced) < 6:  # not a definition
@@ -80,6 +86,9 @@ def guard(kind: type, reduced: tuple[Any, ...], *, redefine: bool) -> tuple[Any,
     note_sent({kind})
     make, arguments, state, _, _, set_state = reduced
     state[0].pop("__slotnames__", None)  # a cache, there once an instance has been pickled
+    modules = [vars(base)["__module__"] for base in kind.__bases__ if "__module__" in vars(base)]
+    if modules[:1] == [state[0].get("__module__")]:
+        state[0].pop("__module__", None)  # as cloudpickle does only if the two are one object
     if isinstance(kind, enum.EnumType):
         own = _members_own(kind)
         if (members := _members_as_made(kind, own)) is not None:

@@ -14,8 +14,8 @@ The first byte tells the layout:
     A pickle with out-of-band buffers: how many sections there are (uint32) and their lengths
     (uint64), the pickle, then each aligned buffer.
 ``S``
-    The same, but the pickle's persistent ids are the objects that they stand for: see ``sets``
-    and ``nans``.
+    The same, but the pickle's persistent ids are the objects that they stand for: see ``sets``,
+    ``nans`` and ``_EqualStringsAsOne``.
 ``X``
     The value of an exchange's split: see ``pieces``.
 """
@@ -93,6 +93,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     redefines_classes = False  # a recipe's copy of a class is current; a value's may be old
     names_sentinels = False  # a new name in a value would differ each time that it is made
+    stops_at_classes = False  # that travel by value: see ``_EqualStringsAsOne``
 
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
@@ -111,6 +112,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.skips_pandas = False  # in a pass that only looks for other arrays
 
     def reducer_override(self, obj: Any) -> Any:
+        if self.stops_at_classes and classes.may_need_definition(obj):
+            raise _MetAClass  # before any ``__getstate__`` of its own, which may only work once
         ndarray = getattr(sys.modules.get("numpy"), "ndarray", None)  # it may be half imported
         if ndarray is not None and isinstance(obj, ndarray):
             return self._reduce_array(obj) if type(obj) is ndarray else arrays.reduce_array(obj)
@@ -200,6 +203,27 @@ class SuppliedPickler(ValuePickler):
     names_sentinels = True
 
 
+class _MetAClass(Exception):
+    pass
+
+
+class _EqualStringsAsOne(sets.StandingIn, ValuePickler):
+    """For a result that holds a class by value, so that it has the same bytes when made again.
+
+    A pickle shows whether two equal strings are one object. For a class's names that depends on
+    what its process has interned, and on how many copies of the class have arrived there.
+    """
+
+    def __init__(self, *arguments: Any) -> None:
+        self._strings: dict[str, str] = {}
+        super().__init__(*arguments)
+
+    def persistent_id(self, obj: Any) -> Any:
+        if type(obj) is str:
+            return self._strings.setdefault(obj, obj)
+        return super().persistent_id(obj)
+
+
 @functools.cache
 def _with_stand_ins(pickler: Any) -> Any:
     """A slower kind of this pickler, which is asked about every object."""
@@ -245,24 +269,37 @@ def encode(
     if kind.__module__ == "tidegraph.values.pieces" and kind.__name__ == "Pieces":
         return _join(sys.modules[kind.__module__].flatten(value), [])
 
+    try:
+        return _pickle(value, origin_of, pickler, extra)
+    except _MetAClass:
+        pass
+    return _pickle(value, origin_of, _EqualStringsAsOne, extra)
+
+
+def _pickle(
+    value: object, origin_of: origins.OriginOf | None, pickler: Any, extra: tuple[Any, ...]
+) -> bytes | Parts:
     file = io.BytesIO()
     found: list[pickle.PickleBuffer] = []
     first = pickler(*extra, file, 5, found.append)
     first.origin_of = None if sharing.is_pandas(value) else origin_of
     first.departure = scripts.Departure(value)
+    first.stops_at_classes = pickler is ValuePickler
     first.dump(value)
-    pickled, layout = file.getvalue(), BUFFERED
+    pickled = file.getvalue()
+    layout = WITH_SETS if pickler is _EqualStringsAsOne else BUFFERED
     shared = sharing.find_shared(first, functools.partial(_outside_pandas, value, pickler, extra))
-    if nans.PICKLED in pickled or sets.were_met(first, pickled):
+    has_missed = layout == BUFFERED and (nans.PICKLED in pickled or sets.were_met(first, pickled))
+    if has_missed:
         pickler, layout = _with_stand_ins(pickler), WITH_SETS
-    if shared or layout == WITH_SETS:
+    if shared or has_missed:
         file, found = io.BytesIO(), []
         second = pickler(*extra, file, 5, found.append)
         second.shared, second.origin_of = shared, first.origin_of
         second.departure = first.departure
         second.dump(value)
         pickled = file.getvalue()
-    elif not found:
+    elif layout == BUFFERED and not found:
         return _join([pickled], [])
     buffers = [buffer.raw() for buffer in found]
     count = len(buffers) + 1
