@@ -5,6 +5,7 @@ import errno
 import threading
 from typing import ClassVar
 
+import numpy as np
 import pytest
 
 from tests.bugs.marks import expect, open_bug
@@ -155,6 +156,35 @@ def test_what_only_a_constructor_can_give_is_kept():
     assert tags is Tags([1])
     assert only is Only()
     assert not locked.lock.locked()
+
+
+def test_attributes_that_a_base_leaves_out_are_kept_if_they_can_be():
+    class Counts(collections.Counter):
+        pass
+
+    class Share(np.float32):
+        pass
+
+    class Count(np.int64):
+        pass
+
+    for value in Counts("aab"), Share(0.5), Count(3):
+        value.unit, value.itself = "K", value
+        copy = decode(bytes(encode(value)))
+        assert (type(copy), copy, copy.unit) == (type(value), value, "K")
+        assert copy.itself is copy
+        value.lock = threading.Lock()
+        assert decode(bytes(encode(value))) == value
+
+
+def test_an_error_may_have_a_lock_in_a_slot():
+    class BusyError(Exception):
+        __slots__ = ("lock",)
+
+        def __init__(self):
+            self.lock = threading.Lock()
+
+    assert not decode(bytes(encode(BusyError()))).lock.locked()
 
 
 def test_it_may_hold_itself():

@@ -11,6 +11,7 @@ import contextlib
 import datetime
 import enum
 import sys
+import typing
 import weakref
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
@@ -25,6 +26,8 @@ _HEAP_TYPE: Final = 1 << 9
 _PLAIN_BASES: Final = (object, int, float, complex, str, bytes, tuple)
 _TIMES: Final = (datetime.date, datetime.datetime, datetime.time, datetime.timedelta)
 _EVERY_MEMBERS: Final = ("_value_", "_name_", "__objclass__", "_sort_order_", "_inverted_")
+_MADE_WITH_THE_CLASS: Final = ("__module__", "__doc__", "__slots__", "__slotnames__", "__dict__")
+_ATOMS: Final = (int, float, bool, str, bytes, type(None))
 
 _defined: Final["weakref.WeakSet[type]"] = weakref.WeakSet()
 _current: Final["weakref.WeakSet[type]"] = weakref.WeakSet()  # as a recipe has them
@@ -99,10 +102,51 @@ def guard(kind: type, reduced: tuple[Any, ...], *, redefine: bool) -> tuple[Any,
             _set_enum_state,
             (set_state, state, own, _further_values(kind), type(kind)),
         )
-    elif state[0].get("__slots__") and type(kind) in (type, abc.ABCMeta):
-        arguments[3]["__slots__"] = state[0]["__slots__"]  # or its objects would pickle otherwise
-    made = cloudpickle._get_or_create_tracker_id(kind), make, arguments
+    else:
+        state = _as_written(kind, state[0]), *state[1:]
+        if state[0].get("__slots__") and type(kind) in (type, abc.ABCMeta):
+            arguments[3]["__slots__"] = state[0][
+                "__slots__"
+            ]  # or its objects would pickle otherwise
+        if typing.is_typeddict(kind):  # whose metaclass adds that base, and refuses to be given it
+            bases = tuple(base for base in arguments[2] if base is not dict)
+            arguments = *arguments[:2], bases, *arguments[3:]
+        if kind.__qualname__ != kind.__name__:
+            arguments[3]["__qualname__"] = kind.__qualname__
+        if abstract := lineage.registered_with(kind):
+            set_state, state = _set_and_register, (set_state, state, abstract)
+    made: tuple[Any, ...] = cloudpickle._get_or_create_tracker_id(kind), make, arguments
+    if make is cloudpickle._make_skeleton_class and lineage.has_hooks(kind):
+        made += (lineage.plain_names(kind),)
     return _find_or_make, made, (set_state, state, redefine), None, None, _define
+
+
+def _set_and_register(kind: type, definition: tuple[Any, Any, list[Any]]) -> None:
+    set_state, state, abstract = definition
+    set_state(kind, state)
+    for each in abstract:
+        each.register(kind)
+
+
+def _as_written(kind: type, sent: dict[str, Any]) -> dict[str, Any]:
+    """Cloudpickle sorts a class's attributes, and leaves out those that a base has too."""
+    own = vars(kind).copy()
+    kept = {name: value for name, value in own.items() if name in sent or _is_needed(kind, name)}
+    return {"".join(name): value for name, value in (kept | sent).items()}
+
+
+def _is_needed(kind: type, name: str) -> bool:
+    """Unless it is inherited anyway from a library, whose object a copy would be parted from."""
+    value = vars(kind).get(name)
+    holders = [x for x in kind.__bases__ if name in vars(x) and vars(x)[name] is value]
+    if not holders or name in _MADE_WITH_THE_CLASS:
+        return False
+    inherited = next(vars(x)[name] for x in kind.__mro__[1:] if name in vars(x))
+    return (
+        inherited is not value
+        or type(value) in _ATOMS
+        or not cloudpickle._should_pickle_by_reference(holders[0])
+    )
 
 
 def _members_own(kind: Any) -> dict[str, dict[str, Any]]:
@@ -267,7 +311,9 @@ def _note_namesakes(names: dict[str, str]) -> None:
     _namesakes.update(names)
 
 
-def _find_or_make(tracker: str, make: Callable[..., type], arguments: tuple[Any, ...]) -> Any:
+def _find_or_make(
+    tracker: str, make: Callable[..., type], arguments: Any, names: list[str] | None = None
+) -> Any:
     """Cloudpickle makes a class even if it has one, which its bases might register instead."""
     if (known := cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(tracker)) is not None:
         return cloudpickle._lookup_class_or_track(tracker, known)
@@ -281,6 +327,8 @@ def _find_or_make(tracker: str, make: Callable[..., type], arguments: tuple[Any,
     is_scripts = make is cloudpickle._make_skeleton_class and not tracker.startswith(makers.PREFIX)
     with lineage.without_repeated_hooks(arguments[2] if is_scripts else ()):
         kind = make(*arguments)
+    for name in set() if names is None else {*lineage.plain_names(kind)} - {*names}:
+        type.__delattr__(kind, name)  # which a hook gave it, since it saw the class without a body
     lineage.copies.add(kind)
     return kind
 

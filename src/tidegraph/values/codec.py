@@ -104,6 +104,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.bits: set[int] = set()  # see ``randomness``
         self.departure = scripts.Departure()
         self._traced = 0
+        self._trial = subclasses.Trial()
         self._globals: sentinels.Globals | None = None
         self._cells: dict[int, tuple[Any, Any]] = {}  # by id, each with its stand-in
         self._pandas_owners: dict[int, Any] = {}  # by id
@@ -144,7 +145,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return reduced
         if isinstance(type(obj), enum.EnumType):
             return classes.reduce_member(obj)
-        if (reduced := subclasses.reduce_subclass(obj)) is not NotImplemented:
+        if (reduced := subclasses.reduce_subclass(obj, self._trial)) is not NotImplemented:
             return reduced
         reduce = definitions.REDUCERS.get(id(type(obj)))
         if reduce and (reduced := reduce(obj)) is not NotImplemented:

@@ -1,8 +1,12 @@
 """Keep what a script's classes know of their subclasses as it is in the script."""
 
+import abc
+import collections.abc
 import contextlib
 import dis
+import functools
 import itertools
+import numbers
 import types
 import weakref
 from collections.abc import Iterator
@@ -25,6 +29,7 @@ def without_repeated_hooks(bases: tuple[Any, ...]) -> Iterator[None]:
 
     They still run if one may reach a library, since what it did there has not.
     """
+    bases = types.resolve_bases(bases)  # such as ``Base[int]``
     ancestors = [kind for base in bases if isinstance(base, type) for kind in base.__mro__]
     owners = [x for x in ancestors if _HOOK in vars(x) and x not in (object, Generic)]
     are_safe = all(owner in copies and _keeps_to_copies(owner, ancestors) for owner in owners)
@@ -36,6 +41,30 @@ def without_repeated_hooks(bases: tuple[Any, ...]) -> Iterator[None]:
     finally:
         for owner, hook in hooks.items():
             type.__setattr__(owner, _HOOK, hook)
+
+
+def has_hooks(kind: type) -> bool:
+    return any(_HOOK in vars(x) and x not in (object, Generic) for x in kind.__mro__[1:])
+
+
+def plain_names(kind: type) -> list[str]:
+    """Of its own attributes, other than Python's."""
+    return [name for name in vars(kind).copy() if not name.startswith("__")]
+
+
+def registered_with(kind: type) -> list[abc.ABCMeta]:
+    """Which of Python's abstract containers and numbers."""
+    return [
+        x for x, members in _registers(abc.get_cache_token()) if any(y() is kind for y in members)
+    ]
+
+
+@functools.lru_cache(1)
+def _registers(_token: object) -> list[tuple[abc.ABCMeta, Any]]:
+    """Each with weak references to its members. The token changes with any of them."""
+    named = [*vars(collections.abc).values(), *vars(numbers).values()]
+    dump: Any = vars(abc)["_get_dump"]
+    return [(x, dump(x)[0]) for x in named if isinstance(x, abc.ABCMeta)]
 
 
 def _keeps_to_copies(owner: type, ancestors: list[type]) -> bool:

@@ -8,15 +8,17 @@ is left alone, and so is an installed library's, which may count on that.
 import collections
 import contextlib
 import copyreg
+import datetime
+import decimal
 import os
 import site
 import sys
 import sysconfig
 import types
-import weakref
+from collections.abc import Iterable
 from typing import Any, Final
 
-from tidegraph.values.lineage import pickles
+import cloudpickle
 
 _IMMUTABLE_TYPE: Final = 1 << 8
 _VALUES: Final = (tuple, int, float, complex, str, bytes)
@@ -31,6 +33,17 @@ _REPEATED: Final[dict[type, tuple[str, ...]]] = {
 """The methods that a default pickle would run."""
 
 _NATIVES: Final = tuple(_REPEATED)
+_FORGETFUL: Final = (
+    collections.Counter,
+    collections.defaultdict,
+    datetime.date,
+    datetime.time,
+    datetime.timedelta,
+    decimal.Decimal,
+)
+"""Their pickles leave out a subclass's attributes."""
+
+_BESIDE_SETATTR: Final = ("__new__", "__getattr__", "__getattribute__")  # which may count on it
 _HOOKS: Final = frozenset(
     f"__{name}__"
     for name in ("reduce", "reduce_ex", "getnewargs", "getnewargs_ex", "getstate", "setstate")
@@ -45,17 +58,82 @@ _INSTALLED: Final = tuple(
     )
 )
 
-_verdicts: Final = weakref.WeakKeyDictionary[type, dict[Any, bool]]()
+
+class Trial:
+    """Tells whether attributes can be pickled, during one value's pickle."""
+
+    def __init__(self) -> None:
+        self._pickler: Any = None
+
+    def passes(self, state: Any) -> bool:
+        """What has passed is remembered, since each object's may reach all the others."""
+        self._pickler = self._pickler or cloudpickle.Pickler(_Nowhere(), 5, lambda _: None)
+        try:
+            self._pickler.dump(state)
+        except Exception:
+            self._pickler = None  # which has noted what failed, too
+        return self._pickler is not None
 
 
-def reduce_subclass(obj: Any) -> Any:
+class _Nowhere:
+    def write(self, _: Any) -> None:
+        pass
+
+
+def reduce_subclass(obj: Any, trial: Trial) -> Any:
     """A reduction for ``obj``, or ``NotImplemented``."""
+    native: Any = type(obj)
+    if native.__flags__ & _IMMUTABLE_TYPE:
+        return NotImplemented
+    while not native.__flags__ & _IMMUTABLE_TYPE:
+        native = native.__base__
+    if native is object:
+        return _reduce_slots(obj)
+    reduced = _reduce_converting(obj, native, trial)
+    return _reduce_forgetful(obj, native, trial) if reduced is NotImplemented else reduced
+
+
+def _reduce_slots(obj: Any) -> Any:
+    """A default pickle fills slots through ``__setattr__``."""
+    kind: Any = type(obj)
+    if kind.__setattr__ is object.__setattr__ or not would_repeat(kind, ("__setattr__",)):
+        return NotImplemented
+    if any(name in vars(x) for x in _written(kind) for name in _BESIDE_SETATTR):
+        return NotImplemented
+    state = object.__getstate__(obj)
+    if type(state) is not tuple or _any_has_hooks(state[1].values()):
+        return NotImplemented
+    return _new, (object, kind), (object, {}, state), None, None, _fill
+
+
+def _reduce_forgetful(obj: Any, native: Any, trial: Trial) -> Any:
+    """With what the pickle of its base leaves out."""
+    kind = type(obj)
+    if not kind.__dictoffset__ or not _is_analysts(kind) or kind in copyreg.dispatch_table:
+        return NotImplemented
+    written = [x for x in _written(kind) if x is not collections.Counter]
+    if not all(_HOOKS.isdisjoint(vars(x)) for x in written):
+        return NotImplemented
+    if issubclass(kind, getattr(sys.modules.get("numpy"), "number", ())):
+        state: Any = object, {}, vars(obj) if vars(obj) and trial.passes(vars(obj)) else None
+        return _number, (kind, native, *obj.__reduce__()), state, None, None, _fill
+    if issubclass(kind, _FORGETFUL):
+        if not vars(obj) or vars(obj) is obj or not trial.passes(vars(obj)):
+            return NotImplemented
+        make, arguments, _, *items = (*obj.__reduce_ex__(5), None, None, None)[:5]
+        state = object, {}, vars(obj)
+        return (make, arguments, state, *items, _fill) if make is kind else NotImplemented
+    if native is not dict or vars(obj) is not obj or would_repeat(kind, _REPEATED[dict]):
+        return NotImplemented
+    if any(vars(x).get("__slots__") for x in written):
+        return NotImplemented
+    return _own_attributes, (kind,), None, None, iter(dict.items(obj))
+
+
+def _reduce_converting(obj: Any, native: Any, trial: Trial) -> Any:
     kind = type(obj)
     if not issubclass(kind, _NATIVES) or issubclass(kind, BaseExceptionGroup):
         return NotImplemented
-    native: Any = kind
-    while not native.__flags__ & _IMMUTABLE_TYPE:
-        native = native.__base__
     is_error = native.__module__ == "builtins" and issubclass(native, BaseException)
     if not would_repeat(kind, _REPEATED.get(BaseException if is_error else native, ())):
         return NotImplemented
@@ -66,36 +144,49 @@ def reduce_subclass(obj: Any) -> Any:
         return _value, (native, kind, native.__getnewargs__(obj)), state
     if would_repeat(kind, ("__new__",)):
         return NotImplemented  # which may give an object that exists already
-    if native is collections.defaultdict and state and not _travels(kind, state):
-        return NotImplemented  # its default pickle leaves those to its constructor
     if is_error:
         contents = native.args.__get__(obj)
     elif native is list:
         contents = list.copy(obj)
     else:
         contents = [x for pair in native.items(obj) for x in pair]
+    if not is_error and _may_count_on_refilling(kind, native, contents):
+        return NotImplemented
+    is_extra = native is collections.defaultdict or (is_error and type(state) is tuple)
+    if is_extra and state and not trial.passes(state):
+        return NotImplemented  # its default pickle leaves those to its constructor
     flat = native, _fields(native, obj), state, *contents  # since each level uses up the stack
     return _new, (native, kind), flat, None, None, _fill
 
 
+def _may_count_on_refilling(kind: type, native: type, contents: list[Any]) -> bool:
+    """Its reader may undo its writer, or its writer give an item what that item's pickle lacks."""
+    writers = ("append", "extend") if native is list else ("__setitem__",)
+    reader = "__iter__" if native is list else "items"
+    return would_repeat(kind, writers) and (
+        would_repeat(kind, (reader,)) or _any_has_hooks(contents)
+    )
+
+
+def _any_has_hooks(items: Iterable[Any]) -> bool:
+    """Whether the analyst has said how one of these is pickled."""
+    kinds = {id(type(item)): type(item) for item in items}.values()
+    written = (x for kind in kinds for x in _written(kind))
+    return any(not _HOOKS.isdisjoint(vars(x)) and _is_analysts(x) for x in written)
+
+
+def _written(kind: type) -> list[type]:
+    return [x for x in kind.__mro__ if not (x.__flags__ & _IMMUTABLE_TYPE or _is_generated(x))]
+
+
 def would_repeat(kind: type, methods: tuple[str, ...]) -> bool:
     """Whether the analyst wrote one of these methods, and nobody said how to pickle the class."""
-    written = [x for x in kind.__mro__ if not (x.__flags__ & _IMMUTABLE_TYPE or _is_generated(x))]
+    written = _written(kind)
     return (
         any(name in vars(x) and _is_analysts(x) for x in written for name in methods)
         and all(_HOOKS.isdisjoint(vars(x)) for x in written)
         and kind not in copyreg.dispatch_table
     )
-
-
-def _travels(kind: type, state: Any) -> bool:
-    """Tried once for attributes of the same types, since each object's may reach all the others."""
-    parts = state if type(state) is tuple else (state,)
-    form = tuple(id(type(value)) for part in parts for value in (part or {}).values())
-    known = _verdicts.setdefault(kind, {})
-    if form not in known:
-        known[form] = pickles(state)
-    return known[form]
 
 
 def _is_generated(kind: type) -> bool:
@@ -127,8 +218,10 @@ def _fields(native: type, obj: Any) -> dict[str, Any]:
 def _value(native: Any, kind: Any, arguments: tuple[Any]) -> Any:
     """Its own constructor may keep one object for each value, so that is asked first."""
     with contextlib.suppress(Exception):
-        made = kind.__new__(kind, *(arguments[0] if hasattr(kind, "_fields") else arguments))
-        if type(made) is kind and _is_same(native.__getnewargs__(made), arguments):
+        given = arguments[0] if hasattr(kind, "_fields") else arguments
+        made = kind.__new__(kind, *given)
+        is_same = type(made) is kind and _is_same(native.__getnewargs__(made), arguments)
+        if is_same and made is kind.__new__(kind, *given):  # or it may have other attributes
             return made
     return native.__new__(kind, *arguments)
 
@@ -141,6 +234,16 @@ def _is_same(first: tuple[Any], second: tuple[Any]) -> bool:
 
 def _new(native: Any, kind: type) -> Any:
     return native.__new__(kind)
+
+
+def _number(kind: type, native: Any, make: Any, arguments: tuple[Any, ...]) -> Any:
+    return native.__new__(kind, make(*arguments))
+
+
+def _own_attributes(kind: Any) -> Any:
+    made = kind.__new__(kind)
+    object.__setattr__(made, "__dict__", made)
+    return made
 
 
 def _fill(obj: Any, definition: tuple[Any, ...]) -> None:

@@ -6,6 +6,7 @@ each ``cache_clear`` in the analyst's own modules, and every later graph carries
 
 import contextlib
 import functools
+import gc
 import itertools
 import sys
 import threading
@@ -20,6 +21,7 @@ Cleared = tuple[tuple[str, str, int], ...]
 
 _WRAPPERS: Final = (CACHED, types.FunctionType, staticmethod, classmethod)
 _MOST_WRAPPERS: Final = 8  # around one function
+_MOST_HELD: Final = 1000  # by a dictionary or an object that is searched
 
 _clock: Final = itertools.count()
 _lock: Final = threading.RLock()
@@ -39,7 +41,7 @@ class _Attributes(dict[str, Any]):
 
 
 def cleared(modules: Iterable[str]) -> Cleared:
-    """In a client. One that is imported or reloaded later is empty too, unlike an executor's."""
+    """In a client. One that is imported or reloaded later counts too, if it is still empty."""
     with _lock:
         emptied = next(_clock)  # 0 the first time, when no executor has anything
         for name in modules:
@@ -61,7 +63,8 @@ def _watch(cached: Any, emptied: int) -> bool:
     if "cache_clear" not in vars(cached):
         clear = functools.partial(_clear, cached)
         cached.__dict__ = attributes = _Attributes(vars(cached), cache_clear=clear)
-        attributes.emptied = emptied
+        # The import may have filled it, and no executor would run that again.
+        attributes.emptied = 0 if CACHED.cache_info(cached).currsize else emptied
     return type(vars(cached)) is _Attributes
 
 
@@ -88,6 +91,7 @@ def _globals_of(name: str) -> dict[str, Any]:
 def _cached_in(module: str, named: dict[str, Any]) -> dict[str, Any]:
     """Its functions and its classes' methods, under any decorators. It runs none of their code."""
     found, items = {}, list(named.copy().items())
+    items += [x for name, item in items.copy() for x in _held_by(module, name, item)]
     for name, item in items:  # which grows
         kind = type(item)
         if issubclass(kind, type):
@@ -99,7 +103,25 @@ def _cached_in(module: str, named: dict[str, Any]) -> dict[str, Any]:
             if kind is CACHED and not _is_anothers(item, module):
                 found[name] = item
             items.append((f"{name}/", getattr(item, "__wrapped__", None)))
+            items += _enclosed_by(name, item)
     return found
+
+
+def _held_by(module: str, name: str, item: Any) -> list[tuple[str, Any]]:
+    """The cached functions of a dictionary, or of an object of one of the module's classes."""
+    if type(item) is not dict and vars(type(item)).get("__module__") == module:
+        with contextlib.suppress(Exception):
+            item = object.__getattribute__(item, "__dict__")
+    if type(item) is not dict or len(item) > _MOST_HELD or name.startswith("__"):
+        return []
+    held = item.copy().items()
+    return [(f"{name}[{key}]", x) for key, x in held if type(x) is CACHED and type(key) is str]
+
+
+def _enclosed_by(name: str, item: Any) -> list[tuple[str, Any]]:
+    cells = item.__closure__ or () if type(item) is types.FunctionType else ()
+    held = ((at, x) for at, cell in enumerate(cells) for x in gc.get_referents(cell))
+    return [(f"{name}/{at}", x) for at, x in held if type(x) is CACHED]
 
 
 def _is_anothers(cached: Any, module: str) -> bool:
