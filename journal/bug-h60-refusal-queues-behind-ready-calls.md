@@ -11,3 +11,5 @@
 **Test.** `tests/bugs/writers/refusal_queues_behind_ready_calls.py`.
 
 **Cost.** None that we know of.
+
+**Again.** Another tester made one ready call of 300 MB, whose upload held that thread without limit. Queued calls are now refused as soon as a silence is noticed, and while an upload stands still and calls are queued, the scheduler is asked four times a second whether it is there. `tests/bugs/core/refusal_queues_behind_a_large_call.py` shows it.

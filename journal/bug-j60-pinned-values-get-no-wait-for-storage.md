@@ -11,3 +11,5 @@
 **Test.** `tests/bugs/core/guarded_value_gets_no_wait_for_a_mount.py` and `guarded_value_waits_for_absent_storage.py`.
 
 **Cost.** Such a value whose pack really is damaged is made again 30 s later. While the scheduler knows that the storage is away, it is waited for without limit, as that graph's results are.
+
+**Again.** A third tester read the graph's first result just after the mount came, by when the value had been given up. Now any pinned value gets the 30 s, and only the unlimited wait needs something to have been read. `guarded_value_is_read_after_the_mount.py` shows it.

@@ -14,8 +14,8 @@ Handshakes were taken in order of arrival, so a client, which has 4 s, waited be
 
 A client says what it is in the first bytes of TLS, as the server's name, and has a queue of its own in the scheduler and the multiplexer (`net/acceptor.py`). That submission now takes 0.3 s, and 2.0 s on the shared core. Workers that use the administrator's file count as clients.
 
-**Still open.** Healthy workers were sometimes isolated on hundreds of machines, probably for being too busy to answer a knock in 3 s. To reproduce that, 24 workers rechunked on two cores beside 16 busy processes, for over a minute. Workers turned late and silent, but none was isolated. One cause was found later, and shown on six simulated machines and four real workers: a worker stalls for 3 to 4 s just as its links are tried. Its peers' tries time out, and it is answering again by the time that they are reported, so they all count. It is isolated for some seconds. Whether that is all that happened on the large clusters is not known. A longer patience would also slow the finding of links that are really bad, and was not tried blind.
+**Still open.** Healthy workers were sometimes isolated on hundreds of machines, probably for being too busy to answer a knock in 3 s. To reproduce that, 24 workers rechunked on two cores beside 16 busy processes, for over a minute. Workers turned late and silent, but none was isolated. One cause was found later, and shown on six simulated machines and four real workers: a worker stalls for 3 to 4 s just as its links are tried. Its peers' tries time out, and it is answering again by the time that they are reported, so they all count. It was isolated for some seconds. Failed tries of a worker that has just been silent no longer count (`policy/links.py`), so a really bad link to one that keeps stalling is found later. Whether that is all that happened on the large clusters is not known. A longer patience would also slow the finding of links that are really bad, and was not tried blind.
 
-**Test.** `test_graphs_survive_a_failover_by_name[4.0]` and `test_a_client_overtakes_workers_that_dialed_first`. `test_a_worker_that_stalls_once_is_not_isolated`, in `tests/sim/test_busy_clusters.py`, is expected to fail.
+**Test.** `test_graphs_survive_a_failover_by_name[4.0]` and `test_a_client_overtakes_workers_that_dialed_first`. `test_a_worker_that_stalls_once_is_not_isolated`, in `tests/sim/test_busy_clusters.py`, shows the stall. No test shows anything beyond that.
 
 **Cost.** A handshake every fifth of a lease, only while an attempt hangs. Somebody on the network can tell clients' connections from workers'.

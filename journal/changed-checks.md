@@ -1029,3 +1029,14 @@ Judged by two independent testers, who read them and did not run them.
 | Clients whose cluster file has gone are closed between tests | No assertion is weaker. It hides a leak between tests, whose source was not found |
 | Simulator: two copies are judged in the step that calls a job done | As strict as the old check, which the first form was not |
 | A pack with one missing value used to have to fail, in `test_packs.py` and the simulator's storage | That was J58. The new checks are as strict: a missing value never counts as saved |
+
+## Checks that changed with the last fixes
+
+Judged by an independent tester, who read them and did not run them.
+
+| Check | Verdict |
+|---|---|
+| Two tests of V44 no longer look at `__subclasses__()` | **Weaker**, since that part of the fix was undone. The check survives as an expected failure, except for grandchildren |
+| `test_state_mirror.py`: an earlier release's revocation, and an old state that is put back | As strict, and stricter. A list that is rewritten without the lock is no longer tested |
+| `test_an_analyst_who_is_added_again_to_a_lost_list_keeps_their_jobs` | Stricter |
+| `test_a_drain_writes_a_pack_again_only_if_it_has_gone` | The old one demanded the rewriting that lost data. As strict |

@@ -47,3 +47,11 @@ with the workloads `anomaly`, `quadratic-means`, `vorticity`, `regional-means`, 
 | A small calm night, in seconds | 12.9 (10.4 to 14.9) | 11.2 (9.5 to 12.1) |
 
 The detached job and both writes are slower beyond doubt. A round trip is probably 2 ms slower, though the ranges overlap. The night shows no cost.
+
+## The fixes after those
+
+From 095848c to bfc024f, a netCDF file of 200 chunks of 4 MB went from 2,357 to 2,894 ms, and one of 2,000 chunks of 8 kB from 2,002 to 3,159.
+The ranges of the other figures overlap.
+
+Each `submit` looks at every module of the analyst's own, for edits and emptied caches. With the 330 of the test suite, a loop of 3,000 calls took
+11 s and 1,000 graphs, against 2.4 s and 200 with none, in one run on a busy machine. So a slow loop shares fewer graphs.

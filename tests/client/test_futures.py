@@ -6,6 +6,8 @@ import gc
 import operator
 import os
 import queue
+import subprocess
+import sys
 import threading
 import time
 import types
@@ -45,10 +47,20 @@ def test_a_large_map_is_one_submission(client):
     eventually(lambda: holds_nothing(client))
 
 
-def test_a_loop_of_calls_shares_graphs(client):
-    before = graphs_submitted(client)
+LOOP_OF_CALLS = """
+import sys, tidegraph
+with tidegraph.Client(sys.argv[1], progress=False) as client:
     futures = [client.submit(abs, -i) for i in range(3000)]
     assert client.submit(sum, futures).result() == sum(range(3000))
+"""
+
+
+def test_a_loop_of_calls_shares_graphs(cluster, client):
+    """In a process of its own. Here each call would look at all of the suite's modules, and could
+    take as long as the scheduler does to accept the one before, so that none had any to wait for.
+    """
+    before = graphs_submitted(client)
+    subprocess.run([sys.executable, "-c", LOOP_OF_CALLS, cluster.cluster_file], check=True)
     assert graphs_submitted(client) < before + 1500
 
 

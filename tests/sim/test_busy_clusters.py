@@ -9,7 +9,6 @@ from tidegraph.sim.cluster.world import World
 from tidegraph.sim.model.environment import Conditions
 from tidegraph.sim.model.nodes import Machine
 
-STALLED = open_bug("K14: tries that a stall has failed count against a worker's links")
 CROWDED = open_bug("K15: a wait for a turn has no bound")
 
 
@@ -18,7 +17,7 @@ def cluster(machines):
     return world, [world.add_worker(Machine(f"w{n}", f"host{n}")) for n in range(machines)]
 
 
-@pytest.mark.parametrize("stall", [0.0, pytest.param(3.3, marks=STALLED), 6.0])
+@pytest.mark.parametrize("stall", [0.0, 3.3, 6.0])
 def test_a_worker_that_stalls_once_is_not_isolated(stall):
     """It stalls just before its links are first tried."""
     world, (worker, *_) = cluster(6)

@@ -64,13 +64,16 @@ def launch(
     surroundings: Environment | None = None,
     refusable: bool = True,
     patient: bool = True,
+    silent: Callable[[], object] = bool,
+    stalled: Callable[[], object] = bool,
 ) -> RemoteGraph:
     """Return once the scheduler has accepted the graph, and all of it has been pickled.
 
     The caller may then change its arguments freely. Tasks start running well before that.
     None starts if this raises ``SchedulerUnavailable``. A detached one starts once it is saved.
     A graph that is not ``refusable`` is left waiting for a silent scheduler, not yet accepted:
-    at once, unless we are ``patient``.
+    at once, unless we are ``patient``. ``silent`` is called if that patience runs out, and
+    ``stalled`` every tick while a large upload stands still.
     """
     chunks = compiled.recipes()
     first = next(chunks)  # most graphs that cannot be pickled never reach the scheduler
@@ -134,8 +137,10 @@ def launch(
             pass
         if (refusable or connection.closed) and remote.withdraw():
             raise connection.unavailable()
+        if patient and not remote.accepted.is_set():
+            silent()
         if not whole:
-            _stream(connection, remote, rest)
+            _stream(connection, remote, rest, stalled)
         if remote.detached:
             _await_delivery(connection, remote)
     except BaseException as error:
@@ -202,7 +207,12 @@ def _check_sources(compiled: CompiledGraph, session: Session) -> None:
             raise GraphError("the graph reads data that was persisted on another cluster")
 
 
-def _stream(connection: Connection, remote: RemoteGraph, parcels: Iterable[upload.Parcel]) -> None:
+def _stream(
+    connection: Connection,
+    remote: RemoteGraph,
+    parcels: Iterable[upload.Parcel],
+    stalled: Callable[[], object],
+) -> None:
     queue = remote.upload
     for parcel in parcels:
         if remote.failure is not None:
@@ -212,7 +222,8 @@ def _stream(connection: Connection, remote: RemoteGraph, parcels: Iterable[uploa
         if isinstance(parcel.message, RecipeChunk):
             queue.give_way()
         while queue.full:
-            queue.moved.wait(TICK)
+            if not queue.moved.wait(TICK):
+                stalled()
             queue.moved.clear()
     connection.post(queue.pump)
 

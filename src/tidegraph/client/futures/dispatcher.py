@@ -31,7 +31,7 @@ from tidegraph.client.futures.chores import Chores
 from tidegraph.client.futures.freezing import Frozen, freeze
 from tidegraph.client.futures.future import Deadline, Future, Key, as_settled
 from tidegraph.client.job import Job, Plan
-from tidegraph.errors import FutureCancelled, GraphError, SchedulerUnavailable
+from tidegraph.errors import ClusterError, FutureCancelled, GraphError, SchedulerUnavailable
 from tidegraph.graph import once
 from tidegraph.graph.compile.compiler import collector_paused, compile_graph
 from tidegraph.graph.dask.persisted import CHOSEN_KEYS, Persisted
@@ -46,6 +46,7 @@ from tidegraph.values import classes
 _PAUSE_PER_BATCH, _LONGEST_PAUSE = 0.0002, 0.1
 _MOST_NOTICES: Final = 10_000
 _POLL_SECONDS: Final = 0.02  # for the end of a write
+_ASK_SECONDS: Final = 0.25
 
 # A key stands for its future in Dask's graphs, and in the names of whatever is made from it, which
 # may outlive the future. So no key is ever used again.
@@ -96,6 +97,8 @@ class Dispatcher:
         # For its own thread only.
         self._readers: dict[Call, list[Unsent]] = {}  # by unfinished input
         self._busy: list[Batch] = []
+        self._groups: deque[tuple[Terms, list[Unsent]]] = deque()  # yet to go in this turn
+        self._asked_at = 0.0  # whether the scheduler is there
         self._postponed: dict[frozenset[claims.Claims], list[Unsent]] = {}
 
     # For any thread.
@@ -218,7 +221,7 @@ class Dispatcher:
         if len(self._busy) > 1:
             time.sleep(min(_LONGEST_PAUSE, _PAUSE_PER_BATCH * len(self._busy)))
         news += [self._news.get() for _ in range(self._news.qsize())]
-        groups: list[tuple[Terms, list[Unsent]]] = []
+        groups = self._groups
         ready = self._ready_after(self._unpostponed(news))
         for terms, run in itertools.groupby(ready, lambda item: item.terms):
             group = next((items for other, items in groups if other == terms), None)
@@ -228,7 +231,8 @@ class Dispatcher:
         silences = self._silences
         for terms, items in groups:
             self._refuse_late(terms, items)
-        for terms, items in groups:
+        while groups:
+            terms, items = groups.popleft()
             try:
                 self._send(terms, items, patient=self._silences == silences)
             except Exception as error:
@@ -281,6 +285,29 @@ class Dispatcher:
             late = [item for item in items if item.silences < self._silences]
             self._fail(late, self._connection.unavailable())
 
+    def _note_silence(self) -> None:
+        """Refuse what has queued behind it now, since the upload in hand may never end."""
+        self._silences += 1
+        news = [self._news.get() for _ in range(self._news.qsize())]
+        for event in [items for _, items in self._groups] + news:
+            if isinstance(event, list):
+                refusable = [item for item in event if item.terms.refusable]
+                self._fail(refusable, self._connection.unavailable())
+        for event in news:
+            self._news.put(event)
+
+    def _look_for_silence(self) -> None:
+        """An upload that stands still may only be waiting for its graph to be admitted."""
+        queued = self._groups or not self._news.empty()
+        if queued and time.monotonic() > self._asked_at + _ASK_SECONDS:
+            try:
+                self._connection.status()
+            except SchedulerUnavailable:
+                self._note_silence()
+            except ClusterError:
+                pass
+            self._asked_at = time.monotonic()
+
     def _send(self, terms: Terms, items: list[Unsent], patient: bool) -> None:
         """A turn waits out one silence at most, since new calls queue behind it."""
         self._refuse_late(terms, items)
@@ -311,9 +338,10 @@ class Dispatcher:
             terms.environment,
             terms.refusable,
             patient,
+            self._note_silence,
+            self._look_for_silence,
         )
         assert isinstance(batch, Batch)
-        self._silences += patient and not batch.accepted.is_set()
         self._busy.append(batch)
 
 

@@ -65,6 +65,7 @@ class Folders:
         self._loop = asyncio.get_running_loop()
         self._due: dict[int, asyncio.TimerHandle] = {}
         self._begun: set[int] = set(resumed)  # graphs that may have a folder
+        self._making: set[int] = set()
         self._namer = DaemonPool(1, "tidegraph-folders")  # one thread, which keeps the order
         self._deleter = DaemonPool(1, "tidegraph-delete")  # slow work, which must not hold that up
         self._unwanted: set[Path] = set()
@@ -75,9 +76,14 @@ class Folders:
         self._due[graph] = self._loop.call_later(self._delay, self._make, graph)
 
     def hurry(self, graph: int) -> None:
-        """A worker is about to write there. If it is too early, it is asked again."""
+        """A worker is about to write there. If it is too early, it is asked again.
+
+        A folder that was made before may have gone since, in a purge of old or empty ones.
+        """
         if (timer := self._due.get(graph)) is not None:
             timer.cancel()
+            self._make(graph)
+        elif graph in self._begun and graph not in self._making:
             self._make(graph)
 
     def make_now(self, graph: int) -> asyncio.Future[Path]:
@@ -129,6 +135,7 @@ class Folders:
 
     def _make(self, graph: int) -> None:
         def made(making: asyncio.Future[None]) -> None:
+            self._making.discard(graph)
             error = making.exception()
             if error and not self.problem:
                 logger.warning("cannot make a folder for checkpoints: %s", error)
@@ -136,8 +143,9 @@ class Folders:
             if error and graph in self._begun:
                 self._due[graph] = self._loop.call_later(_RETRY_SECONDS, self._make, graph)
 
-        del self._due[graph]
+        self._due.pop(graph, None)
         self._begun.add(graph)
+        self._making.add(graph)
         folder = graph_folder(self.root, self._epoch, graph)
         self._namer.run(lambda: _make_private(folder)).add_done_callback(made)
 

@@ -14,15 +14,17 @@ import fcntl
 import functools
 import hashlib
 import importlib
+import itertools
 import json
 import os
 import pickle
 import signal
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any, Final
+from typing import Any, BinaryIO, Final
 
 import msgspec
 
@@ -31,7 +33,8 @@ from tidegraph.runtime.confinement import NOWHERE, Policy, confine
 
 _CONFINE_SECONDS: Final = 20
 _SET_PARENT_DEATH_SIGNAL: Final = 1
-_LONGEST_WAIT: Final = 20.0  # for another worker's compiler, which may be frozen
+_POLL_SECONDS: Final = 0.05
+_SILENT_POLLS: Final = 100  # after which another worker's compiler is taken to be frozen
 _COMPILING: Final = ("NumbaBase.gufunc", "groupndreduce.gufunc", "ndreduce.gufunc")
 
 AHEAD: Final = b"ahead"
@@ -87,28 +90,61 @@ def _compile_ahead(folder: Path) -> None:
         hooks.activate(False)
         return _compile_once(folder, description)
 
-    with open(folder / "ahead", "a") as marker, contextlib.suppress(BlockingIOError):
-        fcntl.flock(marker, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        if not os.fstat(marker.fileno()).st_size:
-            hooks = share(ask)
-            importlib.import_module("numbagg").nanmedian(sys.modules["numpy"].ones((2, 2)), axis=0)
-            print("done", file=marker, flush=True)
+    def compile_all() -> bytes:
+        importlib.import_module("numbagg").nanmedian(sys.modules["numpy"].ones((2, 2)), axis=0)
+        return b"done\n"
+
+    hooks = share(ask)
+    _make_once(folder / "ahead", compile_all)
 
 
 def _compile_once(folder: Path, description: bytes) -> bytes:
     path = Path(folder, hashlib.sha256(description).hexdigest())
-    with open(f"{path}.lock", "w") as lock:
-        give_up = time.monotonic() + _LONGEST_WAIT
-        while not path.exists() and time.monotonic() < give_up:
-            try:
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                break
-            except BlockingIOError:
-                time.sleep(0.02)
-        if not path.exists():
-            (draft := Path(f"{path}.{os.getpid()}")).write_bytes(_compile(description))
-            draft.replace(path)
+    return _make_once(path, functools.partial(_compile, description))
+
+
+def _make_once(path: Path, make: Callable[[], bytes]) -> bytes:
+    """Wait for whoever is making this file, however slowly, unless they die or are frozen.
+
+    Beginning again beside a slow compiler would take twice as long. Each frozen one keeps its
+    lock, so the rest go on to the next.
+    """
+    turns = itertools.count()
+    while not path.exists():
+        with open(f"{path}.{next(turns)}.lock", "ab", buffering=0) as lock:
+            if _take(lock, path.exists) and not path.exists():
+                with _showing_life(lock):
+                    (draft := Path(f"{path}.{os.getpid()}")).write_bytes(make())
+                    draft.replace(path)
     return path.read_bytes()
+
+
+def _take(lock: BinaryIO, is_needless: Callable[[], bool]) -> bool:
+    silent, seen = 0, 0
+    while silent < _SILENT_POLLS and not is_needless():
+        with contextlib.suppress(BlockingIOError):
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return True
+        time.sleep(_POLL_SECONDS)
+        touched = os.fstat(lock.fileno()).st_mtime_ns
+        silent, seen = (silent + 1) * (touched == seen), touched
+    return False
+
+
+@contextlib.contextmanager
+def _showing_life(lock: BinaryIO) -> Iterator[None]:
+    def touch() -> None:
+        with contextlib.suppress(OSError):
+            while not over.wait(5 * _POLL_SECONDS):
+                os.utime(lock.fileno())
+
+    over = threading.Event()
+    (thread := threading.Thread(target=touch, daemon=True)).start()
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join()
 
 
 def _compile(description: bytes) -> bytes:

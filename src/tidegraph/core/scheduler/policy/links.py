@@ -28,6 +28,8 @@ def observe(s: Cluster, w: Worker, pong: Pong) -> None:
         return
     for peer, reached in pong.links_tried.items():
         if (other := records.get(peer)) is not None and peer in s.workers and s.responsive[peer]:
+            if not reached and s.now < other.excused_until:
+                continue
             if reached or not s.workers[peer].isolated:
                 own.outward += tuning.LINK_WEIGHT * ((not reached) - own.outward)
             if reached or not w.isolated:
@@ -44,6 +46,9 @@ def reconsider(s: Cluster) -> None:
     if not pool.reach and len({w.peer.host for w in able}) <= tuning.LINKS_PER_ROUND:
         return
     pool.reach = {name: pool.reach.get(name) or Reach() for name in s.workers}
+    for w in s.workers.values():
+        if w.silent_ticks >= tuning.SILENT_TICKS:
+            pool.reach[w.id].excused_until = s.now + (tuning.SILENT_TICKS + 2) * s.tick_seconds
     unwanted = _choose_isolated(s, able)
     for w in able:
         if w.isolated != (w.id in unwanted):

@@ -231,6 +231,6 @@ def _save_stranded(s: Cluster, g: Graph, tasks: Ints) -> None:
     under_way = [task for _, part, _ in g.copies.saving.values() for task in part]
     for holder, part in by_holder(s, g, tasks[~np.isin(tasks, under_way)]):
         packs = view(g.copies.saved).take(part) if g.copies.saved else np.zeros_like(part)
-        for pack, group in columns.grouped(packs * (packs > s.restart_ticket), part):
+        for pack, group in columns.grouped(packs, part):
             if not commands.is_fresh(s, g, pack, holder.id):
                 commands.save(s, g, holder, columns.ints(group), unless=pack)

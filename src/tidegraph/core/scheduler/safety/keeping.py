@@ -93,7 +93,7 @@ def _is_to_be_saved(s: Cluster, g: Graph, task: int) -> bool:
 def is_fresh(s: Cluster, g: Graph, pack: int, holder: int) -> bool:
     """Whether a drain may rely on a pack. An older one may be on other storage, or purged."""
     began = s.workers[holder].drain_ticket if holder in s.workers else 0
-    return pack > s.restart_ticket and g.copies.seen.get(pack, pack) > began
+    return g.copies.seen.get(pack, pack) > max(s.restart_ticket, began)
 
 
 def is_confirmed(g: Graph) -> bool:

@@ -17,6 +17,7 @@ from tidegraph.core.scheduler.safety import (
     ingest,
     keeping,
     pruning,
+    repair,
     shelving,
 )
 from tidegraph.core.scheduler.safety.ingest import MalformedError, require
@@ -118,6 +119,9 @@ def on_submit(s: Cluster, client: Client, submit: Submit) -> None:
         pairs = zip(listed.tasks, listed.source_tasks, strict=True)
         g.lending.imports.update((task, (source, output)) for task, output in pairs)
         imports.claim(g, listed.tasks)
+        if source.closed and source.failure is None:  # or what these are made from could go
+            for output in listed.source_tasks:
+                repair.reclaim_output(s, source, output)
     if _is_small(g):
         _admit(s, g)
         if any(other.tally.outputs_left and not _is_small(other) for other in s.graphs.values()):

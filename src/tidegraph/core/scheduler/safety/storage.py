@@ -111,11 +111,11 @@ def on_not_restored(s: Cluster, w: Worker, g: Graph, task: int) -> None:
 def _is_worth_waiting_for(s: Cluster, w: Worker, g: Graph, task: int) -> bool:
     """Storage that is not mounted yet looks like a pack that has gone."""
     kept = g.flags[task] & OUTPUT and (g.submit.persist or g.submit.keep_seconds)
-    relied_on = task in g.copies.pinned and g.lending.sealed
-    if not (kept or relied_on or g.flags[task] & AT_MOST_ONCE):
+    promised = kept or g.flags[task] & AT_MOST_ONCE
+    if not (promised or task in g.copies.pinned):
         return False
-    if s.settings.storage_away:
-        return True  # until the scheduler is restarted, with the storage or without asking for it
+    if s.settings.storage_away:  # until a restart, with the storage or without asking for it
+        return bool(promised or g.lending.sealed)
     tries, lease = (task, -g.copies.saved[task]), s.settings.lease
     # Giving one up calls for those that it was made from, which must not each wait in turn,
     # unless this worker is too new to have had its time.
