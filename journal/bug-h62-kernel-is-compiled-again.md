@@ -2,7 +2,7 @@
 
 **Found by:** CI, and the developers.
 
-**How it showed.** `test_fault_spell.py` once missed promise 4's deadline in CI, with no logs kept. Copies of it on crowded cores mostly ended 15 to 27 s after the last fault, but two of the first 35 took 45 and 48 s. Both spent the difference on the median's kernel. None missed the deadline, so that this was CI's cause is likely, but not proved.
+**How it showed.** `test_fault_spell.py` once missed promise 4's deadline in CI, with no logs kept. Copies of it on crowded cores mostly ended 15 to 27 s after the last fault, but five of 40 took 30 to 48 s. The slowest two spent the difference on the median's kernel. None missed the deadline, so that this was CI's cause is likely, but not proved.
 
 **Cause.** Only one worker of a machine compiled ahead, and if that one died, the others never tried again. Then a task waited 20 s for the next worker's compiler, gave it up seconds before it ended, and began from the start.
 
