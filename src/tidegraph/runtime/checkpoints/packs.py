@@ -18,6 +18,7 @@ from typing import Final, NamedTuple
 
 import msgspec
 
+from tidegraph.net.auth.clusterfile import sync_folder
 from tidegraph.protocol.wire import PIECE_BYTES
 
 _FOOTER: Final = struct.Struct("<Q32s")
@@ -68,7 +69,7 @@ def write(
     pieces_of: Callable[[int], Iterable[memoryview]],
     progress: Progress,
 ) -> dict[int, int]:
-    """Write the pack and give the sizes of its values, or raise ``OSError`` and leave nothing.
+    """Write the pack and give the sizes of its values, or raise ``OSError`` and leave no part.
 
     A value that ``pieces_of`` cannot give is left out, since the others may have no other copy.
     This makes no folder, so a writer that is too late for its graph fails.
@@ -98,6 +99,9 @@ def write(
             os.fsync(file.fileno())
         progress()
         unfinished.rename(name.path(root))
+        for folder in unfinished.parents[:3]:  # up to the storage, since each may be new
+            sync_folder(folder)
+            progress()
     except OSError:
         with contextlib.suppress(OSError):
             unfinished.unlink()
