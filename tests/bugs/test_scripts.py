@@ -101,6 +101,7 @@ NEEDS = [
             "storage_mounted_",
             "mirror_mounted_",
             "hung_mirror_",
+            "failed_mount_",
             "state_disk_mounted_",
             "cluster_file_mounted_",
             "second_mount_",
@@ -119,7 +120,14 @@ NEEDS = [
     (
         "FUSE",
         lambda: os.access("/dev/fuse", os.R_OK | os.W_OK),
-        ("hung_mirror_", "hung_spill_disk_", "hung_home_", "short_spill_", "slow_spill_"),
+        (
+            "hung_mirror_",
+            "hung_spill_disk_",
+            "hung_home_",
+            "short_spill_",
+            "slow_spill_",
+            "failed_mount_",
+        ),
     ),
     (
         "a C compiler",

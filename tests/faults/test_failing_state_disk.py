@@ -66,6 +66,8 @@ def test_every_living_graph_is_saved_again_once_the_disk_works(rig, diary, filed
         os.kill(rig.scheduler.pid, signal.SIGTERM)
         rig.scheduler.process.wait(PATIENCE)
         rig.start_scheduler()
+        # Its first snapshot begins a new log, which must be the one that ``late`` makes long.
+        eventually(lambda: len(list(rig.folder.glob("*.private/state/epoch-*/log-*"))) == 1)
     late, expected_late = gated(rig, "late")
 
     meanwhile = Stencil(rig, width=2)

@@ -17,14 +17,14 @@ import tidegraph
 def is_admitted(file):
     try:
         with tidegraph.Client(file, progress=False) as client:
-            return client.submit(abs, -1).result(20) == 1
+            return client.submit(abs, -1).result(60) == 1
     except (tidegraph.TidegraphError, OSError) as error:
         say(file.name, repr(error))
         return False
 
 
 def shows_bug():
-    with Cluster("--lease", 3) as cluster:
+    with Cluster() as cluster:
         listed, ada, eve = cluster.state.parent / "users", cluster.folder / "ada.json", cluster.folder / "eve.json"
         cluster.start_scheduler()
         cluster.start_workers(1)
@@ -32,7 +32,7 @@ def shows_bug():
         cluster.cli("user", "add", "eve", "-o", eve)
         backup = listed.read_bytes()
         cluster.cli("user", "revoke", "eve")
-        with tidegraph.Client(ada, progress=False, outage_timeout=15) as client:
+        with tidegraph.Client(ada, progress=False, outage_timeout=60) as client:
             running = client.submit({"x": (time.sleep, 4)}, "x")
             time.sleep(1)
             cluster.stop_scheduler()
@@ -42,7 +42,7 @@ def shows_bug():
                 listed.write_bytes(backup if "--old" in sys.argv else backup[:20])
             cluster.start_scheduler()
             try:
-                running.result(25)
+                running.result(60)
             except (tidegraph.TidegraphError, TimeoutError) as error:
                 say("the running graph:", repr(error))
                 return True

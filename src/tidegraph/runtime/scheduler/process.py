@@ -74,9 +74,8 @@ async def scheduler(
             await home.require_named(config.cluster_file, [], About.of(cluster))
         else:
             if config.state_mirror is not None:
-                check = home.mount_check(
-                    config.cluster_file, config.state_mirror, About.of(cluster)
-                )
+                about, epoch = About.of(cluster), previous.epoch if previous else None
+                check = home.mount_check(config.cluster_file, config.state_mirror, about, epoch)
                 mirror = Mirror(config.state_mirror, cluster, check)
                 if not config.standby:  # whose machine may have other mounts
                     home.require_own_disk(config.cluster_file, state_folder.root)

@@ -268,11 +268,18 @@ async def require_results(
     )
 
 
-def mount_check(cluster_file: Path, folder: Path, ours: About) -> Callable[[], None]:
+def mount_check(
+    cluster_file: Path, folder: Path, ours: About, last_epoch: int | None
+) -> Callable[[], None]:
     """For a mirror, which on a bare mount point may be on the state's own disk."""
     own_part = (folder := folder.absolute()) / f"state-{ours.cluster}"
     real = Path(os.path.realpath(own_part))
     home = _read(cluster_file).naming(folder, real).recalling(folder, real)
+    if last_epoch is not None and home.is_away(folder, own_part):
+        with contextlib.suppress(OSError):
+            # The last scheduler's own copy shows that this machine merely has other mounts.
+            if any(x.split("-")[:2] == ["epoch", str(last_epoch)] for x in os.listdir(own_part)):
+                home = _Home()
     mount = home.mounts.get(str(folder)) or _mount_of(folder)
 
     def check() -> None:
@@ -330,30 +337,42 @@ async def require_named(
 ) -> None:
     """Before starting afresh. ``folders`` are the state's and its mirror's, as they are given."""
 
+    def within(folder: Path) -> list[Path]:
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+            return [folder / x for x in os.listdir(folder) if x.startswith("epoch-")]
+        return []
+
     def states(folder: Path) -> list[Path]:
         found: list[Path] = []
-        with contextlib.suppress(OSError):
-            is_given = [os.path.realpath(folder) == os.path.realpath(x) for x in folders]
-            if not (only_mirrors or any(is_given[:1])):
-                found += folder.glob("epoch-*")
-            if not any(is_given[1:]):
-                found += folder.glob(f"state-{ours.cluster}/epoch-*")
+        is_given = [os.path.realpath(folder) == os.path.realpath(x) for x in folders]
+        if not (only_mirrors or any(is_given[:1])):
+            found += within(folder)
+        if not any(is_given[1:]):
+            found += within(folder / f"state-{ours.cluster}")
         return found
 
     for folder in map(Path, (home := _read(cluster_file)).mounts):
         looking = DaemonPool(1, "state-home").run(partial(states, folder))
         await asyncio.wait([looking], timeout=_LOOK_SECONDS)
-        if looking.done() and any(recovery.holds_jobs(x, ours, jobs) for x in looking.result()):
+        has_answered = looking.done() and not looking.exception()
+        may_have_jobs = not (only_mirrors or home.is_idle or folder in folders)
+        found = looking.result() if has_answered else []
+        if any(recovery.holds_jobs(x, ours, jobs, in_doubt=may_have_jobs) for x in found):
             raise StateError(
                 f"the state was last in {folder}, and starting without it would lose its detached "
                 "jobs. Give --state-dir and --state-mirror as before, or delete "
                 f"{_path(cluster_file)} to give them up"
             )
-        if not (only_mirrors or home.is_idle or folder in folders) and home.is_away(folder):
+        if may_have_jobs and home.is_away(folder):
             raise StateError(
                 f"the state was last in {folder}, on {home.mounts[str(folder)]}, which is not "
                 f"mounted. Mount that and start again, or delete {_path(cluster_file)} to give "
                 "its graphs up"
+            )
+        if may_have_jobs and not has_answered:
+            raise StateError(
+                f"the state was last in {folder}, which cannot be read, and may have detached "
+                f"jobs. Mend that and start again, or delete {_path(cluster_file)} to give them up"
             )
 
 

@@ -131,16 +131,21 @@ def _change_places(folder: StateFolder, ours: About) -> None:
         shutil.rmtree(aside)
 
 
-def holds_jobs(path: Path, ours: About, known: Iterable[int] = ()) -> bool:
-    """Whether this is a state of ours with a detached job besides those. It changes nothing."""
+def holds_jobs(path: Path, ours: About, known: Iterable[int] = (), in_doubt: bool = False) -> bool:
+    """Whether this is a state of ours with a detached job besides those. It changes nothing.
+
+    Gives ``in_doubt`` if its disk fails.
+    """
     try:
         if (about := files.read_about(path, ours)) is None or about.cluster != ours.cluster:
             return False
         return bool(set(stakes.detached_jobs(_read(path, about)[0].core)).difference(known))
     except StateError:  # another release could tell
         return True
-    except (OSError, LogError):
+    except (FileNotFoundError, LogError):
         return False
+    except OSError:
+        return in_doubt
 
 
 def _mend(state: Recovered, folder: StateFolder, mirror: NoMirror) -> None:

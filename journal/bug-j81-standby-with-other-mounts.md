@@ -1,0 +1,15 @@
+# J81: a standby with other mounts did not take over (open for checkpoint storage)
+
+**Found by:** An independent tester.
+
+**How it showed.** The standby had the mirror at the same path, but not as a mount point, as on the file server itself. It said that the mirror was not mounted, and exited. With `--checkpoint-dir` it took over, but without storage.
+
+**Cause.** A folder counts as away if the mount point that was noted for it is absent, even if the note is another machine's.
+
+**Fix.** A mirror that has the last scheduler's own folder is the real one, wherever it is mounted (`state/home.py`). The first machine's note is kept, so it still guards that machine.
+
+**Still open.** Checkpoint storage has no folder that only the last scheduler can have made, and the cluster's own may have been left on a bare mount point. Trusting that would hide new results under the mount. A mirror that failed throughout the last epoch has no such folder either.
+
+**Test.** The scripts under `J81` in `tests/bugs/cases.toml`. With `--storage` it is expected to fail.
+
+**Cost.** None that we know of.
