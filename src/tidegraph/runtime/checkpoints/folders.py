@@ -66,6 +66,7 @@ class Folders:
         self._due: dict[int, asyncio.TimerHandle] = {}
         self._begun: set[int] = set(resumed)  # graphs that may have a folder
         self._making: set[int] = set()
+        self._storage: os.stat_result | None = None  # when the root was last seen in it
         self._namer = DaemonPool(1, "tidegraph-folders")  # one thread, which keeps the order
         self._deleter = DaemonPool(1, "tidegraph-delete")  # slow work, which must not hold that up
         self._unwanted: set[Path] = set()
@@ -91,6 +92,7 @@ class Folders:
         self._begun.add(graph)
 
         def make() -> Path:
+            self._keep_root()
             _make_private(folder := graph_folder(self.root, self._epoch, graph))
             for above in (self.root, self.root.parent):
                 descriptor = os.open(above, os.O_RDONLY)
@@ -134,6 +136,10 @@ class Folders:
                     await self._namer.run(self.root.rmdir)
 
     def _make(self, graph: int) -> None:
+        def make() -> None:
+            self._keep_root()
+            _make_private(graph_folder(self.root, self._epoch, graph))
+
         def made(making: asyncio.Future[None]) -> None:
             self._making.discard(graph)
             error = making.exception()
@@ -146,11 +152,19 @@ class Folders:
         self._due.pop(graph, None)
         self._begun.add(graph)
         self._making.add(graph)
-        folder = graph_folder(self.root, self._epoch, graph)
-        self._namer.run(lambda: _make_private(folder)).add_done_callback(made)
+        self._namer.run(make).add_done_callback(made)
+
+    def _keep_root(self) -> None:
+        """Make it again after a purge, but not on the bare mount point of storage that is away."""
+        storage = self.root.parent.stat()
+        if self.root.exists():
+            self._storage = storage
+        elif self._storage and os.path.samestat(storage, self._storage):
+            _make_private(self.root)
 
     async def _remove_leftovers(self) -> None:
         try:
+            await self._namer.run(self._keep_root)
             names = await self._namer.run(lambda: os.listdir(self.root))
         except OSError as error:
             logger.warning("cannot look for old checkpoints: %s", error)

@@ -114,8 +114,8 @@ def _is_worth_waiting_for(s: Cluster, w: Worker, g: Graph, task: int) -> bool:
     promised = kept or g.flags[task] & AT_MOST_ONCE
     if not (promised or task in g.copies.pinned):
         return False
-    if s.settings.storage_away:  # until a restart, with the storage or without asking for it
-        return bool(promised or g.lending.sealed)
+    if s.settings.storage_away and (promised or g.lending.sealed):
+        return True  # until the scheduler is restarted, with the storage or without asking for it
     tries, lease = (task, -g.copies.saved[task]), s.settings.lease
     # Giving one up calls for those that it was made from, which must not each wait in turn,
     # unless this worker is too new to have had its time.
