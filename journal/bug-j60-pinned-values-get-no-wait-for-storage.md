@@ -14,4 +14,4 @@
 
 **Again.** A third tester read the graph's first result just after the mount came, by when the value had been given up. Now any pinned value gets the 30 s, and only the unlimited wait needs something to have been read. `guarded_value_is_read_after_the_mount.py` shows it.
 
-A fourth found that storage which the scheduler knows to be away gave such a value no time at all. It gets the 30 s then too (`guarded_value_gets_no_wait_while_storage_is_away.py`). If the storage takes longer and the graph has not been read, the value is drawn again, and a saved output that is read meanwhile fails the graph, as in J51.
+A fourth found that storage which the scheduler knows to be away gave such a value no time at all. It gets the 30 s then too (`guarded_value_gets_no_wait_while_storage_is_away.py`). If a result of its graph is on that storage too, it is waited for as long as that result is, since the two must match (`--long`).

@@ -114,7 +114,7 @@ def _is_worth_waiting_for(s: Cluster, w: Worker, g: Graph, task: int) -> bool:
     promised = kept or g.flags[task] & AT_MOST_ONCE
     if not (promised or task in g.copies.pinned):
         return False
-    if s.settings.storage_away and (promised or g.lending.sealed):
+    if s.settings.storage_away and (promised or _has_results_to_match(g)):
         return True  # until the scheduler is restarted, with the storage or without asking for it
     tries, lease = (task, -g.copies.saved[task]), s.settings.lease
     # Giving one up calls for those that it was made from, which must not each wait in turn,
@@ -130,6 +130,12 @@ def _is_worth_waiting_for(s: Cluster, w: Worker, g: Graph, task: int) -> bool:
             x.copies.pack_lost_at = s.now
             pending += x.lending.sources.values()
     return False
+
+
+def _has_results_to_match(g: Graph) -> bool:
+    """Whether some have been read, or could be restored and read while others are made again."""
+    saved = g.submit.persist and (view(g.state).take(view(g.outputs)) == RESTORING).any()
+    return bool(g.lending.sealed or saved)
 
 
 def await_larger_worker(s: Cluster, g: Graph, task: int) -> None:
