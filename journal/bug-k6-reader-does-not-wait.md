@@ -31,3 +31,11 @@ An independent tester found both, with no fault.
 **Still open.** `open_dataset` without `chunks` is documented to give the previous file. A load does not wait for a Zarr store or a file that the client fills, since the same graph's later tasks may run in the client, and would wait for themselves. A path that a task works out cannot be seen. We tried making every graph wait for every write, and a write that waited for a later graph's work then never ended.
 
 **Tests.** The last three in `tests/faults/test_turns.py`. In `tests/bugs/test_admitted_losses.py`, `test_a_task_that_works_out_its_path_reads_what_an_earlier_graph_writes` and `test_a_file_that_is_opened_without_chunks_has_what_an_earlier_graph_writes` are expected to fail. `test_a_read_that_is_no_graph_gives_what_an_earlier_graph_writes` shows the wait of a load.
+
+## Links, and lists of files
+
+An independent tester's graphs read old rows through a link called `latest`, and by paths in a pandas column or a NumPy array. Text was passed over unless it ended as a target does, and the collector does not see into arrays. Now text is resolved if there is a link on its way, and arrays of up to 10,000 items are read. Longer ones are still passed over.
+
+**Test.** `tests/bugs/writers/reader_through_a_link_does_not_wait.py`.
+
+**Cost.** Only while writes are under way: one look at the disk for each path in a graph whose folder exists, and a listing of the working folder.

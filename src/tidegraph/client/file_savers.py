@@ -500,5 +500,6 @@ _hooks: Final = Hooks(
         "iris.fileformats.netcdf._dask_locks": {
             "get_dask_array_scheduler_type": _iris_scheduler_type
         },
-    }
+    },
+    diverts=True,
 )

@@ -6,10 +6,19 @@ import inspect
 import sys
 from collections.abc import Callable
 from importlib.machinery import ModuleSpec
-from types import ModuleType
-from typing import Any
+from types import FunctionType, ModuleType
+from typing import Any, Final
 
 Hook = Callable[..., Any]  # given the original function, and then its arguments
+
+_SUSPENDING: Final = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
+_DIVERSION: Final = """
+def make({cells}):
+    def diverted(*args, _tidegraph_wrapper, **kwargs):
+        return _tidegraph_wrapper(*args, **kwargs)
+        ({cells})  # not reached, since one may be empty
+    return diverted
+"""
 
 
 def _namespace(place: object) -> Any:
@@ -22,12 +31,39 @@ def _namespace(place: object) -> Any:
         return {}
 
 
+def _can_divert(function: Any) -> bool:
+    return type(function) is FunctionType and not function.__code__.co_flags & _SUSPENDING
+
+
+def _copy(function: Any) -> Any:
+    parts = function.__code__, function.__globals__, None, function.__defaults__
+    copy = functools.update_wrapper(FunctionType(*parts, function.__closure__), function)
+    copy.__kwdefaults__, copy.__dict__ = function.__kwdefaults__, vars(function).copy()
+    return copy
+
+
+def _divert(function: Any, wrapper: Any) -> None:
+    """Give it code that only calls the wrapper. That must have as many cells as it has."""
+    cells = "".join(f"cell{number}, " for number in range(len(function.__closure__ or ())))
+    made: dict[str, Any] = {}
+    exec(_DIVERSION.format(cells=cells), made)
+    function.__kwdefaults__ = {**(function.__kwdefaults__ or {}), "_tidegraph_wrapper": wrapper}
+    function.__code__ = made["make"](*function.__closure__ or ()).__code__
+    function.__wrapped__ = wrapper  # for its signature
+
+
 class Hooks:
     """Once installed they stay, since callers keep references. They act only while ``active``."""
 
-    def __init__(self, hooks: dict[str, dict[str, Hook]], everywhere: bool = True) -> None:
-        """With ``everywhere``, every module is searched for the originals."""
-        self._everywhere = everywhere
+    def __init__(
+        self, hooks: dict[str, dict[str, Hook]], everywhere: bool = True, diverts: bool = False
+    ) -> None:
+        """With ``everywhere``, every module is searched for the originals.
+
+        With ``diverts``, a module's own function leads to its wrapper too, whoever holds it.
+        """
+        self._everywhere, self._diverts = everywhere, diverts
+        self._bodies: dict[Any, Any] = {}  # what each diverted function was
         self.active = False
         self._hooks = hooks  # by module, and then by a name such as ``Class.method``
         self._wrapped: dict[tuple[str, str], tuple[Any, Any]] = {}  # each one's owner and original
@@ -78,7 +114,13 @@ class Hooks:
             if known_owner is owner and known is not original:
                 continue
             self._wrapped[module_name, name] = owner, original
-            wrapper = self._wrap(original, hook)
+            if self._diverts and not holder and _can_divert(original):
+                body = self._bodies.setdefault(original, _copy(original))
+                _divert(original, wrapper := self._wrap(body, hook))
+                if "<locals>" in wrapper.__qualname__:  # or a pickle would hold all of these hooks
+                    wrapper.__module__, wrapper.__qualname__ = module_name, name
+            else:
+                wrapper = self._wrap(original, hook)
             # Whoever has said ``from library import function`` has the original.
             for place in [owner, *list(sys.modules.values() if self._everywhere else ())]:
                 if _namespace(place).get(attribute) is original:

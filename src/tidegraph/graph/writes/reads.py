@@ -4,11 +4,15 @@ Nothing marks a task as a reader. So, only while there are such graphs, a new on
 Zarr arrays, and for text that names a target, its folder, or a pattern in that folder.
 """
 
+import contextlib
+import functools
 import os
 import posixpath
 import re
+import sys
 import time
 from collections.abc import Iterable
+from pathlib import PurePath
 from typing import Any, Final
 
 from tidegraph.graph.writes import addresses, claims, skeletons, zarr_identity
@@ -17,6 +21,7 @@ from tidegraph.graph.writes.referents import held_by
 
 _PATTERN: Final = re.compile(r"[*?\[]")
 _LONGEST_PATH: Final = 4096
+_MOST_LISTED: Final = 10_000
 _POLL_SECONDS: Final = 0.02
 
 
@@ -49,15 +54,56 @@ def earlier_writers(
     written = {x: _with_folders(x.addresses) for x in earlier}
     endings = {posixpath.basename(name) for names in written.values() for name in names}
     trees = {name for x in earlier for name in x.tree_names}
-    read = set()
+    read, texts, links = set(), set[str](), _Links()
     for item in held_by([graph], opaque):
         if isinstance(item, str) or (isinstance(item, os.PathLike) and (item := str(item))):
-            if len(item) < _LONGEST_PATH and "\0" not in item and _may_name(item, endings, trees):
-                read.add(_address(item))
+            texts.add(str.__str__(item))
         elif zarr_identity.is_zarr(item):
             read.add(addresses.of(zarr_identity.local_folder(item) or zarr_identity.address(item)))
+        else:
+            texts.update(_texts_in(item))
+    for text in texts:
+        is_path = len(text) < _LONGEST_PATH and "\0" not in text
+        if is_path and (_may_name(text, endings, trees) or links.are_on_the_way_to(text)):
+            read.add(_address(text))
     read -= _with_folders(own.claims.addresses) if own else set()
     return [x for x in earlier if read & written[x] or any(map(x.covers, read))]
+
+
+def _texts_in(item: Any) -> list[str]:
+    """Of a short array, which may list files. The collector does not see into those."""
+    found = []
+    if type(item) is getattr(sys.modules.get("numpy"), "ndarray", None):
+        if item.dtype.kind in "OUT" and item.size <= _MOST_LISTED:
+            found = item.ravel().tolist()
+    elif type(item) is getattr(sys.modules.get("pyarrow"), "ChunkedArray", None):
+        is_text = str(item.type) in ("string", "large_string")
+        found = item.to_pylist() if is_text and len(item) <= _MOST_LISTED else []
+    return [str(x) for x in found if type(x) is str or isinstance(x, PurePath)]
+
+
+class _Links:
+    """Symbolic ones, such as ``latest``. Text without a slash takes no look of its own."""
+
+    def __init__(self) -> None:
+        self._is_in: dict[str, bool | None] = {}  # by folder, with None if there is no such
+
+    @functools.cached_property
+    def _here(self) -> set[str]:
+        with contextlib.suppress(OSError), os.scandir() as entries:
+            return {entry.name for entry in entries if entry.is_symlink()}
+        return set()
+
+    def are_on_the_way_to(self, text: str) -> bool:
+        if "/" not in text:
+            return text in self._here
+        folder = os.path.dirname(path := _before_pattern(text).rstrip("/")) or "."
+        if folder not in self._is_in:
+            self._is_in[folder] = None
+            with contextlib.suppress(OSError, ValueError):
+                real = os.path.realpath(folder, strict=True)
+                self._is_in[folder] = real != os.path.abspath(folder)
+        return self._is_in[folder] is not None and (self._is_in[folder] or os.path.islink(path))
 
 
 def _may_name(text: str, endings: set[str], trees: set[str]) -> bool:
