@@ -37,7 +37,7 @@ def _can_divert(function: Any) -> bool:
 
 def _copy(function: Any) -> Any:
     parts = function.__code__, function.__globals__, None, function.__defaults__
-    copy = functools.update_wrapper(FunctionType(*parts, function.__closure__), function)
+    copy: Any = functools.update_wrapper(FunctionType(*parts, function.__closure__), function)
     copy.__kwdefaults__, copy.__dict__ = function.__kwdefaults__, vars(function).copy()
     return copy
 
