@@ -143,3 +143,26 @@ def test_a_late_writer_fails_and_leaves_nothing(tmp_path, late_for):
         await until(lambda: not list(tmp_path.glob("*/*")))
 
     scenario(play, tmp_path, patience=60.0 if late_for == "its graph" else 0.5)
+
+
+def test_syncs_of_names_hold_up_no_writer(tmp_path, monkeypatch):
+    """Nor does a pack count as saved before them."""
+    synced, release = [], threading.Event()
+
+    def sync_folder(folder):
+        release.wait(120)
+        synced.append(folder)
+
+    async def play(_, store, packs):
+        store.add({1: b"one"})
+        saves = [asyncio.create_task(packs.save(GRAPH, n, [1], store.pieces_of)) for n in range(6)]
+        try:
+            await until(lambda: len(list(tmp_path.glob("*/*.pack"))) == len(saves))
+            assert not any(save.done() for save in saves)
+        finally:
+            release.set()
+        assert all(await asyncio.gather(*saves))
+
+    monkeypatch.setattr("tidegraph.runtime.checkpoints.packs.sync_folder", sync_folder)
+    scenario(play, tmp_path)
+    assert set(synced) == {*tmp_path.iterdir(), tmp_path, tmp_path.parent}

@@ -196,6 +196,9 @@ class Job:
                 self._compiled = None
                 self._sources, self._batches = [], set()
 
+    def _keep_while_writing(self, hold: object) -> None:
+        """A graph that writes must run to its end, even if nobody is left to read its outputs."""
+
     def _lighten(self) -> Self:
         """For a job that may outlive its graph, which a caller of ``get`` holds anyway."""
         if self._compiled is not None:
@@ -331,6 +334,7 @@ class PersistedOutputs:
         self._copies: dict[int, Any] = {}
         self._patience = _COPY_SECONDS
         self._hold = _Hold()
+        job._keep_while_writing(self._hold)
         # At exit the client closes, which frees everything at once.
         weakref.finalize(self._hold, job._connection.post, job._remote.retire).atexit = False
         weakref.finalize(job, job._connection.post, job._remote.cancel).atexit = False

@@ -21,6 +21,7 @@ class WritingJob(Job):
         super().__init__(*arguments)
         self._files, self._running = files, running
         self._done = threading.Event()
+        self._holds: list[object] = []
         self._thread = threading.Thread(target=self._finish, name="tidegraph-write", daemon=True)
         running.add(self)
         self._thread.start()
@@ -52,6 +53,11 @@ class WritingJob(Job):
         with contextlib.suppress(RuntimeError):  # Ctrl-C kept it from starting
             self._thread.join()
 
+    def _keep_while_writing(self, hold: object) -> None:
+        self._holds.append(hold)
+        if self._done.is_set():
+            self._holds.clear()
+
     def _finish(self) -> None:
         remote, files = self._remote, self._files
         if not files.pass_to_job():
@@ -70,6 +76,7 @@ class WritingJob(Job):
         finally:
             self._running.discard(self)
             self._done.set()
+            self._holds.clear()
 
     def _explain_cancellation(self) -> None:
         """The scheduler cancels a graph whose client loses its turn before it has sent it all."""

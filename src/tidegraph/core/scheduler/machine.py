@@ -32,6 +32,7 @@ from tidegraph.core.scheduler.safety import (
     storage,
 )
 from tidegraph.core.scheduler.safety.ingest import MalformedError
+from tidegraph.core.scheduler.tuning import DRAIN_SAVE_SECONDS
 from tidegraph.protocol import control, jobs
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.scheduler_io import SchedulerInstruction, SchedulerStimulus
@@ -201,6 +202,7 @@ class SchedulerCore(Cluster):
             membership.broadcast_deaths(self)
         if self.returning:
             lifecycle.settle(self)
+            self._save_for_drains()  # which starts nothing, and cannot wait for the others
             return
         if self.reachability_changed:
             self.reachability_changed = False
@@ -222,6 +224,16 @@ class SchedulerCore(Cluster):
         policy.choose(self, ticking)
         if self.blank_orders:
             orders.complete_all(self)
+        self._save_for_drains()
+
+    def _save_for_drains(self) -> None:
+        if self.now >= self.save_at:
+            self.save_at = NEVER
+            policy.save_for_drains(self)
+        if self.save_at == NEVER and (self.returning or self.tick_seconds > DRAIN_SAVE_SECONDS):
+            some = self.settings.storage and len(self.accepting) < len(self.workers)
+            if some and any(map(self.leaving.__getitem__, self.workers)):
+                self.save_at = self.now + min(self.tick_seconds, DRAIN_SAVE_SECONDS)
 
     def _repair_some(self) -> None:
         budget = self.settings.slice_size
@@ -271,6 +283,7 @@ class SchedulerCore(Cluster):
         unsettled = self.repairing or self.building or self.changed or self.admission_due
         busy = unsettled or self.stirred or self.unblocked or self.cutting or self.budget <= 0
         deadline = self.tick_at if self.returning else min(self.tick_at, self.pool.balance_at)
+        deadline = min(deadline, self.save_at)
         if busy and not self.returning:
             self.wake_at = self.now
             instructions.append(io.WakeAt(self.now))

@@ -69,7 +69,7 @@ def write(
     pieces_of: Callable[[int], Iterable[memoryview]],
     progress: Progress,
 ) -> dict[int, int]:
-    """Write the pack and give the sizes of its values, or raise ``OSError`` and leave no part.
+    """Write the pack and give the sizes of its values, or raise ``OSError`` and leave nothing.
 
     A value that ``pieces_of`` cannot give is left out, since the others may have no other copy.
     This makes no folder, so a writer that is too late for its graph fails.
@@ -99,14 +99,18 @@ def write(
             os.fsync(file.fileno())
         progress()
         unfinished.rename(name.path(root))
-        for folder in unfinished.parents[:3]:  # up to the storage, since each may be new
-            sync_folder(folder)
-            progress()
     except OSError:
         with contextlib.suppress(OSError):
             unfinished.unlink()
         raise
     return dict(zip(index.assignments, index.sizes, strict=True))
+
+
+def sync_name(root: Path, name: PackName, progress: Progress) -> None:
+    """Until then a power cut could lose the pack. Each folder below the storage may be new too."""
+    for folder in name.path(root).parents[:3]:
+        progress()
+        sync_folder(folder)
 
 
 def _or_none(

@@ -17,6 +17,7 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _WRITERS: Final = 2
+_SYNCERS: Final = 8  # so that they keep up with the writers, however small the packs
 _READERS: Final = 4
 
 
@@ -59,6 +60,7 @@ class PackTransfers:
         self._key = key
         self._pool = pool
         self._writers = _Lane(_WRITERS, "tidegraph-save", patience)
+        self._syncers = _Lane(_SYNCERS, "tidegraph-sync", patience)
         self._readers = _Lane(_READERS, "tidegraph-restore", patience)
         self._warn_at = 0.0
 
@@ -73,13 +75,12 @@ class PackTransfers:
 
         They are looked up one at a time, so a write that hangs keeps only one in memory.
         """
-        name = PackName(self._epoch, graph, pack)
+        root, name = self.root, PackName(self._epoch, graph, pack)
         try:
             sizes = await self._writers.run(
-                lambda progress: packs.write(
-                    self.root, self._key, name, values, pieces_of, progress
-                )
+                lambda progress: packs.write(root, self._key, name, values, pieces_of, progress)
             )
+            await self._syncers.run(lambda progress: packs.sync_name(root, name, progress))
         except OSError as error:
             self._warn("Cannot write a checkpoint: %s", error)
             return set()

@@ -154,13 +154,10 @@ def _back_up_again(s: Cluster, g: Graph, tasks: Ints, turn: int) -> None:
 def top_up(s: Cluster, g: Graph) -> None:
     """Once a tick, try again for whatever found no worker, or has lost its backup."""
     wanted = [columns.ints(sorted(g.copies.pinned))] if g.copies.pinned else []
-    stranded = None
     if g.copies.short and len(s.workers) > 1:
         wanted.append(commands.lacking_copies(g))
-    if len(s.accepting) < len(s.workers) and any(map(s.leaving.__getitem__, g.loads)):
-        tasks = (view(g.state) == DONE).nonzero()[0]
-        wanted.append(tasks[view(s.leaving).take(view(g.holder).take(tasks)) != 0])
-        stranded = wanted[-1]
+    if (stranded := _on_leaving_workers(s, g)) is not None:
+        wanted.append(stranded)
     if g.copies.saved:
         wanted.append((view(g.state) == RESTORING).nonzero()[0])
     if wanted:
@@ -169,6 +166,21 @@ def top_up(s: Cluster, g: Graph) -> None:
         _save_stranded(s, g, stranded)
     if g.copies.backed_up and g.cuts.spread != _layout(s, g):
         _spread_over_machines(s, g)
+
+
+def save_for_drains(s: Cluster) -> None:
+    """For when ``top_up`` would come too late: a drain's grace does not grow with the lease."""
+    for g in s.graphs.values():
+        if g.running and g.failure is None and (tasks := _on_leaving_workers(s, g)) is not None:
+            _save_stranded(s, g, tasks)
+
+
+def _on_leaving_workers(s: Cluster, g: Graph) -> Ints | None:
+    if len(s.accepting) == len(s.workers) or not any(map(s.leaving.__getitem__, g.loads)):
+        return None
+    tasks: Ints = (view(g.state) == DONE).nonzero()[0]
+    found: Ints = tasks[view(s.leaving).take(view(g.holder).take(tasks)) != 0]
+    return found
 
 
 def _layout(s: Cluster, g: Graph) -> tuple[int, ...]:
