@@ -200,9 +200,9 @@ class SchedulerCore(Cluster):
             self.tick_at = self.now + self.tick_seconds
         if self.gone:
             membership.broadcast_deaths(self)
+        self._save_for_drains()  # which starts nothing, and cannot wait for others to return
         if self.returning:
             lifecycle.settle(self)
-            self._save_for_drains()  # which starts nothing, and cannot wait for the others
             return
         if self.reachability_changed:
             self.reachability_changed = False
@@ -224,7 +224,6 @@ class SchedulerCore(Cluster):
         policy.choose(self, ticking)
         if self.blank_orders:
             orders.complete_all(self)
-        self._save_for_drains()
 
     def _save_for_drains(self) -> None:
         if self.now >= self.save_at:

@@ -176,11 +176,11 @@ def save_for_drains(s: Cluster) -> None:
 
 
 def _on_leaving_workers(s: Cluster, g: Graph) -> Ints | None:
-    if len(s.accepting) == len(s.workers) or not any(map(s.leaving.__getitem__, g.loads)):
-        return None
-    tasks: Ints = (view(g.state) == DONE).nonzero()[0]
-    found: Ints = tasks[view(s.leaving).take(view(g.holder).take(tasks)) != 0]
-    return found
+    if len(s.accepting) < len(s.workers) and any(map(s.leaving.__getitem__, g.loads)):
+        tasks = (view(g.state) == DONE).nonzero()[0]
+        found: Ints = tasks[view(s.leaving).take(view(g.holder).take(tasks)) != 0]
+        return found
+    return None
 
 
 def _layout(s: Cluster, g: Graph) -> tuple[int, ...]:
