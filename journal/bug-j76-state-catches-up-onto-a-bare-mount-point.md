@@ -1,4 +1,4 @@
-# J76: a state caught up from its mirror onto a bare mount point (open for standbys)
+# J76: a state caught up from its mirror onto a bare mount point (open for standbys on other machines)
 
 **Found by:** An independent tester.
 
@@ -8,8 +8,10 @@
 
 **Fix.** It is checked before catching up too, if the folder has no state (`state/home.py`).
 
-**Still open.** A standby is not checked. On another machine the same path may rightly lie on another mount, and a refusal there would prevent the failover.
+**After testing the fix.** An independent tester got past it with an old copy under the mount point, and through a link, and pointed out that the systemd unit always passes `--standby`. A state from before the last epoch now counts as none, and a standby is checked if the last scheduler had the same host name, which is now noted.
 
-**Test.** The scripts under `J76` in `tests/bugs/cases.toml`. With `--standby` it is expected to fail.
+**Still open.** Other standbys are not checked. On another machine the same path may rightly lie on another mount, and a refusal there would prevent the failover.
+
+**Test.** The scripts under `J76` in `tests/bugs/cases.toml`. With `--standby --other-host` it is expected to fail.
 
 **Cost.** To go on from the mirror without a dead disk, the operator must give another `--state-dir`. See [J77](bug-j77-advice-to-delete-the-notes-loses-jobs.md).

@@ -21,11 +21,11 @@ def user() -> None:
 @user.command(cls=Command)
 @click.argument("name")
 @click.option(
-    "--weight", type=float, default=1.0, show_default=True, help="Their relative share of slots."
+    "--weight", type=float, help="Their relative share of slots.  [default: as it is, or 1]"
 )
 @click.option("--output", "-o", type=FILE, help="Where to write their file.  [default: NAME.json]")
 @cluster_file
-def add(name: str, weight: float, output: Path | None, cluster_file: Path) -> None:
+def add(name: str, weight: float | None, output: Path | None, cluster_file: Path) -> None:
     """Write a cluster file for an analyst, or change their weight."""
     from tidegraph.net.auth.users import add_user, write_issued
 

@@ -5,7 +5,8 @@ which is noted as its home. The mirror then fails, and the operator reboots, aft
 scheduler starts afresh, and a job that had been confirmed before any of this is lost too.
 
 --volume has the state behind a bind mount: then that last start is refused for good, as "not mounted".
---standby starts with that option. --control mounts the disk in time. Needs root and `unshare`.
+--standby starts with that option, and --other-host gives the start that lacks the disk another machine's name.
+--control mounts the disk in time. Needs root and `unshare`.
 """
 
 import os
@@ -35,7 +36,10 @@ def shows_bug():
                 subprocess.run(["mount", "--bind", disk if has_disk else bare, here], check=True)
             if has_mirror:
                 subprocess.run(["mount", "--bind", remote, there], check=True)
-            say((started := cluster.start_scheduler(must=False)).log.read_text().strip())
+            is_other = "--other-host" in sys.argv and not has_disk
+            naming = "import os, socket, sys; socket.sethostname('another'); os.execv(sys.argv[1], sys.argv[1:])"
+            prefix = ["unshare", "--uts", sys.executable, "-c", naming] * is_other
+            say((started := cluster.start_scheduler(must=False, prefix=prefix)).log.read_text().strip())
             return started.poll() is None
 
         def submit():

@@ -129,19 +129,19 @@ def read_entries(path: Path) -> list[User]:
         raise ClusterFileError(f"{path} is not a list of users: {error}") from None
 
 
-def add_user(cluster_file: Path, name: str, weight: float = 1.0) -> ClusterFile:
+def add_user(cluster_file: Path, name: str, weight: float | None = None) -> ClusterFile:
     """Admit an analyst, and return the cluster file to give them.
 
-    For a name that is already listed this sets the weight and returns the same credential.
+    For a name that is already listed this sets any weight and returns the same credential.
     """
     if not _NAME.fullmatch(name):
         raise ValueError(f"a user name is up to {NAME_BYTES} letters, digits and ._@-: {name!r}")
-    if not 0 < weight < math.inf:
+    if weight is not None and not 0 < weight < math.inf:
         raise ValueError(f"a weight must be a positive number, not {weight}")
     cluster = ClusterFile.read(cluster_file)
     with editing(cluster_file) as users:
-        listed = users.get(name) or User(name, secrets.randbits(48), weight)
-        users[name] = msgspec.structs.replace(listed, weight=weight)
+        listed = users.get(name) or User(name, secrets.randbits(48), 1.0)
+        users[name] = msgspec.structs.replace(listed, weight=weight or listed.weight)
         return cluster.issue(users[name].principal)
 
 

@@ -77,8 +77,9 @@ async def scheduler(
                 about, epoch = About.of(cluster), previous.epoch if previous else None
                 check = home.mount_check(config.cluster_file, config.state_mirror, about, epoch)
                 mirror = Mirror(config.state_mirror, cluster, check)
-                if not config.standby:  # whose machine may have other mounts
-                    home.require_own_disk(config.cluster_file, state_folder.root)
+                is_old = bool(claimed and previous and claimed[0] < previous.epoch)
+                root = state_folder.root
+                home.require_own_disk(config.cluster_file, root, is_old, config.standby)
             recovered = _recover(config.cluster_file, state_folder, mirror, previous, cluster)
             homes = [x.absolute() for x in (config.state_dir, config.state_mirror) if x]
             if recovered is None:

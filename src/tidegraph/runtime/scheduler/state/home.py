@@ -12,6 +12,7 @@ import asyncio
 import contextlib
 import os
 import re
+import socket
 from collections.abc import Callable, Collection
 from functools import partial
 from pathlib import Path
@@ -42,6 +43,7 @@ class _Home(msgspec.Struct):
     storage_shown: str = ""
     is_idle: bool = False  # it stopped cleanly, with no detached job
     earlier: dict[str, tuple[str, str]] = {}  # ``mounts`` and ``shown`` of the starts before that
+    host: str = ""
 
     def recalling(self, folder: Path, real: Path | None = None) -> "_Home":
         """With the notes of an earlier start, if the last one left that folder out."""
@@ -109,6 +111,7 @@ def remember(cluster_file: Path, folders: list[Path], mirror: Path | None, state
             mounts[last], shown[last] = noted.mounts[last], noted.shown.get(last, "")
         now = _Home(mounts, mirrors, home.storage, shown, _stamp(state), home.storage_shown)
         now.earlier = {x: note for x, note in home.all_notes().items() if x not in mounts}
+        now.host = socket.gethostname()
         if now != home:
             write_private(_path(cluster_file), now)
 
@@ -155,12 +158,14 @@ def require_mounted(cluster_file: Path, folders: list[Path], mirror: Path | None
             )
 
 
-def require_own_disk(cluster_file: Path, state: Path) -> None:
+def require_own_disk(cluster_file: Path, state: Path, is_old: bool, is_standby: bool) -> None:
     """Before catching up from a mirror. A state on a bare mount point would be covered later.
 
     The way out must not be to delete the notes, which also tell whether the mirror is mounted.
     """
     home = _read(cluster_file)
+    if is_standby and home.host != socket.gethostname():  # which may have other mounts
+        return
     last = next(iter(home.mounts.values()), "/")
     if (noted := home.recalling(state)).is_away(state):
         mount = noted.mounts[str(state)]
@@ -168,7 +173,7 @@ def require_own_disk(cluster_file: Path, state: Path) -> None:
         mount = last
     else:
         return
-    if not any(state.glob(f"epoch-*/{ABOUT}")):
+    if is_old or not any(state.glob(f"epoch-*/{ABOUT}")):
         raise StateError(
             f"cannot resume the state in {state}: it was on {mount}, which is not mounted. "
             "Mount that and start again, or give a --state-dir on another disk to catch up from "
