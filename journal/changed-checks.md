@@ -1040,3 +1040,13 @@ Judged by an independent tester, who read them and did not run them.
 | `test_state_mirror.py`: an earlier release's revocation, and an old state that is put back | As strict, and stricter. A list that is rewritten without the lock is no longer tested |
 | `test_an_analyst_who_is_added_again_to_a_lost_list_keeps_their_jobs` | Stricter |
 | `test_a_drain_writes_a_pack_again_only_if_it_has_gone` | The old one demanded the rewriting that lost data. As strict |
+
+A further tester read these, and ran them on crowded cores.
+
+| Check | Verdict |
+|---|---|
+| `test_a_loop_of_calls_shares_graphs` runs its loop in a fresh process | The old one depended on how many test modules had been imported. As strict, with the same loop and limit |
+| `test_jobs_confirmed_between_spells_of_a_full_disk_all_survive` has a fourth client if the other three all wait | The old one could demand a refusal that nobody was there to get. As strict, also when that case is forced |
+| `test_tasks_follow_a_cache_clear_in_a_module` no longer demands stale values | The old one was wrong. As strict about the bug, but **looser** about caches that were not cleared |
+| V4's `assigned` makes seven assignments in turn | The old one had stopped showing the open bug. Stricter |
+| K14's mark has gone | Stricter |

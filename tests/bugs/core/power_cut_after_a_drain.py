@@ -72,6 +72,7 @@ def check(image, disk):
         open(f"{cluster.shared}/go", "w").close()
         cluster.start_scheduler()
         cluster.spawn("worker", "--memory-limit", "1GB")
+        cluster.await_scheduler()
         time.sleep(4)
         try:
             reader = client.submit(zlib.crc32, future) if "--future" in sys.argv else job

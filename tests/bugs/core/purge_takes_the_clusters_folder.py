@@ -20,7 +20,7 @@ import tidegraph
 
 def purge(storage):
     depth = "2" if CONTROL else "1"
-    subprocess.run(["find", storage, "-mindepth", depth, "-type", "d", "-empty", "-delete"], check=True)
+    subprocess.run(["find", storage, "-mindepth", depth, "-type", "d", "-empty", "-delete"])  # some go by themselves
 
 
 def main():

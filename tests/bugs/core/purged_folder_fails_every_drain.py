@@ -7,6 +7,7 @@ With ``--empty`` there is no earlier drain: the purge only removes empty folders
 With ``--control`` the purge leaves folders alone.
 """
 
+import contextlib
 import pathlib
 import os
 import sys
@@ -35,7 +36,8 @@ def main():
                 pack.unlink()
         for folder in until(lambda: list(root.glob("*/*")), 30, "the graph's folder"):
             if not CONTROL:
-                folder.rmdir()
+                with contextlib.suppress(FileNotFoundError):  # that of a graph which has just ended
+                    folder.rmdir()
         worker.terminate()
         worker.wait(60)
         cluster.add_workers(1)

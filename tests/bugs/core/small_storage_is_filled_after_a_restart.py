@@ -40,6 +40,7 @@ def check(storage):
             cluster.scheduler.terminate()
             cluster.scheduler.wait(60)
             cluster.start_scheduler()
+            cluster.await_scheduler()
             time.sleep(5)
         open(f"{cluster.shared}/go", "w").close()
         (second,) = cluster.add_workers(1, "--drain-grace", "10")
