@@ -1,11 +1,14 @@
 """numbagg's kernels are compiled once, by a process that has run no client's code."""
 
 import contextlib
+import errno
+import itertools
 import os
 import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import psutil
@@ -118,3 +121,22 @@ def test_a_slow_compiler_is_waited_for(tmp_path, monkeypatch):
         began.wait()
         assert kernels._compile_once(tmp_path, b"median") == b"code"
     assert makers == [b"median"]
+
+
+def test_compilers_do_not_queue_on_a_full_disk(tmp_path, monkeypatch):
+    """After the first, the other three must be at work together."""
+    makers, together = itertools.count(), threading.Barrier(3, timeout=60)
+
+    def make(description):
+        if next(makers):
+            together.wait()
+        return b"code"
+
+    def write_bytes(path, data):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(kernels, "_compile", make)
+    monkeypatch.setattr(Path, "write_bytes", write_bytes)
+    with ThreadPoolExecutor(4) as pool:
+        made = pool.map(kernels._compile_once, [tmp_path] * 4, [b"median"] * 4)
+        assert list(made) == [b"code"] * 4

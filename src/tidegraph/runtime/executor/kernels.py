@@ -19,6 +19,7 @@ import json
 import os
 import pickle
 import signal
+import stat
 import sys
 import threading
 import time
@@ -95,7 +96,7 @@ def _compile_ahead(folder: Path) -> None:
         return b"done\n"
 
     hooks = share(ask)
-    _make_once(folder / "ahead", compile_all)
+    _make_once(folder / "ahead", compile_all, is_needed=False)
 
 
 def _compile_once(folder: Path, description: bytes) -> bytes:
@@ -103,25 +104,44 @@ def _compile_once(folder: Path, description: bytes) -> bytes:
     return _make_once(path, functools.partial(_compile, description))
 
 
-def _make_once(path: Path, make: Callable[[], bytes]) -> bytes:
+def _make_once(path: Path, make: Callable[[], bytes], is_needed: bool = True) -> bytes:
     """Wait for whoever is making this file, however slowly, unless they die or are frozen.
 
     Beginning again beside a slow compiler would take twice as long. Each frozen one keeps its
-    lock, so the rest go on to the next.
+    lock, so the rest go on to the next. One that cannot write the file marks its lock, and nobody
+    waits there again.
     """
     turns = itertools.count()
     while not path.exists():
         with open(f"{path}.{next(turns)}.lock", "ab", buffering=0) as lock:
-            if _take(lock, path.exists) and not path.exists():
+            is_ours = _take(lock, path)
+            if _is_marked(lock) and not is_needed:
+                return b""
+            if (is_ours or _is_marked(lock)) and not path.exists():
                 with _showing_life(lock):
-                    (draft := Path(f"{path}.{os.getpid()}")).write_bytes(make())
-                    draft.replace(path)
+                    _share(path, made := make(), lock)
+                return made
     return path.read_bytes()
 
 
-def _take(lock: BinaryIO, is_needless: Callable[[], bool]) -> bool:
+def _share(path: Path, made: bytes, lock: BinaryIO) -> None:
+    draft = Path(f"{path}.{os.getpid()}-{threading.get_ident()}")
+    try:
+        draft.write_bytes(made)
+        draft.replace(path)
+    except OSError:
+        with contextlib.suppress(OSError):
+            os.fchmod(lock.fileno(), stat.S_IRWXU)  # which takes no room
+            draft.unlink()
+
+
+def _is_marked(lock: BinaryIO) -> bool:
+    return bool(os.fstat(lock.fileno()).st_mode & stat.S_IXUSR)
+
+
+def _take(lock: BinaryIO, path: Path) -> bool:
     silent, seen = 0, 0
-    while silent < _SILENT_POLLS and not is_needless():
+    while silent < _SILENT_POLLS and not (path.exists() or _is_marked(lock)):
         with contextlib.suppress(BlockingIOError):
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
             return True
