@@ -323,11 +323,19 @@ class Careless:
     def __getstate__(self):
         del self.__dict__["handle"]
         return self.__dict__
+def scaled(x, *, scaled_by=1):
+    return x * scaled_by
+VARIABLE = "surface_heat"
+def with_a_function():
+    return {"scaled_by": scaled}
+def with_a_global():
+    return {"surface_heat": [VARIABLE]}
 def load(_, make):
     return bytes(encode([make()]))
 
 with tidegraph.Client(sys.argv[1]) as client:
-    for make in Base, Derived, Record, Longer, Point, Careless, lambda: Unit.METRE:
+    kinds = Base, Derived, Record, Longer, Point, Careless, lambda: Unit.METRE
+    for make in *kinds, with_a_function, lambda: with_a_global():
         first = client.submit(load, 0, make).result()
         assert {*client.gather(client.map(load, range(20), [make] * 20))} == {first}, make
 """

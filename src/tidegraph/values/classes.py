@@ -11,6 +11,7 @@ import contextlib
 import datetime
 import enum
 import sys
+import types
 import typing
 import weakref
 from collections.abc import Callable, Iterator
@@ -76,8 +77,8 @@ def note_sent(kinds: set[Any]) -> None:
 
 
 def may_need_definition(obj: Any) -> bool:
-    """Whether it is a class of a script or of a function, or an object of one."""
-    kind = obj if issubclass(type(obj), type) else type(obj)
+    """Whether a script or a function defined it, or its class."""
+    kind = obj if issubclass(type(obj), type | types.FunctionType) else type(obj)
     return getattr(kind, "__module__", "") == "__main__" or "<locals>" in kind.__qualname__
 
 

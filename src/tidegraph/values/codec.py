@@ -93,7 +93,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     redefines_classes = False  # a recipe's copy of a class is current; a value's may be old
     names_sentinels = False  # a new name in a value would differ each time that it is made
-    stops_at_classes = False  # that travel by value: see ``_EqualStringsAsOne``
+    stops_at_classes = False  # or functions, that travel by value: see ``_EqualStringsAsOne``
 
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
@@ -150,11 +150,11 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         reduce = definitions.REDUCERS.get(id(type(obj)))
         if reduce and (reduced := reduce(obj)) is not NotImplemented:
             return reduced
+        if type(obj) is types.CodeType:
+            return with_own_names(*self.dispatch_table[types.CodeType](obj))
         if not self.names_sentinels:  # it is a task's result, and may be made again
             if (reduced := reduce_without_ids(obj)) is not NotImplemented:
                 return reduced
-            if type(obj) is types.CodeType:
-                return with_own_names(*self.dispatch_table[types.CodeType](obj))
             if isinstance(obj, type):
                 classes.name_by_fields(obj)
                 classes.name_by_maker(obj)
@@ -209,7 +209,7 @@ class _MetAClass(Exception):
 
 
 class _EqualStringsAsOne(sets.StandingIn, ValuePickler):
-    """For a result that holds a class by value, so that it has the same bytes when made again.
+    """For a result that holds a class or function by value, so that it has the same bytes when made again.
 
     A pickle shows whether two equal strings are one object. For a class's names that depends on
     what its process has interned, and on how many copies of the class have arrived there.
