@@ -209,7 +209,7 @@ class _MetAClass(Exception):
 
 
 class _EqualStringsAsOne(sets.StandingIn, ValuePickler):
-    """For a result that holds a class or function by value, so that it has the same bytes when made again.
+    """For a result that holds a class or function by value, so that its bytes do not vary.
 
     A pickle shows whether two equal strings are one object. For a class's names that depends on
     what its process has interned, and on how many copies of the class have arrived there.
