@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import random
+import select
 import struct
 
 import msgspec
@@ -255,6 +256,25 @@ async def test_nothing_from_an_old_epoch_reaches_a_scheduler_that_has_moved(tmp_
         await rig.dialer.flush()
         assert rig.heard.ends == ["the scheduler has restarted"]
         assert rig.server.all[0].messages == []
+
+
+@pytest.mark.parametrize("make", [client_dialer, worker_dialer])
+@on_loop
+async def test_an_attempt_that_hangs_is_left_once_the_file_leads_elsewhere(
+    tmp_path, monkeypatch, make
+):
+    """Also if the frozen scheduler kept no state, as this one does not."""
+    monkeypatch.setattr("tidegraph.net.stream.dialer._HASTY_ATTEMPTS", 0)
+    monkeypatch.setattr("tidegraph.net.auth.handshake.TIMEOUT", 1000.0)
+    async with connected(tmp_path, lease=2.0, make=make) as rig:
+        with listen("127.0.0.1") as frozen:
+            rig.address = f"127.0.0.1:{frozen.getsockname()[1]}"
+            rig.bypass_proxy()
+            rig.server.crash()
+            await until(lambda: select.select([frozen], [], [], 0)[0])
+            rig.start_server(epoch=2)
+            rig.bypass_proxy()
+            await until(lambda: len(rig.heard.welcomes) == 2)
 
 
 @pytest.mark.parametrize("make", [client_dialer, worker_dialer])

@@ -252,7 +252,7 @@ class Dialer(Generic[_M]):
         """A frozen scheduler lets an attempt hang, while its successor's lease is running out."""
 
         async def watch(limit: asyncio.Timeout) -> None:
-            while self.welcome is not None and self.welcome.state_dir:
+            while self.welcome is not None:
                 await asyncio.sleep(self.welcome.lease / _TICKS_PER_LEASE)
                 with contextlib.suppress(OSError):
                     if ClusterFile.read(self._path).address != cluster.address:
