@@ -1,5 +1,6 @@
 """Workers as jobs of a real Slurm, which ``deploy/slurm/sandbox`` starts for each test."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -17,6 +18,7 @@ from tests.docs.pages import blocks
 from tests.support.shell import Shell
 from tidegraph import Client, LocalCluster
 from tidegraph.deploy import SlurmError, SlurmJob, SlurmWorkers
+from tidegraph.deploy.slurm import label
 
 SANDBOX = Path(__file__).parents[2] / "deploy" / "slurm" / "sandbox"
 SMALL = SlurmJob(memory_limit="1GB", drain_grace=15)
@@ -101,27 +103,48 @@ def test_jobs_follow_the_queue_and_keep_the_data(cluster, client):
         eventually(lambda: not job_ids())
 
 
-@pytest.mark.parametrize("suddenly", [False, True], ids=["drain", "kill"])
-def test_scancel_in_the_middle_of_a_graph(cluster, client, suddenly):
+def busiest_job(client, workers):
+    """The workers of another may still be importing, and so have nothing to lose."""
+    status = client.status()
+    busiest = max(status.cluster.workers, key=lambda view: view.finished)
+    assert busiest.finished
+    return {label(job): job for job in workers.job_ids}[status.driver.worker_labels[busiest.worker]]
+
+
+def scancel_in_the_middle(cluster, client, suddenly, lost):
     pair = SlurmJob(count=2, memory_limit="1GB")
     with SlurmWorkers(cluster, pair, min_jobs=2, max_jobs=2, **BRISK) as workers:
         workers.wait(4, timeout=120)
-        victim = workers.job_ids[0]
         total, expected = slow_sum(400)
         job = client.submit(total)
         eventually(lambda: job.progress().fraction > 0.1)
+        victim = busiest_job(client, workers)
         # SIGKILL must name the step: for a whole job, Slurm takes it to mean an ordinary cancel.
         target = ["--signal=KILL", f"{victim}.0"] if suddenly else [victim]
         subprocess.run(["scancel", *target], check=True)
         assert not job.done()
         assert job.result(timeout=150) == expected
         if suddenly:
-            assert sum(death.lost_values for death in client.status().cluster.deaths) > 0
+            assert sum(map(lost, client.status().cluster.deaths)) > 0
         else:
             await_drained(client, 2)
         workers.wait(4, timeout=120)
         assert len(workers.job_ids) == 2 and victim not in workers.job_ids
     assert job_ids() == []
+
+
+@pytest.mark.parametrize("suddenly", [False, True], ids=["drain", "kill"])
+def test_scancel_in_the_middle_of_a_graph(cluster, client, suddenly):
+    """Just after a checkpoint every value has a backup, and a kill takes only the runs."""
+    scancel_in_the_middle(cluster, client, suddenly, lambda x: x.lost_values + x.lost_runs)
+
+
+def test_scancel_takes_values_that_have_no_backup(tmp_path):
+    with contextlib.closing(Shell(tmp_path)) as shell:
+        shell.start("scheduler", "--no-state", "--checkpoint-seconds=0")
+        shell.status()
+        with Client(shell.cluster_file) as client:
+            scancel_in_the_middle(shell.cluster_file, client, True, lambda x: x.lost_values)
 
 
 def test_a_preempted_job_drains_during_its_notice(cluster, client):
