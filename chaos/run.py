@@ -28,6 +28,7 @@ from chaos.history import (
 from chaos.nemesis import Nemesis
 from tidegraph import ClusterError
 from tidegraph.protocol.wire import AskCancel
+from tidegraph.runtime.checkpoints.folders import MARKER
 
 _WATCHED = 10.0  # how long a loaded phase goes on after the 60 seconds
 _LOADED = RECOVERY + _WATCHED
@@ -214,7 +215,7 @@ class Run:
             leftovers += [f"spill of worker {w.worker}" for w in view.workers if w.spilled]
             leftovers += [f"{status.driver.spooled} spooled bytes"] * bool(status.driver.spooled)
             if cluster.storage:
-                leftovers += map(str, cluster.storage.glob("*/*"))
+                leftovers += [str(x) for x in cluster.storage.glob("*/*") if x.name != MARKER]
             if not leftovers or time.time() > deadline:
                 break
         await asyncio.sleep(1)

@@ -11,3 +11,5 @@
 **Test.** `tests/bugs/core/drain_saves_nothing_during_a_restart.py`.
 
 **Cost.** Some of those values may have a copy on a worker that has yet to return.
+
+**Again.** Another tester found that a draining worker saved only what it had made, and not its second copies of what the absent worker had. Those now become the main ones, as they do at other times (`drain_saves_no_second_copies_during_a_restart.py`).

@@ -11,3 +11,5 @@
 **Test.** `tests/bugs/core/drain_saves_nothing_with_a_long_lease.py`.
 
 **Cost.** None that we know of.
+
+**Again.** Another tester found that copies to a worker that joined during the drain also waited for a tick. They are ordered once a second too (`long_lease_hands_nothing_to_a_late_heir.py`).

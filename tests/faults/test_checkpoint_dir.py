@@ -15,6 +15,7 @@ from tests.faults.tasks import Diary, blend
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster, TaskError
 from tidegraph.runtime import confinement
+from tidegraph.runtime.checkpoints.folders import MARKER
 
 WIDTH, SIZE, SECONDS = 8, 80_000, 0.03
 
@@ -67,8 +68,12 @@ def packs_in(store):
     return sorted(store.glob("*/*/*.pack"))
 
 
+def contents(store):
+    return [x for x in store.glob("*/*") if x.name != MARKER]
+
+
 def is_empty(store):
-    return not list(store.glob("*/*"))
+    return not contents(store)
 
 
 def kill(rig, workers):
@@ -217,7 +222,7 @@ def test_tasks_cannot_reach_packs_and_no_scheduler_leaves_any(rig, store):
     rig.scheduler.kill()
     assert packs_in(store)
     rig.start_scheduler()
-    eventually(lambda: list(store.glob("*/*")) == [neighbour])
+    eventually(lambda: contents(store) == [neighbour])
 
     rig.client = rig.connect()
     running = Work(rig.client, rig.diary)
@@ -236,7 +241,7 @@ def test_a_scheduler_that_has_lost_its_state_leaves_no_packs(rig, store):
     assert packs_in(store)
     shutil.rmtree(rig.cluster_file.with_suffix(".json.private") / "state")
     rig.start_scheduler()
-    eventually(lambda: not list(store.glob("*/*")))
+    eventually(lambda: not contents(store))
 
 
 def test_a_local_cluster_takes_a_folder_and_leaves_it_empty(tmp_path, store):

@@ -35,7 +35,7 @@ def main():
         future = client.submit(os.urandom, 2_000_000)
         check = client.submit(zlib.crc32, future).result(60)
         if "--busy" in sys.argv:
-            until(lambda: list(root.glob("*/*")), 30, "the graph's folder")
+            until(lambda: [x for x in root.glob("*/*") if x.is_dir()], 30, "the graph's folder")
             purge(root)
         worker.terminate()
         worker.wait(60)

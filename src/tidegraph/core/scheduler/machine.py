@@ -32,7 +32,7 @@ from tidegraph.core.scheduler.safety import (
     storage,
 )
 from tidegraph.core.scheduler.safety.ingest import MalformedError
-from tidegraph.core.scheduler.tuning import DRAIN_SAVE_SECONDS
+from tidegraph.core.scheduler.tuning import DRAIN_SECONDS
 from tidegraph.protocol import control, jobs
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.scheduler_io import SchedulerInstruction, SchedulerStimulus
@@ -200,7 +200,9 @@ class SchedulerCore(Cluster):
             self.tick_at = self.now + self.tick_seconds
         if self.gone:
             membership.broadcast_deaths(self)
-        self._save_for_drains()  # which starts nothing, and cannot wait for others to return
+        draining = self._is_time_for_drains()
+        if draining and self.returning:  # that starts nothing, and cannot wait for the others
+            policy.tend_drains(self)
         if self.returning:
             lifecycle.settle(self)
             return
@@ -222,17 +224,19 @@ class SchedulerCore(Cluster):
         for g in [g for g in self.stirred.values() if g.lending.holding]:
             imports.review_holds(self, g)
         policy.choose(self, ticking)
+        if draining:
+            policy.tend_drains(self)
         if self.blank_orders:
             orders.complete_all(self)
 
-    def _save_for_drains(self) -> None:
-        if self.now >= self.save_at:
-            self.save_at = NEVER
-            policy.save_for_drains(self)
-        if self.save_at == NEVER and (self.returning or self.tick_seconds > DRAIN_SAVE_SECONDS):
-            some = self.settings.storage and len(self.accepting) < len(self.workers)
+    def _is_time_for_drains(self) -> bool:
+        if is_due := self.now >= self.drains_at:
+            self.drains_at = NEVER
+        if self.drains_at == NEVER and (self.returning or self.tick_seconds > DRAIN_SECONDS):
+            some = len(self.accepting) < len(self.workers)
             if some and any(map(self.leaving.__getitem__, self.workers)):
-                self.save_at = self.now + min(self.tick_seconds, DRAIN_SAVE_SECONDS)
+                self.drains_at = self.now + min(self.tick_seconds, DRAIN_SECONDS)
+        return is_due
 
     def _repair_some(self) -> None:
         budget = self.settings.slice_size
@@ -282,7 +286,7 @@ class SchedulerCore(Cluster):
         unsettled = self.repairing or self.building or self.changed or self.admission_due
         busy = unsettled or self.stirred or self.unblocked or self.cutting or self.budget <= 0
         deadline = self.tick_at if self.returning else min(self.tick_at, self.pool.balance_at)
-        deadline = min(deadline, self.save_at)
+        deadline = min(deadline, self.drains_at)
         if busy and not self.returning:
             self.wake_at = self.now
             instructions.append(io.WakeAt(self.now))

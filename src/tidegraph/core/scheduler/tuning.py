@@ -8,8 +8,8 @@ from typing import Final
 # Failure.
 
 TICKS_PER_LEASE: Final = 15
-DRAIN_SAVE_SECONDS: Final = 1.0
-"""Between orders to save what draining workers hold, at most. A lease may be far longer."""
+DRAIN_SECONDS: Final = 1.0
+"""Between orders to copy or save what draining workers hold, at most. A lease may be far longer."""
 SILENT_TICKS: Final = 3
 """Unanswered pings before a worker's data is no longer relied on. Fewer happen on a busy host."""
 PATIENT_TICKS: Final = 10

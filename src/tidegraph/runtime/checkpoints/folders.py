@@ -24,6 +24,8 @@ logger = logging.getLogger(__name__)
 _START_SECONDS: Final = 10.0
 _CLOSE_SECONDS: Final = 5.0
 _RETRY_SECONDS: Final = 2.0
+_MARK_SECONDS: Final = 60.0
+MARKER: Final = "in-use"
 _REMOVED: Final = ".removed"
 _GRAPH_FOLDER: Final = re.compile(r"(\d+)-(\d+)")
 
@@ -66,12 +68,26 @@ class Folders:
         self._due: dict[int, asyncio.TimerHandle] = {}
         self._begun: set[int] = set(resumed)  # graphs that may have a folder
         self._making: set[int] = set()
-        self._storage: os.stat_result | None = None  # when the root was last seen in it
+        self._marking: asyncio.Task[None] | None = None
         self._namer = DaemonPool(1, "tidegraph-folders")  # one thread, which keeps the order
         self._deleter = DaemonPool(1, "tidegraph-delete")  # slow work, which must not hold that up
         self._unwanted: set[Path] = set()
         self._cleaning: asyncio.Task[None] | None = None
         self._start = self._loop.create_task(self._remove_leftovers())
+
+    def mark_root(self) -> None:
+        """Keep a fresh file in it, against purges of what is empty or old.
+
+        It cannot safely be made again, since a running task could open the new one.
+        """
+
+        async def mark() -> None:
+            while True:
+                with contextlib.suppress(OSError):
+                    await self._namer.run((self.root / MARKER).touch)
+                await asyncio.sleep(_MARK_SECONDS)
+
+        self._marking = self._loop.create_task(mark())
 
     def expect(self, graph: int) -> None:
         self._due[graph] = self._loop.call_later(self._delay, self._make, graph)
@@ -92,7 +108,6 @@ class Folders:
         self._begun.add(graph)
 
         def make() -> Path:
-            self._keep_root()
             _make_private(folder := graph_folder(self.root, self._epoch, graph))
             for above in (self.root, self.root.parent):
                 descriptor = os.open(above, os.O_RDONLY)
@@ -127,19 +142,19 @@ class Folders:
         The root goes only if it is empty, and no other scheduler carries on with these workers.
         Their tasks would see a new root, since only this one is hidden from them.
         """
+        if self._marking is not None:
+            self._marking.cancel()
         with contextlib.suppress(OSError):
             async with asyncio.timeout(_CLOSE_SECONDS):
                 await self._start
+                with contextlib.suppress(OSError):  # a successor puts it back
+                    await self._namer.run((self.root / MARKER).unlink)
                 if self._cleaning is not None:
                     await self._cleaning
                 if await self._namer.run(is_last):
                     await self._namer.run(self.root.rmdir)
 
     def _make(self, graph: int) -> None:
-        def make() -> None:
-            self._keep_root()
-            _make_private(graph_folder(self.root, self._epoch, graph))
-
         def made(making: asyncio.Future[None]) -> None:
             self._making.discard(graph)
             error = making.exception()
@@ -152,19 +167,11 @@ class Folders:
         self._due.pop(graph, None)
         self._begun.add(graph)
         self._making.add(graph)
-        self._namer.run(make).add_done_callback(made)
-
-    def _keep_root(self) -> None:
-        """Make it again after a purge, but not on the bare mount point of storage that is away."""
-        storage = self.root.parent.stat()
-        if self.root.exists():
-            self._storage = storage
-        elif self._storage and os.path.samestat(storage, self._storage):
-            _make_private(self.root)
+        folder = graph_folder(self.root, self._epoch, graph)
+        self._namer.run(lambda: _make_private(folder)).add_done_callback(made)
 
     async def _remove_leftovers(self) -> None:
         try:
-            await self._namer.run(self._keep_root)
             names = await self._namer.run(lambda: os.listdir(self.root))
         except OSError as error:
             logger.warning("cannot look for old checkpoints: %s", error)

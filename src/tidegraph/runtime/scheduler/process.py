@@ -245,7 +245,9 @@ async def _checkpoint_folders(
     root = await make_root(wanted, may_be_unmounted(recovered.core) if recovered else None)
     home.remember_storage(config.cluster_file, config.checkpoint_dir, root)
     ledger = recovered.ledger if recovered else Ledger(cluster.epoch)
-    return Folders(root, ledger.origin, config.settings.checkpoint_seconds / 2, ledger.graphs)
+    folders = Folders(root, ledger.origin, config.settings.checkpoint_seconds / 2, ledger.graphs)
+    folders.mark_root()
+    return folders
 
 
 async def _serve(config: SchedulerConfig, services: Sequence[Service]) -> None:

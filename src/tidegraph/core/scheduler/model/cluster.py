@@ -35,7 +35,7 @@ class Cluster:
         self.now = 0.0
         self.tick_at = NEVER
         self.wake_at = NEVER
-        self.save_at = NEVER  # when to look at what draining workers hold, if no tick will
+        self.drains_at = NEVER  # when to look at what draining workers hold, if no tick will
         self.last_assignment = 0
         self.last_before_stall = 0  # the last assignment that has waited through a stall of ours
         self.excusing_until = 0.0  # a timeout that the stall caused is heard of by then

@@ -13,7 +13,7 @@ There is one mechanism for each question:
 """
 
 from tidegraph.core.scheduler.policy.interrupting import remake_outputs
-from tidegraph.core.scheduler.policy.replication import save_for_drains
+from tidegraph.core.scheduler.policy.replication import tend_drains
 from tidegraph.core.scheduler.policy.turn import choose, observe, observe_worker
 
-__all__ = ["choose", "observe", "observe_worker", "remake_outputs", "save_for_drains"]
+__all__ = ["choose", "observe", "observe_worker", "remake_outputs", "tend_drains"]

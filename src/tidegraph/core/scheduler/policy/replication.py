@@ -168,11 +168,19 @@ def top_up(s: Cluster, g: Graph) -> None:
         _spread_over_machines(s, g)
 
 
-def save_for_drains(s: Cluster) -> None:
-    """For when ``top_up`` would come too late: a drain's grace does not grow with the lease."""
-    for g in s.graphs.values():
-        if g.running and g.failure is None and (tasks := _on_leaving_workers(s, g)) is not None:
-            _save_stranded(s, g, tasks)
+def tend_drains(s: Cluster) -> None:
+    """For when ``top_up`` would come too late: a drain's grace does not grow with the lease.
+
+    While workers are returning to a restarted scheduler, it only has values saved.
+    """
+    for g in [g for g in s.graphs.values() if g.running and g.failure is None]:
+        if s.returning and s.settings.storage:
+            commands.rely_on_leavers(s, g, irreplaceable(g))
+        if (tasks := _on_leaving_workers(s, g)) is not None:
+            if not s.returning:
+                _place(s, g, tasks)
+            if s.settings.storage:
+                _save_stranded(s, g, tasks)
 
 
 def _on_leaving_workers(s: Cluster, g: Graph) -> Ints | None:

@@ -14,6 +14,7 @@ from tidegraph.core.scheduler.safety import (
     copies,
     exchanges,
     finishing,
+    keeping,
     membership,
     repair,
     reports,
@@ -171,6 +172,14 @@ def drop_third_copy(s: Cluster, g: Graph, task: int, worker: int) -> None:
 def save(s: Cluster, g: Graph, holder: Worker, tasks: Ints, unless: int = 0) -> None:
     assert s.settings.storage and _are_held_by(g, holder, tasks)
     storage.save(s, g, holder, tasks.tolist(), unless)
+
+
+def rely_on_leavers(s: Cluster, g: Graph, tasks: Ints) -> None:
+    """Where the holder does not answer and a draining worker does, make its copy the main one."""
+    tasks = tasks[view(g.state).take(tasks) == DONE]
+    for task in tasks[view(s.responsive).take(view(g.holder).take(tasks)) == 0].tolist():
+        if g.holder[task] in s.workers and not keeping.may_leave(s, g, task):
+            copies.rely_on_a_leaver(s, g, task)
 
 
 def _are_held_by(g: Graph, w: Worker, tasks: Ints) -> bool:

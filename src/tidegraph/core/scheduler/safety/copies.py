@@ -214,7 +214,7 @@ def _make_holder(s: Cluster, g: Graph, task: int, heir: int) -> None:
         _order_one(s, g, s.workers[heir], task, heir, surplus=False)  # so that it is not dropped
 
 
-def _rely_on_a_leaver(s: Cluster, g: Graph, task: int) -> None:
+def rely_on_a_leaver(s: Cluster, g: Graph, task: int) -> None:
     """Make a copy on a draining worker the main one, so that it stays until it is replaced."""
     holder, backups = g.holder[task], g.copies.backups
     heir = next(filter(s.leaving.__getitem__, _heirs(s, g, task)), NO_WORKER)
@@ -236,7 +236,7 @@ def tend(s: Cluster, g: Graph, task: int) -> bool:
             strike_off(s, g, task, worker)
     if any(map(s.leaving.__getitem__, [g.holder[task], *_others(g, task)])):
         if not keeping.may_leave(s, g, task):
-            _rely_on_a_leaver(s, g, task)
+            rely_on_a_leaver(s, g, task)
         for worker in filter(s.leaving.__getitem__, _others(g, task)):
             strike_off(s, g, task, worker)
         if s.leaving[g.holder[task]] and keeping.may_leave(s, g, task):

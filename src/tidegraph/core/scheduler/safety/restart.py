@@ -54,7 +54,7 @@ def on_restarted(s: Cluster, restarted: Restarted) -> None:
     s.restart_ticket = s.last_ticket
     s.must_sync = True
     s.tick_at, s.wake_at = s.now + s.tick_seconds, NEVER
-    s.save_at = NEVER
+    s.drains_at = NEVER
     s.returning = {worker: {} for worker in s.workers}
     for w in s.workers.values():
         w.silent_ticks, w.running, w.retraction = 0, [], 0
