@@ -10,4 +10,4 @@
 
 **Test.** `tests/bugs/client/import_fills_a_cache_that_is_emptied.py`.
 
-**Cost.** A reload that is followed by a call in the script no longer empties the executors' caches. Call `cache_clear`.
+**Cost.** A reload that is followed by a call in the script no longer emptied the executors' caches, which [V60](bug-v60-reload-and-a-look-keep-an-old-cache.md) mends.

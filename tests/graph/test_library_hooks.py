@@ -1,11 +1,14 @@
 """A hook that is silently missing turns off what protects files, so each activation looks again."""
 
 import importlib.util
+import inspect
+import pickle
 import sys
 import types
 
 import pytest
 
+from tests.bugs.marks import BugShows, expect, open_bug
 from tidegraph.graph.recipes.library_hooks import Hooks
 
 
@@ -46,3 +49,26 @@ def test_a_lazy_module_is_not_loaded_by_the_search(hooked, monkeypatch, tmp_path
     library.one = importer.one = lambda: 1
     hooks.activate(True)
     assert library.one() == importer.one() == 2
+
+
+@pytest.fixture
+def diverted(hooked):
+    library, _ = hooked
+    exec("def read(path): return path", vars(library))
+    original = library.read
+    Hooks({"a_library": {"read": lambda read, path: read(path)}}, diverts=True).activate(True)
+    return original
+
+
+@open_bug("T86: its code takes any arguments")
+def test_a_diverted_function_lists_its_arguments(diverted):
+    assert list(inspect.signature(diverted).parameters) == ["path"]
+    expect(inspect.getfullargspec(diverted).args == ["path"], "it lists none")
+
+
+@open_bug("T86: its wrapper has its name")
+def test_a_diverted_function_can_be_pickled_plainly(diverted):
+    try:
+        pickle.dumps(diverted)
+    except pickle.PicklingError as error:
+        raise BugShows(error) from error

@@ -187,6 +187,59 @@ def test_an_error_may_have_a_lock_in_a_slot():
     assert not decode(bytes(encode(BusyError()))).lock.locked()
 
 
+def test_an_array_in_a_slot_stays_read_only():
+    class Grid:
+        __slots__ = ("heights",)
+
+        def __setattr__(self, name, value):
+            super().__setattr__(name, value + 1)
+            self.heights.flags.writeable = False
+
+    for size in 3, 300_000:
+        grid = Grid()
+        grid.heights = np.zeros(size)
+        copy = decode(bytes(encode(grid)))
+        assert (copy.heights[0], copy.heights.flags.writeable) == (1, False)
+
+
+@pytest.mark.parametrize(
+    "hold",
+    [
+        pytest.param(lambda owner: owner, id="directly"),
+        pytest.param(lambda owner: [owner], id="in-a-list", marks=open_bug("V62: each is tried")),
+    ],
+)
+def test_an_owner_that_cannot_be_pickled_is_tried_once(hold):
+    class Counts(collections.Counter):
+        pass
+
+    class Owner:
+        def __reduce__(self):
+            asked.append(self)
+            raise TypeError("it has a lock")
+
+    asked, owner, tallies = [], Owner(), [Counts("a") for _ in range(50)]
+    for tally in tallies:
+        tally.owner = hold(owner)
+    assert decode(bytes(encode(tallies))) == tallies
+    expect(len(asked) <= 3, f"it was tried {len(asked)} times")
+
+
+@open_bug("V53: its own hash may need what its constructor sets")
+def test_a_value_with_its_own_hash_gains_no_attribute():
+    class Reading(float):
+        def __new__(cls, value, is_estimate=True):
+            made = super().__new__(cls, value)
+            if is_estimate:
+                made.is_estimate = True
+            return made
+
+        def __hash__(self):
+            return 0
+
+    expect(not vars(decode(bytes(encode(Reading(2, False))))), "it has gained one")
+
+
 def test_it_may_hold_itself():
     tree = Tree()
     tree["a"]["up"] = tree

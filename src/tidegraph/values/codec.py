@@ -24,6 +24,7 @@ import enum
 import functools
 import io
 import marshal
+import operator
 import pickle
 import struct
 import sys
@@ -61,6 +62,7 @@ ATOMS: Final = SCALARS | {str, bytes}
 
 _PREFIX: Final = struct.Struct("<BI")
 _SHORT: Final = 64
+_WRAPPER: Final = "_tidegraph_wrapper"  # of a function that ``library_hooks`` has diverted
 
 Piece = bytes | memoryview
 
@@ -147,6 +149,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return classes.reduce_member(obj)
         if (reduced := subclasses.reduce_subclass(obj, self._trial)) is not NotImplemented:
             return reduced
+        if type(obj) is types.FunctionType and _WRAPPER in (given := obj.__kwdefaults__ or {}):
+            return operator.getitem, ((given[_WRAPPER],), 0)  # which has its name now
         reduce = definitions.REDUCERS.get(id(type(obj)))
         if reduce and (reduced := reduce(obj)) is not NotImplemented:
             return reduced

@@ -20,6 +20,8 @@ from typing import Any, Final
 
 import cloudpickle
 
+from tidegraph.values.arrays import is_writeable
+
 _IMMUTABLE_TYPE: Final = 1 << 8
 _VALUES: Final = (tuple, int, float, complex, str, bytes)
 _REPEATED: Final[dict[type, tuple[str, ...]]] = {
@@ -48,6 +50,7 @@ _HOOKS: Final = frozenset(
     f"__{name}__"
     for name in ("reduce", "reduce_ex", "getnewargs", "getnewargs_ex", "getstate", "setstate")
 )
+_GENERATORS: Final = ("dataclasses", "attr._make")  # whose hooks leave out no field
 _INSTALLED: Final = tuple(
     f"{folder}/"
     for folder in (
@@ -64,15 +67,32 @@ class Trial:
 
     def __init__(self) -> None:
         self._pickler: Any = None
+        self._verdicts: dict[int, tuple[Any, bool]] = {}  # by id, which holding it keeps unique
 
     def passes(self, state: Any) -> bool:
-        """What has passed is remembered, since each object's may reach all the others."""
-        self._pickler = self._pickler or cloudpickle.Pickler(_Nowhere(), 5, lambda _: None)
-        try:
-            self._pickler.dump(state)
-        except Exception:
-            self._pickler = None  # which has noted what failed, too
-        return self._pickler is not None
+        """Each is tried once, since it may reach all the other objects that have it."""
+        parts = state if type(state) is tuple else (state,)
+        return all(self._passes(x) for part in parts for x in list(dict.values(part or {})))
+
+    def _passes(self, value: Any) -> bool:
+        if id(value) not in self._verdicts:
+            self._pickler = self._pickler or _TrialPickler(_Nowhere(), 5, lambda _: None)
+            try:
+                self._pickler.dump(value)
+            except Exception:
+                self._pickler = None  # which has noted what failed, too
+            self._verdicts[id(value)] = value, self._pickler is not None
+        return self._verdicts[id(value)][1]
+
+
+class _TrialPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def reducer_override(self, obj: Any) -> Any:
+        """Loading asks an empty object for this hook, and most that forward attributes raise."""
+        kind: Any = type(obj)
+        is_asked = kind.__new__ is object.__new__ and hasattr(kind, "__getattr__")
+        if is_asked and would_repeat(kind, ("__getattr__",)) and object.__getstate__(obj):
+            hasattr(object.__new__(kind), "__setstate__")
+        return super().reducer_override(obj)
 
 
 class _Nowhere:
@@ -103,6 +123,10 @@ def _reduce_slots(obj: Any) -> Any:
     state = object.__getstate__(obj)
     if type(state) is not tuple or _any_has_hooks(state[1].values()):
         return NotImplemented
+    ndarray = getattr(sys.modules.get("numpy"), "ndarray", ())
+    frozen = [x for x in state[1].values() if issubclass(type(x), ndarray) and not is_writeable(x)]
+    if frozen:
+        return _new, (object, kind), (state, frozen), None, None, _fill_and_freeze
     return _new, (object, kind), (object, {}, state), None, None, _fill
 
 
@@ -172,7 +196,8 @@ def _any_has_hooks(items: Iterable[Any]) -> bool:
     """Whether the analyst has said how one of these is pickled."""
     kinds = {id(type(item)): type(item) for item in items}.values()
     written = (x for kind in kinds for x in _written(kind))
-    return any(not _HOOKS.isdisjoint(vars(x)) and _is_analysts(x) for x in written)
+    hooks = (vars(x)[name] for x in written for name in _HOOKS & vars(x).keys() if _is_analysts(x))
+    return not all(type(x) is types.FunctionType and x.__module__ in _GENERATORS for x in hooks)
 
 
 def _written(kind: type) -> list[type]:
@@ -221,7 +246,8 @@ def _value(native: Any, kind: Any, arguments: tuple[Any]) -> Any:
         given = arguments[0] if hasattr(kind, "_fields") else arguments
         made = kind.__new__(kind, *given)
         is_same = type(made) is kind and _is_same(native.__getnewargs__(made), arguments)
-        if is_same and made is kind.__new__(kind, *given):  # or it may have other attributes
+        is_needed = would_repeat(kind, ("__hash__", "__eq__"))  # in a cycle, before its state
+        if is_same and (is_needed or made is kind.__new__(kind, *given)):  # or it may have others
             return made
     return native.__new__(kind, *arguments)
 
@@ -244,6 +270,14 @@ def _own_attributes(kind: Any) -> Any:
     made = kind.__new__(kind)
     object.__setattr__(made, "__dict__", made)
     return made
+
+
+def _fill_and_freeze(obj: Any, definition: tuple[Any, list[Any]]) -> None:
+    """Copies of arrays are writable, and its ``__setattr__`` is not there to change that."""
+    state, frozen = definition
+    _fill(obj, (object, {}, state))
+    for array in frozen:
+        array.flags.writeable = False
 
 
 def _fill(obj: Any, definition: tuple[Any, ...]) -> None:

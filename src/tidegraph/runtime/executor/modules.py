@@ -24,6 +24,7 @@ from typing import Final
 import msgspec
 
 from tidegraph.graph.recipes.environment import Environment
+from tidegraph.graph.recipes.module_caches import reloads
 from tidegraph.graph.recipes.sources import EarlierSource, Version, earlier_source, version_of
 from tidegraph.runtime.confinement import NOWHERE
 from tidegraph.runtime.executor import libraries, module_generators
@@ -254,9 +255,9 @@ class ModuleSwitcher:
     def open(
         self, environment: Environment, archive: Callable[[], bytes | bytearray | memoryview]
     ) -> Modules:
-        # These are no matter to imports.
+        # The rest of these is no matter to imports.
         environment = msgspec.structs.replace(
-            environment, settings=b"", fences=None, classes=(), cleared=()
+            environment, settings=b"", fences=None, classes=(), cleared=reloads(environment.cleared)
         )
         modules = self._recent.pop(environment, None)
         if modules is None or modules.is_outdated():  # graphs under way keep the old ones
