@@ -11,3 +11,5 @@
 **Test.** The scripts under `J77` in `tests/bugs/cases.toml`.
 
 **Cost.** To keep the path and do without its mount, the operator must work out to delete the notes, once the mirror is mounted.
+
+**What that caused.** Another tester could not go back to the usual path on a new volume. The refusal names the notes again, but only while the mirror is mounted and has a state.

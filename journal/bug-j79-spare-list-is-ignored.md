@@ -11,3 +11,5 @@
 **Test.** The scripts under `J79` in `tests/bugs/cases.toml`, and `test_a_start_takes_a_lost_list_of_users_from_its_spare`.
 
 **Cost.** Putting an old list back no longer undoes a revocation. Add the analyst again.
+
+**What that caused.** Another tester found that an interrupted `user revoke` could not be repeated, since the spare's revocation was taken in but not written, and that a start beside an old list wrote over the spare. The list now catches up before any edit, and a start writes only the list.

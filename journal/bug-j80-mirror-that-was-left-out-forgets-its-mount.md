@@ -11,3 +11,5 @@
 **Test.** The scripts under `J80` in `tests/bugs/cases.toml`.
 
 **Cost.** `state-home.json` has one more field, which earlier releases ignore. To use such a path again without its mount, the operator must delete the notes, as `status` says.
+
+**Again.** Another tester did the same with `--state-dir` and no mirror, and with `--checkpoint-dir`. Their earlier notes count too now, in one more field.

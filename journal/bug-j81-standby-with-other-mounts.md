@@ -13,3 +13,5 @@
 **Test.** The scripts under `J81` in `tests/bugs/cases.toml`. With `--storage` it is expected to fail.
 
 **Cost.** None that we know of.
+
+**What that caused.** Another tester restored a backup that included the mirror onto its bare mount point. That copy had the last scheduler's folder too, and a job was lost. The mirror's inode number is now noted, and must match. Where machines see different numbers, as on some FUSE file systems, such a standby is refused as before.

@@ -4,13 +4,16 @@ The purge is ``find STORAGE -mindepth 1 -type d -empty -delete``, on an idle clu
 after it is made, but a task of Bob's that was running has opened it by then. It reads, and deletes, the result of a job that Ada submits seconds later.
  ``status`` shows no gap.
 
-With ``--control`` the purge spares the first level of folders.
+With ``--removed`` the folder is removed although it is in use.
+With ``--squat`` the task makes the folder again itself. With ``--control`` the purge spares the first level of folders.
 """
 
 import contextlib
 import os
 import pathlib
+import shutil
 import subprocess
+import sys
 import tempfile
 import time
 
@@ -24,13 +27,16 @@ def private():
     return b"Ada's own " * 100_000
 
 
-def pry(storage, shared):
+def pry(storage, shared, squat):
     """Waits until the folder is not covered, and holds it open."""
     open(f"{shared}/begun", "w").close()
-    held = None
+    held, known = None, os.listdir(storage)
     while not os.path.exists(f"{shared}/go"):
         time.sleep(0.02)
-        for name in os.listdir(storage) if held is None else ():
+        for name in known if held is None else ():
+            with contextlib.suppress(OSError):
+                if squat:
+                    os.mkdir(f"{storage}/{name}")
             with contextlib.suppress(OSError):
                 if os.stat(f"{storage}/{name}").st_dev == os.stat(storage).st_dev:
                     held = os.open(f"{storage}/{name}", os.O_RDONLY)
@@ -50,11 +56,13 @@ def main():
         files = cluster.user("ada"), cluster.user("bob")
         cluster.add_workers(1, "--slots", "4")
         ada, bob = (tidegraph.Client(file, progress=False) for file in files)
-        prying = bob.submit(pry, storage.name, cluster.shared)
+        prying = bob.submit(pry, storage.name, cluster.shared, "--squat" in sys.argv)
         until(lambda: os.path.exists(f"{cluster.shared}/begun"), 30, "Bob's task")
         time.sleep(3)
         depth = "2" if CONTROL else "1"
         subprocess.run(["find", storage.name, "-mindepth", depth, "-type", "d", "-empty", "-delete"])
+        for root in pathlib.Path(storage.name).iterdir() if "--removed" in sys.argv else ():
+            shutil.rmtree(root)
         ada.submit(time.sleep, 2).result(30)  # any graph, for which the folder is made again
         time.sleep(3)
         job = ada.submit(dask.delayed(private)(), detach=True)

@@ -103,7 +103,8 @@ def _catch_up_from_spare(cluster_file: Path) -> None:
         set_aside(path, error)
     except FileNotFoundError:
         pass
-    mend_list(cluster_file, [])
+    with _as_owner(cluster_file), _locked(cluster_file, is_edited=False):
+        pass  # the spare may have names that an old list lacks
 
 
 def set_aside(path: Path, damage: ClusterFileError) -> None:
@@ -209,19 +210,22 @@ def editing(cluster_file: Path) -> Iterator[dict[str, User]]:
 
 
 @contextlib.contextmanager
-def _locked(cluster_file: Path) -> Iterator[list[User]]:
+def _locked(cluster_file: Path, is_edited: bool = True) -> Iterator[list[User]]:
     make_private_folder(cluster_file)
     # Without the lock, an addition could overwrite a revocation made at the same moment.
     path = users_path(cluster_file)
     with open(os.open(f"{path}.turn", os.O_WRONLY | os.O_CREAT, 0o600), "wb") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         try:
-            entries = read_entries(path)
+            entries = listed = read_entries(path)
         except FileNotFoundError:
-            entries = _spare_entries(path)
+            entries, listed = _spare_entries(path), []
         # Not its names, since an earlier release revokes by leaving one out, and keeps no spare.
         with contextlib.suppress(OSError):
             entries = merged([x for x in _spare_entries(path) if not x.name], entries)
+        if set(entries) != set(listed):  # now, since the edit may be refused
+            write_private(path, entries)
         yield entries
-        write_private(spare_of(path), entries)  # first, so that it never lacks a revocation
+        if is_edited:
+            write_private(spare_of(path), entries)  # first, so that it never lacks a revocation
         write_private(path, entries)

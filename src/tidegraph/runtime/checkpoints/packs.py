@@ -108,9 +108,13 @@ def write(
 
 def sync_name(root: Path, name: PackName, progress: Progress) -> None:
     """Until then a power cut could lose the pack. Each folder below the storage may be new too."""
-    for folder in name.path(root).parents[:3]:
-        progress()
-        sync_folder(folder)
+    try:
+        for folder in name.path(root).parents[:3]:
+            progress()
+            sync_folder(folder)
+    except OSError:
+        name.path(root).unlink()  # or each new try would leave another
+        raise
 
 
 def _or_none(

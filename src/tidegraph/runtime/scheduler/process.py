@@ -79,7 +79,8 @@ async def scheduler(
                 mirror = Mirror(config.state_mirror, cluster, check)
                 is_old = bool(claimed and previous and claimed[0] < previous.epoch)
                 root = state_folder.root
-                home.require_own_disk(config.cluster_file, root, is_old, config.standby)
+                is_there = partial(home.is_mirror_there, check, mirror.root)
+                home.require_own_disk(config.cluster_file, root, is_old, config.standby, is_there)
             recovered = _recover(config.cluster_file, state_folder, mirror, previous, cluster)
             homes = [x.absolute() for x in (config.state_dir, config.state_mirror) if x]
             if recovered is None:

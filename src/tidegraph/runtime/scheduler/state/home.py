@@ -44,6 +44,8 @@ class _Home(msgspec.Struct):
     is_idle: bool = False  # it stopped cleanly, with no detached job
     earlier: dict[str, tuple[str, str]] = {}  # ``mounts`` and ``shown`` of the starts before that
     host: str = ""
+    mirror_number: int = 0  # its own folder's inode, which every machine sees and no copy shares
+    earlier_storage: dict[str, tuple[str, str]] = {}
 
     def recalling(self, folder: Path, real: Path | None = None) -> "_Home":
         """With the notes of an earlier start, if the last one left that folder out."""
@@ -59,6 +61,11 @@ class _Home(msgspec.Struct):
             notes[self.mirrors[0]] = list(notes.values())[1]
         notes |= {x: note for x, note in self.earlier.items() if x not in notes}
         return dict(list(notes.items())[: 3 * _MOST_FORMER])
+
+    def storage_notes(self) -> dict[str, tuple[str, str]]:
+        """The latest first."""
+        notes = {x: (mount, self.storage_shown) for x, mount in self.storage.items()}
+        return notes | {x: note for x, note in self.earlier_storage.items() if x not in notes}
 
     def naming(self, folder: Path, mirror: Path | None) -> "_Home":
         """If that is the last start's mirror by another name, it takes over the notes."""
@@ -109,9 +116,13 @@ def remember(cluster_file: Path, folders: list[Path], mirror: Path | None, state
         if mirror and noted.is_away(folders[-1], mirror):
             last = str(folders[-1])
             mounts[last], shown[last] = noted.mounts[last], noted.shown.get(last, "")
+            number = home.mirror_number
+        else:
+            number = _number_of(mirror)
         now = _Home(mounts, mirrors, home.storage, shown, _stamp(state), home.storage_shown)
         now.earlier = {x: note for x, note in home.all_notes().items() if x not in mounts}
-        now.host = socket.gethostname()
+        now.host, now.mirror_number = socket.gethostname(), number
+        now.earlier_storage = home.earlier_storage
         if now != home:
             write_private(_path(cluster_file), now)
 
@@ -148,8 +159,9 @@ def is_copy(cluster_file: Path, state: Path) -> bool:
 
 def require_mounted(cluster_file: Path, folders: list[Path], mirror: Path | None) -> None:
     """Before starting afresh."""
-    home = _read(cluster_file)
+    known = _read(cluster_file)
     for folder, own_part in zip(folders, (None, mirror), strict=False):
+        home = known if own_part else known.recalling(folder)
         if home.is_away(folder, own_part):
             mount = home.mounts[str(folder)]
             raise StateError(
@@ -158,10 +170,12 @@ def require_mounted(cluster_file: Path, folders: list[Path], mirror: Path | None
             )
 
 
-def require_own_disk(cluster_file: Path, state: Path, is_old: bool, is_standby: bool) -> None:
+def require_own_disk(
+    cluster_file: Path, state: Path, is_old: bool, is_standby: bool, has_mirror: Callable[[], bool]
+) -> None:
     """Before catching up from a mirror. A state on a bare mount point would be covered later.
 
-    The way out must not be to delete the notes, which also tell whether the mirror is mounted.
+    The notes also tell whether the mirror is mounted, so deleting them is a way out only if it is.
     """
     home = _read(cluster_file)
     if is_standby and home.host != socket.gethostname():  # which may have other mounts
@@ -174,11 +188,19 @@ def require_own_disk(cluster_file: Path, state: Path, is_old: bool, is_standby: 
     else:
         return
     if is_old or not any(state.glob(f"epoch-*/{ABOUT}")):
+        other = f". If that disk has been replaced, delete {_path(cluster_file)}"
         raise StateError(
             f"cannot resume the state in {state}: it was on {mount}, which is not mounted. "
             "Mount that and start again, or give a --state-dir on another disk to catch up from "
-            "the mirror"
+            f"the mirror{other if has_mirror() else ''}"
         )
+
+
+def is_mirror_there(check: Callable[[], None], root: Path | None) -> bool:
+    with contextlib.suppress(OSError):
+        check()
+        return bool(root and any(root.glob(f"epoch-*/{ABOUT}")))
+    return False
 
 
 def _is_on_bare(folder: Path, mount: str) -> bool:
@@ -280,7 +302,8 @@ def mount_check(
     own_part = (folder := folder.absolute()) / f"state-{ours.cluster}"
     real = Path(os.path.realpath(own_part))
     home = _read(cluster_file).naming(folder, real).recalling(folder, real)
-    if last_epoch is not None and home.is_away(folder, own_part):
+    is_noted = last_epoch is not None and home.mirror_number
+    if is_noted and home.is_away(folder, own_part) and _number_of(own_part) == home.mirror_number:
         with contextlib.suppress(OSError):
             # The last scheduler's own copy shows that this machine merely has other mounts.
             if any(x.split("-")[:2] == ["epoch", str(last_epoch)] for x in os.listdir(own_part)):
@@ -298,9 +321,9 @@ async def require_storage(cluster_file: Path, folder: Path, own_part: Path) -> N
     """Results that were saved on a bare mount point would be covered by the mount."""
 
     def is_other() -> bool:
-        return bool(mount) and home.storage_shown not in ("", _shown_at(str(mount)))
+        return bool(mount) and shown not in ("", _shown_at(mount))
 
-    mount = (home := _read(cluster_file)).storage.get(str(folder.absolute()))
+    mount, shown = _read(cluster_file).storage_notes().get(str(folder.absolute()), ("", ""))
     if _is_absent(mount) or is_other():
         # An automounter waits for this.
         looking = DaemonPool(1, "state-home").run(partial(os.path.isdir, own_part))
@@ -313,6 +336,8 @@ def remember_storage(cluster_file: Path, folder: Path, real: Path) -> None:
     with contextlib.suppress(OSError):
         home, storage = _read(cluster_file), {str(folder.absolute()): (on := _mount_of_real(real))}
         now = msgspec.structs.replace(home, storage=storage, storage_shown=_shown_at(on))
+        others = [(x, note) for x, note in home.storage_notes().items() if x not in storage]
+        now.earlier_storage = dict(others[:_MOST_FORMER])
         if now != home:
             write_private(_path(cluster_file), now)
 
@@ -401,6 +426,12 @@ def _stamp(path: Path) -> str:
     """Which a copy from a backup does not share."""
     _, number, birth = identity(str(path)) or (0, 0, b"")
     return f"{number}-{birth.hex()}"
+
+
+def _number_of(folder: Path | None) -> int:
+    with contextlib.suppress(OSError):
+        return folder.stat().st_ino if folder else 0
+    return 0
 
 
 def _read(cluster_file: Path) -> _Home:
