@@ -14,4 +14,4 @@
 
 **Test.** The scripts under `J76` in `tests/bugs/cases.toml`. With `--standby --other-host` it is expected to fail.
 
-**Cost.** To go on from the mirror without a dead disk, the operator must give another `--state-dir`. See [J77](bug-j77-advice-to-delete-the-notes-loses-jobs.md).
+**Cost.** To go on from the mirror without a dead disk, the operator must give another `--state-dir`. That now holds for a `--standby` on the same host too, and so for the systemd unit, which keeps restarting until then. See [J77](bug-j77-advice-to-delete-the-notes-loses-jobs.md).

@@ -1050,3 +1050,14 @@ A further tester read these, and ran them on crowded cores.
 | `test_tasks_follow_a_cache_clear_in_a_module` no longer demands stale values | The old one was wrong. As strict about the bug, but **looser** about caches that were not cleared |
 | V4's `assigned` makes seven assignments in turn | The old one had stopped showing the open bug. Stricter |
 | K14's mark has gone | Stricter |
+
+One more tester read the rest, and ran them once.
+
+| Check | Verdict |
+|---|---|
+| Two tests of the list of users also demand its file | At least as strict |
+| `test_every_living_graph_is_saved_again_once_the_disk_works` waits for a restart's first snapshot | The old one raced it. As strict |
+| `spare_list_is_ignored.py` has the default lease and longer waits | It judges who is admitted, and still fails without the fix |
+| J76's `--standby` must pass | Stricter |
+| Checks for an empty checkpoint folder pass over `in-use` | Needed, and as strict |
+| `test_scancel_in_the_middle_of_a_graph` kills the busiest job, and a twin without checkpoints must lose values | The old one could kill workers that held nothing. The first alone is looser, and the two are as strict |

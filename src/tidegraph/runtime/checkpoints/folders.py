@@ -85,6 +85,7 @@ class Folders:
             while True:
                 with contextlib.suppress(OSError):
                     await self._namer.run((self.root / MARKER).touch)
+                    await self._namer.run(lambda: os.utime(self.root))
                 await asyncio.sleep(_MARK_SECONDS)
 
         self._marking = self._loop.create_task(mark())
@@ -136,7 +137,9 @@ class Folders:
             self._begun.remove(graph)
             self._discard([graph_folder(self.root, self._epoch, graph)])
 
-    async def close(self, is_last: Callable[[], bool] = bool) -> None:
+    async def close(
+        self, is_last: Callable[[], bool] = bool, is_latest: Callable[[], bool] = bool
+    ) -> None:
         """What storage is too slow for, a successor does.
 
         The root goes only if it is empty, and no other scheduler carries on with these workers.
@@ -147,8 +150,9 @@ class Folders:
         with contextlib.suppress(OSError):
             async with asyncio.timeout(_CLOSE_SECONDS):
                 await self._start
-                with contextlib.suppress(OSError):  # a successor puts it back
-                    await self._namer.run((self.root / MARKER).unlink)
+                with contextlib.suppress(OSError):
+                    if await self._namer.run(is_latest):  # or it is a successor's
+                        await self._namer.run((self.root / MARKER).unlink)
                 if self._cleaning is not None:
                     await self._cleaning
                 if await self._namer.run(is_last):

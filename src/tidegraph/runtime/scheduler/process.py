@@ -118,7 +118,8 @@ async def scheduler(
             logger.error("cannot keep checkpoints on storage: %s", problem)
             config = _with_settings(config, storage_away=True)
         if folders is not None:
-            stack.push_async_callback(folders.close, lambda: _is_last(config, cluster))
+            is_latest = partial(_is_latest, config, cluster)
+            stack.push_async_callback(folders.close, partial(_is_last, config, cluster), is_latest)
             config = _with_settings(config, storage=True)
         config = _with_settings(config, shelves=bool(folders or state_folder))
         driver = Driver(config, cluster, sock, folders, state_folder, recovered, mirror)
@@ -217,8 +218,10 @@ def _look_at(mirror: NoMirror, cluster_file: Path, cluster: ClusterFile, state: 
 
 def _is_last(config: SchedulerConfig, cluster: ClusterFile) -> bool:
     """Whether this scheduler leaves nothing to resume, and has no successor yet."""
-    if config.state_dir is not None:
-        return False
+    return config.state_dir is None and _is_latest(config, cluster)
+
+
+def _is_latest(config: SchedulerConfig, cluster: ClusterFile) -> bool:
     exists = config.cluster_file.exists()
     return not exists or ClusterFile.read(config.cluster_file).epoch <= cluster.epoch
 
