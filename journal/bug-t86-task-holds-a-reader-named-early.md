@@ -13,3 +13,5 @@
 **Test.** `tests/bugs/client/task_holds_a_reader_named_early.py`. `test_a_diverted_function_lists_its_arguments` and `test_a_diverted_function_can_be_pickled_plainly` are expected to fail.
 
 **Cost.** None.
+
+**What that caused.** Another tester's decorator copied a diverted function's keyword defaults, was taken for it, and was dropped. The code must now be the diversion's too (`decorator_of_an_early_alias_is_dropped.py`).

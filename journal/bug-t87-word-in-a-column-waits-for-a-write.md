@@ -1,4 +1,4 @@
-# T87: a word in a column makes a graph wait for an unrelated write
+# T87: a word in a column makes a graph wait for an unrelated write (open)
 
 **Found by:** An independent tester.
 
@@ -6,8 +6,8 @@
 
 **Cause.** Every text of a short array was taken for a path, and the folder above a target counts as reading it.
 
-**Fix.** In an array, the bare name of such a folder is taken for a word. Text that no path can hold is passed over (`graph/writes/reads.py`).
+**Fix.** Text that no path can hold is passed over (`graph/writes/reads.py`). Taking a folder's bare name for a word was tried and undone. Another tester showed that a store's own name is such a folder too, so that its reader summed fill values. A needless wait is the lesser harm.
 
-**Test.** `tests/bugs/client/word_in_a_column_waits_for_a_write.py`, whose `--folder` is expected to fail.
+**Test.** `tests/bugs/client/word_in_a_column_waits_for_a_write.py`, expected to fail, and `targets_name_in_a_column_does_not_wait.py`.
 
-**Cost.** A graph that does mean that folder by such a word no longer waits, as before that fix. That is under K6. A word that is a target's own name still waits.
+**Cost.** None that we know of.

@@ -11,3 +11,5 @@
 **Test.** `tests/bugs/client/generated_getstate_refills_a_container.py`.
 
 **Cost.** None.
+
+**What that caused.** Another tester's items had an attribute that was no field, which the generated hook left out and only the container's writer gave back. Such items count as before (`item_loses_what_its_container_gave.py`).

@@ -149,7 +149,8 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return classes.reduce_member(obj)
         if (reduced := subclasses.reduce_subclass(obj, self._trial)) is not NotImplemented:
             return reduced
-        if type(obj) is types.FunctionType and _WRAPPER in (given := obj.__kwdefaults__ or {}):
+        is_diverted = type(obj) is types.FunctionType and _WRAPPER in obj.__code__.co_varnames
+        if is_diverted and _WRAPPER in (given := obj.__kwdefaults__ or {}):
             return operator.getitem, ((given[_WRAPPER],), 0)  # which has its name now
         reduce = definitions.REDUCERS.get(id(type(obj)))
         if reduce and (reduced := reduce(obj)) is not NotImplemented:

@@ -193,11 +193,18 @@ def _may_count_on_refilling(kind: type, native: type, contents: list[Any]) -> bo
 
 
 def _any_has_hooks(items: Iterable[Any]) -> bool:
-    """Whether the analyst has said how one of these is pickled."""
-    kinds = {id(type(item)): type(item) for item in items}.values()
-    written = (x for kind in kinds for x in _written(kind))
-    hooks = (vars(x)[name] for x in written for name in _HOOKS & vars(x).keys() if _is_analysts(x))
-    return not all(type(x) is types.FunctionType and x.__module__ in _GENERATORS for x in hooks)
+    """Whether the analyst has said how one of these is pickled, or it would lose attributes."""
+    items = list(items)
+    for kind in {id(type(item)): type(item) for item in items}.values():
+        written = ((x, name) for x in _written(kind) for name in _HOOKS & vars(x).keys())
+        if hooks := [vars(x)[name] for x, name in written if _is_analysts(x)]:
+            if not all(
+                type(x) is types.FunctionType and x.__module__ in _GENERATORS for x in hooks
+            ):
+                return True
+            if kind.__dictoffset__ and any(vars(item) for item in items if type(item) is kind):
+                return True
+    return False
 
 
 def _written(kind: type) -> list[type]:

@@ -55,7 +55,6 @@ def earlier_writers(
     written = {x: _with_folders(x.addresses) for x in earlier}
     endings = {posixpath.basename(name) for names in written.values() for name in names}
     trees = {name for x in earlier for name in x.tree_names}
-    above = endings - trees - {posixpath.basename(name) for x in earlier for name in x.addresses}
     read, texts, links = set(), set[str](), _Links()
     for item in held_by([graph], opaque):
         if isinstance(item, str) or (isinstance(item, os.PathLike) and (item := str(item))):
@@ -63,7 +62,7 @@ def earlier_writers(
         elif zarr_identity.is_zarr(item):
             read.add(addresses.of(zarr_identity.local_folder(item) or zarr_identity.address(item)))
         else:
-            texts.update(_texts_in(item, above))
+            texts.update(_texts_in(item))
     for text in texts:
         is_path = len(text) < _LONGEST_PATH and not _IN_NO_PATH.search(text)
         if is_path and (_may_name(text, endings, trees) or links.are_on_the_way_to(text)):
@@ -72,11 +71,8 @@ def earlier_writers(
     return [x for x in earlier if read & written[x] or any(map(x.covers, read))]
 
 
-def _texts_in(item: Any, above: set[str]) -> list[str]:
-    """Of a short array, which may list files. The collector does not see into those.
-
-    Most hold data, so the bare name of a folder ``above`` a target is taken for a word.
-    """
+def _texts_in(item: Any) -> list[str]:
+    """Of a short array, which may list files. The collector does not see into those."""
     found = []
     if type(item) is getattr(sys.modules.get("numpy"), "ndarray", None):
         if item.dtype.kind in "OUT" and item.size <= _MOST_LISTED:
@@ -84,7 +80,7 @@ def _texts_in(item: Any, above: set[str]) -> list[str]:
     elif type(item) is getattr(sys.modules.get("pyarrow"), "ChunkedArray", None):
         is_text = str(item.type) in ("string", "large_string")
         found = item.to_pylist() if is_text and len(item) <= _MOST_LISTED else []
-    return [str(x) for x in found if (type(x) is str and x not in above) or isinstance(x, PurePath)]
+    return [str(x) for x in found if type(x) is str or isinstance(x, PurePath)]
 
 
 class _Links:
