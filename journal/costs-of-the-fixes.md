@@ -55,3 +55,14 @@ The ranges of the other figures overlap.
 
 Each `submit` looks at every module of the analyst's own, for edits and emptied caches. With the 330 of the test suite, a loop of 3,000 calls took
 11 s and 1,000 graphs, against 2.4 s and 200 with none, in one run on a busy machine. So a slow loop shares fewer graphs.
+
+Last, 095848c and 5fe461b, three times each in turn. Every pair of ranges overlaps.
+
+| | 095848c | 5fe461b |
+|---|---|---|
+| One task | 9.6 (9.0 to 9.8) | 9.1 (8.5 to 9.6) |
+| One call | 7.1 (6.9 to 7.8) | 7.6 (7.5 to 7.8) |
+| Persist 800 MB, and sum it | 384 (344 to 554) | 352 (347 to 373) |
+| A detached job of 80 MB | 418 (401 to 422) | 424 (407 to 444) |
+| Zarr, 200 chunks of 4 MB | 973 (804 to 1,197) | 923 (922 to 989) |
+| Zarr, 4,000 chunks of 8 kB | 5,246 (5,060 to 6,684) | 6,273 (5,309 to 7,012) |
