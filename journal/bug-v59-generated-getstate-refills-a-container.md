@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What that caused.** Another tester's items had an attribute that was no field, which the generated hook left out and only the container's writer gave back. Such items count as before (`item_loses_what_its_container_gave.py`).
+**What that caused.** Another tester's items had an attribute that was no field, which the generated hook left out and only the container's writer gave back. A further tester put it in a base's slot. Such items count as before (`item_loses_what_its_container_gave.py`, `item_loses_a_slot_that_its_container_gave.py`). So their container converts them again, which is open under K9 (`item_with_more_than_fields_is_converted_again.py`).

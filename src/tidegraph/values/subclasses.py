@@ -202,9 +202,21 @@ def _any_has_hooks(items: Iterable[Any]) -> bool:
                 type(x) is types.FunctionType and x.__module__ in _GENERATORS for x in hooks
             ):
                 return True
-            if kind.__dictoffset__ and any(vars(item) for item in items if type(item) is kind):
+            fields = {x.name for x in getattr(kind, "__attrs_attrs__", ())}
+            fields.update(getattr(kind, "__dataclass_fields__", ()))
+            if any(_attributes_of(item) - fields for item in items if type(item) is kind):
                 return True
     return False
+
+
+def _attributes_of(item: Any) -> set[str]:
+    names: set[str] = set(vars(item)) if type(item).__dictoffset__ else set()
+    for name, slot in (x for kind in _written(type(item)) for x in vars(kind).items()):
+        if type(slot) is types.MemberDescriptorType:
+            with contextlib.suppress(AttributeError):  # unlike ``hasattr``, it runs no code
+                slot.__get__(item)
+                names.add(name)
+    return names
 
 
 def _written(kind: type) -> list[type]:

@@ -2,7 +2,8 @@
 
 A store is being written in the folder ``results``, and a column has the value "results". Text that
 no path can hold is refused meanwhile. With ``--folder`` the word does mean that folder, and its
-reader does not wait. No fault is needed. ``--control`` has other words, or a slash with the folder.
+reader does not wait. ``--surrogate`` tries only that text.
+No fault is needed. ``--control`` has other words, or a slash with the folder.
 """
 
 import os
@@ -38,6 +39,10 @@ def words(is_open):
     assert dd.from_pandas(sections, npartitions=1).groupby("section").n.sum().sum().compute() == 2
     if is_open():
         return ["a sum of two rows waited for the write"]
+    return surrogate(is_open)
+
+
+def surrogate(_):
     try:
         dask.delayed(len)(np.array(["other" if CONTROL else "\ud800/results"])).compute()
     except UnicodeEncodeError as error:
@@ -51,6 +56,7 @@ def a_folder(_):
 
 
 def check():
+    chosen = surrogate if "--surrogate" in sys.argv else words
     seconds = 3 if CONTROL and "--folder" in sys.argv else 60  # unless the reader ends first
     with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryDirectory() as gate:
         os.chdir(folder)
@@ -62,7 +68,7 @@ def check():
             write = client.submit(da.store(source, target, compute=False, lock=False))
             opener.start()
             try:
-                return (a_folder if "--folder" in sys.argv else words)(lambda: os.path.exists(gate))
+                return (a_folder if "--folder" in sys.argv else chosen)(lambda: os.path.exists(gate))
             finally:
                 opener.cancel()
                 os.makedirs(gate, exist_ok=True)
