@@ -36,18 +36,21 @@ def root_of(storage: Path, key: bytes) -> Path:
     return storage.absolute() / f"tidegraph-{name}"
 
 
-async def make_root(root: Path, is_missed: Callable[[Path], bool] | None = None) -> Path:
-    """Make a cluster's own folder, and give its real path. Raises ``OSError``.
+async def make_root(
+    root: Path, is_missed: Callable[[Path], bool] | None = None
+) -> tuple[Path, bool]:
+    """Make a cluster's own folder, and give its real path and whether it is new. Raises ``OSError``.
 
     It must exist before any worker joins, because only what exists can be hidden from tasks.
     """
 
-    def make() -> Path:
-        if is_missed and not root.exists() and is_missed(root.resolve()):
+    def make() -> tuple[Path, bool]:
+        is_new = not root.exists()
+        if is_missed and is_new and is_missed(root.resolve()):
             raise OSError(f"{root} has detached jobs' results, but is not there")
         root.parent.mkdir(parents=True, exist_ok=True)
         _make_private(root)
-        return root.resolve()
+        return root.resolve(), is_new
 
     try:
         return await asyncio.wait_for(DaemonPool(1, "tidegraph-folders").run(make), _START_SECONDS)
@@ -75,13 +78,15 @@ class Folders:
         self._cleaning: asyncio.Task[None] | None = None
         self._start = self._loop.create_task(self._remove_leftovers())
 
-    def mark_root(self) -> None:
+    def mark_root(self, at_once: bool) -> None:
         """Keep a fresh file in it, against purges of what is empty or old.
 
         It cannot safely be made again, since a running task could open the new one.
         """
 
         async def mark() -> None:
+            if not at_once:
+                await asyncio.sleep(_MARK_SECONDS)
             while True:
                 with contextlib.suppress(OSError):
                     await self._namer.run((self.root / MARKER).touch)

@@ -246,11 +246,11 @@ async def _checkpoint_folders(
     wanted = root_of(config.checkpoint_dir, cluster.credential.key)
     await home.require_storage(config.cluster_file, config.checkpoint_dir, wanted)
     # If it were made anew where storage is not mounted, the results in it would pass for deleted.
-    root = await make_root(wanted, may_be_unmounted(recovered.core) if recovered else None)
+    root, is_new = await make_root(wanted, may_be_unmounted(recovered.core) if recovered else None)
     home.remember_storage(config.cluster_file, config.checkpoint_dir, root)
     ledger = recovered.ledger if recovered else Ledger(cluster.epoch)
     folders = Folders(root, ledger.origin, config.settings.checkpoint_seconds / 2, ledger.graphs)
-    folders.mark_root()
+    folders.mark_root(at_once=not (recovered and is_new))  # or the old one may be moved back yet
     return folders
 
 
