@@ -39,7 +39,7 @@ def root_of(storage: Path, key: bytes) -> Path:
 async def make_root(
     root: Path, is_missed: Callable[[Path], bool] | None = None
 ) -> tuple[Path, bool]:
-    """Make a cluster's own folder, and give its real path and whether it is new. Raises ``OSError``.
+    """Make a cluster's own folder. Gives its real path, and if it is new. Raises ``OSError``.
 
     It must exist before any worker joins, because only what exists can be hidden from tasks.
     """
