@@ -11,6 +11,7 @@ from typing import Final, NamedTuple
 
 import msgspec
 
+from tidegraph.protocol.begun import FileNews, FileNewsHeard, Heirs, SetAside
 from tidegraph.protocol.control import Failed, SchedulerMessage, Slice, WorkerMessage
 from tidegraph.protocol.jobs import ClientMessage, JobMessage
 from tidegraph.protocol.names import Record
@@ -492,6 +493,8 @@ WorkerToScheduler = (
     | Activity
     | IfKilled
     | Profiled
+    | FileNews
+    | SetAside
     | Draw
     | CacheWrites
     | PullBlob
@@ -509,6 +512,9 @@ SchedulerToWorker = (
     | ProfileWanted
     | Preamble
     | Recipes
+    | Heirs
+    | FileNewsHeard
+    | SetAside
     | Draw
     | CacheWrites
     | BlobPiece

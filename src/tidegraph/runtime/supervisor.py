@@ -5,6 +5,7 @@ methods of :class:`Supervisor` by name over a pipe. On SIGTERM, or when the owne
 descendant is killed, which works on a frozen one too, and the cluster's folder is removed.
 """
 
+import asyncio
 import contextlib
 import dataclasses
 import logging
@@ -14,7 +15,7 @@ import signal
 import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any, Final
@@ -23,8 +24,10 @@ import psutil
 
 from tidegraph.eventlog import LogSettings
 from tidegraph.protocol.scheduler_io import SchedulerSettings
+from tidegraph.runtime import half_files
 from tidegraph.runtime.executor import libraries
 from tidegraph.runtime.scheduler import SchedulerConfig, run_scheduler
+from tidegraph.runtime.scheduler.driver import Driver
 from tidegraph.runtime.worker import launcher
 from tidegraph.runtime.worker.child import adopt_orphans
 from tidegraph.runtime.worker.config import WorkerConfig
@@ -33,6 +36,7 @@ from tidegraph.runtime.worker.executors import PRELOAD_FROM
 _STOP_SIGNALS: Final = {signal.SIGTERM, signal.SIGINT, signal.SIGHUP}
 _POLL_SECONDS: Final = 0.03
 _KILL_SECONDS: Final = 30.0
+_SETTING_ASIDE_SECONDS: Final = 2.0
 
 
 Dashboard = Callable[[Any, str], Any]
@@ -130,6 +134,16 @@ class Supervisor:
                 if status > 0:
                     self._failed.add(pid)
 
+    def end_runs(self) -> None:
+        """Kill the workers, and let the scheduler set aside the files that they had begun."""
+        if scheduler := self._scheduler:
+            os.kill(scheduler, signal.SIGSTOP)
+            _kill_descendants(sparing=scheduler)
+            with contextlib.suppress(OSError, psutil.Error):
+                os.kill(scheduler, signal.SIGUSR1)
+                os.kill(scheduler, signal.SIGCONT)
+                psutil.Process(scheduler).wait(_SETTING_ASIDE_SECONDS)
+
     def _file_content(self) -> bytes:
         return self._cluster_file.read_bytes() if self._cluster_file.exists() else b""
 
@@ -147,6 +161,7 @@ def main(dashboard: Dashboard) -> None:
         with contextlib.suppress(EOFError, ConnectionError):
             _serve(supervisor, pipe, owner)
     finally:
+        supervisor.end_runs()
         _kill_descendants()
         for folder in supervisor.own_folders:
             shutil.rmtree(folder, ignore_errors=True)
@@ -176,14 +191,29 @@ def _be_scheduler(config: SchedulerConfig, services: list[Any]) -> int:
     os.setsid()
     signal.pthread_sigmask(signal.SIG_UNBLOCK, _STOP_SIGNALS)
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # it imports numpy, but multiplies no matrices
-    run_scheduler(config, services)
+    run_scheduler(config, [_setting_aside_at_the_end, *services])
     return 0
 
 
-def _kill_descendants() -> None:
+@contextlib.asynccontextmanager
+async def _setting_aside_at_the_end(driver: Driver) -> AsyncIterator[None]:
+    """A local cluster's tasks have all its scheduler's rights, so no executor is needed."""
+
+    def end() -> None:
+        for file in driver.files.left_by_all():
+            half_files.set_aside(file)
+        os._exit(0)
+
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, end)
+    yield
+
+
+def _kill_descendants(sparing: int = 0) -> None:
     """Each round's victims leave their own children to us, for the next round."""
     deadline = time.monotonic() + _KILL_SECONDS
-    while (children := psutil.Process().children()) and time.monotonic() < deadline:
+    while time.monotonic() < deadline:
+        if not (children := [x for x in psutil.Process().children() if x.pid != sparing]):
+            return
         for child in children:
             with contextlib.suppress(psutil.Error):
                 child.kill()

@@ -9,7 +9,8 @@ from importlib.machinery import ModuleSpec
 from types import FunctionType, ModuleType
 from typing import Any, Final
 
-Hook = Callable[..., Any]  # given the original function, and then its arguments
+Hook = Callable[..., Any]
+"""Is given the original function, and then its arguments. Or makes a class's stand-in from it."""
 
 _SUSPENDING: Final = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 _DIVERSION: Final = """
@@ -114,7 +115,9 @@ class Hooks:
             if known_owner is owner and known is not original:
                 continue
             self._wrapped[module_name, name] = owner, original
-            if self._diverts and not holder and _can_divert(original):
+            if isinstance(original, type):
+                wrapper = hook(original)
+            elif self._diverts and not holder and _can_divert(original):
                 body = self._bodies.setdefault(original, _copy(original))
                 _divert(original, wrapper := self._wrap(body, hook))
                 if "<locals>" in wrapper.__qualname__:  # or a pickle would hold all of these hooks

@@ -11,6 +11,7 @@ from typing import Any, Final, NoReturn
 
 import msgspec
 
+from tidegraph.protocol.begun import FileNews, FileNewsHeard
 from tidegraph.runtime.executor.messages import (
     LENGTH,
     MARK,
@@ -66,17 +67,26 @@ class Channel:
         self._sending = threading.RLock()  # a finaliser may print in the middle of a send
         self._receiving = threading.Lock()
         self._early: deque[Received] = deque()
+        self._asker = 0  # the thread that awaits an answer
 
     def receive(self) -> Received:
         with self._receiving:
             return self._early.popleft() if self._early else self._read()
 
-    def ask(self, request: Request) -> Received:
+    def ask(self, request: Request | FileNews) -> Received:
         with self._receiving:
-            self.send(request)
-            while not isinstance((received := self._read())[0], Blob | Granted):
-                self._early.append(received)
-            return received
+            try:
+                self._asker = threading.get_ident()
+                self.send(request)
+                while not isinstance((received := self._read())[0], Blob | Granted | FileNewsHeard):
+                    self._early.append(received)
+                return received
+            finally:
+                self._asker = 0
+
+    def is_asking(self) -> bool:
+        """Whether this very thread is, and so cannot ask again."""
+        return self._asker == threading.get_ident()
 
     def send(self, message: FromExecutor) -> None:
         self._write(pack(self._encoder, message))

@@ -15,7 +15,7 @@ from tidegraph.graph.recipes import cached_copies
 from tidegraph.net.spawn import NOWHERE
 from tidegraph.runtime.confinement import confine
 from tidegraph.runtime.confinement.shelter import Shelter
-from tidegraph.runtime.executor import current, kernels, libraries
+from tidegraph.runtime.executor import current, file_uses, kernels, libraries
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.journal import Journal
 from tidegraph.runtime.executor.messages import PID, Descriptors, Start
@@ -90,6 +90,7 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
     runner.absent_arrays.install()
     runner.read_ahead.install()
     runner.whole_chunks.install()
+    file_uses.watch(runner.files.use, lambda: runner.files.inherited)
 
     def disown() -> None:
         """A task has forked, and the child is not an executor."""

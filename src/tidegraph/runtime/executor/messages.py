@@ -5,6 +5,7 @@ from typing import Final, NamedTuple
 
 import msgspec
 
+from tidegraph.protocol.begun import FileNews, FileNewsHeard, SetAside
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.wire import CacheWrites, Printed
 from tidegraph.runtime.confinement import Policy
@@ -72,6 +73,7 @@ class Batch(Record):
     room: int = 0  # for the inner values that wait for their readers
     bulky: bool = False  # as in ``Execute``
     late: bool = False  # as in ``Preamble``
+    heirs: list[int] = []  # as in ``Heirs``
 
 
 class Blob(Record):
@@ -128,9 +130,11 @@ class Imported(Record):
     libraries: list[str]
 
 
-ToExecutor = Attached | OpenGraph | CloseGraph | Batch | Blob | Granted | Rest
+ToExecutor = (
+    Attached | OpenGraph | CloseGraph | Batch | Blob | Granted | Rest | FileNewsHeard | SetAside
+)
 Request = WantBlob | WantDraw | WantKernel | WantSegment | CacheWrites
-FromExecutor = Ready | Raised | Request | Printed | Imported
+FromExecutor = Ready | Raised | Request | FileNews | Printed | Imported
 
 BLOB_STAMP: Final = 0
 """Stands for an assignment in the stamp of a segment that holds a blob."""

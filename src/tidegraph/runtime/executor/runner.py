@@ -14,10 +14,13 @@ from xxhash import xxh3_64_intdigest
 from tidegraph.graph.recipes import cached_copies, fencing, listings, module_caches, unlisted
 from tidegraph.graph.recipes.environment import MODULES_BLOB, Environment, unpack_preamble
 from tidegraph.graph.recipes.interpreter import Interpreter, RecipeError, is_private
+from tidegraph.protocol.begun import Run, SetAside
 from tidegraph.protocol.names import NONE_SIZE, client_of, fencing_token
 from tidegraph.protocol.wire import CacheWrites
+from tidegraph.runtime import half_files
 from tidegraph.runtime.executor import heap, libraries
 from tidegraph.runtime.executor.absent_arrays import AbsentArrays
+from tidegraph.runtime.executor.begun import BegunFiles
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.current import CurrentTask
 from tidegraph.runtime.executor.handed import Handed
@@ -108,6 +111,9 @@ class Runner:
         self.read_ahead = ReadAhead(self._has_inputs, self._is_given_only_literals)
         self.whole_chunks = WholeChunks()
         self.absent_arrays = AbsentArrays()
+        self.files = BegunFiles(
+            channel, lambda: Run(self._graph.id, self._task, self._assignment), self._await_lease
+        )
         heap.tune()
         self.printer = Printer(
             channel.send, lambda: (self._graph.id, self._task, self._graph.allowance)
@@ -121,7 +127,9 @@ class Runner:
             if type(message) is Batch:
                 self._runs, self._late = (message.assignments, message.inputs), message.late
                 cached_copies.exchange = self._exchange
+                self.files.is_in_batch = True
                 failure = self._run(message)
+                self.files.end_batch(has_raised=failure is not None)
                 cached_copies.exchange = None
                 self._handed.close()  # now, or the worker could not reuse what it frees next
                 if self._gathered:
@@ -148,6 +156,10 @@ class Runner:
                 self._gathered.clear()
                 gc.collect(1)
                 heap.trim()
+            elif type(message) is SetAside:
+                for file in message.files:
+                    half_files.set_aside(file)
+                channel.ring()
             del message
 
     def describe(self) -> CurrentTask:
@@ -166,7 +178,7 @@ class Runner:
         no_ticket, publish, write_row = journal.no_ticket, journal.publish, ROW.pack_into
         values[0], notices.signal = _NONE, 0
         row, end = ROWS_AT, DATA_AT
-        call = None
+        call, files, heirs = None, self.files, batch.heirs
         began = clock()
         deadline = began + (_BULKY_BATCH_SECONDS if batch.bulky else _BATCH_SECONDS)
         inner, passing = batch.inner, Passing(batch, journal, began, self._origins)
@@ -183,6 +195,8 @@ class Runner:
             try:
                 if call is None:
                     call = self._enter(self._graphs[batch.graph], any(batch.inputs)).run
+                if heirs and self._assignment in heirs:
+                    files.inherit()
                 stage = _DECODING
                 met.clear()
                 inputs: list[Any] = []
@@ -213,6 +227,8 @@ class Runner:
                     randomness.settle()
                 if (took := clock() - began) > BRIEF_SECONDS:
                     notices.after_success(took, journal)
+                if files.run:
+                    files.end_run()
                 stage, self._recipe = _ENCODING, recipe
                 box: list[Any] = []
                 if inner and self._assignment in inner:

@@ -48,6 +48,7 @@ from tidegraph.runtime.checkpoints.folders import Folders
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.inbox import Inbox
 from tidegraph.runtime.scheduler.jobs.registry import Jobs
+from tidegraph.runtime.scheduler.sessions.begun import BegunFiles
 from tidegraph.runtime.scheduler.sessions.context import Context
 from tidegraph.runtime.scheduler.sessions.members import Members
 from tidegraph.runtime.scheduler.sessions.outbox import Outbox
@@ -153,6 +154,7 @@ class Driver:
             config, self.origin, self.core, self._tell_worker, self.state.is_superseded
         )
         self.turns = Turns(cluster, self.origin, self.core, self.inbox, self.state, self.graphs)
+        self.files = BegunFiles(self.core, self.inbox, self.state, workers)
         self._context = Context(
             cluster,
             self.origin,
@@ -166,6 +168,7 @@ class Driver:
             self.relay,
             self._shelves,
             self.turns,
+            self.files,
             workers,
             self.status,
             self.logged.save_names,
@@ -203,6 +206,7 @@ class Driver:
             with keeping_it_on_error(recovered.path.parent):
                 await self._restore_graphs(recovered)
             self.turns.restore(recovered.ledger)
+            self.files.restore(recovered.ledger)
             for user, draws in recovered.ledger.draws.items():
                 for draw in draws.values():
                     self.graphs.first_to_draw(user, draw)
@@ -424,6 +428,7 @@ class Driver:
             self.state.hold()
         self.state.in_turn(partial(self._carry_out, instructions))
         self.turns.review()
+        self.files.review()
 
     def _carry_out(self, instructions: list[SchedulerInstruction]) -> None:
         # A session may have ended while the stimulus that says so is still in the inbox.
@@ -504,6 +509,7 @@ class Driver:
             self.members.tick(seconds)
             self.relay.tick()
             self.turns.tick(seconds)
+            self.files.survey()
             self.state.tick()
             self._shelves.tick()
             self._sessions.reassure()

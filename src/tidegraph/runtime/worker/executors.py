@@ -16,6 +16,7 @@ from typing import Any, Final, Protocol
 
 import msgspec
 
+from tidegraph.protocol.begun import LONGEST_PATH, Event, FileNews, FileNewsHeard, Run, SetAside
 from tidegraph.protocol.names import Record, client_of
 from tidegraph.protocol.wire import CacheWrites, Draw, Printed
 from tidegraph.runtime.confinement import Policy
@@ -98,6 +99,8 @@ class Executor:
         self.subprocesses = Subprocesses()
         self._answered = 0  # how much it must have read before it can ask again
         self._prints = Allowance(*_PRINTS)
+        self._additions = Allowance(*_PRINTS)  # to files, news of which awaits no answer either
+        self._writer: Run | None = None  # the latest run of its batch to have had files
         self.handover = Handover(pool.segments)
         self._pool = pool
         self._graphs: set[int] = set()
@@ -122,6 +125,8 @@ class Executor:
 
     def send_batch(self, batch: Batch) -> None:
         self.graph = batch.graph
+        if heirs := self._pool.blobs.files.heirs.get(batch.graph):
+            batch = msgspec.structs.replace(batch, heirs=[*heirs.intersection(batch.assignments)])
         packed = pack(self._encoder, batch)
         self._send_with(packed, self.handover.begin_batch(self.client, batch.spares))
 
@@ -175,7 +180,10 @@ class Executor:
         if unanswered and isinstance(message, Request):
             raise ValueError("it asks again without waiting for the answer")
         if message is None or isinstance(message, Raised):
+            self._writer = None
             self.holder.batch_ended(message)
+        elif isinstance(message, FileNews):
+            self._tell_of_file(message, unanswered)
         elif isinstance(message, Ready):
             self.ready = True
         elif isinstance(message, Imported):
@@ -212,6 +220,25 @@ class Executor:
         self.awaits_blob = True
         self._pool.blobs.draws.ask(draw, lambda first: self._give(b"" if first == draw else "no"))
 
+    def _tell_of_file(self, news: FileNews, unanswered: bool) -> None:
+        run, file = news.run, news.file
+        is_own = client_of(run.graph) == self.client and not (
+            run.task >> 31 or run.assignment >> 62
+        )
+        is_long = file and max(map(len, (file.path, *file.place))) > LONGEST_PATH
+        if not is_own or is_long or (unanswered and news.event is not Event.ADDS):
+            raise ValueError("impossible news of a file")
+        if news.event is not Event.ADDS:
+            self.awaits_blob, self._writer = True, run
+        elif not self._additions.take():
+            return
+        self._pool.blobs.files.tell(news, self._pass_on)
+
+    def _pass_on(self, heard: FileNewsHeard) -> None:
+        self.awaits_blob = False
+        self.send(heard)
+        self._answered = self.child.queued
+
     def _ask_about_caches(self, writes: CacheWrites) -> None:
         if len(writes.written) > 1:
             raise ValueError("an impossible report of writes")
@@ -245,12 +272,33 @@ class Executor:
         self._answered = self.child.queued
 
     def _gone(self, status: int) -> None:
+        if self._writer and not self._pool.closed:
+            self._pool.blobs.files.died(self._writer)
         self.holder.executor_gone(self, status)
         self._pool.forget(self)
         self.handover.end_batch()
         os.close(self.journal.fd)
         # The rest waits for the garbage collector, but the journal's mapping holds a descriptor.
         del self.journal
+
+
+class _Errand:
+    """Holds an executor that is to do one thing for no client, and then end."""
+
+    def __init__(self, pool: "ExecutorPool", order: Record, done: Callable[[], None]) -> None:
+        self._pool, self._done = pool, done
+        self._executor = pool.take(NO_CLIENT, self)
+        self._executor.send(order)
+
+    def batch_ended(self, error: Raised | None) -> None:
+        self._executor.child.kill()
+
+    def stop_for_argument(self, size: int) -> bool:
+        return False
+
+    def executor_gone(self, executor: Executor, status: int) -> None:
+        if not self._pool.closed:
+            self._done()
 
 
 class ExecutorPool:
@@ -306,6 +354,14 @@ class ExecutorPool:
             self._idle.append(executor)
             if len(self._idle) > min(MOST_IDLE, descriptors.idle_executors()):
                 self._evict()
+
+    def set_aside(self, order: SetAside, send: Callable[[SetAside], None]) -> None:
+        """Tasks named these paths, so the worker must not touch them with its own rights."""
+        try:
+            if not self.closed:
+                _Errand(self, order, lambda: send(SetAside(order.ticket, [])))
+        except OSError:
+            asyncio.get_running_loop().call_later(1.0, self.set_aside, order, send)
 
     def make_room(self) -> None:
         """Descriptors or processes have run short, so give up those that are merely handy."""

@@ -6,6 +6,7 @@ from bisect import bisect_right
 from collections.abc import Callable
 from typing import Final
 
+from tidegraph.protocol.begun import FileNews
 from tidegraph.protocol.wire import (
     MISSING,
     PIECE_BYTES,
@@ -17,6 +18,7 @@ from tidegraph.protocol.wire import (
 )
 from tidegraph.runtime.executor.journal import clock
 from tidegraph.runtime.executor.messages import BLOB_STAMP
+from tidegraph.runtime.worker.begun import FileReports
 from tidegraph.runtime.worker.cache_writes import CacheNews
 from tidegraph.runtime.worker.draws import Draws
 from tidegraph.values.segments import Segment, SegmentPool, Stored
@@ -65,11 +67,15 @@ class Blobs:
     """
 
     def __init__(
-        self, send: Callable[[PullBlob | Draw | CacheWrites], None], pool: SegmentPool, limit: int
+        self,
+        send: Callable[[PullBlob | Draw | CacheWrites | FileNews], None],
+        pool: SegmentPool,
+        limit: int,
     ) -> None:
         """``limit`` is the worker's memory limit."""
         self.draws = Draws(send)  # which executors wait for in the same way
         self.cache_news = CacheNews(send)
+        self.files = FileReports(send)
         self._send = send
         self._pool = pool
         self._limit = limit
@@ -122,11 +128,13 @@ class Blobs:
         """The stream is a new one."""
         self.draws.ask_again()
         self.cache_news.ask_again()
+        self.files.ask_again()
         for name, pull in self._pulls.items():
             self._send(PullBlob(*name, pull.received))
             pull.asked = pull.received + PIECE_BYTES
 
     def drop(self, graph: int) -> None:
+        self.files.heirs.pop(graph, None)
         for name in [name for name in self._cached if name[0] == graph]:
             self._uncache(name)
         if any(name[0] == graph for name in self._oversize):

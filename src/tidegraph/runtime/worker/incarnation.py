@@ -21,7 +21,7 @@ from tidegraph.net.transfer.fetcher import Fetcher
 from tidegraph.net.transfer.frames import NoRoomError, TransferError
 from tidegraph.net.transfer.hedge import HEDGED_BYTES, HedgedFetcher
 from tidegraph.net.transfer.relay import RelayFetcher
-from tidegraph.protocol import control, wire
+from tidegraph.protocol import begun, control, wire
 from tidegraph.protocol import worker_io as io
 from tidegraph.protocol.names import FIRST_BUNDLE, Record, client_of
 from tidegraph.protocol.scheduler_io import WakeAt
@@ -244,6 +244,12 @@ class Incarnation:
                 self._dialer.mark = message.mark
             case wire.Draw():
                 self._blobs.draws.answered(message)
+            case begun.FileNewsHeard():
+                self._blobs.files.answered(message)
+            case begun.Heirs():
+                self._blobs.files.heirs[message.graph].update(message.assignments)
+            case begun.SetAside():
+                self._executors.set_aside(message, self._send)
             case wire.CacheWrites():
                 self._blobs.cache_news.answered(message)
             case wire.BlobPiece():
@@ -610,6 +616,9 @@ _NOTED: Final = frozenset(
         wire.ProfileWanted,
         wire.Draw,
         wire.CacheWrites,
+        begun.FileNewsHeard,
+        begun.Heirs,
+        begun.SetAside,
         wire.BlobPiece,
         wire.RelayPiece,
         wire.RelayRefused,

@@ -9,6 +9,7 @@ from tidegraph.net.auth.clusterfile import ClusterFile
 from tidegraph.protocol.wire import StatusReport
 from tidegraph.runtime.scheduler.inbox import Inbox
 from tidegraph.runtime.scheduler.jobs.registry import Jobs
+from tidegraph.runtime.scheduler.sessions.begun import BegunFiles
 from tidegraph.runtime.scheduler.sessions.cache_writes import CacheLogs
 from tidegraph.runtime.scheduler.sessions.outbox import Outbox, Party
 from tidegraph.runtime.scheduler.sessions.relay import Relay
@@ -33,6 +34,7 @@ class Context:
     relay: Relay
     shelves: Shelves
     turns: Turns
+    files: BegunFiles
     workers: Mapping[int, Party]
     status: Callable[[], StatusReport]
     save_names: Callable[[int, int, bytes], None]  # a piece of a graph's keys, for the event log

@@ -16,6 +16,7 @@ from tidegraph.net.failures import ProtocolError, Rejected
 from tidegraph.net.sockets import split_address
 from tidegraph.net.stream.frames import Payload
 from tidegraph.net.stream.reliable import decode
+from tidegraph.protocol.begun import FileNews, SetAside
 from tidegraph.protocol.control import (
     Assign,
     DropGraph,
@@ -184,6 +185,10 @@ class WorkerSession(Party):
             case CacheWrites():
                 if news := self._context.cache_logs.add_from_worker(message):
                     self.send([news])
+            case FileNews():
+                self._context.files.heard(self, message)
+            case SetAside():
+                self._context.files.were_set_aside(message.ticket)
             case PullBlob():
                 self.pull(message)
             case RelayPull():
@@ -253,6 +258,8 @@ class WorkerSession(Party):
             if type(message) is Assign or type(message) is Replicate:
                 data = graphs.get(message.graph)
                 assert data is not None, "the core used a graph after ForgetGraph"
+                if not data.briefed:  # it may follow one that has just been cancelled
+                    self._context.files.survey()
                 if self.id not in data.briefed:
                     data.briefed.add(self.id)
                     self._served.add(client_of(data.id))
@@ -262,6 +269,7 @@ class WorkerSession(Party):
                     data.warned.add(self.id)
                     outgoing.append(msgspec.structs.replace(data.preamble, late=True))
                 if type(message) is Assign:
+                    outgoing += self._context.files.heirs_in(message, data.user)
                     try:
                         outgoing += data.recipes.messages(message.first, message.tasks)
                     except OSError:  # it would have to wait for the disk, or that has failed

@@ -8,6 +8,7 @@ import msgspec
 
 from tidegraph.core.scheduler import SchedulerCore, views
 from tidegraph.net.auth.credentials import Principal
+from tidegraph.protocol.begun import BegunFile, Run
 from tidegraph.protocol.names import client_of
 from tidegraph.protocol.targets import Targets
 from tidegraph.protocol.wire import Draw, WorkerHello
@@ -79,7 +80,42 @@ class Drew(_Entry):
     draw: Draw
 
 
-Entry = WorkerEntry | ClientEntry | GraphEntry | Unsaved | Heard | TurnEntry | TurnEnded | Drew
+class FileEntry(_Entry):
+    """A file that a run has begun. See ``sessions.begun``."""
+
+    user: str
+    run: Run
+    worker: int
+    file: BegunFile
+    since: float | None  # the core's time when it was begun, until the file has that of its loss
+    is_running: bool = True
+    has_raised: bool = False
+
+    @property
+    def key(self) -> bytes:
+        return file_key(self.user, self.file)
+
+
+class FileEnded(_Entry):
+    key: bytes
+
+
+def file_key(user: str, file: BegunFile) -> bytes:
+    return f"{user}\0{file.place.disk}\0".encode() + file.path
+
+
+Entry = (
+    WorkerEntry
+    | ClientEntry
+    | GraphEntry
+    | Unsaved
+    | Heard
+    | TurnEntry
+    | TurnEnded
+    | Drew
+    | FileEntry
+    | FileEnded
+)
 Note = Entry | UserData
 
 
@@ -92,6 +128,7 @@ class Ledger(msgspec.Struct):
     graphs: dict[int, GraphEntry] = {}
     turns: dict[str, TurnEntry] = {}
     draws: dict[str, dict[int, Draw]] = {}  # by user, and then by name
+    files: dict[bytes, FileEntry] = {}
 
     def enter(self, entry: Entry) -> None:
         match entry:
@@ -110,6 +147,10 @@ class Ledger(msgspec.Struct):
                 draws[entry.draw.name] = entry.draw
                 if len(draws) > 2 * MOST_DRAWS:
                     self.draws[entry.user] = dict(list(draws.items())[MOST_DRAWS:])
+            case FileEntry():
+                self.files[entry.key] = entry
+            case FileEnded():
+                self.files.pop(entry.key, None)
             case WorkerEntry():
                 self.workers[entry.id] = entry
             case ClientEntry():

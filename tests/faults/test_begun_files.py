@@ -1,0 +1,289 @@
+"""A file that a lost run had begun ends complete, or the graph fails and names it."""
+
+import contextlib
+import io
+import os
+import pickle
+import signal
+import tempfile
+import time
+import uuid
+
+import numpy as np
+import pytest
+
+from tests.faults.rig import AMPLE, PATIENCE
+from tests.support.waiting import eventually
+from tidegraph import Client, LocalCluster, TaskError
+from tidegraph.protocol.begun import BegunFile, Place, Start
+from tidegraph.runtime import half_files
+
+# Each writer stores two ones, and calls ``midway`` between them.
+
+
+def text(path, midway):
+    with open(path, "w") as file:
+        print(1, file=file, flush=True)
+        midway()
+        print(1, file=file)
+
+
+def by_pandas(path, midway):
+    import pandas as pd
+
+    pd.Series([1.0, 2.0]).to_csv(
+        path, header=False, index=False, float_format=lambda x: (x == 2 and midway()) or "1"
+    )
+
+
+def lazy_ones(midway):
+    import dask.array as da
+    import xarray as xr
+
+    def one(block):
+        return np.ones(1) + bool(block[0] and midway())
+
+    return xr.Dataset({"v": ("t", da.arange(2, chunks=1).map_blocks(one, meta=np.empty(0)))})
+
+
+def xarray_netcdf(path, midway):
+    lazy_ones(midway).to_netcdf(path)
+
+
+def xarray_zarr(path, midway):
+    lazy_ones(midway).to_zarr(path, consolidated=False)
+
+
+def fill(array, midway):
+    array[0] = 1
+    midway()
+    array[1] = 1
+
+
+def by_netcdf4(path, midway):
+    import netCDF4
+
+    with netCDF4.Dataset(path, "w") as file:
+        fill(file.createVariable("v", "f8", [file.createDimension("t", 2)]), midway)
+
+
+def by_h5py(path, midway):
+    import h5py
+
+    with h5py.File(path, "a") as file:
+        fill(file.create_dataset("v", (2,), "f8"), midway)
+
+
+def by_zarr(path, midway):
+    import zarr
+
+    fill(
+        zarr.create_array(path, name="v", shape=2, chunks=(1,), dtype="f8", overwrite=True), midway
+    )
+
+
+def mapped(path, midway):
+    fill(np.memmap(path, "f8", "w+", shape=2), midway)
+
+
+def values(write, path):
+    import h5py
+    import zarr
+
+    if write in (text, by_pandas, mapped):
+        return np.fromfile(path, sep="" if write is mapped else "\n").tolist()
+    return list((zarr.open if path.is_dir() else h5py.File)(path)["v"][:])
+
+
+def unless_there(write, path, midway):
+    if not path.exists():
+        write(path, midway)
+
+
+@pytest.fixture
+def crash(tmp_path_factory):
+    """Kills the executor that first calls it."""
+    marker = tmp_path_factory.mktemp("crash") / "marker"
+
+    def once():
+        if not marker.exists():
+            marker.touch()
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    yield once
+    assert marker.exists()
+
+
+def slow(*cases):
+    return [pytest.param(case, marks=pytest.mark.slow) for case in cases]
+
+
+@pytest.mark.parametrize(
+    "write", [text, by_netcdf4, *slow(by_pandas, xarray_netcdf, xarray_zarr, by_h5py)]
+)
+def test_a_new_file_is_written_again_by_a_task_that_would_skip_it(client, tmp_path, crash, write):
+    client.submit(unless_there, write, path := tmp_path / "day", crash).result(PATIENCE)
+    assert values(write, path) == [1, 1]
+    assert os.listdir(tmp_path) == ["day"]
+
+
+@pytest.mark.parametrize("write", [mapped, *slow(by_zarr)])
+def test_skipping_a_file_whose_end_cannot_be_told_is_an_error(client, tmp_path, crash, write):
+    with pytest.raises(TaskError, match=f"unless_there.*{tmp_path}/day.* may be half written"):
+        client.submit(unless_there, write, tmp_path / "day", crash).result(PATIENCE)
+
+
+@pytest.mark.parametrize("write", [text, mapped, *slow(by_zarr, xarray_netcdf)])
+def test_a_task_that_writes_its_file_again_succeeds(client, tmp_path, crash, write):
+    write(path := tmp_path / "day", bool)
+    client.submit(write, path, crash).result(PATIENCE)
+    assert values(write, path) == [1, 1]
+
+
+@pytest.mark.parametrize("write", [text, mapped])
+@pytest.mark.parametrize("kind", ["mkstemp", "mkdtemp", "uuid"])
+def test_a_task_with_a_temporary_file_succeeds(client, tmp_path, crash, kind, write):
+    def by_way_of_another(path):
+        if kind == "mkstemp":
+            _, own = tempfile.mkstemp(dir=tmp_path)
+        else:
+            own = (
+                f"{path}.{uuid.uuid4()}"
+                if kind == "uuid"
+                else tempfile.mkdtemp(dir=tmp_path) + "/a"
+            )
+        write(own, crash)
+        os.replace(own, path)
+
+    client.submit(by_way_of_another, tmp_path / "day").result(PATIENCE)
+    assert values(write, tmp_path / "day") == [1, 1]
+
+
+def test_a_file_that_was_there_before_is_named_and_not_removed(client, tmp_path, crash):
+    (path := tmp_path / "day").write_text("stale")
+    with pytest.raises(TaskError, match=f"{path} may be half written"):
+        client.submit(lambda: path.stat().st_size == 5 and text(path, crash)).result(PATIENCE)
+    assert path.read_text() == "1\n"
+
+
+def test_a_rerun_may_not_build_on_what_it_had_emptied(client, tmp_path, crash):
+    def extend():
+        old = ""
+        with contextlib.suppress(Exception):
+            old = path.read_text()
+        with open(path, "w") as file:
+            crash()
+            file.write(f"{old} new")
+
+    (path := tmp_path / "list").write_text("old")
+    with pytest.raises(TaskError, match=f"{path} may be half written"):
+        client.submit(extend).result(PATIENCE)
+
+
+def test_files_that_a_lost_run_had_finished_stay(client, tmp_path, crash):
+    def days():
+        if not (tmp_path / "first").exists():
+            open(tmp_path / "first", "w").write(str(os.getpid()))  # noqa: SIM115
+        unless_there(text, tmp_path / "second", crash)
+        return str(os.getpid())
+
+    assert client.submit(days).result(PATIENCE) != (tmp_path / "first").read_text() != ""
+
+
+def test_a_retry_does_not_skip_what_an_exception_cut_short(client, tmp_path):
+    def fail_once():
+        if not (tmp_path / "failed").exists():
+            (tmp_path / "failed").touch()
+            raise ValueError
+
+    client.get({"a": (unless_there, text, tmp_path / "day", fail_once)}, "a", retries=1)
+    assert values(text, tmp_path / "day") == [1, 1]
+
+
+def test_a_task_that_raises_leaves_its_file_as_a_serial_run_would(client, tmp_path):
+    with pytest.raises(ZeroDivisionError):
+        client.submit(text, tmp_path / "day", lambda: 1 / 0).result(PATIENCE)
+    assert client.submit(values, text, tmp_path / "day").result(PATIENCE) == [1]
+
+
+def for_ever():
+    time.sleep(PATIENCE)
+
+
+def begin(client, path, midway=for_ever):
+    future = client.submit(unless_there, text, path, midway)
+    eventually(lambda: path.exists() and path.read_text())
+    return future
+
+
+def test_the_next_graph_does_not_skip_a_cancelled_runs_file(client, tmp_path):
+    begin(client, path := tmp_path / "day").cancel()
+    client.submit(unless_there, text, path, bool).result(PATIENCE)
+    assert values(text, path) == [1, 1]
+
+
+def test_a_file_is_set_aside_when_its_run_times_out(client, tmp_path):
+    with pytest.raises(TaskError):
+        client.get({"a": (text, tmp_path / "day", for_ever)}, "a", timeout=2)
+    eventually(lambda: os.listdir(tmp_path) == [".day.incomplete"])
+
+
+def test_a_file_that_another_task_has_added_to_is_not_set_aside(client, tmp_path):
+    future = begin(client, path := tmp_path / "day")
+    client.submit(lambda: print(2, file=path.open("a"))).result(PATIENCE)
+    future.cancel()
+    assert client.submit(values, text, path).result(PATIENCE) == [1, 2]
+
+
+def test_a_local_cluster_sets_files_aside_as_it_closes(tmp_path):
+    with LocalCluster(workers=1) as cluster, Client(cluster) as client:
+        _kept = begin(client, tmp_path / "day")
+    assert os.listdir(tmp_path) == [".day.incomplete"]
+
+
+def test_neither_a_later_file_nor_another_machines_is_set_aside(tmp_path, monkeypatch):
+    monkeypatch.setattr(half_files, "place_of", lambda _: Place("here", "1"))
+    (path := tmp_path / "day").touch()
+    file = BegunFile(bytes(path), Place("here", "1"), Start.NEW, time.time())
+    assert not half_files.set_aside(file._replace(time=time.time() - 60))
+    assert not half_files.set_aside(file._replace(place=Place("there", "2")))
+    assert half_files.set_aside(file)
+
+
+def test_what_is_watched_passes_for_the_original(client, tmp_path):
+    def look():
+        import netCDF4
+
+        class Holder:
+            opener = open
+
+        Holder().opener(tmp_path / "a", "w").close()
+        with netCDF4.Dataset(tmp_path / "b", "w") as file:
+            is_dataset = isinstance(file.createGroup("g"), netCDF4.Dataset)
+            is_plain = type(file) is netCDF4.Dataset and not file.ncattrs()
+        return is_dataset, is_plain, pickle.loads(pickle.dumps(open)) is io.open, open
+
+    assert client.submit(look).result(PATIENCE) == (True, True, True, open)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("fault", ["death", "death and restart", "drain", "silence"])
+def test_a_file_ends_complete_whatever_becomes_of_its_worker(rig, diary, fault):
+    rig.start(1, 4 if fault == "silence" else AMPLE)
+    path = rig.folder / "day"
+    future = begin(rig.client, path, lambda: diary.wait("gate"))
+    (first,) = rig.workers
+    rig.add_worker()
+    if fault == "death and restart":
+        rig.scheduler.kill()
+    if fault == "drain":
+        rig.command("drain", rig.view(first).worker, "--grace=0.1")
+    else:
+        first.freeze() if fault == "silence" else first.kill()
+    if fault == "death and restart":
+        rig.start_scheduler()
+    eventually(lambda: len(diary.runs()) > 1 or future.done(), PATIENCE)
+    diary.open("gate")
+    future.result(PATIENCE)
+    assert values(text, path) == [1, 1]
+    first.kill()
