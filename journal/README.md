@@ -18,6 +18,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [Splitting state from I/O: what others do, and what we took](state-and-io.md)
 - [Streams that outlive connections](streams.md)
 - [The event log](event-log.md)
+- [Opening an earlier release's state](upgrading-the-state.md)
 - [A full disk costs memory](full-disks.md)
 - [What a death costs: checkpoints, and when to recompute](recovery.md)
 - [Graphs that outlast their workers](steady-deaths.md)

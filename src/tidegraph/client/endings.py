@@ -72,6 +72,9 @@ def explain(
         case Ending.UNFETCHABLE:
             reason = f"worker {failed.amount} cannot take in the inputs of {key!r}"
             return ClusterError(f"{reason}, and no other could run it; see that worker's limits")
+        case Ending.RESULTS_DAMAGED:
+            why = "an earlier release ran it, so it must be submitted again"
+            return GraphLost(f"the saved results of job {job} are damaged or missing, and {why}")
         case Ending.CANCELLED:
             return JobCancelled(f"job {job} was cancelled from elsewhere")
         case Ending.SOURCE_LOST:

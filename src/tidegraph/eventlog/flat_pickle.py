@@ -38,7 +38,26 @@ def dump(root: object, file: "SupportsWrite[bytes]") -> None:
 
 def load(file: BinaryIO, *, trusted: bool = False) -> Any:
     """One that is ``trusted``, as the scheduler's own state is, loads several times faster."""
-    unpickler = _Unpickler(file) if trusted else _WaryUnpickler(file)
+    return _load_rounds(_Unpickler(file) if trusted else _WaryUnpickler(file))
+
+
+def load_inert(file: BinaryIO) -> Any:
+    """For another release's core. It needs none of the classes, which each become ``Inert``."""
+    return _load_rounds(_InertUnpickler(file))
+
+
+class Inert:
+    """An object's attributes. A record's fields, or an enum's value, are its ``arguments``."""
+
+    arguments: tuple[Any, ...]
+
+    def __new__(cls, *arguments: object) -> "Inert":
+        made = super().__new__(cls)
+        made.arguments = arguments
+        return made
+
+
+def _load_rounds(unpickler: pickle.Unpickler | pickle._Unpickler) -> Any:
     root = unpickler.load()
     while unpickler.load():
         pass
@@ -79,6 +98,11 @@ class _Unpickler(pickle.Unpickler):
         if (found := _find(module, name)) is None:
             raise pickle.UnpicklingError(f"{module}.{name} is no part of a core")
         return found
+
+
+class _InertUnpickler(pickle.Unpickler):
+    def find_class(self, module: str, name: str) -> Any:
+        return _HARMLESS.get((module, name), Inert)
 
 
 class _WaryUnpickler(pickle._Unpickler):

@@ -10,6 +10,7 @@ import os
 import signal
 import warnings
 from collections.abc import Callable, Iterable
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 from typing import Any, BinaryIO, Final, NoReturn
@@ -69,6 +70,15 @@ def is_complete(path: Path) -> bool:
 
 def load(path: Path, *, trusted: bool = False) -> Any:
     """Unpickle a complete snapshot. Its author can mislead, but cannot run code."""
+    return _load(path, partial(flat_pickle.load, trusted=trusted))
+
+
+def load_inert(path: Path) -> Any:
+    """See ``flat_pickle.load_inert``."""
+    return _load(path, flat_pickle.load_inert)
+
+
+def _load(path: Path, unpickle: Callable[[BinaryIO], Any]) -> Any:
     with path.open("rb") as file:
         checksum = xxh3_64()
         left = path.stat().st_size - _TRAILER_BYTES
@@ -79,7 +89,7 @@ def load(path: Path, *, trusted: bool = False) -> Any:
             raise LogError(f"{path} is corrupt")
         file.seek(0)
         try:
-            return flat_pickle.load(file, trusted=trusted)
+            return unpickle(file)
         except (OSError, MemoryError):
             raise
         except Exception as error:

@@ -148,6 +148,7 @@ class Ending(enum.IntEnum):
     TOO_WIDE = 14  # ``task`` has ``amount`` inputs, which is more than ``MOST_INPUTS``
     SPLIT_RESOURCES = 15  # only workers with other libraries have what ``task`` needs
     UNFETCHABLE = 16  # the workers that suit ``task``, such as ``amount``, cannot take its inputs
+    RESULTS_DAMAGED = 17  # an earlier release saved them, so they cannot be made again
 
 
 class GraphFailed(Record):

@@ -157,6 +157,7 @@ class Shelf:
     problem: str = ""  # why the latest try failed
     retry_at: float = 0.0
     alone: set[int] = field(default_factory=set)  # outputs that no worker has any more
+    is_inherited: bool = False  # from an earlier release, so nothing of the job can run again
 
 
 @dataclass(eq=False)

@@ -15,6 +15,7 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.tasks import DONE
 from tidegraph.core.scheduler.safety import repair
 from tidegraph.core.scheduler.tuning import PATIENT_TICKS
+from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import NO_WORKER, SHELF
 from tidegraph.protocol.scheduler_io import ShelfDamaged, Shelve, Shelved
 
@@ -72,6 +73,9 @@ def on_damaged(s: Cluster, g: Graph, report: ShelfDamaged) -> None:
     if not shelf.saved or report.ticket != shelf.ticket:
         return
     s.counters["saved results damaged"] += 1
+    if shelf.is_inherited:
+        s.fail(g, Ending.RESULTS_DAMAGED)
+        return
     shelf.saved, shelf.place = False, ""
     lost, shelf.alone = sorted(shelf.alone), set()
     for task in lost:

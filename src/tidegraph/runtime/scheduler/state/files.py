@@ -18,13 +18,14 @@ import contextlib
 import dis
 import functools
 import hashlib
+import itertools
 import os
 import shutil
 import sys
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 import msgspec
 
@@ -34,7 +35,7 @@ from tidegraph.runtime.scheduler.state.folder import StateError, sync_path
 from tidegraph.runtime.scheduler.state.ledger import GraphEntry, Ledger
 from tidegraph.version import VERSION
 
-STATE_VERSION: Final = 2
+STATE_VERSION: Final = 3
 """Raise it when anything that is saved changes its meaning. New and renamed fields are noticed."""
 
 ABOUT: Final = "about.json"
@@ -63,6 +64,10 @@ class About(msgspec.Struct):
         name = hashlib.blake2b(cluster.credential.key, digest_size=8, person=b"state").hexdigest()
         return cls(STATE_VERSION, _digest_of_fields(), VERSION, name)
 
+    @property
+    def is_format_2(self) -> bool:
+        return (self.version, self.fields) == (2, "1cd855f5")
+
 
 class Header(msgspec.Struct):
     epoch: int
@@ -73,6 +78,12 @@ class Header(msgspec.Struct):
 class LogFile:
     number: int
     length: int = 0  # up to the end of its last whole step
+
+
+class Step(NamedTuple):
+    epoch: int
+    notes: list[frames.Frame]  # user data and ledger entries
+    stimuli: frames.Frame
 
 
 def log_path(state: Path, number: int) -> Path:
@@ -118,7 +129,7 @@ def read_about(state: Path, ours: About) -> About | None:
         return None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise unreadable(state, f"its version cannot be read ({error})", "") from None
-    if (about.version, about.fields) != (ours.version, ours.fields):
+    if (about.version, about.fields) != (ours.version, ours.fields) and not about.is_format_2:
         theirs, own = (f"{x.version} ({x.fields})" for x in (about, ours))
         raise unreadable(state, f"it has version {theirs}, and not {own}", about.release)
     return about
@@ -141,6 +152,47 @@ def read_frames(path: Path, length: int) -> Iterator[frames.Frame]:
             raise frames.LogError(f"{path} is too short")
         length -= frame.size
         yield frame
+
+
+def read_steps(state: Path, first: int, logs: list[LogFile]) -> Iterator[Step]:
+    """From that log, and each that carries on from it. ``logs`` is told how far they go."""
+    for number in itertools.count(first):
+        found = _intact_frames(log_path(state, number))
+        if (header := _header(start := next(found, None))) is None or start is None:
+            return
+        if logs and header.follows != logs[-1].length:
+            return
+        following = _header(next(_intact_frames(log_path(state, number + 1)), None))
+        logs.append(log := LogFile(number, start.size))
+        notes: list[frames.Frame] = []
+        for frame in found:
+            if following and log.length >= following.follows:
+                break  # a frozen scheduler wrote the rest, after its successor had read the log
+            if frame.time < 0:
+                notes.append(frame)
+                continue
+            log.length += frame.size + sum(note.size for note in notes)
+            yield Step(header.epoch, notes, frame)
+            notes = []
+
+
+def _header(frame: frames.Frame | None) -> Header | None:
+    if frame is None or frame.time != HEADER:
+        return None
+    return msgspec.msgpack.decode(frame.payload, type=Header)
+
+
+def _intact_frames(path: Path) -> Iterator[frames.Frame]:
+    """Unsynced pages reach the disk in any order, so the first bad frame is simply the end."""
+    with contextlib.suppress(frames.LogError, FileNotFoundError):
+        yield from frames.FrameReader(path)
+
+
+def write_empty_log(state: Path, number: int, epoch: int) -> LogFile:
+    header = frames.encode(HEADER, 0, msgspec.msgpack.encode(Header(epoch, 0)))
+    log_path(state, number).write_bytes(header)
+    sync_path(log_path(state, number))
+    return LogFile(number, len(header))
 
 
 def file_user_data(unfiled: Mapping[Path, Iterable[object]], epoch: int, steps: int) -> None:

@@ -7,8 +7,9 @@ says nothing about the state, so it stops the start, and the files stay as they 
 import contextlib
 import logging
 import shutil
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import Any, Final
 
@@ -16,11 +17,11 @@ import msgspec
 
 from tidegraph.core.scheduler import SchedulerCore
 from tidegraph.eventlog import snapshots
-from tidegraph.eventlog.frames import Frame, FrameReader, LogError, encode
+from tidegraph.eventlog.frames import FrameReader, LogError
 from tidegraph.eventlog.writer import digest
 from tidegraph.protocol.scheduler_io import SchedulerStimulus
 from tidegraph.protocol.wire import Mark
-from tidegraph.runtime.scheduler.state import files, stakes
+from tidegraph.runtime.scheduler.state import files, format_2, stakes, upgrade
 from tidegraph.runtime.scheduler.state.files import About, LogFile
 from tidegraph.runtime.scheduler.state.folder import SET_ASIDE, StateError, StateFolder, sync_path
 from tidegraph.runtime.scheduler.state.ledger import Entry, Ledger
@@ -50,6 +51,7 @@ class Recovered:
     core: SchedulerCore
     ledger: Ledger
     logs: list[LogFile] = field(default_factory=list)  # since the snapshot
+    is_format_2: bool = False  # its files have yet to be rewritten
 
     def user_data(self) -> Iterator[UserData]:
         """Each graph's, in order. One whose file is damaged is no longer ``whole`` afterwards."""
@@ -94,10 +96,9 @@ def claim_and_recover(
     mirror: NoMirror | None = None,
 ) -> Recovered | None:
     """Gives nothing if the state is to begin afresh. Raises ``StateError`` if it is unreadable."""
-    if latest := folder.latest():
-        files.read_about(latest[1], ours)  # so that a refusal changes nothing
+    _require_readable(folder, mirror := mirror or NoMirror(), ours)
     folder.claim(epoch)
-    (mirror := mirror or NoMirror()).claim()
+    mirror.claim()
     _change_places(folder, ours)
     state, fault = _load_if_current(folder.path, ours, marks, evidence)
     if state is None:
@@ -112,7 +113,23 @@ def claim_and_recover(
         state = _replace(folder, mirror, "it lacks steps that the mirror has", copy)
     if state is not None and mirror.root is not None:
         _mend(state, folder, mirror)
+    if state is not None and state.is_format_2:
+        logger.info("upgrading the state in %s, which earlier releases cannot undo", folder.root)
+        data = format_2.user_data(state.path, state.ledger, state.logs)
+        state.logs = [upgrade.rewrite(state.path, ours, state.core, state.ledger, data)]
     return state
+
+
+def _require_readable(folder: StateFolder, mirror: NoMirror, ours: About) -> None:
+    """Before either copy is claimed, so that a refusal changes nothing."""
+    path = latest[1] if (latest := folder.latest()) else None
+    if path is None or files.read_about(path, ours) is None:
+        with contextlib.suppress(OSError):
+            path = mirror.earlier()
+    about = files.read_about(path, ours) if path else None
+    if path and about and about.is_format_2 and about.cluster == ours.cluster:
+        with contextlib.suppress(LogError):
+            _read(path, about)
 
 
 def _change_places(folder: StateFolder, ours: About) -> None:
@@ -236,18 +253,25 @@ def give_up(folder: StateFolder, why: str, foreign: str = "") -> None:
 
 def _read(path: Path, about: About) -> tuple[Recovered, int]:
     """With the number of the first log that is missing, or does not carry on."""
+    if not about.is_format_2:
+        upgrade.finish(path)
     saved = sorted(files.numbers(path, "snapshot") + files.numbers(path, "spare"))
     if not saved:
         raise LogError("its snapshot is missing")
+    logs: list[LogFile] = []
+    steps = files.read_steps(path, saved[-1], logs)
+    load = snapshots.load_inert if about.is_format_2 else partial(snapshots.load, trusted=True)
     try:
-        core, ledger = _load_snapshot(path, saved[-1])
+        core, ledger = _load_snapshot(path, saved[-1], load)
     except snapshots.Unloadable as error:
         raise files.unreadable(path, str(error), about.release) from error
-    state = Recovered(path, core, msgspec.msgpack.decode(ledger, type=Ledger))
-    number = saved[-1]
-    while _replay(state, number, about):
-        number += 1
-    return state, number
+    if about.is_format_2:
+        state = Recovered(path, *format_2.read(path, core, ledger, steps), logs, is_format_2=True)
+    else:
+        state = Recovered(path, core, msgspec.msgpack.decode(ledger, type=Ledger), logs)
+        for step in steps:
+            _replay(state, step, about)
+    return state, saved[-1] + len(logs)
 
 
 def _load(path: Path, about: About, last: Mark | None) -> Recovered:
@@ -266,16 +290,16 @@ def _load(path: Path, about: About, last: Mark | None) -> Recovered:
     return state
 
 
-def _load_snapshot(path: Path, number: int) -> Any:
+def _load_snapshot(path: Path, number: int, load: Callable[[Path], Any]) -> Any:
     try:
-        return snapshots.load(files.snapshot_path(path, number), trusted=True)
+        return load(files.snapshot_path(path, number))
     except snapshots.Unloadable:
         raise
     except (LogError, FileNotFoundError) as error:
         if not (spare := files.spare_path(path, number)).exists():
             raise LogError(str(error)) from None
         logger.warning("using the spare copy of a snapshot: %s", error)
-        return snapshots.load(spare, trusted=True)
+        return load(spare)
 
 
 def _do_without_log(state: Recovered, number: int, last: Mark | None) -> None:
@@ -284,56 +308,23 @@ def _do_without_log(state: Recovered, number: int, last: Mark | None) -> None:
     if last is None or last.epoch != max(steps, default=0) or last.steps > steps[last.epoch]:
         raise LogError("its log is missing")
     logger.warning("the log of snapshot %d is missing or damaged, but nothing needs it", number)
-    header = encode(files.HEADER, 0, msgspec.msgpack.encode(files.Header(last.epoch, 0)))
-    files.log_path(state.path, number).write_bytes(header)
-    state.logs.append(LogFile(number, len(header)))
+    state.logs.append(files.write_empty_log(state.path, number, last.epoch))
 
 
-def _replay(state: Recovered, number: int, about: About) -> bool:
-    """Replay one log, if it carries on from the one before."""
-    frames = _intact_frames(files.log_path(state.path, number))
-    if (header := _header(first := next(frames, None))) is None or first is None:
-        return False
-    if state.logs and header.follows != state.logs[-1].length:
-        return False
-    following = _header(next(_intact_frames(files.log_path(state.path, number + 1)), None))
-    log = LogFile(number, first.size)
-    state.logs.append(log)
-    ledger = state.ledger
-    step: list[Frame] = []
-    for frame in frames:
-        if following and log.length >= following.follows:
-            break  # a frozen scheduler wrote the rest, after its successor had read the log
-        step.append(frame)
-        if frame.time < 0:
-            continue
-        try:
-            for part in step:
-                log.length += part.size
-                if part.time == files.USER_DATA and part.mark in ledger.graphs:
-                    ledger.graphs[part.mark].messages += 1
-                elif part.time == files.ENTRIES:
-                    for entry in _ENTRIES.decode(part.payload):
-                        ledger.enter(entry)
-            if digest(state.core.step(frame.time, _STIMULI.decode(frame.payload))) != frame.mark:
-                raise ValueError("a step now decides differently")
-        except MemoryError:
-            raise
-        except Exception as error:
-            why = f"it was not stopped cleanly, and its log does not replay ({error!r})"
-            raise files.unreadable(state.path, why, about.release) from error
-        ledger.steps[header.epoch] = ledger.steps.get(header.epoch, 0) + 1
-        step.clear()
-    return True
-
-
-def _header(frame: Frame | None) -> files.Header | None:
-    if frame is None or frame.time != files.HEADER:
-        return None
-    return msgspec.msgpack.decode(frame.payload, type=files.Header)
-
-
-def _intact_frames(path: Path) -> Iterator[Frame]:
-    """Unsynced pages reach the disk in any order, so the first bad frame is simply the end."""
-    with contextlib.suppress(LogError, FileNotFoundError):
-        yield from FrameReader(path)
+def _replay(state: Recovered, step: files.Step, about: About) -> None:
+    ledger, (now, decided, stimuli) = state.ledger, step.stimuli
+    try:
+        for note in step.notes:
+            if note.time == files.USER_DATA and note.mark in ledger.graphs:
+                ledger.graphs[note.mark].messages += 1
+            elif note.time == files.ENTRIES:
+                for entry in _ENTRIES.decode(note.payload):
+                    ledger.enter(entry)
+        if digest(state.core.step(now, _STIMULI.decode(stimuli))) != decided:
+            raise ValueError("a step now decides differently")
+    except MemoryError:
+        raise
+    except Exception as error:
+        why = f"it was not stopped cleanly, and its log does not replay ({error!r})"
+        raise files.unreadable(state.path, why, about.release) from error
+    ledger.steps[step.epoch] = ledger.steps.get(step.epoch, 0) + 1

@@ -1,0 +1,146 @@
+"""Have earlier releases write the states beside this file: ``python -m tests.upgrade.make_states``.
+
+There is no reason to run it again, except to add a case. The releases come from git's history.
+The clusters' key is all zeros, and the files that hold credentials are left out.
+"""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tarfile
+import tempfile
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import dask
+import dask.array as da
+import dask.bag as db
+import dask.dataframe as dd
+import pandas as pd
+import xarray as xr
+
+from tidegraph import Client
+from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.net.auth.credentials import ADMIN, Credential
+
+HERE = Path(__file__).absolute().parent
+HOME = Path("/tmp/lab")  # where the clusters ran
+KEY = Credential(ADMIN, bytes(32), bytes(32))
+CASES = {
+    "stopped": ("e273d4d", []),
+    "mirrored": ("e273d4d", ["--state-dir=state", "--state-mirror=mirror"]),
+    "killed": ("e273d4d", ["--checkpoint-dir=checkpoints"]),
+    "unfinished": ("e273d4d", []),
+    "unfinished-killed": ("e273d4d", []),
+    "format-1": ("b0425c1", []),
+}
+
+
+@dataclass
+class Station:
+    name: str
+    height: float
+
+
+class Readings(list):
+    pass
+
+
+def collections() -> dict:
+    """One of each kind, since a job keeps a pickle of how its outputs become its result."""
+    x = da.arange(6000, chunks=((1000, 1000, 3990, 10),), dtype="f8") % 7
+    frame = dd.from_pandas(pd.DataFrame({"k": [1, 2, 3] * 20, "v": range(60)}), npartitions=3)
+    return {
+        "array": x,
+        "rechunk": da.ones((40, 40), chunks=(1, 40)).rechunk((40, 1)).sum(axis=0),
+        "dataset": xr.Dataset({"t": ("time", x)}).coarsen(time=10).mean(),
+        "frame": frame.groupby("k").v.sum(),
+        "bag": db.from_sequence(range(10), npartitions=3).map(abs),
+        "none": dask.delayed(time.sleep)(0),
+        "classes": dask.delayed(lambda: (Station("Hoher Berg", 3.1), Readings([1, 2])))(),
+    }
+
+
+def _command(*arguments: str) -> subprocess.Popen:
+    return subprocess.Popen([sys.executable, "-m", "tidegraph", *arguments])
+
+
+def _scheduler(options: list[str]) -> subprocess.Popen:
+    epoch = ClusterFile.read("cluster.json").epoch
+    process = _command("scheduler", *options)
+    while ClusterFile.read("cluster.json").epoch == epoch:
+        time.sleep(0.1)
+    return process
+
+
+def _run_jobs(prefix: str) -> dict[str, str]:
+    with Client("ada.json", progress=False) as client:
+        jobs = {name: client.submit(x, detach=True) for name, x in collections().items()}
+        kept = client.persist(da.arange(10, chunks=5))
+        jobs["reader"] = client.submit(kept.sum(), detach=True)
+        jobs["call"] = client.submit(pow, 2, 10, detach=True)
+        jobs["failed"] = client.submit({"bad": (int, "x")}, "bad", detach=True)
+        jobs["freed"] = client.submit({"x": (bytes, 9000)}, "x", detach=True)
+        while not all(job.done() for job in jobs.values()):
+            time.sleep(0.1)
+        jobs["freed"].cancel()
+        return {prefix + name: job.id for name, job in jobs.items()}
+
+
+def write_state(case: str) -> None:
+    """This runs on the earlier release."""
+    ClusterFile("127.0.0.1:0", KEY).write("cluster.json")
+    scheduler, worker = _scheduler(CASES[case][1]), _command("worker", "--no-confine")
+    try:
+        for edit in ("add ada --weight 2", "add bob", "revoke bob"):
+            assert _command("user", *edit.split()).wait() == 0
+        jobs = _run_jobs("") if case in ("stopped", "mirrored", "killed") else {}
+        if case == "killed":  # so that some jobs are in its snapshot, and some only in its log
+            scheduler.terminate()
+            scheduler.wait()
+            scheduler = _scheduler(CASES[case][1])
+            time.sleep(4)
+            jobs |= _run_jobs("logged ")
+        elif not jobs:
+            with Client("ada.json", progress=False) as client:
+                client.submit({"x": (abs, -1)}, "x", detach=True).result()
+                jobs["long"] = client.submit({"x": (time.sleep, 600)}, "x", detach=True).id
+        Path("jobs.json").write_text(json.dumps(jobs))
+        time.sleep(2)
+    finally:
+        scheduler.send_signal(signal.SIGKILL if "killed" in case else signal.SIGTERM)
+        scheduler.wait()
+        worker.send_signal(signal.SIGINT)
+        worker.wait()
+
+
+def _without_secrets(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
+    left_out = ("cluster.json", "worker.json", "ada.json", "bob.json", "cluster-logs")
+    is_kept = Path(member.name).name not in left_out
+    return member.replace(uid=0, gid=0, uname="", gname="", deep=False) if is_kept else None
+
+
+def make(case: str) -> None:
+    HOME.mkdir()
+    try:
+        with tempfile.TemporaryDirectory() as release:
+            source = subprocess.check_output(["git", "archive", CASES[case][0], "src"])
+            subprocess.run(["tar", "-xC", release], input=source, check=True)
+            variables = os.environ | {"PYTHONPATH": f"{release}/src"}
+            script = shutil.copy(__file__, release)  # or the state would have this checkout's path
+            subprocess.run([sys.executable, script, case], cwd=HOME, env=variables, check=True)
+        with tarfile.open(HERE / f"{case}.tar.xz", "w:xz") as archive:
+            archive.add(HOME, ".", filter=_without_secrets)
+    finally:
+        shutil.rmtree(HOME)
+
+
+if __name__ == "__main__":
+    for each in sys.argv[1:]:
+        write_state(each)
+    for each in () if sys.argv[1:] else CASES:
+        make(each)

@@ -1,0 +1,144 @@
+"""What earlier releases really stored opens whole, or is refused untouched.
+
+If a change breaks these, mend the change or the migration. Never make the states again for that.
+"""
+
+import contextlib
+import json
+import shutil
+import sys
+import tarfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import dask.array as da
+import numpy as np
+import pytest
+
+from tests.faults.rig import AMPLE, PATIENCE, Rig
+from tests.upgrade.make_states import CASES, HERE, HOME, KEY, collections
+from tidegraph import Client, GraphLost
+from tidegraph.eventlog.reader import find_logs
+from tidegraph.eventlog.replay import check
+from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.net.auth.users import list_users
+from tidegraph.runtime.scheduler.state import recovery, upgrade
+from tidegraph.runtime.scheduler.state.files import About
+from tidegraph.runtime.scheduler.state.folder import StateFolder
+from tidegraph.runtime.scheduler.state.marks import Marks
+
+same_python = pytest.mark.skipif(
+    sys.version_info[:2] != (3, 11), reason="a job is collected by the Python that submitted it"
+)
+
+
+@pytest.fixture
+def rig(tmp_path) -> Iterator[Rig]:
+    with Rig(tmp_path) as own:
+        yield own
+
+
+def unpack(case: str, folder: Path) -> dict[str, str]:
+    """Gives the ids of its jobs."""
+    with tarfile.open(HERE / f"{case}.tar.xz") as archive:
+        archive.extractall(folder, filter="data")
+    for note in (folder / "cluster.json.private").glob("state-*.json"):
+        note.write_text(note.read_text().replace(str(HOME), str(folder)))
+    ClusterFile("127.0.0.1:0", KEY).write(folder / "cluster.json")
+    return json.loads((folder / "jobs.json").read_text())
+
+
+def as_ada(rig: Rig) -> Client:
+    (ada,) = list_users(rig.cluster_file)
+    assert (ada.name, ada.weight) == ("ada", 2)
+    ClusterFile.read(rig.cluster_file).issue(ada.principal).write(rig.folder / "ada.json")
+    return rig.connect(rig.folder / "ada.json")
+
+
+def assert_collectable(client: Client, jobs: dict[str, str]) -> None:
+    serial = {name: x.compute(scheduler="sync") for name, x in collections().items()}
+    for label, job in jobs.items():
+        match name := label.removeprefix("logged "):
+            case "failed":
+                with pytest.raises(ValueError, match="invalid literal"):
+                    client.job(job).result(PATIENCE)
+            case "freed":
+                with pytest.raises(GraphLost, match="no detached job"):
+                    client.job(job)
+            case "classes":
+                station, readings = client.job(job).result(PATIENCE)
+                assert (station.name, station.height) == ("Hoher Berg", 3.1)
+                assert (type(readings).__name__, readings) == ("Readings", [1, 2])
+            case "dataset" | "frame":
+                assert client.job(job).result(PATIENCE).equals(serial[name])
+            case _:
+                expected = (serial | {"reader": 45, "call": 1024})[name]
+                assert np.array_equal(client.job(job).result(PATIENCE), expected)
+
+
+@same_python
+@pytest.mark.parametrize("case", ["stopped", "killed", "mirrored"])
+def test_users_history_and_finished_jobs_outlast_an_upgrade(rig, case, capfd):
+    jobs = unpack(case, rig.folder)
+    if case == "mirrored":
+        shutil.rmtree(rig.folder / "state")
+    rig.start(0, AMPLE, *CASES[case][1])
+    assert_collectable(ada := as_ada(rig), jobs)
+    assert any(user.busy_seconds for user in ada.status().cluster.users if user.user == "ada")
+    assert ada.job(jobs["array"]).report(rig.folder / "report.html")
+    rig.command("jobs", "--json", "--last=100")
+    history = {job["job"]: job["state"] for job in json.loads(capfd.readouterr().out)}
+    assert (history[jobs["array"]], history[jobs["failed"]]) == ("done", "failed")
+
+    rig.add_worker()
+    new = ada.submit(da.arange(10, chunks=5).sum(), detach=True)
+    assert new.result(PATIENCE) == 45 and new.id not in history
+    rig.restart()
+    assert_collectable(ada := as_ada(rig), jobs | {"logged reader": new.id})
+    for label in jobs.keys() - {"freed", "logged freed"}:
+        ada.job(jobs[label]).cancel()
+    assert len(ada.status().cluster.graphs) == 1
+    assert "Traceback" not in rig.messages()
+    rig.close()
+    assert not [error for log in find_logs(rig.folder) if (error := check(log).error)]
+
+
+@same_python
+def test_an_inherited_job_whose_results_are_damaged_fails_and_never_runs(rig):
+    jobs = unpack("stopped", rig.folder)
+    for shelf in rig.folder.rglob("results-*"):
+        shelf.write_bytes(shelf.read_bytes()[:-1])
+    rig.start()
+    with pytest.raises(GraphLost, match="an earlier release ran it"):
+        as_ada(rig).job(jobs["array"]).result(PATIENCE)
+
+
+@pytest.mark.parametrize("case", ["unfinished", "unfinished-killed", "format-1"])
+def test_a_state_that_cannot_be_upgraded_is_refused_untouched(rig, case):
+    def contents() -> dict:
+        found = (rig.folder / "cluster.json.private").rglob("*")
+        return {path: path.is_file() and path.read_bytes() for path in [*found, rig.cluster_file]}
+
+    jobs, before = unpack(case, rig.folder), contents()
+    scheduler = rig.run_in_background(sys.executable, "-m", "tidegraph", "scheduler")
+    assert scheduler.process.wait(PATIENCE) == 1
+    assert "Run the release that wrote it" in rig.messages()
+    assert case == "format-1" or f"({jobs['long']})" in rig.messages()
+    assert contents() == before
+
+
+@pytest.mark.parametrize("step", ["write_private", "finish"], ids=["before", "after"])
+def test_a_crash_on_either_side_of_the_deciding_step_loses_nothing(tmp_path, monkeypatch, step):
+    def recover(epoch: int) -> recovery.Recovered:
+        with contextlib.closing(StateFolder(tmp_path / "cluster.json.private/state")) as folder:
+            marks = Marks(tmp_path / "cluster.json", cluster)
+            return recovery.claim_and_recover(folder, epoch, About.of(cluster), marks, None)
+
+    jobs = unpack("killed", tmp_path)
+    cluster = ClusterFile.read(tmp_path / "cluster.json")
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr(upgrade, step, lambda *_, **__: sys.exit())
+        recover(1 << 40)
+    state = recover(1 << 41)
+    assert len(state.core.detached) == len(jobs) - 2  # which were freed
+    assert {message.graph for message in state.user_data()} == set(state.core.detached)
