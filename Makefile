@@ -6,12 +6,13 @@ BIN := $(VENV)/bin
 # Tests start clusters of their own, so each test process is given about two cores.
 JOBS ?= $(shell $(PYTHON) -c 'import os; print(min(12, max(2, len(os.sched_getaffinity(0)) // 2)))')
 CORES ?= $(shell $(PYTHON) -c 'import os; print(len(os.sched_getaffinity(0)))')
+STAGES ?= lint,quick
 TRANSITIONS ?= 1000000000
 EXAMPLES ?= 100
 SEED ?= 0
 MODELS ?= medium small
 
-.PHONY: help demo test lint format test-slow test-bugs test-dask fuzz soak model-check mutants scenarios chaos bench docs smoke clean
+.PHONY: help demo test lint format test-slow test-bugs test-dask fuzz soak model-check mutants core-mutants driver-mutants scenarios chaos bench docs smoke clean
 
 help: ## List these targets
 	@grep -E '^[a-z-]+:.*## ' Makefile | sed -E 's/:.*## /\t/' | expand -t 13
@@ -19,8 +20,8 @@ help: ## List these targets
 demo: $(VENV)/.demo ## Compute a climatology on a local cluster, and kill a worker midway
 	$(BIN)/python examples/demo.py
 
-test: lint ## Style, types, import contracts and the quick tests
-	$(BIN)/pytest -n $(JOBS) -m 'not slow' $(ARGS)
+test: $(VENV)/.dev ## Style, types, import contracts and the quick tests (STAGES= for others)
+	$(BIN)/python -m tests.runner --stages $(STAGES) $(ARGS)
 
 lint: $(VENV)/.dev ## Style, types and import contracts
 	$(BIN)/ruff check .
@@ -33,14 +34,10 @@ format: $(VENV)/.dev ## Fix what ruff can fix
 	$(BIN)/ruff format .
 
 test-slow: $(VENV)/.dev ## The tests that `make test` leaves out, except those of tests/bugs
-	$(BIN)/pytest -n $$(( (2 * $(JOBS) + 2) / 3 )) --dist worksteal -m slow --timeout 900 --ignore tests/bugs $(ARGS)
+	$(BIN)/python -m tests.runner --stages slow $(ARGS)
 
-# These mostly wait. They are handed out one at a time, since the longest come first.
-# It times 200 workers, and so runs by itself.
-ALONE = tests/bugs/test_scripts.py::test_the_system_behaves[H12-busy_scheduler_does_not_read_uploads]
 test-bugs: $(VENV)/.dev ## Show that each known bug is still open, or still fixed
-	$(BIN)/pytest -n $$(( $(CORES) < 4 ? 2 : $(CORES) > 32 ? 16 : $(CORES) / 2 )) --maxschedchunk 1 -m slow tests/bugs $(or $(ARGS),--deselect '$(ALONE)')
-	$(if $(ARGS),,$(BIN)/pytest -m slow '$(ALONE)')
+	$(BIN)/python -m tests.runner --stages bugs $(ARGS)
 
 test-dask: $(VENV)/.dev ## Run Dask's own array, bag and dataframe tests (ARGS=--quick for a part)
 	$(BIN)/python -m tests.compat.dask_suites $(ARGS)
@@ -54,8 +51,12 @@ soak: $(VENV)/.demo ## Simulate TRANSITIONS transitions of the production cores 
 model-check: $(VENV)/.dev ## Explore every order of events in small clusters (MODELS=large for more)
 	$(BIN)/python -m tidegraph.sim.explore --jobs $(CORES) $(MODELS)
 
-mutants: $(VENV)/.dev ## Seed bugs into the cores and the drivers, and show that each is caught
+mutants: core-mutants driver-mutants ## Seed bugs into the cores and the drivers, and show that each is caught
+
+core-mutants: $(VENV)/.dev
 	$(BIN)/python tests/mutants/hunt.py --jobs $(CORES) $(ARGS)
+
+driver-mutants: $(VENV)/.dev
 	$(BIN)/python tests/mutants/hunt_drivers.py --jobs $(CORES) $(DRIVER_ARGS)
 
 scenarios: $(VENV)/.demo ## Rewrite the transcripts in scenarios/, to be reviewed as a diff
@@ -80,7 +81,10 @@ $(BIN)/python:
 	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or sys.exit("Python 3.11+ is needed")'
 	$(PYTHON) -m venv $(VENV)
 
+$(BIN)/uv: | $(BIN)/python
+	$(BIN)/pip install --quiet --disable-pip-version-check -c constraints.txt uv
+
 # One stamp for each extra in pyproject.toml.
-$(VENV)/.demo $(VENV)/.dev $(VENV)/.docs $(VENV)/.bench: $(VENV)/.%: pyproject.toml constraints.txt | $(BIN)/python
-	$(BIN)/pip install --quiet --disable-pip-version-check -c constraints.txt -e '.[$*]'
+$(VENV)/.demo $(VENV)/.dev $(VENV)/.docs $(VENV)/.bench: $(VENV)/.%: pyproject.toml constraints.txt | $(BIN)/uv
+	$(BIN)/uv pip install --quiet --python $(BIN)/python --compile-bytecode -c constraints.txt -e '.[$*]'
 	@touch $@

@@ -20,11 +20,11 @@ import psutil
 import pytest
 
 from tests.bugs.marks import BugShows, open_bug
+from tests.support.namespaces import own_network
 
 HERE = Path(__file__).parent
 BUGS = tomllib.loads((HERE / "cases.toml").read_text())
 PATH = os.pathsep.join([str(Path(sys.executable).parent), os.environ["PATH"], "/usr/sbin"])
-LONGEST = "H", "C8", "C9", "T16", "T24", "T25"  # a minute or two each, so they start first
 
 
 def succeeds(*command):
@@ -152,31 +152,23 @@ NEEDS = [
 
 
 def cases():
-    for name in sorted(BUGS, key=lambda name: not name.startswith(LONGEST)):
-        bug = BUGS[name]
+    for name, bug in BUGS.items():
         marks = [open_bug(bug["open"], varies="varies" in bug)] if "open" in bug else []
+        marks += [pytest.mark.own_cores(bug["cores"])] if "cores" in bug else []
         for command in bug["scripts"]:
             words = Path(command).name.replace(".py", "").replace(" ", "")
             yield pytest.param(command, id=f"{name}-{words}", marks=marks)
 
 
-def own_network():
-    """Scripts free ports and take them again, so each is kept from its neighbours' if it can be."""
-    prefix = ["unshare", "--net", "sh", "-c", 'PATH="$0" ip link set lo up && exec "$@"', PATH]
-    return prefix if succeeds(*prefix, "true") else []
-
-
 def run(script, arguments, seconds):
     """Gives the script's status, or None if it took too long, and its output."""
-    # Slurm's daemons do not start where there is only loopback.
-    network = [] if script.name.startswith("slurm_") else own_network()
     # Not tmp_path, which is too long for the sockets that a cluster puts under it.
     with (
         tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder,
         tempfile.TemporaryFile("w+", errors="replace") as output,
     ):
         process = subprocess.Popen(
-            [*network, sys.executable, script, *arguments],
+            [*own_network(script.name), sys.executable, script, *arguments],
             cwd=folder,
             env=os.environ | {"PATH": PATH, "PYTHONDONTWRITEBYTECODE": "1"},
             stdin=subprocess.DEVNULL,

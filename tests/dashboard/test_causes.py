@@ -18,6 +18,8 @@ from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster
 from tidegraph.runtime.sampling import weighted_sample
 
+pytestmark = pytest.mark.own_cores(4)
+
 
 def nap(seconds, *inputs):
     time.sleep(seconds)

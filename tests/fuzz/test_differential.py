@@ -49,6 +49,7 @@ def test_a_few_programs_of_each_family():
             fuzz(family, "sockets", 5, outcomes)
 
 
+@pytest.mark.fuzz
 @by_make_fuzz
 @pytest.mark.parametrize(
     ("name", "path"),
@@ -66,6 +67,7 @@ def test_every_template(name, path):
     assert not problems, "\n\n".join(problems)
 
 
+@pytest.mark.fuzz
 @by_make_fuzz
 @pytest.mark.parametrize(
     ("family", "path"), [(family, name) for name, path in PATHS.items() for family in path.families]

@@ -1,0 +1,56 @@
+"""The runner's side of pytest. It lists the tests, or runs some and tells how each went at once."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--list-to", type=Path, help="write the collected tests to this file")
+    parser.addoption("--job", type=Path, help="run the tests that this folder lists")
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    if folder := config.option.job:
+        tests = json.loads((folder / "tests.json").read_text())
+        config.args = [tests[0].partition("::")[0]]
+        config.pluginmanager.register(_Job(tests, folder / "reports.jsonl"))
+
+
+def stage_of(item: pytest.Item) -> str:
+    if item.get_closest_marker("fuzz"):
+        return "fuzz"
+    if not item.get_closest_marker("slow"):
+        return "quick"
+    return "bugs" if item.nodeid.startswith("tests/bugs/") else "slow"
+
+
+def pytest_collection_finish(session: pytest.Session) -> None:
+    def own_cores(item: pytest.Item) -> int:
+        return mark.args[0] if (mark := item.get_closest_marker("own_cores")) else 0
+
+    if path := session.config.option.list_to:
+        path.write_text(json.dumps([(i.nodeid, stage_of(i), own_cores(i)) for i in session.items]))
+
+
+class _Job:
+    def __init__(self, tests: list[str], reports: Path) -> None:
+        self._tests, self._reports = set(tests), reports
+
+    def pytest_collection_modifyitems(self, items: list[pytest.Item]) -> None:
+        items[:] = [item for item in items if item.nodeid in self._tests]
+
+    def pytest_runtest_logreport(self, report: pytest.TestReport) -> None:
+        outcome, text = report.outcome, ""
+        if report.failed:
+            captured = [f"--- {title}\n{content}" for title, content in report.sections]
+            text = "\n".join([report.longreprtext, *captured])
+        elif report.skipped and hasattr(report, "wasxfail"):
+            outcome = "xfailed"
+        elif report.skipped:
+            text = report.longrepr[2]
+        elif report.when != "call":
+            outcome = ""
+        with self._reports.open("a") as file:
+            file.write(json.dumps([report.nodeid, outcome, report.duration, text]) + "\n")
