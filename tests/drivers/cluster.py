@@ -17,6 +17,7 @@ from types import SimpleNamespace
 import msgspec
 
 from tests.drivers.slots import VirtualPool, VirtualSlot
+from tests.drivers.state_disk import LONGEST_SYNC, StateDisk
 from tests.drivers.witness import Witness
 from tests.support.virtual_network import Network
 from tests.support.virtual_time import Process, current
@@ -32,6 +33,7 @@ from tidegraph.protocol.scheduler_io import WakeAt
 from tidegraph.runtime.executor import journal
 from tidegraph.runtime.scheduler import SchedulerConfig, standby
 from tidegraph.runtime.scheduler import process as scheduler_process
+from tidegraph.runtime.scheduler.driver import Driver
 from tidegraph.runtime.scheduler.sessions import outbox, workers
 from tidegraph.runtime.scheduler.storage import disk
 from tidegraph.runtime.worker import incarnation
@@ -68,12 +70,13 @@ _THREADLESS = SimpleNamespace(
 
 
 class Cluster:
-    def __init__(self, seed, folder, monkeypatch, caplog):
+    def __init__(self, seed, folder, monkeypatch, caplog, durable=False):
         self.net, self.rng, self.witness = Network(seed), random.Random(seed), Witness()
         self.folder, self.file = folder, folder / "cluster.json"
+        self.state_dir = folder / "state" if durable else None
         self.workers, self.clients, self.drained = [], [], []
         self.client_added = lambda process: None
-        self.scheduler = self.driver = None
+        self.scheduler = self.driver = self.state_disk = None
         self._drivers, self._alarms, self._caplog = [], {}, caplog
         self._names = itertools.count(1)
         self.memory = self.rng.choice([1 << 30, 24 << 20, 14 << 20])
@@ -92,6 +95,8 @@ class Cluster:
                     ending._core.close()
             for ending in self._drivers:
                 ending.logged.close()
+            if self.state_disk:
+                self.state_disk.release_lock()
             # The first complaint is the cause of whatever else went wrong.
             assert not self.witness.complaints, self.witness.complaints[0]
         errors = [r.getMessage() for r in self._caplog.records if r.levelno >= logging.ERROR]
@@ -102,13 +107,19 @@ class Cluster:
     def start_scheduler(self):
         async def serve():
             log = LogSettings(self.folder / "logs")
-            config = SchedulerConfig(self.file, "scheduler:1", tls=False, log=log)
-            async with scheduler_process.scheduler(config) as self.driver:
-                self._drivers.append(self.driver)
-                await self.driver.stopped
+            config = SchedulerConfig(
+                self.file, "scheduler:1", tls=False, log=log, state_dir=self.state_dir
+            )
+            async with scheduler_process.scheduler(config) as driver:
+                await driver.stopped
 
         self.scheduler = Process("scheduler")
         self.scheduler.spawn(serve())
+
+    def kill_scheduler(self):
+        self.net.kill(self.scheduler)
+        if self.state_disk:
+            self.state_disk.release_lock()
 
     def add_worker(self, host=None):
         """Given a dead worker's host, it takes the same address."""
@@ -172,6 +183,8 @@ class Cluster:
         patch.setattr(connection, "uvloop", SimpleNamespace(new_event_loop=lambda: net))
         patch.setattr(connection, "threading", _THREADLESS)
         run_spools_on(net, patch)
+        if self.state_dir:
+            self.state_disk = StateDisk(net, patch, self.witness.synced)
         # Sets of these are walked, and their addresses would make a seed run differently each time.
         numbers = itertools.count(1)
         for kind in (workers.WorkerSession, transfer._Connection):
@@ -186,7 +199,7 @@ class Cluster:
         if self.leisurely:  # as a large and busy cluster is
             patch.setattr(views, "leisure", lambda _: rng.choice([0.0, 0.005, 0.005]))
         coldness = rng.choice([0, 0, 0.3])
-        self.disk_wait = 0.5 * bool(coldness)
+        self.disk_wait = 0.5 * bool(coldness) + LONGEST_SYNC * bool(self.state_dir)
 
         def sometimes_cold(read):
             def attempt(spool, start, end, wait=True):
@@ -203,7 +216,7 @@ class Cluster:
         witness = self.witness
         step, send = LoggedCore.step, workers.WorkerSession.send
         begin, join = incarnation.Incarnation.__init__, outbox.Outbox.join
-        upload, hear = Session.send, Session.received
+        upload, hear, start = Session.send, Session.received, Driver.start
 
         def stepping(core, now, stimuli):
             given = msgspec.msgpack.encode(stimuli)
@@ -213,14 +226,14 @@ class Cluster:
                 instructions = self._with_early_alarms(core, now, instructions)
             witness.stepped(core, now, instructions)
             if current.get() is self.scheduler:
-                witness.scheduler_stepped(self.driver.cluster.epoch, stimuli, instructions)
+                witness.scheduler_stepped(self.driver.origin, stimuli, instructions)
             else:
                 witness.worker_stepped(current.get().name, stimuli, instructions)
             return instructions
 
         def sending(session, messages):
             witness.sent_to_worker(
-                (session.welcome.epoch, session.id), messages, self._longest_wait
+                (session.welcome.origin, session.id), messages, self._longest_wait
             )
             send(session, messages)
 
@@ -237,11 +250,19 @@ class Cluster:
             witness.client_heard(session.origin, session.client, message)
             hear(session, message)
 
+        def starting(driver, *arguments):
+            self.driver = driver
+            self._drivers.append(driver)
+            if self.state_dir:
+                witness.clock_offsets[driver.logged] = driver._clock_offset
+            return start(driver, *arguments)
+
         def beginning(new, *arguments, **options):
             begin(new, *arguments, **options)
             current.get().name = name = new.epoch, new.worker
             witness.incarnations[name] = current.get(), new
 
+        patch.setattr(Driver, "start", starting)
         patch.setattr(LoggedCore, "step", stepping)
         patch.setattr(outbox.Outbox, "join", joining)
         patch.setattr(Session, "send", uploading)

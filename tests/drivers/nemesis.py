@@ -127,7 +127,7 @@ async def drain(cluster, victim):
 
 async def restart_scheduler(cluster, _):
     if not cluster.scheduler.dead:
-        cluster.net.kill(cluster.scheduler)
+        cluster.kill_scheduler()
         await asyncio.sleep(cluster.rng.choice([0, 1, 5]))
         cluster.start_scheduler()
 

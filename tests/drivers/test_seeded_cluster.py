@@ -22,14 +22,21 @@ from tidegraph.protocol.jobs import Attach, Ending, GraphFailed, Submit
 from tidegraph.protocol.names import graph_id
 from tidegraph.protocol.worker_io import Fetched
 from tidegraph.runtime.scheduler.sessions import outbox
+from tidegraph.runtime.scheduler.state import writer
 
 RECOVERY = 60.0
 _COMPUTE = 60.0  # more than all the graphs that are open at once can need
 
 
+@pytest.fixture(params=[False, True], ids=["stateless", "durable"])
+def durable(request):
+    """Whether the scheduler has a state folder."""
+    return request.param
+
+
 @pytest.fixture
-def virtual(seed, tmp_path, monkeypatch, caplog):
-    return Cluster(seed, tmp_path, monkeypatch, caplog)
+def virtual(seed, tmp_path, monkeypatch, caplog, durable):
+    return Cluster(seed, tmp_path, monkeypatch, caplog, durable)
 
 
 class Analysts:
@@ -164,7 +171,7 @@ async def check_nothing_is_left(cluster):
         while any(map(_is_knocking, cluster.workers)):
             await asyncio.sleep(0.01)
     driver, witness = cluster.driver, cluster.witness
-    epoch = driver.cluster.epoch
+    epoch = driver.origin
     assert not list(driver.graphs) and not driver.status().cluster.graphs
     assert not driver.relay._pulls and not any(driver.relay._owed.values())
     assert len(driver.members.clients) == len(cluster.clients)
@@ -295,7 +302,28 @@ def test_faults_within_the_lease_cost_nothing_but_time(virtual):
     virtual.run(run())
 
 
-def test_a_seed_runs_the_same_way_each_time(tmp_path_factory, caplog):
+@pytest.mark.parametrize("durable", [True], ids=["durable"])
+@pytest.mark.parametrize("seed", seeds(4, 30))
+def test_restarts_of_a_scheduler_that_has_a_state_cost_nothing_but_time(virtual, monkeypatch):
+    monkeypatch.setattr(writer, "_SNAPSHOT_SECONDS", virtual.rng.choice([3.0, 300.0]))
+
+    async def run():
+        await (analysts := Analysts(virtual)).start()
+        origin = virtual.driver.origin
+        for _ in range(3):
+            await asyncio.sleep(virtual.rng.random())
+            await nemesis.restart_scheduler(virtual, None)
+            await asyncio.sleep(8)
+        await analysts.finish()
+        assert virtual.driver.origin == origin and virtual.witness.seen["Restarted"] == 3
+        assert not analysts.lost and not virtual.witness.over
+        await check_nothing_is_left(virtual)
+
+    virtual.run(run())
+    check_logs_replay(virtual)
+
+
+def test_a_seed_runs_the_same_way_each_time(tmp_path_factory, caplog, durable):
     async def run(virtual):
         await (analysts := Analysts(virtual)).start()
         for _ in range(2000):
@@ -307,7 +335,7 @@ def test_a_seed_runs_the_same_way_each_time(tmp_path_factory, caplog):
     for _ in range(2):
         with pytest.MonkeyPatch.context() as patch:
             traces.append([])
-            virtual = Cluster(3, tmp_path_factory.mktemp("run"), patch, caplog)
+            virtual = Cluster(3, tmp_path_factory.mktemp("run"), patch, caplog, durable)
             virtual.run(run(virtual))
     parted = [first for first, second in zip(*traces, strict=True) if first != second]
     assert not parted[:1]

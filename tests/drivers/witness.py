@@ -8,6 +8,7 @@ from collections import Counter, defaultdict, deque
 
 import msgspec
 
+from tests.drivers.state_disk import LONGEST_SYNC
 from tests.support.virtual_time import current
 from tidegraph.protocol import control, jobs, wire
 from tidegraph.protocol import scheduler_io as sio
@@ -40,6 +41,9 @@ class Witness:
         self.fetches = []  # (order, outcome, seconds)
         self.starts = Counter()  # by graph and task
         self.steps = Counter()  # by log folder
+        self.clock_offsets = {}  # of durable schedulers, whose time goes on from where it was left
+        self._unsynced = None  # the orders since a step that asked for a sync, until that is done
+        self._doubtful = Counter()  # by channel: how many items a restart may have lost
         self._alarms, self._leases, self._attached = {}, {}, set()
 
     def expect(self, condition, complaint):
@@ -49,9 +53,13 @@ class Witness:
     def stepped(self, logged, now, instructions):
         """A core is told the time, and woken when it asked to be. Pings would hide a lapse."""
         self.steps[logged.path] += 1
-        self.expect(now == _now(), "a core was told the wrong time")
+        offset = self.clock_offsets.get(logged, 0.0)
+        self.expect(now == _now() + offset, "a core was told the wrong time")
         if now >= (due := self._alarms.get(logged, float("inf"))):
-            late = now - max(due, current.get().thawed_at)
+            awake = current.get().thawed_at + offset
+            if logged in self.clock_offsets:  # it first syncs the steps from before its freeze
+                awake += LONGEST_SYNC
+            late = now - max(due, awake)
             self.expect(late < _TIMER_SLACK, f"a core was woken {late:.3f} s late")
             del self._alarms[logged]
         for instruction in instructions:
@@ -65,6 +73,8 @@ class Witness:
                 self._heard(("reports", epoch, stimulus.worker), stimulus.messages)
             elif isinstance(stimulus, sio.WorkerExited):
                 self._check_proof((epoch, stimulus.worker))
+            elif isinstance(stimulus, sio.Restarted):
+                self._restarted()
             elif isinstance(stimulus, sio.FromClient):
                 for message in stimulus.messages:
                     self.seen[type(message).__name__] += 1
@@ -75,6 +85,10 @@ class Witness:
                 self._said(("orders", epoch, instruction.worker), instruction.messages)
                 waiting = [(message, _now()) for message in instruction.messages]
                 self.unsent[epoch, instruction.worker] += waiting
+                if self._unsynced is not None:
+                    self._unsynced += waiting
+            elif isinstance(instruction, sio.Sync):
+                self._unsynced = self._unsynced or []
             elif isinstance(instruction, sio.ToClient):
                 for message in instruction.messages:
                     self._said(("news", epoch, instruction.client, message.graph), [message])
@@ -86,6 +100,8 @@ class Witness:
             self.seen[type(stimulus).__name__] += 1
             if isinstance(stimulus, wio.FromScheduler):
                 self._heard(("orders", *name), stimulus.messages)
+            elif isinstance(stimulus, wio.Rejoined):
+                self.owed["reports", *name].clear()
             elif type(stimulus) in _OUTCOMES:
                 self._ended(name, stimulus)
             elif isinstance(stimulus, wio.ExecutorDied):
@@ -110,13 +126,18 @@ class Witness:
         """Orders go in order. Only those that free or copy values may wait for a later one."""
         for message in messages:
             if isinstance(message, control.SchedulerMessage):
-                order, since = self.unsent[name].popleft()
+                order, since = oldest = self.unsent[name].popleft()
+                early = any(oldest is held for held in self._unsynced or ())
+                self.expect(not early, f"{order} did not wait for the state's disk")
                 self.expect(order == message, f"{message} overtook {order}")
                 waited = _now() - since
                 self.seen["postponed"] += waited > 0.001
                 self.expect(waited <= longest_wait(order), f"{order} waited {waited:.2f} s")
             elif isinstance(message, wire.RelayPull):
                 self.seen["relayed"] += 1
+
+    def synced(self):
+        self._unsynced = None
 
     def leased(self, until):
         name = current.get().name
@@ -143,6 +164,15 @@ class Witness:
             latest[task] = version
         return False
 
+    def _restarted(self):
+        """Its predecessor's last orders may never arrive, and a client is told its news again."""
+        self.unsent.clear()
+        for channel, owed in self.owed.items():
+            if channel[0] == "orders":
+                self._doubtful[channel] = len(owed)
+            elif channel[0] == "news":
+                self._attached.add((channel[1], channel[3]))
+
     def _ended(self, name, outcome):
         begun = self.operations[name].pop((_OUTCOMES[type(outcome)], _number(outcome)), None)
         self.expect(begun, f"{outcome} ends nothing that was under way")
@@ -167,6 +197,11 @@ class Witness:
     def _heard(self, channel, messages):
         owed = self.owed[channel]
         for item in _items(messages):
+            while self._doubtful[channel]:
+                self._doubtful[channel] -= 1
+                if owed[0] == item:
+                    break
+                owed.popleft()
             due = owed.popleft() if owed else None
             if item != due:
                 self.expect(False, f"{channel}: {_shown(item)} came in place of {_shown(due)}")
