@@ -138,7 +138,7 @@ def look(value):
         Labels("a", "b", "c"),
         GapError("Oslo", 1990),
         AbsentError("file"),
-        pytest.param(Tally("ab"), marks=open_bug("K9: a Counter's own pickle calls its class")),
+        Tally("ab"),
     ],
     ids=lambda value: type(value).__name__,
 )
@@ -225,7 +225,6 @@ def test_an_owner_that_cannot_be_pickled_is_tried_once(hold):
     expect(len(asked) <= 3, f"it was tried {len(asked)} times")
 
 
-@open_bug("V53: its own hash may need what its constructor sets")
 def test_a_value_with_its_own_hash_gains_no_attribute():
     class Reading(float):
         def __new__(cls, value, is_estimate=True):

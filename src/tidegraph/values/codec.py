@@ -36,6 +36,7 @@ import cloudpickle
 
 from tidegraph.values import (
     arrays,
+    causes,
     classes,
     definitions,
     frames,
@@ -147,7 +148,10 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return reduced
         if isinstance(type(obj), enum.EnumType):
             return classes.reduce_member(obj)
-        if (reduced := subclasses.reduce_subclass(obj, self._trial)) is not NotImplemented:
+        reduced = subclasses.reduce_subclass(obj, self._trial)
+        if issubclass(type(obj), BaseException):
+            return causes.attach(obj, reduced, encode, decode)
+        if reduced is not NotImplemented:
             return reduced
         is_diverted = type(obj) is types.FunctionType and _WRAPPER in obj.__code__.co_varnames
         if is_diverted and _WRAPPER in (given := obj.__kwdefaults__ or {}):

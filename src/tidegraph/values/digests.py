@@ -25,7 +25,9 @@ class Digest:
     Objects take far longer than the memory of arrays, so each has a limit, in bytes.
     """
 
-    def __init__(self, value: Any, of_objects: float, of_arrays: float = math.inf) -> None:
+    def __init__(
+        self, value: Any, of_objects: float = math.inf, of_arrays: float = math.inf
+    ) -> None:
         self.value: bytes | None = None  # if it can be pickled, within the limits
         self.is_large = False
         reader = _Reader(_Sink(of_objects, of_arrays))

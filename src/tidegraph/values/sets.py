@@ -13,7 +13,7 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Final
 
-from tidegraph.values import nans, set_tables, subclasses
+from tidegraph.values import nans, refilling, set_tables, subclasses
 from tidegraph.values.set_tables import Table
 
 Members = tuple[Any, ...]
@@ -228,7 +228,7 @@ def reduce_subclass(obj: Any) -> Any:
         kind, base = type(obj), set if isinstance(obj, set) else frozenset
         hooks = "__reduce__", "__reduce_ex__", "__iter__"
         has_hooks = any(getattr(kind, hook) is not getattr(base, hook) for hook in hooks)
-        if has_hooks or (set_tables.is_trivial(obj) and not _has_constructor(kind)):
+        if has_hooks or (set_tables.is_trivial(obj) and not subclasses.may_convert(kind)):
             return NotImplemented
         state = obj.__reduce__()[2]
     table = _table_of(obj)
@@ -260,6 +260,8 @@ def _rebuild_subclass(kind: type, members: Members, flat: Any, is_bare: bool = F
         return made
 
     made, table = build(kind), flat and Table(*flat)
+    if not is_bare and subclasses.may_convert(kind) and frozenset(made) != frozenset(members):
+        refilling.refuse(kind)
     if (table and set_tables.write(made, members, table)) or len(members) <= 1:
         return made
     made = build(_remembering(kind))

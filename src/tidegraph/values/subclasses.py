@@ -2,25 +2,26 @@
 
 Python's default pickles give a constructor, or ``__setitem__``, what it has already produced. One
 that converts its arguments would do so again on every trip. A class that says how it is pickled
-is left alone, and so is an installed library's, which may count on that.
+is left alone. One that may count on being called, as an installed library's may, is called, and
+its copy is then checked: see ``refilling``.
 """
 
 import collections
 import contextlib
 import copyreg
+import dataclasses
 import datetime
 import decimal
-import os
-import site
 import sys
-import sysconfig
 import types
 from collections.abc import Iterable
 from typing import Any, Final
 
 import cloudpickle
 
+from tidegraph.values import refilling
 from tidegraph.values.arrays import is_writeable
+from tidegraph.values.authors import is_analysts
 
 _IMMUTABLE_TYPE: Final = 1 << 8
 _VALUES: Final = (tuple, int, float, complex, str, bytes)
@@ -30,6 +31,7 @@ _REPEATED: Final[dict[type, tuple[str, ...]]] = {
     dict: ("__setitem__", "items"),
     collections.OrderedDict: ("__init__", "__setitem__", "items"),
     collections.defaultdict: ("__init__", "__setitem__", "items"),
+    collections.Counter: ("__init__", "__setitem__", "update"),
     BaseException: ("__init__",),
 }
 """The methods that a default pickle would run."""
@@ -50,16 +52,10 @@ _HOOKS: Final = frozenset(
     f"__{name}__"
     for name in ("reduce", "reduce_ex", "getnewargs", "getnewargs_ex", "getstate", "setstate")
 )
-_GENERATORS: Final = ("dataclasses", "attr._make")  # whose hooks leave out no field
-_INSTALLED: Final = tuple(
-    f"{folder}/"
-    for folder in (
-        sysconfig.get_path("stdlib"),
-        site.getusersitepackages(),
-        *site.getsitepackages(),
-        os.path.dirname(os.path.dirname(__file__)),
-    )
-)
+_GENERATORS: Final = ("dataclasses", "attr._make")  # whose hooks send only fields
+_WRITERS: Final = frozenset({"__setitem__", "append", "extend"})
+_MAKERS: Final = _WRITERS | {"__new__", "__init__", "items", "__iter__"}
+_CHECKED: Final = (*_NATIVES, *_FORGETFUL, collections.deque, bytearray)
 
 
 class Trial:
@@ -68,11 +64,18 @@ class Trial:
     def __init__(self) -> None:
         self._pickler: Any = None
         self._verdicts: dict[int, tuple[Any, bool]] = {}  # by id, which holding it keeps unique
+        self._kinds: dict[int, tuple[type, bool]] = {}  # likewise
+
+    def may_convert(self, kind: type) -> bool:
+        if id(kind) not in self._kinds:
+            self._kinds[id(kind)] = kind, issubclass(kind, _CHECKED) and may_convert(kind)
+        return self._kinds[id(kind)][1]
 
     def passes(self, state: Any) -> bool:
         """Each is tried once, since it may reach all the other objects that have it."""
-        parts = state if type(state) is tuple else (state,)
-        return all(self._passes(x) for part in parts for x in list(dict.values(part or {})))
+        return all(
+            self._passes(x) for part in _halves(state) for x in list(dict.values(part or {}))
+        )
 
     def _passes(self, value: Any) -> bool:
         if id(value) not in self._verdicts:
@@ -108,12 +111,75 @@ def reduce_subclass(obj: Any, trial: Trial) -> Any:
     while not native.__flags__ & _IMMUTABLE_TYPE:
         native = native.__base__
     if native is object:
-        return _reduce_slots(obj)
+        hook = type(obj).__getstate__
+        is_generated = type(hook) is types.FunctionType and hook.__module__ in _GENERATORS
+        return _reduce_generated(obj, trial) if is_generated else _reduce_slots(obj, trial)
     reduced = _reduce_converting(obj, native, trial)
-    return _reduce_forgetful(obj, native, trial) if reduced is NotImplemented else reduced
+    if reduced is NotImplemented:
+        reduced = _reduce_forgetful(obj, native, trial)
+        is_called = reduced is NotImplemented or reduced[0] is type(obj)
+        if is_called and trial.may_convert(type(obj)):
+            return _reduce_checked(obj, reduced)
+    return reduced
 
 
-def _reduce_slots(obj: Any) -> Any:
+def may_convert(kind: type) -> bool:
+    """Whether its default pickle would run code that anybody has written."""
+    written = _written(kind)
+    return any(_MAKERS & vars(x).keys() for x in written) and _is_untold(kind, written)
+
+
+def _reduce_checked(obj: Any, reduced: Any) -> Any:
+    whole = obj.__reduce_ex__(5) if reduced is NotImplemented else reduced
+    if isinstance(obj, BaseException) and whole[1] is not obj.args:
+        return reduced  # its built-in base has fields of its own
+    writes = any(_WRITERS & vars(x).keys() for x in _written(type(obj)))
+    return refilling.reduce_checked(whole, writes=writes)
+
+
+def _reduce_generated(obj: Any, trial: Trial) -> Any:
+    """With the attributes that are no fields."""
+    if not (more := _beyond_fields(obj)) or _has_own_hooks(type(obj)):
+        return NotImplemented
+    if not is_analysts(type(obj)) or type(obj) in copyreg.dispatch_table or not trial.passes(more):
+        return NotImplemented
+    make, arguments, fields = obj.__reduce_ex__(5)[:3]
+    return make, arguments, (fields, more), None, None, _fill_beyond_fields
+
+
+def _beyond_fields(obj: Any) -> dict[str, Any]:
+    """What its generated hook leaves out, other than the caches that attrs keeps in slots."""
+    kind: Any = type(obj)
+    found = dict(vars(obj)) if kind.__dictoffset__ else {}
+    fields: Iterable[Any] = ()
+    for base in kind.__mro__[-2::-1]:
+        own = vars(base)
+        if "__getstate__" in own:
+            fields = own.get("__attrs_attrs__", ())
+        elif own.get("__slots__") and "__attrs_attrs__" not in own:
+            for name, slot in own.items():
+                if type(slot) is types.MemberDescriptorType:
+                    with contextlib.suppress(AttributeError):  # unlike ``getattr``, it runs no code
+                        found[name] = slot.__get__(obj)
+    if found and kind.__getstate__.__module__ == "dataclasses":  # which asks the object's class
+        fields = dataclasses.fields(kind)
+    for field in fields if found else ():
+        found.pop(field.name, None)
+    return found
+
+
+def _fill_beyond_fields(obj: Any, definition: tuple[Any, dict[str, Any]]) -> None:
+    fields, more = definition
+    if fields is not None:
+        obj.__setstate__(fields)
+    for name, value in more.items():
+        if type(slot := getattr(type(obj), name, None)) is types.MemberDescriptorType:
+            slot.__set__(obj, value)
+        else:
+            vars(obj)[name] = value
+
+
+def _reduce_slots(obj: Any, trial: Trial) -> Any:
     """A default pickle fills slots through ``__setattr__``."""
     kind: Any = type(obj)
     if kind.__setattr__ is object.__setattr__ or not would_repeat(kind, ("__setattr__",)):
@@ -121,7 +187,7 @@ def _reduce_slots(obj: Any) -> Any:
     if any(name in vars(x) for x in _written(kind) for name in _BESIDE_SETATTR):
         return NotImplemented
     state = object.__getstate__(obj)
-    if type(state) is not tuple or _any_has_hooks(state[1].values()):
+    if type(state) is not tuple or _any_has_hooks(state[1].values(), trial):
         return NotImplemented
     ndarray = getattr(sys.modules.get("numpy"), "ndarray", ())
     frozen = [x for x in state[1].values() if issubclass(type(x), ndarray) and not is_writeable(x)]
@@ -133,9 +199,9 @@ def _reduce_slots(obj: Any) -> Any:
 def _reduce_forgetful(obj: Any, native: Any, trial: Trial) -> Any:
     """With what the pickle of its base leaves out."""
     kind = type(obj)
-    if not kind.__dictoffset__ or not _is_analysts(kind) or kind in copyreg.dispatch_table:
+    if not kind.__dictoffset__ or not is_analysts(kind) or kind in copyreg.dispatch_table:
         return NotImplemented
-    written = [x for x in _written(kind) if x is not collections.Counter]
+    written = _written(kind)
     if not all(_HOOKS.isdisjoint(vars(x)) for x in written):
         return NotImplemented
     if issubclass(kind, getattr(sys.modules.get("numpy"), "number", ())):
@@ -159,13 +225,15 @@ def _reduce_converting(obj: Any, native: Any, trial: Trial) -> Any:
     if not issubclass(kind, _NATIVES) or issubclass(kind, BaseExceptionGroup):
         return NotImplemented
     is_error = native.__module__ == "builtins" and issubclass(native, BaseException)
-    if not would_repeat(kind, _REPEATED.get(BaseException if is_error else native, ())):
+    base = collections.Counter if issubclass(kind, collections.Counter) else native
+    if not would_repeat(kind, _REPEATED.get(BaseException if is_error else base, ())):
         return NotImplemented
     if kind.__dictoffset__ and vars(obj) is obj:
         return NotImplemented  # which only its constructor can make so
     state = object.__getstate__(obj)
     if native in _VALUES:
-        return _value, (native, kind, native.__getnewargs__(obj)), state
+        names = tuple(x for part in _halves(state) for x in part or ())
+        return _value, (native, kind, native.__getnewargs__(obj), names), state
     if would_repeat(kind, ("__new__",)):
         return NotImplemented  # which may give an object that exists already
     if is_error:
@@ -174,73 +242,64 @@ def _reduce_converting(obj: Any, native: Any, trial: Trial) -> Any:
         contents = list.copy(obj)
     else:
         contents = [x for pair in native.items(obj) for x in pair]
-    if not is_error and _may_count_on_refilling(kind, native, contents):
+    if not is_error and _may_count_on_refilling(kind, native, contents, trial):
         return NotImplemented
-    is_extra = native is collections.defaultdict or (is_error and type(state) is tuple)
+    is_extra = base in _FORGETFUL or (is_error and type(state) is tuple)
     if is_extra and state and not trial.passes(state):
         return NotImplemented  # its default pickle leaves those to its constructor
     flat = native, _fields(native, obj), state, *contents  # since each level uses up the stack
     return _new, (native, kind), flat, None, None, _fill
 
 
-def _may_count_on_refilling(kind: type, native: type, contents: list[Any]) -> bool:
+def _may_count_on_refilling(kind: type, native: type, contents: list[Any], trial: Trial) -> bool:
     """Its reader may undo its writer, or its writer give an item what that item's pickle lacks."""
     writers = ("append", "extend") if native is list else ("__setitem__",)
     reader = "__iter__" if native is list else "items"
     return would_repeat(kind, writers) and (
-        would_repeat(kind, (reader,)) or _any_has_hooks(contents)
+        would_repeat(kind, (reader,)) or _any_has_hooks(contents, trial)
     )
 
 
-def _any_has_hooks(items: Iterable[Any]) -> bool:
+def _any_has_hooks(items: Iterable[Any], trial: Trial) -> bool:
     """Whether the analyst has said how one of these is pickled, or it would lose attributes."""
     items = list(items)
     for kind in {id(type(item)): type(item) for item in items}.values():
-        written = ((x, name) for x in _written(kind) for name in _HOOKS & vars(x).keys())
-        if hooks := [vars(x)[name] for x, name in written if _is_analysts(x)]:
-            if not all(
-                type(x) is types.FunctionType and x.__module__ in _GENERATORS for x in hooks
-            ):
-                return True
-            fields = {x.name for x in getattr(kind, "__attrs_attrs__", ())}
-            fields.update(getattr(kind, "__dataclass_fields__", ()))
-            if any(_attributes_of(item) - fields for item in items if type(item) is kind):
+        if any(_HOOKS & vars(x).keys() and is_analysts(x) for x in _written(kind)):
+            more = (_beyond_fields(item) for item in items if type(item) is kind)
+            if _has_own_hooks(kind) or not all(map(trial.passes, more)):
                 return True
     return False
 
 
-def _attributes_of(item: Any) -> set[str]:
-    names: set[str] = set(vars(item)) if type(item).__dictoffset__ else set()
-    for name, slot in (x for kind in _written(type(item)) for x in vars(kind).items()):
-        if type(slot) is types.MemberDescriptorType:
-            with contextlib.suppress(AttributeError):  # unlike ``hasattr``, it runs no code
-                slot.__get__(item)
-                names.add(name)
-    return names
+def _has_own_hooks(kind: type) -> bool:
+    hooks = (vars(x)[name] for x in _written(kind) for name in _HOOKS & vars(x).keys())
+    return not all(type(x) is types.FunctionType and x.__module__ in _GENERATORS for x in hooks)
+
+
+def _halves(state: Any) -> Any:
+    """Of an object's default state: its dictionary, and perhaps its slots."""
+    return state if type(state) is tuple else (state,)
 
 
 def _written(kind: type) -> list[type]:
-    return [x for x in kind.__mro__ if not (x.__flags__ & _IMMUTABLE_TYPE or _is_generated(x))]
+    kinds = (x for x in kind.__mro__ if not x.__flags__ & _IMMUTABLE_TYPE)
+    return [x for x in kinds if not (x is collections.Counter or _is_generated(x))]
 
 
 def would_repeat(kind: type, methods: tuple[str, ...]) -> bool:
     """Whether the analyst wrote one of these methods, and nobody said how to pickle the class."""
     written = _written(kind)
-    return (
-        any(name in vars(x) and _is_analysts(x) for x in written for name in methods)
-        and all(_HOOKS.isdisjoint(vars(x)) for x in written)
-        and kind not in copyreg.dispatch_table
-    )
+    is_own = any(name in vars(x) and is_analysts(x) for x in written for name in methods)
+    return is_own and _is_untold(kind, written)
+
+
+def _is_untold(kind: type, written: list[type]) -> bool:
+    return all(_HOOKS.isdisjoint(vars(x)) for x in written) and kind not in copyreg.dispatch_table
 
 
 def _is_generated(kind: type) -> bool:
     """A named tuple, whose ``__new__`` changes nothing."""
     return kind.__bases__ == (tuple,) and "_field_defaults" in vars(kind)
-
-
-def _is_analysts(kind: type) -> bool:
-    file = getattr(sys.modules.get(kind.__module__), "__file__", None)
-    return kind.__module__ == "__main__" or not str(file).startswith(_INSTALLED)
 
 
 def _members(native: type) -> dict[str, Any]:
@@ -259,16 +318,27 @@ def _fields(native: type, obj: Any) -> dict[str, Any]:
     return {name: value for name, value in found.items() if value is not None}
 
 
-def _value(native: Any, kind: Any, arguments: tuple[Any]) -> Any:
+def _value(native: Any, kind: Any, arguments: tuple[Any], names: Any = None) -> Any:
     """Its own constructor may keep one object for each value, so that is asked first."""
-    with contextlib.suppress(Exception):
-        given = arguments[0] if hasattr(kind, "_fields") else arguments
+    given = arguments[0] if hasattr(kind, "_fields") else arguments
+    try:
         made = kind.__new__(kind, *given)
         is_same = type(made) is kind and _is_same(native.__getnewargs__(made), arguments)
-        is_needed = would_repeat(kind, ("__hash__", "__eq__"))  # in a cycle, before its state
-        if is_same and (is_needed or made is kind.__new__(kind, *given)):  # or it may have others
+        is_kept = type(made) is kind and made is kind.__new__(kind, *given)
+    except Exception:
+        is_same = is_kept = False
+    if is_kept:
+        if is_same:
             return made
-    return native.__new__(kind, *arguments)
+        if not refilling.are_alike(native.__getnewargs__(made), arguments):
+            refilling.refuse(kind)  # and its table now has a value that nobody made
+    if not (is_same and would_repeat(kind, ("__hash__", "__eq__"))):
+        return native.__new__(kind, *arguments)
+    # In a cycle those are called before it has its state.
+    own = {x for part in _halves(object.__getstate__(made)) for x in part or ()}
+    for name in () if names is None else own.difference(names):
+        object.__delattr__(made, name)
+    return made
 
 
 def _is_same(first: tuple[Any], second: tuple[Any]) -> bool:
@@ -310,8 +380,4 @@ def _fill(obj: Any, definition: tuple[Any, ...]) -> None:
             native.__setitem__(obj, key, value)
     for name, value in fields.items():
         _members(native)[name].__set__(obj, value)
-    attributes, slots = state if type(state) is tuple else (state, {})
-    if attributes:
-        vars(obj).update(attributes)
-    for name, value in slots.items():
-        object.__setattr__(obj, name, value)
+    refilling.set_attributes(obj, state)

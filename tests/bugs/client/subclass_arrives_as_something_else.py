@@ -3,7 +3,7 @@
 A ``defaultdict`` subclass without its own ``__init__`` loses its attributes. A ``dict`` that is its
 own ``__dict__`` comes apart from it. A subclass of ``numpy.float64`` loses its class. A ``float``
 gains the attributes that its ``__new__`` sets by default, and a ``str`` that keeps one object for
-each value notes a value that nobody made (``--interned``).
+each value notes a value that nobody made (``--interned``), which may be refused instead.
 No fault is needed. ``--control`` runs it serially.
 """
 
@@ -15,7 +15,7 @@ from client_kit import CONTROL, run
 import dask
 import numpy as np
 
-from tidegraph import Client
+from tidegraph import Client, TaskError
 
 
 class Histogram(collections.defaultdict):
@@ -78,7 +78,13 @@ def check():
     with Client(n_workers=1, progress=False):
         for name, make, look in cases:
             wanted = look(make())
-            if (got := look(dask.delayed(make)().compute(**serial))) != wanted:
+            try:
+                got = look(dask.delayed(make)().compute(**serial))
+            except TaskError as error:
+                if "a copy of a Station differs from its original" not in str(error):
+                    raise
+                continue
+            if got != wanted:
                 wrong.append(f"{name}: {got}, and not {wanted}")
     return wrong
 
