@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from tests.bugs.marks import expect, open_bug
+from tests.bugs.marks import expect
 from tidegraph import wait
 
 CHECK = """
@@ -236,20 +236,10 @@ def test_a_task_can_use_a_scripts_definition(cluster, name):
     subprocess.run(command, check=True, timeout=240)
 
 
-@open_bug("V44: a hook that may reach a library runs again for each copy")
 def test_a_hook_that_calls_a_library_counts_each_subclass_once(cluster):
     script = CHECK.format(COUNTED)
     ran = subprocess.run([sys.executable, "-c", script, cluster.cluster_file], timeout=240)
     expect(ran.returncode == 0, "it counted otherwise")
-
-
-@open_bug("V49: each process compiles it again")
-def test_a_compiled_function_keeps_the_globals_that_it_was_compiled_with(client):
-    numba, named = pytest.importorskip("numba"), {"SCALE": 2}
-    exec("def scaled(x): return x * SCALE", named)
-    scaled = numba.vectorize(["i8(i8)"])(named["scaled"])
-    named["SCALE"] = 5
-    expect(client.submit(lambda: scaled(1)).result() == scaled(1), "it has the newer one")
 
 
 def test_a_set_of_futures_gives_a_list_if_their_values_cannot_be_hashed(client):

@@ -21,6 +21,7 @@ from tidegraph.errors import GraphError
 from tidegraph.graph.recipes import module_caches, settings
 from tidegraph.graph.recipes.environment import Environment
 from tidegraph.graph.recipes.sources import Editions
+from tidegraph.values import heirs
 
 Module = ModuleType | str | os.PathLike[str]
 """A module or package, its name, or its path."""
@@ -38,17 +39,13 @@ def describe(
         cwd = ""
     imported = list(sys.modules)
     cleared = module_caches.cleared(_own_with_submodules(len(imported), imported[-1]))
+    named: dict[str, Any] = {"client": client, "cleared": cleared, "heirs": heirs.in_script()}
     if not address.startswith(("127.", "[::1]", "localhost:")):
-        return Environment((), cwd, digest, settings=captured, client=client, cleared=cleared)
+        return Environment((), cwd, digest, settings=captured, **named)
     candidates, order = _search_path(tuple(sys.path), cwd)
     own = tuple(filter(os.path.exists, candidates))  # each time, since a folder may be made later
     homes = _homes(order)
-    named: dict[str, Any] = {
-        "homes": homes,
-        "client": client,
-        "cleared": cleared,
-        "edition": editions.current() if editions and (own or homes) else "",
-    }
+    named |= {"homes": homes, "edition": editions.current() if editions and (own or homes) else ""}
     return Environment(own, cwd, digest, order if own else (), captured, **named)
 
 

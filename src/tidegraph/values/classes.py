@@ -20,7 +20,7 @@ from typing import Any, Final
 
 from cloudpickle import cloudpickle
 
-from tidegraph.values import lineage, makers
+from tidegraph.values import heirs, lineage, makers
 from tidegraph.values.lineage import pickles
 
 _HEAP_TYPE: Final = 1 << 9
@@ -114,19 +114,11 @@ def guard(kind: type, reduced: tuple[Any, ...], *, redefine: bool) -> tuple[Any,
             arguments = *arguments[:2], bases, *arguments[3:]
         if kind.__qualname__ != kind.__name__:
             arguments[3]["__qualname__"] = kind.__qualname__
-        if abstract := lineage.registered_with(kind):
-            set_state, state = _set_and_register, (set_state, state, abstract)
     made: tuple[Any, ...] = cloudpickle._get_or_create_tracker_id(kind), make, arguments
     if make is cloudpickle._make_skeleton_class and lineage.has_hooks(kind):
         made += (lineage.plain_names(kind),)
-    return _find_or_make, made, (set_state, state, redefine), None, None, _define
-
-
-def _set_and_register(kind: type, definition: tuple[Any, Any, list[Any]]) -> None:
-    set_state, state, abstract = definition
-    set_state(kind, state)
-    for each in abstract:
-        each.register(kind)
+    definition = set_state, state, redefine, heirs.names_of(kind), lineage.registered_with(kind)
+    return _find_or_make, made, definition, None, None, _define
 
 
 def _as_written(kind: type, sent: dict[str, Any]) -> dict[str, Any]:
@@ -326,7 +318,8 @@ def _find_or_make(
             _defined.add(found)
             return found
     is_scripts = make is cloudpickle._make_skeleton_class and not tracker.startswith(makers.PREFIX)
-    with lineage.without_repeated_hooks(arguments[2] if is_scripts else ()):
+    meta, bases = (arguments[0], arguments[2]) if is_scripts else (type, ())
+    with lineage.without_repeated_hooks(meta, bases):
         kind = make(*arguments)
     for name in set() if names is None else {*lineage.plain_names(kind)} - {*names}:
         type.__delattr__(kind, name)  # which a hook gave it, since it saw the class without a body
@@ -334,13 +327,17 @@ def _find_or_make(
     return kind
 
 
-def _define(kind: type, definition: tuple[Callable[[type, Any], Any], Any, bool]) -> None:
-    set_state, state, redefine = definition
+def _define(kind: type, definition: tuple[Any, ...]) -> None:
+    set_state, state, redefine, *newer = definition
+    subclasses, registers = newer or ((), [])  # a saved recipe may be from before those
     if redefine:
         _current.add(kind)
     if redefine or kind not in _defined or _may_be_stale(kind):
         set_state(kind, state)
         _defined.add(kind)
+        if kind in lineage.copies:
+            heirs.of_copies[kind] = subclasses
+            lineage.register(kind, registers)
 
 
 def _may_be_stale(kind: type) -> bool:

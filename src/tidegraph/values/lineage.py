@@ -1,18 +1,20 @@
 """Keep what a script's classes know of their subclasses as it is in the script."""
 
 import abc
-import collections.abc
 import contextlib
 import dis
 import functools
 import itertools
-import numbers
+import pkgutil
 import types
 import weakref
 from collections.abc import Iterator
 from typing import Any, Final, Generic
 
 from cloudpickle import cloudpickle
+
+from tidegraph.values import undoing
+from tidegraph.values.unsent import codes_in
 
 _HOOK: Final = "__init_subclass__"
 _EVERY_CLASSES: Final = frozenset({"__module__", "__doc__", "__dict__"})
@@ -22,12 +24,14 @@ _PLAIN: Final = (*_CONTAINERS, str, bytes, int, float, itertools.count, types.Ge
 copies: Final["weakref.WeakSet[type]"] = weakref.WeakSet()
 """The classes that have come to this process by value."""
 
+_registered: Final["weakref.WeakKeyDictionary[type, list[str]]"] = weakref.WeakKeyDictionary()
+
 
 @contextlib.contextmanager
-def without_repeated_hooks(bases: tuple[Any, ...]) -> Iterator[None]:
+def without_repeated_hooks(meta: type, bases: tuple[Any, ...]) -> Iterator[None]:
     """While a copy of a subclass is made. What those did for the original has travelled too.
 
-    They still run if one may reach a library, since what it did there has not.
+    They still run if one may reach a library, since what it did there has not. So does a metaclass.
     """
     bases = types.resolve_bases(bases)  # such as ``Base[int]``
     ancestors = [kind for base in bases if isinstance(base, type) for kind in base.__mro__]
@@ -36,8 +40,12 @@ def without_repeated_hooks(bases: tuple[Any, ...]) -> Iterator[None]:
     hooks = {owner: vars(owner)[_HOOK] for owner in owners if are_safe}
     for owner in hooks:
         type.__delattr__(owner, _HOOK)
+    running = [x for x in (*owners, *meta.__mro__) if x in copies and x not in hooks]
     try:
-        yield
+        with (
+            undoing.changes_to([meta, *ancestors], copies) if running else contextlib.nullcontext()
+        ):
+            yield
     finally:
         for owner, hook in hooks.items():
             type.__setattr__(owner, _HOOK, hook)
@@ -52,26 +60,43 @@ def plain_names(kind: type) -> list[str]:
     return [name for name in vars(kind).copy() if not name.startswith("__")]
 
 
-def registered_with(kind: type) -> list[abc.ABCMeta]:
-    """Which of Python's abstract containers and numbers."""
-    return [
-        x for x, members in _registers(abc.get_cache_token()) if any(y() is kind for y in members)
-    ]
+def registered_with(kind: type) -> list[str]:
+    """The names of the imported abstract classes whose ``register`` it was given to."""
+    if kind in copies:
+        return _registered.get(kind, [])
+    return [name for member, name in _registers(abc.get_cache_token()) if member() is kind]
+
+
+def register(kind: type, names: list[str]) -> None:
+    """Where a module is missing, no task can ask its classes."""
+    _registered[kind] = names
+    for name in names:
+        with contextlib.suppress(ImportError, AttributeError):
+            pkgutil.resolve_name(name).register(kind)
 
 
 @functools.lru_cache(1)
-def _registers(_token: object) -> list[tuple[abc.ABCMeta, Any]]:
-    """Each with weak references to its members. The token changes with any of them."""
-    named = [*vars(collections.abc).values(), *vars(numbers).values()]
-    dump: Any = vars(abc)["_get_dump"]
-    return [(x, dump(x)[0]) for x in named if isinstance(x, abc.ABCMeta)]
+def _registers(_token: object) -> list[tuple[Any, str]]:
+    """Weak references to the members that travel by value. The token changes with any register."""
+    kinds: list[type] = [object]
+    for kind in kinds:  # which grows
+        below: list[type] = type.__subclasses__(kind)
+        kinds += [x for x in below if x.__bases__[0] is kind]
+    is_imported, dump = cloudpickle._should_pickle_by_reference, vars(abc)["_get_dump"]
+    return [
+        (member, f"{kind.__module__}:{kind.__qualname__}")
+        for kind in kinds
+        if isinstance(kind, abc.ABCMeta) and "_abc_impl" in vars(kind)
+        for member in dump(kind)[0]
+        if (found := member()) is not None and not is_imported(found) and is_imported(kind)
+    ]
 
 
 def _keeps_to_copies(owner: type, ancestors: list[type]) -> bool:
     function = getattr(vars(owner)[_HOOK], "__func__", None)
     if type(function) is not types.FunctionType or {*function.__code__.co_freevars} - {"__class__"}:
         return False
-    codes = _codes(function.__code__)
+    codes = codes_in(function.__code__)
     if any(x.opname == "IMPORT_NAME" for code in codes for x in dis.get_instructions(code)):
         return False
     names = {name for code in codes for name in code.co_names} - {_HOOK}
@@ -83,13 +108,6 @@ def _keeps_to_copies(owner: type, ancestors: list[type]) -> bool:
     return all(
         x is None or isinstance(x, _PLAIN) or (isinstance(x, type) and x in copies) for x in named
     )
-
-
-def _codes(code: types.CodeType) -> list[types.CodeType]:
-    codes = [code]
-    for each in codes:  # which grows
-        codes += (x for x in each.co_consts if type(x) is types.CodeType)
-    return codes
 
 
 def pickles(value: Any) -> bool:

@@ -16,11 +16,9 @@ import sys
 import types
 import weakref
 from collections.abc import Callable
-from typing import Any, Final, NamedTuple, NoReturn
+from typing import Any, Final, NamedTuple
 
-from cloudpickle import cloudpickle
-
-from tidegraph.values import classes, digests
+from tidegraph.values import classes, digests, unsent
 
 _SCRIPT: Final = secrets.token_hex(8)  # this process's
 _SENT: Final = "__tidegraph_sent__"  # among copied globals: whose they are, and what they were
@@ -124,36 +122,20 @@ def _bring_up_to_date(sent: dict[str, Any], stamps: dict[str, bytes]) -> None:
                 sent[name], stamps[name] = make(), stamp
                 continue
         if own[:_ERA] != stamp[:_ERA]:
-            sent[name], stamps[name] = _Outdated(name), stamp
+            sent[name], stamps[name] = _outdated(name), stamp
             if part is not None:
                 with contextlib.suppress(Exception):
                     sent[name] = part()
 
 
-class _Outdated:
-    """In place of a global that has changed, and could not be sent again. Any use raises."""
+def _outdated(name: str) -> unsent.Refusing:
+    return unsent.Refusing(
+        f"the global {name} has changed since a function that names it was kept on the "
+        "cluster, and could not be sent again. Make what holds that function again"
+    )
 
-    def __init__(self, name: str) -> None:
-        self._name = name
 
-    def __reduce__(self) -> Any:
-        return _Outdated, (self._name,)
-
-    @property  # type: ignore[misc]
-    def __class__(self) -> Any:
-        """For ``isinstance``. Picklers must still be able to pass it on."""
-        package = str(sys._getframe(1).f_globals.get("__name__")).partition(".")[0]
-        return _Outdated if package in ("tidegraph", "cloudpickle") else self._refuse()
-
-    def _refuse(self, *_: Any, **__: Any) -> NoReturn:
-        raise RuntimeError(
-            f"the global {self._name} has changed since a function that names it was kept on the "
-            "cluster, and could not be sent again. Make what holds that function again"
-        )
-
-    __getattr__ = __call__ = __array__ = __getitem__ = __setitem__ = __iter__ = __len__ = _refuse
-    __add__ = __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = __matmul__ = _refuse
-    __truediv__ = __rtruediv__ = __rmatmul__ = __eq__ = __str__ = __repr__ = _refuse
+_Outdated: Final = _outdated  # as stored results name it
 
 
 class Departure:
@@ -196,7 +178,7 @@ class Departure:
                 continue
             seen.add(each)
             _look(_state(each), functions)
-            for name in named.keys() & cloudpickle._extract_code_globals(each.__code__):
+            for name in named.keys() & unsent.names_in(each.__code__).used:
                 if not (name.startswith("__") and name.endswith("__")):
                     met: list[Any] = []
                     if not self._is_same(named[name], named[_SENT].looks.get(name), met):
@@ -227,9 +209,12 @@ def attach(
     """Amend cloudpickle's reduction of a function. A recipe's copy is current, unlike a value's."""
     make, arguments, state, _, _, set_state = reduced
     named, sent = function.__globals__, state[1]["__globals__"]
-    if named is vars(sys.modules["__main__"]):
+    is_scripts = named is vars(sys.modules["__main__"])
+    unsent.add_named(function, sent)
+    stamps = _note(sent) if is_scripts and classes.is_noting() else {}
+    unsent.add_the_rest(function, sent, is_original=is_scripts or not is_value)
+    if is_scripts:
         script, number = _SCRIPT, _number_of(function)
-        stamps = _note(sent) if classes.is_noting() else {}
     elif _SENT in named and departure.is_as_sent(function):
         script, _, known = named[_SENT]
         is_same = function in _copies and departure.is_unchanged([function])

@@ -6,7 +6,6 @@ found by pickling it to nowhere, without its arrays' elements, and reading the p
 """
 
 import contextlib
-import dis
 import enum
 import functools
 import sys
@@ -14,7 +13,7 @@ import types
 from collections.abc import Hashable
 from typing import Any, Final
 
-from tidegraph.values import sharing
+from tidegraph.values import sharing, unsent
 from tidegraph.values.codec import ATOMS, ValuePickler
 
 State = dict[Hashable, object]
@@ -194,7 +193,9 @@ def _is_imported(function: Any) -> bool:
 
 def _globals(function: Any) -> list[str]:
     space = function.__globals__
-    return [x for x in _names(function.__code__)[0] if not _is_definition(space.get(x, type))]
+    return [
+        x for x in unsent.names_in(function.__code__).used if not _is_definition(space.get(x, type))
+    ]
 
 
 def _is_definition(item: Any) -> bool:
@@ -206,14 +207,4 @@ def _assigned(function: Any, names: list[str]) -> set[str]:
     """Those of these globals that it, or another function of its script, assigns to."""
     others = list(function.__globals__.values()) if names else []
     codes = [x.__code__ for x in (function, *others) if type(x) is types.FunctionType]
-    return {name for code in codes for name in _names(code)[1] if name in names}
-
-
-@functools.lru_cache(4096)
-def _names(code: types.CodeType) -> tuple[frozenset[str], frozenset[str]]:
-    """The globals that it uses, and those that it assigns to."""
-    steps = [step for step in dis.get_instructions(code) if step.opname.endswith("_GLOBAL")]
-    used = frozenset(step.argval for step in steps)
-    stored = frozenset(step.argval for step in steps if step.opname == "STORE_GLOBAL")
-    inner = [_names(part) for part in code.co_consts if isinstance(part, types.CodeType)]
-    return used.union(*(x[0] for x in inner)), stored.union(*(x[1] for x in inner))
+    return {name for code in codes for name in unsent.names_in(code).stored if name in names}

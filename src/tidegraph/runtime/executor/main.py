@@ -21,7 +21,7 @@ from tidegraph.runtime.executor.journal import Journal
 from tidegraph.runtime.executor.messages import PID, Descriptors, Start
 from tidegraph.runtime.executor.notices import notices
 from tidegraph.runtime.executor.runner import Runner
-from tidegraph.values import makers, randomness
+from tidegraph.values import heirs, makers, randomness, unsent
 
 _WORKERS_SIGNALS: Final = (signal.SIGHUP, signal.SIGINT, signal.SIGTERM)
 
@@ -85,6 +85,8 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
     current.describe = runner.describe
     makers.running, randomness.claim = runner.running, runner.claim
     once.forbid()
+    unsent.stand_for_the_script()
+    heirs.watch()
     cached_copies.install()
     kernels.share(runner.kernel)
     runner.absent_arrays.install()

@@ -257,7 +257,12 @@ class ModuleSwitcher:
     ) -> Modules:
         # The rest of these is no matter to imports.
         environment = msgspec.structs.replace(
-            environment, settings=b"", fences=None, classes=(), cleared=reloads(environment.cleared)
+            environment,
+            settings=b"",
+            fences=None,
+            classes=(),
+            heirs=(),
+            cleared=reloads(environment.cleared),
         )
         modules = self._recent.pop(environment, None)
         if modules is None or modules.is_outdated():  # graphs under way keep the old ones

@@ -64,6 +64,7 @@ from tidegraph.values import (
     encode,
     encode_failure,
     fingerprint,
+    heirs,
     origins,
     randomness,
 )
@@ -326,6 +327,7 @@ class Runner:
             graph.opened, graph.environment = (interpreter, modules), environment
         self._switcher.switch(graph.opened[1])
         self._settings.switch(graph.environment.settings, graph.opened[1])
+        heirs.of_imported = graph.environment.heirs
         if graph.environment.cleared:
             module_caches.follow(graph.environment.cleared, graph.opened[1].cleared)
         if len(graph.changed) < len(graph.environment.classes):

@@ -1,0 +1,102 @@
+"""Refuse to send a numba function whose globals have changed since it was compiled.
+
+Numba makes constants of them. Its pickle has only the Python function, which each process compiles
+again, and then keeps. So its globals must be as they were when it was first compiled or sent.
+"""
+
+import gc
+import re
+import sys
+import weakref
+from collections.abc import Iterator
+from typing import Any, Final
+
+from tidegraph.values import authors, digests, unsent
+
+_LITERAL: Final = re.compile(r"@\.const\.array\.data\S* = .*|(?<=[ (<])-?(?:0x\w+|\d[\d.e+-]*)")
+
+_checked: Final = weakref.WeakKeyDictionary[Any, dict[str, Any]]()
+
+
+def check(obj: Any, callers: tuple[Any, ...] = ()) -> dict[str, Any]:
+    """``obj`` is any of numba's objects. Gives a mark of each of its constants."""
+    builder = getattr(obj, "__dict__", {}).get("gufunc_builder")
+    dispatcher: Any = builder.nb_func if builder else getattr(obj, "_dispatcher", obj)
+    function: Any = getattr(dispatcher, "__dict__", {}).get("py_func")
+    if not hasattr(function, "__globals__") or not hasattr(dispatcher, "overloads"):
+        return {}
+    if function in callers or not authors.are_analysts(function.__globals__):
+        return {}
+    callers += (function,)
+    now = {name: x for name, x in _named_by(function) if _is_frozen(x)}
+    marks = {name: _mark(value, callers) for name, value in now.items()}
+    if dispatcher in _checked:
+        changed = [name for name, mark in _checked[dispatcher].items() if marks.get(name) != mark]
+    else:
+        changed = list(_changed_since_compiled(dispatcher, marks, callers))
+    if changed:
+        raise ValueError(
+            f"{changed[0]} has changed since numba compiled {dispatcher.py_func.__name__}, which "
+            "keeps the old value in some processes and not in others. Define that function again"
+        )
+    _checked[dispatcher] = marks
+    return marks
+
+
+def _named_by(function: Any) -> Iterator[tuple[str, Any]]:
+    code, named = function.__code__, function.__globals__
+    yield from ((name, named[name]) for name in unsent.names_in(code).used if name in named)
+    for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
+        yield from ((name, value) for value in gc.get_referents(cell))
+
+
+def _is_frozen(value: Any) -> bool:
+    numpy = sys.modules["numpy"]
+    kinds = int, float, complex, str, bytes, tuple, type(None), numpy.ndarray, numpy.generic
+    return isinstance(value, kinds) or _is_compiled(value)
+
+
+def _is_compiled(value: Any) -> bool:
+    is_numbas = str(type(value).__module__).startswith("numba.")
+    return is_numbas and hasattr(getattr(value, "__wrapped__", None), "__code__")
+
+
+def _mark(value: Any, callers: tuple[Any, ...]) -> Any:
+    """A function that was only defined again, as when a cell is run twice, is the same."""
+    if isinstance(value, tuple):
+        return [_mark(item, callers) for item in value]
+    if not _is_compiled(value):
+        return digests.Digest(value).value
+    codes = unsent.codes_in(value.__wrapped__.__code__)
+    plain = [repr(x) for each in codes for x in each.co_consts if x not in codes]
+    return [(each.co_code, each.co_names) for each in codes], plain, check(value, callers)
+
+
+def _changed_since_compiled(dispatcher: Any, now: dict[str, Any], callers: Any) -> Iterator[str]:
+    """Numba keeps the objects that it read, so only its code shows an array's old contents."""
+    from numba.core import ir
+
+    for result in list(dispatcher.overloads.values()):
+        blocks = getattr(result.type_annotation, "blocks", {})  # none if it came from a disk
+        steps = [x.value for block in blocks.values() for x in block.find_insts(ir.Assign)]
+        read = {x.name: x.value for x in steps if isinstance(x, ir.Global | ir.FreeVar)}
+        read = {} if result.objectmode else {k: x for k, x in read.items() if k in now}
+        yield from (name for name, x in read.items() if _mark(x, callers) != now[name])
+        arrays = [name for name, value in read.items() if _has_array(value)]
+        if arrays and _literals(result) != _literals(_compiled_again(dispatcher, result)):
+            yield " or ".join(arrays)
+
+
+def _has_array(value: Any) -> bool:
+    is_array = isinstance(value, sys.modules["numpy"].ndarray)
+    return is_array or (isinstance(value, tuple) and any(map(_has_array, value)))
+
+
+def _compiled_again(dispatcher: Any, result: Any) -> Any:
+    twin = type(dispatcher)(dispatcher.py_func, dispatcher.locals, dict(dispatcher.targetoptions))
+    twin.compile(result.signature)
+    return next(iter(twin.overloads.values()))
+
+
+def _literals(result: Any) -> set[str]:
+    return set(_LITERAL.findall(result.library.get_llvm_str()))

@@ -1,0 +1,187 @@
+"""A global that a task was not sent must raise when it is asked for, and not seem to be absent.
+
+A function travels with the globals that its code names. If that code can also look them up by a
+name that it works out, it is sent the names of all the rest, as its own global ``globals``.
+"""
+
+import dis
+import functools
+import re
+import sys
+import types
+from collections.abc import Iterable, Mapping, MutableMapping
+from typing import Any, Final, NoReturn
+
+from tidegraph.values import authors
+
+_KEY: Final = "globals"
+_REFLECTING: Final = frozenset({_KEY, "__main__", "modules", "import_module", "getmodule"})
+_QUERYING: Final = frozenset({"query", "eval"})
+_IN_A_QUERY: Final = re.compile(r"(?<!\w)@(\w+)")
+
+
+class Refusing:
+    """In place of a global. Any use raises."""
+
+    def __init__(self, reason: str) -> None:
+        self._reason = reason
+
+    def __reduce__(self) -> Any:
+        return Refusing, (self._reason,)
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> Any:
+        """For ``isinstance``. Picklers must still be able to pass it on."""
+        package = str(sys._getframe(1).f_globals.get("__name__")).partition(".")[0]
+        return Refusing if package in ("tidegraph", "cloudpickle") else self._refuse()
+
+    def _refuse(self, *_: Any, **__: Any) -> NoReturn:
+        raise RuntimeError(self._reason)
+
+    __getattr__ = __call__ = __array__ = __getitem__ = __setitem__ = __iter__ = __len__ = _refuse
+    __add__ = __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = __matmul__ = _refuse
+    __truediv__ = __rtruediv__ = __rmatmul__ = __eq__ = __str__ = __repr__ = _refuse
+
+
+def codes_in(code: types.CodeType) -> list[types.CodeType]:
+    codes = [code]
+    for each in codes:  # which grows
+        codes += (x for x in each.co_consts if type(x) is types.CodeType)
+    return codes
+
+
+class Names:
+    """The globals that some code names, in the bodies of classes and in pandas' queries too."""
+
+    def __init__(self, code: types.CodeType) -> None:
+        used, self.stored, self.reflects = list[str](), set[str](), False
+        for each in codes_in(code):
+            own = {*each.co_varnames, *each.co_cellvars, *each.co_freevars}
+            for step in dis.get_instructions(each):
+                if step.opname == "STORE_NAME":
+                    own.add(step.argval)
+                elif step.opname == "LOAD_NAME":
+                    used += [step.argval] * (step.argval not in own and step.argval[:2] != "__")
+                elif step.opname.endswith("_GLOBAL"):
+                    used.append(step.argval)
+                    self.stored.update([step.argval] * (step.opname == "STORE_GLOBAL"))
+            if _QUERYING.intersection(each.co_names):
+                text = " ".join(x for x in each.co_consts if type(x) is str)
+                used += [name for name in _IN_A_QUERY.findall(text) if name not in own]
+            self.reflects |= not _REFLECTING.isdisjoint(each.co_names)
+        self.used = tuple(dict.fromkeys(used))
+
+
+names_in: Final = functools.lru_cache(4096)(Names)
+
+
+def add_named(function: Any, sent: dict[str, Any]) -> None:
+    """Those that cloudpickle overlooks."""
+    named = function.__globals__
+    for name in names_in(function.__code__).used:
+        if name not in sent and name in named:
+            sent[name] = named[name]
+
+
+def add_the_rest(function: Any, sent: dict[str, Any], *, is_original: bool) -> None:
+    named, script = function.__globals__, sys.modules["__main__"]
+    if names_in(function.__code__).reflects or any(x is script for x in sent.values()):
+        if type(named.get(_KEY)) is _Globals:
+            sent[_KEY] = named[_KEY]
+        elif is_original and _KEY not in named and authors.are_analysts(named):
+            sent[_KEY] = _Globals(x for x in list(named) if type(x) is str and x[:2] != "__")
+
+
+def _reason(what: str) -> str:
+    return (
+        f"{what} was not sent to this task, which has only the globals that its functions name "
+        "plainly. Name it so, or pass it in a dictionary"
+    )
+
+
+class _Globals:
+    """Stands for the built-in ``globals``."""
+
+    def __init__(self, names: Iterable[str]) -> None:
+        self._names = tuple(names)
+
+    def __reduce__(self) -> Any:
+        return _Globals, (self._names,)
+
+    def __call__(self) -> "_View":
+        return self.view(sys._getframe(1).f_globals)
+
+    @functools.cached_property
+    def _stand_ins(self) -> dict[str, Any]:
+        return {name: Refusing(_reason(f"the global {name}")) for name in self._names}
+
+    def view(self, named: dict[str, Any]) -> "_View":
+        view = _View(self._stand_ins | named)
+        dict.pop(view, _KEY, None)
+        view.named = named
+        return view
+
+
+class _View(dict[str, Any]):
+    """All the names. A copy of it, as by ``**``, has a ``Refusing`` for each that was not sent."""
+
+    named: dict[str, Any]
+
+    def __getitem__(self, name: str) -> Any:
+        value = self.named[name] if name in self.named else super().__getitem__(name)
+        return value._refuse() if type(value) is Refusing else value
+
+    def __setitem__(self, name: str, value: Any) -> None:
+        self.named[name] = value
+        super().__setitem__(name, value)
+
+    def __delitem__(self, name: str) -> None:
+        self.named.pop(name, None)
+        super().__delitem__(name)
+
+    def __reduce__(self) -> Any:
+        return dict, (self.copy(),)
+
+    get, items, values = Mapping.get, Mapping.items, Mapping.values  # type: ignore[assignment]
+    update, setdefault = MutableMapping.update, MutableMapping.setdefault
+
+    def pop(self, name: str, *default: Any) -> Any:
+        if default and name not in self:
+            return default[0]
+        value = self[name]
+        del self[name]
+        return value
+
+
+def stand_for_the_script() -> None:
+    """In an executor, whose own ``__main__`` is what a task finds under that name."""
+    sys.modules["__main__"].__class__ = _Script
+
+
+class _Script(types.ModuleType):
+    def __getattribute__(self, name: str) -> Any:
+        if name[:2] == "__" and name != "__dict__":
+            return super().__getattribute__(name)
+        view = _view_for(caller := sys._getframe(1))
+        if view is not None and (name == "__dict__" or name in view):
+            return view if name == "__dict__" else view[name]
+        try:
+            return super().__getattribute__(name)
+        except AttributeError:
+            if view is None and authors.are_analysts(caller.f_globals):
+                raise RuntimeError(_reason(f"any global {name} of the script")) from None
+            raise
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        if (view := _view_for(sys._getframe(1))) is not None:
+            view[name] = value
+        super().__setattr__(name, value)
+
+
+def _view_for(frame: Any) -> _View | None:
+    """If this is a script's function, or ``inspect`` on its behalf."""
+    while frame.f_back and frame.f_globals.get("__name__") == "inspect":
+        frame = frame.f_back
+    rest = (named := frame.f_globals).get(_KEY)
+    is_scripts = type(rest) is _Globals and named.get("__name__") == "__main__"
+    return rest.view(named) if is_scripts else None

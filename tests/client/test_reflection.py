@@ -1,0 +1,96 @@
+"""A task that looks for what its script has gets the serial answer, or a clear error."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+
+LIBRARY = """
+import abc, sys
+class Plugin: pass
+class Shape(abc.ABC): pass
+def setting(name): return getattr(sys.modules["__main__"], name, None)
+def heirs(kind): return [x.__name__ for x in kind.__subclasses__()]
+"""
+
+SCRIPT = """
+import abc, collections, functools, inspect, json, sys, threading, typing
+import library, tidegraph
+LIMIT, LOCK, this = 5, threading.Lock(), sys.modules[__name__]
+class Model(abc.ABC): pass
+class Ocean(Model): pass
+class Land(Model): pass
+class Mine(library.Plugin): pass
+library.Shape.register(Land)
+def memo():
+    if "_table" not in globals():
+        globals()["_table"] = [1]
+    return _table
+SEEN = collections.Counter()
+class Counting(type):
+    count, names = 0, {"all": []}
+    def __init__(cls, *given):
+        Counting.count += 1
+        Counting.names["all"].append(cls.__name__)
+        SEEN.update([cls.__name__])
+class First(metaclass=Counting): pass
+class Second(First): pass
+def outcome(client, source):
+    task = eval("lambda: " + source)
+    try:
+        got = client.submit(task).result()
+    except tidegraph.TaskError as error:
+        return str(error)
+    return "serial" if got == task() else f"{got}, and not {task()}"
+with tidegraph.Client(sys.argv[1]) as client:
+    print(json.dumps({source: outcome(client, source) for source in sys.argv[2:]}))
+"""
+
+SERIAL = [
+    "memo()",
+    "globals().get('NOWHERE', 1), getattr(this, 'NOWHERE', 1)",
+    "'LOCK' in globals(), 'LOCK' in dir(this), [x for x in globals() if x.isupper()]",
+    "LIMIT, globals()['LIMIT'], sys.modules[__name__].LIMIT, vars(this)['LIMIT']",
+    "LIMIT, eval('LIMIT + 1', globals()), eval('LIMIT + x', dict(globals(), x=1))",
+    "LIMIT, '{LIMIT}'.format(**globals())",
+    "isinstance(1, Model), isinstance(Ocean(), Model), '__subclasses__' in dir(Model)",
+    "bool(Land and Ocean), library.heirs(Model)",
+    "bool(Mine), library.heirs(library.Plugin)",
+    "library.heirs(Mine.__base__)",
+    "isinstance(Land(), library.Shape), isinstance(Ocean(), library.Shape)",
+    "Second.count, Second.names, SEEN",
+]
+
+REFUSED = {
+    "globals().get('LIMIT', 1)": "the global LIMIT",
+    "[x for x in globals().values() if type(x) is int]": "the global",
+    "'{LIMIT}'.format(**globals())": "the global LIMIT",
+    "getattr(this, 'LIMIT', 1)": "the global LIMIT",
+    "vars(sys.modules['__main__']).get('LIMIT')": "the global LIMIT",
+    "inspect.getmembers(sys.modules[__name__], inspect.isclass)": "the global",
+    "library.setting('LIMIT')": "any global LIMIT of the script",
+    "len(Ocean.__base__.__subclasses__())": "Model's subclass Land",
+    "library.heirs(Model)": "Model's subclass Land",
+    "library.heirs(library.Plugin)": "Plugin's subclass Mine",
+}
+
+
+@pytest.fixture(scope="module")
+def outcomes(cluster, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("reflection")
+    (folder / "library.py").write_text(LIBRARY)
+    (folder / "script.py").write_text(SCRIPT)
+    sources = [f"({source})" for source in (*SERIAL, *REFUSED)]
+    command = [sys.executable, folder / "script.py", cluster.cluster_file, *sources]
+    return json.loads(subprocess.check_output(command, timeout=240))
+
+
+def test_what_was_sent_gives_the_serial_answer(outcomes):
+    assert {x: outcomes[f"({x})"] for x in SERIAL} == dict.fromkeys(SERIAL, "serial")
+
+
+def test_what_was_not_raises(outcomes):
+    for source, what in REFUSED.items():
+        assert what in outcomes[f"({source})"]
+        assert "was not sent to this task" in outcomes[f"({source})"]
