@@ -160,7 +160,7 @@ def cases():
             yield pytest.param(command, id=f"{name}-{words}", marks=marks)
 
 
-def run(script, arguments, seconds):
+def run(script, arguments, logs, seconds):
     """Gives the script's status, or None if it took too long, and its output."""
     # Not tmp_path, which is too long for the sockets that a cluster puts under it.
     with (
@@ -170,7 +170,7 @@ def run(script, arguments, seconds):
         process = subprocess.Popen(
             [*own_network(script.name), sys.executable, script, *arguments],
             cwd=folder,
-            env=os.environ | {"PATH": PATH, "PYTHONDONTWRITEBYTECODE": "1"},
+            env=os.environ | {"PATH": PATH, "PYTHONDONTWRITEBYTECODE": "1", "BUG_LOGS": str(logs)},
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,
@@ -201,13 +201,13 @@ def stop(process):
 @pytest.mark.slow
 @pytest.mark.timeout(0)  # each script has its own limit
 @pytest.mark.parametrize("command", list(cases()))
-def test_the_system_behaves(command):
+def test_the_system_behaves(command, tmp_path):
     path, *arguments = command.split()
     script = HERE / path
     for need, is_met, names in NEEDS:
         if script.name.startswith(names) and not is_met():
             pytest.skip(f"needs {need}")
-    status, output = run(script, arguments, 3000 if os.environ.get("LONG_BUGS") else 600)
+    status, output = run(script, arguments, tmp_path, 3000 if os.environ.get("LONG_BUGS") else 600)
     print(output)
     # Python exits 1 for an uncaught exception too.
     crashed = re.search(r"^(Traceback|SyntaxError)", output, re.M) and "BUG" not in output

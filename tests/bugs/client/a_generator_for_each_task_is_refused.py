@@ -5,7 +5,7 @@ With --control each task is passed its generator as an argument.
 
 import sys
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 import dask.array as da
@@ -46,4 +46,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

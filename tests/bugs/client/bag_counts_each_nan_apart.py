@@ -4,7 +4,7 @@ Python's dictionaries and sets find NaN by identity, and ``np.nan`` is one objec
 With --control a missing value is None.
 """
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask.bag as db
 import numpy as np
@@ -30,4 +30,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

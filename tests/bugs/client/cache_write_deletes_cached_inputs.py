@@ -6,7 +6,7 @@ With --control the write goes round the cache.
 import os
 import sys
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import tempfile
 
@@ -53,4 +53,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

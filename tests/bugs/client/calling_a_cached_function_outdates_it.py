@@ -10,7 +10,7 @@ import functools
 
 import numpy as np
 import scipy.sparse
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 from tidegraph import Client, TaskError
 
@@ -49,4 +49,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

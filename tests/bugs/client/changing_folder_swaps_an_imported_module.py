@@ -5,7 +5,7 @@ A notebook has "" in ``sys.path``. No file is edited. With --control it stays in
 
 import sys
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import os
 import pathlib
@@ -38,4 +38,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

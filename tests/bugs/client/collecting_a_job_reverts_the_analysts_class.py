@@ -5,7 +5,7 @@ globals. Everything computed afterwards, here or on the cluster, silently uses t
 With --control the result is taken from the first handle.
 """
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask.array as da
 
@@ -35,4 +35,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

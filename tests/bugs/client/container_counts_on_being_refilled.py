@@ -11,7 +11,7 @@ import collections
 import threading
 import weakref
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 import numpy as np
@@ -118,4 +118,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -6,7 +6,7 @@ With --control the old dataset is closed, and not read again.
 import os
 import sys
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import pathlib
 import tempfile
@@ -42,4 +42,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -1,6 +1,6 @@
 """da.random.default_rng(rng) fails in a task. With --control it is given a seed."""
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import numpy as np
 
@@ -23,4 +23,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -6,7 +6,7 @@ the object that the function closes over. With --control the table is an Ordered
 
 import sys
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 from collections import OrderedDict
 
@@ -42,4 +42,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

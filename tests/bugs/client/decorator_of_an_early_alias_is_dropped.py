@@ -9,7 +9,7 @@ import functools
 import sys
 import tempfile
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import xarray as xr
 from xarray import open_dataset as open_early
@@ -42,4 +42,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -4,7 +4,7 @@
 With --control the shared generator is a ``Generator``.
 """
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 import joblib
@@ -46,4 +46,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -7,13 +7,13 @@ With --control one process does both.
 
 import sys
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dataclasses
 import enum
 
 import dask
-from client_kit import program
+from kit import program
 
 from tidegraph import Client, LocalCluster
 
@@ -55,4 +55,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

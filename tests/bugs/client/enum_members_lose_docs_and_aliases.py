@@ -7,7 +7,7 @@ None, and a further value of a member finds ``_missing_``'s default. No fault is
 
 import enum
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 from tidegraph import Client
 
@@ -50,4 +50,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -8,7 +8,7 @@ import abc
 import datetime
 import enum
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 import dask.bag as db
@@ -64,4 +64,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -6,7 +6,7 @@ processor time, which other load hardly changes. With --control the task names n
 
 import time
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 import numpy as np
@@ -39,4 +39,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

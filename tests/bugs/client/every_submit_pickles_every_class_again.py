@@ -5,7 +5,7 @@ The later calls have nothing to do with that class. With --control it is never u
 
 import sys
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import time
 
@@ -32,4 +32,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

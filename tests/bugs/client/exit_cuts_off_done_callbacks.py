@@ -5,7 +5,7 @@ With --control the script waits before it ends.
 
 import sys
 
-from client_kit import CONTROL, program, run
+from kit import CONTROL, main_with_exit_hooks, program
 
 import tempfile
 import time
@@ -36,4 +36,4 @@ def check():
 
 
 if __name__ == "__main__":
-    analyst(*sys.argv[2:]) if sys.argv[1:2] == ["analyst"] else run(check)
+    analyst(*sys.argv[2:]) if sys.argv[1:2] == ["analyst"] else main_with_exit_hooks(check)

@@ -10,7 +10,7 @@ import tempfile
 import threading
 import time
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask.array as da
 import numpy as np
@@ -47,4 +47,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

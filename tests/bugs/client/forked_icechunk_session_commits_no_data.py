@@ -10,7 +10,7 @@ import dask
 import dask.array as da
 import icechunk
 import xarray as xr
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 from icechunk.xarray import to_icechunk
 
 from tidegraph import Client
@@ -48,4 +48,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -3,7 +3,7 @@
 With --control it is not persisted again.
 """
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 import dask.dataframe as dd
@@ -30,4 +30,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -3,7 +3,7 @@
 With --control the functions are closures, and the attribute is set before the task.
 """
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 
@@ -45,4 +45,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -8,7 +8,7 @@ No fault is needed. ``--control`` runs it serially.
 
 import sys
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 import pandas as pd
@@ -55,4 +55,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -5,7 +5,7 @@ With --control the key is 't'.
 
 import os
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import signal
 
@@ -37,4 +37,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -8,7 +8,7 @@ No fault is needed. ``--control`` has a dataclass without slots as the item.
 import collections
 import dataclasses
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import attrs
 
@@ -62,4 +62,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -4,7 +4,7 @@
 """
 import dataclasses, functools, pickle
 from typing import ClassVar
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 import attrs
 from tidegraph import Client
 
@@ -58,4 +58,4 @@ def check():
             if got != look(d): wrong.append(kind.__name__)
     return wrong
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -8,7 +8,7 @@ partition, than where it came with a recipe. No fault is needed. ``--control`` r
 import contextlib
 import enum
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 import dask.bag as db
@@ -60,4 +60,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

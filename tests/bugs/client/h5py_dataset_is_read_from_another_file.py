@@ -10,7 +10,7 @@ import tempfile
 import dask.array as da
 import h5py
 import numpy as np
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 from tidegraph import Client
 
@@ -52,4 +52,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

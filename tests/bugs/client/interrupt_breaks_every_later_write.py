@@ -4,7 +4,7 @@ It must land while the client waits for its cleanup helper to exit, as 3 of 220 
 small writes did in a notebook. Here SIGINT is sent when SIGCHLD arrives. With --control it is not.
 """
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import os
 import signal
@@ -45,4 +45,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -8,7 +8,7 @@ omits it. No fault is needed. ``--control`` has an ordinary dataclass.
 import dataclasses
 import pickle
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import attrs
 
@@ -57,4 +57,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -7,7 +7,7 @@ No fault is needed. ``--control`` has an ordinary dataclass.
 
 import dataclasses
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import attrs
 
@@ -51,4 +51,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -3,7 +3,7 @@
 No fault is needed. With ``--control`` the item has only its fields.
 """
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import attrs
 
@@ -35,4 +35,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -3,7 +3,7 @@
 ``client.map`` and graphs refuse this. With --control each call has a generator of its own.
 """
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import joblib
 import numpy as np
@@ -46,4 +46,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

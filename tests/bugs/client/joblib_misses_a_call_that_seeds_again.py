@@ -6,7 +6,7 @@ draws before it. With --control the calls use another seed than the caller did.
 
 import contextlib
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import joblib
 import numpy as np
@@ -32,4 +32,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -6,7 +6,7 @@ the cluster has the old entries for ever. With --control it is persisted after t
 
 import functools
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 
@@ -44,4 +44,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -7,7 +7,7 @@ With --control the functions are persisted after the change.
 
 import tempfile
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 import h5py
@@ -56,4 +56,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -7,7 +7,7 @@ array has 8 MB. With --control nothing is persisted, and the file stays as it is
 import sys
 import tempfile
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 import dask.array as da
@@ -62,4 +62,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

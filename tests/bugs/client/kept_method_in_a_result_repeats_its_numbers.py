@@ -6,7 +6,7 @@ With --control they call it through the generator, and are refused, as documente
 import os
 import sys
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import random
 
@@ -43,4 +43,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

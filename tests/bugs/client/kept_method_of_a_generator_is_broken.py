@@ -3,7 +3,7 @@
 With --control the task is given a seed, and makes the generator itself.
 """
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import numpy as np
 
@@ -25,4 +25,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -5,7 +5,7 @@ Here kept objects use the old one, unless another call has brought the class to 
 one map gives a mixture. With --control the cell is edited before the objects are made.
 """
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import time
 
@@ -50,4 +50,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -7,7 +7,7 @@ through ``submit``. ``--control`` uses the smaller model.
 
 import dask
 import numpy as np
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 from tidegraph import Client
 
@@ -34,4 +34,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

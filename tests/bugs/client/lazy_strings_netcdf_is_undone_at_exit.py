@@ -6,7 +6,7 @@ store claims the skeleton. With --control the variable holds numbers.
 
 import sys
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import os
 import tempfile
@@ -14,7 +14,7 @@ import tempfile
 import dask.array as da
 import numpy as np
 import xarray as xr
-from client_kit import program
+from kit import program
 
 from tidegraph import Client
 
@@ -34,4 +34,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

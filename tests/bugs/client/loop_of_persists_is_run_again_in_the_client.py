@@ -5,7 +5,7 @@ Meanwhile the dropped frames stay on the workers. With --control the column is o
 
 import time
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask.dataframe as dd
 import numpy as np
@@ -36,4 +36,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

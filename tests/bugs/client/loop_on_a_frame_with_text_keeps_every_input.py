@@ -6,7 +6,7 @@ Each of 15 steps adds a persisted array of 8 MB to a column. With --control the 
 import os
 import sys
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import gc
 import time
@@ -40,4 +40,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

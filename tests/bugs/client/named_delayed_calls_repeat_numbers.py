@@ -7,7 +7,7 @@ numbers, and a plain ``delayed`` call is refused here. No fault is needed. ``--c
 
 import dask
 import numpy as np
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 from tidegraph import Client, TaskError
 
@@ -42,4 +42,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -3,7 +3,7 @@
 With --control they are a collections.namedtuple and an Enum with no lock.
 """
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import collections
 import enum
@@ -39,4 +39,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

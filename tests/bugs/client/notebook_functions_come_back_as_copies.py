@@ -3,7 +3,7 @@
 Classes are matched up with the analyst's own, but functions are not. With --control it is a class.
 """
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 import numpy as np
@@ -48,4 +48,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -3,7 +3,7 @@
 With --control the calls use rng.random, and are refused.
 """
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import numba
 import numpy as np
@@ -36,4 +36,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -6,7 +6,7 @@ With --control the file is not replaced.
 import os
 import sys
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import tempfile
 import warnings
@@ -46,4 +46,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

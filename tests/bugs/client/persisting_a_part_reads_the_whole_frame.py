@@ -6,7 +6,7 @@
 import sys
 import time
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask.dataframe as dd
 import pandas as pd
@@ -37,4 +37,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

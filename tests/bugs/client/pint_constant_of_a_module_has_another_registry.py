@@ -6,7 +6,7 @@ Needs pint. With --control the application registry is left as it is.
 import sys
 import tempfile
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 
@@ -47,4 +47,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -9,7 +9,7 @@ import threading
 import time
 from pathlib import Path
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 import dask.array as da
@@ -43,4 +43,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

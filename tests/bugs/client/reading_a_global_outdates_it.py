@@ -7,7 +7,7 @@ With --control each is read and pickled before the function is kept.
 
 import pickle
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 import numpy as np
@@ -54,4 +54,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

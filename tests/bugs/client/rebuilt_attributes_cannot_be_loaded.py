@@ -7,7 +7,7 @@ No fault is needed. ``--control`` runs them serially.
 
 import collections
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 
@@ -67,4 +67,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -12,7 +12,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 from tidegraph import Client
 from tidegraph.errors import TaskError
@@ -67,4 +67,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

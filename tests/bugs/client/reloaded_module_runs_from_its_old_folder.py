@@ -5,7 +5,7 @@ With --control no graph is run between the change of folder and the reload.
 
 import sys
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import importlib
 import os
@@ -35,4 +35,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -6,7 +6,7 @@ With --control the function is an inner one.
 import os
 import sys
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 from tidegraph import Client
 
@@ -33,4 +33,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -4,7 +4,7 @@ The first run finished. The second takes the finished file for a skeleton, and r
 ``NAME.incomplete``. With --control the second run is not interrupted.
 """
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import os
 import signal
@@ -48,4 +48,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

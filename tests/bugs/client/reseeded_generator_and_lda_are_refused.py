@@ -3,7 +3,7 @@
 With --control each call has a new generator, and LDA has one job.
 """
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import numpy as np
 
@@ -34,4 +34,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

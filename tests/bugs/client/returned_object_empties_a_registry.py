@@ -9,7 +9,7 @@ in the analyst's own process once a result has held such an object. ``--subclass
 import sys
 from typing import ClassVar
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 
@@ -82,4 +82,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

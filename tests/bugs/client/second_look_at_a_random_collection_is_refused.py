@@ -5,7 +5,7 @@ the task that draws under another key. The error's advice, to use spawn(), has b
 With --control each task is given a seed.
 """
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 import dask.array as da
@@ -53,4 +53,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

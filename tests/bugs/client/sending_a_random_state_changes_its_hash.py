@@ -6,7 +6,7 @@ Its Dask token changes too. The task does not draw. With --control it is given a
 import copy
 import tempfile
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 import joblib
@@ -33,4 +33,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

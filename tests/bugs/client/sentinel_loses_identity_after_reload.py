@@ -6,7 +6,7 @@ With --control there is no reload, and only the global is sent.
 
 import sys
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import importlib
 import pathlib
@@ -46,4 +46,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

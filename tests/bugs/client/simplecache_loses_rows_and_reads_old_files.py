@@ -5,11 +5,9 @@ With --control the URL is plain ``s3://``.
 """
 
 import os
-import sys
 
-sys.path.append(os.path.join(os.path.dirname(__file__), "..", "writers"))
-from client_kit import CONTROL, run
-from writers_kit import s3_server
+from kit import CONTROL, main_with_exit_hooks
+from kit.writers import s3_server
 
 import dask
 import dask.dataframe as dd
@@ -51,4 +49,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

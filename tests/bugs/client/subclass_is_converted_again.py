@@ -9,7 +9,7 @@ No fault is needed. ``--control`` runs it serially.
 import collections
 import math
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 
@@ -75,4 +75,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -6,7 +6,7 @@ Here it is in a table of readers, and the task uses only another entry. No fault
 
 import tempfile
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask.dataframe as dd
 import pandas as pd
@@ -34,4 +34,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -6,7 +6,7 @@ A seeded sample then picks other rows than a serial run. With --control the tabl
 import os
 import sys
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 import dask.dataframe as dd
@@ -35,4 +35,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

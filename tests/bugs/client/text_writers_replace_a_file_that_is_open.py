@@ -4,7 +4,7 @@ So a ``NamedTemporaryFile`` reads back as empty, and what is written through the
 lost. ``to_netcdf`` looks for such handles, and these do not. With --control each is opened afterwards.
 """
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import pathlib
 import tempfile
@@ -44,4 +44,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

@@ -11,7 +11,7 @@ import time
 import dask.bag as db
 import dask.dataframe as dd
 import pandas as pd
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 from tidegraph import Client, wait
 
@@ -49,4 +49,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

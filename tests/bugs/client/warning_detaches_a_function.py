@@ -3,7 +3,7 @@
 With --control the task does not divide by zero.
 """
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import dask
 import numpy as np
@@ -31,4 +31,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

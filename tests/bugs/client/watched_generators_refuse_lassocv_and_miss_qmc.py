@@ -3,7 +3,7 @@
 With --control the model has a number as its seed, and each task a generator of its own.
 """
 
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 import joblib
 import numba
@@ -46,4 +46,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

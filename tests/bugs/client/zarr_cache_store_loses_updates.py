@@ -10,7 +10,7 @@ import dask
 import dask.array as da
 import zarr
 from zarr.experimental.cache_store import CacheStore
-from client_kit import CONTROL, run
+from kit import CONTROL, main_with_exit_hooks
 
 from tidegraph import Client
 
@@ -36,4 +36,4 @@ def check():
 
 
 if __name__ == "__main__":
-    run(check)
+    main_with_exit_hooks(check)

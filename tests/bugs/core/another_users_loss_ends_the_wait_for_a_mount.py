@@ -14,12 +14,13 @@ import tempfile
 import time
 import zlib
 
-from cluster_kit import CONTROL, Cluster, HarnessError, run
+from kit import CONTROL, HarnessError, main
+from kit.core import Cluster
 
 import tidegraph
 
 
-def main():
+def scenario():
     storage = tempfile.TemporaryDirectory()
     with storage, Cluster("--checkpoint-dir", storage.name) as cluster:
         (large,) = cluster.add_workers(1, "--drain-grace", "6")
@@ -50,4 +51,4 @@ def main():
             return True
 
 
-run(main)
+main(scenario)

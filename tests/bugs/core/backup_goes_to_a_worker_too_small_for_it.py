@@ -13,7 +13,8 @@ import sys
 import threading
 import time
 
-from cluster_kit import CONTROL, Cluster, kill, run
+from kit import CONTROL, kill, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -30,7 +31,7 @@ def make():
     return b"x" * 600_000_000
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         cluster.add_workers(1 + ("--spare" in sys.argv), "--memory-limit", "2GB", "--machine", "large", "--resources", "BIG=1")
         flags = "--memory-limit", str(LIMIT), "--machine", "small", "--no-share-memory"
@@ -61,4 +62,4 @@ def main():
         return bool(kills)
 
 
-run(main)
+main(scenario)

@@ -9,12 +9,13 @@ With ``--control`` Dee has no call.
 import time
 
 import dask
-from cluster_kit import CONTROL, Cluster, run
+from kit import CONTROL, main
+from kit.core import Cluster
 
 import tidegraph
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         cluster.add_workers(1, "--resources", "GPU=1")
         names = "ada", "bob", "cy", "dee"
@@ -37,4 +38,4 @@ def main():
         return False
 
 
-run(main)
+main(scenario)

@@ -10,7 +10,8 @@ With ``--control`` the same array is made by one persist.
 import time
 
 import dask.array as da
-from cluster_kit import CONTROL, Cluster, HarnessError, run
+from kit import CONTROL, HarnessError, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -20,7 +21,7 @@ def step(block):
     return block + 1
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         cluster.add_workers(2)
         file = cluster.user("ada")
@@ -48,4 +49,4 @@ def main():
         return False
 
 
-run(main)
+main(scenario)

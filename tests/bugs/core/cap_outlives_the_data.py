@@ -11,7 +11,8 @@ With ``--control`` the data is freed after 3 s. With ``--lifted`` the administra
 import sys
 import time
 
-from cluster_kit import CONTROL, Cluster, run, until
+from kit import CONTROL, main, until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -20,7 +21,7 @@ def make(size):
     return b"x" * size
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         cluster.add_workers(1)
         files = {name: cluster.user(name) for name in ("ada", "bob", "cy")}
@@ -46,4 +47,4 @@ def main():
         return failed > 0
 
 
-run(main)
+main(scenario)

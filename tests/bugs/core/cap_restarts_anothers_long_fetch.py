@@ -14,7 +14,8 @@ import time
 
 import dask
 import numpy as np
-from cluster_kit import CONTROL, Cluster, run
+from kit import CONTROL, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -54,7 +55,7 @@ def work(seconds):
     return seconds
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         apart = "--advertise", "127.0.0.2", "--no-share-memory", "--machine"
         cluster.add_workers(1, *apart, "a", "--slots", "4", "--resources", "a=1")
@@ -84,4 +85,4 @@ def main():
         return stuck
 
 
-run(main)
+main(scenario)

@@ -12,7 +12,8 @@ import threading
 import time
 
 import dask
-from cluster_kit import CONTROL, Cluster, kill, run, until
+from kit import CONTROL, kill, main, until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -36,7 +37,7 @@ def gate(folder):
     return 0
 
 
-def main():
+def scenario():
     cluster = Cluster()
     cluster.flags = "--checkpoint-dir", f"{cluster.folder}/checkpoints"
     with cluster:
@@ -79,4 +80,4 @@ def main():
         return bool(kills)
 
 
-run(main)
+main(scenario)

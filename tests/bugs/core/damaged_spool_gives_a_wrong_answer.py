@@ -17,7 +17,8 @@ import time
 import dask
 import dask.array as da
 import numpy as np
-from cluster_kit import CONTROL, Cluster, HarnessError, run
+from kit import CONTROL, HarnessError, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -36,7 +37,7 @@ def damage(cluster):
     raise HarnessError("the data is in no spool file")
 
 
-def main():
+def scenario():
     cluster = Cluster()
     cluster.flags = "--spool-dir", f"{cluster.folder}/spool"
     with cluster:
@@ -63,4 +64,4 @@ def main():
         return got != expected
 
 
-run(main)
+main(scenario)

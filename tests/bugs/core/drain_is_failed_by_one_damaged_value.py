@@ -16,7 +16,8 @@ import sys
 import tempfile
 import zlib
 
-from cluster_kit import CONTROL, Cluster, HarnessError, family, run
+from kit import CONTROL, HarnessError, family, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -34,7 +35,7 @@ def damage_a_spill(worker, folder):
     raise HarnessError("no spill file")
 
 
-def main():
+def scenario():
     storage, spill = tempfile.TemporaryDirectory(), tempfile.TemporaryDirectory()
     with storage, spill, Cluster("--checkpoint-dir", storage.name) as cluster:
         flags = "--drain-grace", "10", "--memory-limit", "300MB", "--spill-dir", spill.name
@@ -66,4 +67,4 @@ def main():
         return lost > (not purged)
 
 
-run(main)
+main(scenario)

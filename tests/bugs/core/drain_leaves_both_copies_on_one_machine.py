@@ -12,7 +12,8 @@ import signal
 import time
 
 import numpy as np
-from cluster_kit import CONTROL, Cluster, kill, run
+from kit import CONTROL, kill, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -22,7 +23,7 @@ def draw(_):
     return np.random.default_rng().random(10_000)
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         a, b, _ = (cluster.add_workers(2, "--machine", name) for name in "abc")
         client = tidegraph.Client(cluster.user("ada"), progress=False)
@@ -49,4 +50,4 @@ def main():
         return lost > 0
 
 
-run(main)
+main(scenario)

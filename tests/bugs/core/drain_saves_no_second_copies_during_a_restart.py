@@ -13,7 +13,8 @@ import tempfile
 import time
 import zlib
 
-from cluster_kit import CONTROL, Cluster, HarnessError, kill, run, send
+from kit import CONTROL, HarnessError, kill, main, send
+from kit.core import Cluster
 
 import tidegraph
 
@@ -22,7 +23,7 @@ def make(_):
     return b"%9d" % os.getppid() + os.urandom(200_000)
 
 
-def main():
+def scenario():
     storage = tempfile.TemporaryDirectory()
     with storage, Cluster("--checkpoint-dir", storage.name) as cluster:
         stays, goes = cluster.add_workers(2)
@@ -52,4 +53,4 @@ def main():
         return lost
 
 
-run(main)
+main(scenario)

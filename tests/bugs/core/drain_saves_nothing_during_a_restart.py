@@ -14,7 +14,8 @@ import time
 import zlib
 
 import dask
-from cluster_kit import CONTROL, Cluster, kill, run, send, until
+from kit import CONTROL, kill, main, send, until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -33,7 +34,7 @@ def use(value, folder):
     return zlib.crc32(value)
 
 
-def main():
+def scenario():
     storage = tempfile.TemporaryDirectory()
     with storage, Cluster("--checkpoint-dir", storage.name) as cluster:
         (holder,) = cluster.add_workers(1)
@@ -60,4 +61,4 @@ def main():
             return True
 
 
-run(main)
+main(scenario)

@@ -12,14 +12,15 @@ import tempfile
 import time
 import zlib
 
-from cluster_kit import CONTROL, Cluster, HarnessError, run
+from kit import CONTROL, HarnessError, main
+from kit.core import Cluster
 
 import tidegraph
 
 COUNT, SIZE = 200, 4_000_000
 
 
-def main():
+def scenario():
     storage = tempfile.TemporaryDirectory()
     with storage, Cluster("--checkpoint-dir", storage.name) as cluster:
         (worker,) = cluster.add_workers(1, "--drain-grace", "15", "--memory-limit", "2GB")
@@ -49,4 +50,4 @@ def main():
         return lost > 0
 
 
-run(main)
+main(scenario)

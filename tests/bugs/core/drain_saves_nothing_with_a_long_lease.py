@@ -9,12 +9,13 @@ import os
 import tempfile
 import zlib
 
-from cluster_kit import CONTROL, Cluster, run
+from kit import CONTROL, main
+from kit.core import Cluster
 
 import tidegraph
 
 
-def main():
+def scenario():
     storage = tempfile.TemporaryDirectory()
     with storage, Cluster("--checkpoint-dir", storage.name, "--lease", "15" if CONTROL else "600") as cluster:
         (worker,) = cluster.add_workers(1)
@@ -32,4 +33,4 @@ def main():
             return True
 
 
-run(main)
+main(scenario)

@@ -12,12 +12,13 @@ import signal
 import tempfile
 import zlib
 
-from cluster_kit import CONTROL, Cluster, kill, run, send
+from kit import CONTROL, kill, main, send
+from kit.core import Cluster
 
 import tidegraph
 
 
-def main():
+def scenario():
     storage = tempfile.TemporaryDirectory()
     with storage, Cluster("--checkpoint-dir", storage.name) as cluster:
         draining, vanishing = cluster.add_workers(2, "--drain-grace", "12")
@@ -37,4 +38,4 @@ def main():
             return True
 
 
-run(main)
+main(scenario)

@@ -9,7 +9,8 @@ With ``--control`` the first futures are kept until the second ones have finishe
 
 import time
 
-from cluster_kit import CONTROL, Cluster, run
+from kit import CONTROL, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -19,7 +20,7 @@ def step(data):
     return bytes(2_000_000)
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         cluster.add_workers(2)
         client = tidegraph.Client(cluster.user("ada"), progress=False)
@@ -43,4 +44,4 @@ def main():
         return False
 
 
-run(main)
+main(scenario)

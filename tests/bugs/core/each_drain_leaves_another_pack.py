@@ -8,12 +8,13 @@ import os
 import tempfile
 import time
 
-from cluster_kit import CONTROL, Cluster, run
+from kit import CONTROL, main
+from kit.core import Cluster
 
 import tidegraph
 
 
-def main():
+def scenario():
     storage = tempfile.TemporaryDirectory()
     with storage, Cluster("--checkpoint-dir", storage.name) as cluster:
         client = tidegraph.Client(cluster.user("ada"), progress=False)
@@ -31,4 +32,4 @@ def main():
         return size > 220e6
 
 
-run(main)
+main(scenario)

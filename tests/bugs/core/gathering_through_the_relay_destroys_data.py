@@ -18,7 +18,8 @@ import sys
 import threading
 import time
 
-from cluster_kit import CONTROL, Cluster, run
+from kit import CONTROL, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -52,7 +53,7 @@ class SlowLink:
             sink.shutdown(socket.SHUT_WR)
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         file, user = os.path.join(cluster.folder, "private", "worker.json"), cluster.user("ada")
         cluster.command("worker-file", "--output", file)
@@ -76,4 +77,4 @@ def main():
         return lost
 
 
-run(main)
+main(scenario)

@@ -9,12 +9,13 @@ With ``--control`` nobody waits for a GPU.
 import time
 
 import dask
-from cluster_kit import CONTROL, Cluster, run
+from kit import CONTROL, main
+from kit.core import Cluster
 
 import tidegraph
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         cluster.add_workers(3)
         ada, bob = (tidegraph.Client(cluster.user(name), progress=False) for name in ("ada", "bob"))
@@ -37,4 +38,4 @@ def main():
         return False
 
 
-run(main)
+main(scenario)

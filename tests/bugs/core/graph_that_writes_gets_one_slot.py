@@ -12,7 +12,8 @@ import time
 
 import dask.array as da
 import numpy as np
-from cluster_kit import CONTROL, Cluster, run
+from kit import CONTROL, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -27,7 +28,7 @@ def total():
     return x.map_blocks(work, meta=np.empty((0, 0))).sum(axis=0)
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         for name in "abcdef":
             cluster.add_workers(1, "--machine", name)
@@ -48,4 +49,4 @@ def main():
         return slots < 1.5
 
 
-run(main)
+main(scenario)

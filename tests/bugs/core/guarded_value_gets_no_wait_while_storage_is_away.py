@@ -15,7 +15,8 @@ import time
 
 import dask
 import numpy as np
-from cluster_kit import CONTROL, Cluster, HarnessError, run, until
+from kit import CONTROL, HarnessError, main, until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -48,7 +49,7 @@ def count_workers(cluster):
         return len(cluster.status()["workers"])
 
 
-def main():
+def scenario():
     root = tempfile.TemporaryDirectory()
     os.makedirs(storage := f"{root.name}/mount/checkpoints")
     with root, Cluster("--checkpoint-dir", storage, "--state-dir", f"{root.name}/state") as cluster:
@@ -97,4 +98,4 @@ def main():
             return True
 
 
-run(main)
+main(scenario)

@@ -14,7 +14,8 @@ import time
 
 import dask
 import numpy as np
-from cluster_kit import CONTROL, Cluster, HarnessError, run, until
+from kit import CONTROL, HarnessError, main, until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -37,7 +38,7 @@ def slow(x, _, folder):
     return x[:1000].copy()
 
 
-def main():
+def scenario():
     storage = tempfile.TemporaryDirectory()
     with storage, Cluster("--checkpoint-dir", storage.name) as cluster:
         folder = cluster.shared
@@ -74,4 +75,4 @@ def main():
             return True
 
 
-run(main)
+main(scenario)

@@ -12,7 +12,8 @@ import time
 
 import dask
 import numpy as np
-from cluster_kit import CONTROL, Cluster, HarnessError, kill, run, until
+from kit import CONTROL, HarnessError, kill, main, until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -30,7 +31,7 @@ def slow(x, n, folder):
     return x[:1000] + n
 
 
-def main():
+def scenario():
     root = tempfile.TemporaryDirectory()
     os.makedirs(storage := f"{root.name}/mount/checkpoints")
     flags = "--checkpoint-dir", storage, "--state-dir", f"{root.name}/state", "--lease", "5"
@@ -66,4 +67,4 @@ def main():
             return True
 
 
-run(main)
+main(scenario)

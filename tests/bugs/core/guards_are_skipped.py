@@ -13,7 +13,8 @@ import time
 
 import dask
 import numpy as np
-from cluster_kit import CONTROL, Cluster, HarnessError, family, kill, run, until
+from kit import CONTROL, HarnessError, family, kill, main, until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -37,7 +38,7 @@ def slow(x, _, folder):
     return x[:1000].copy()
 
 
-def main():
+def scenario():
     crowded = "--crowded" in sys.argv
     with Cluster() as cluster:
         folder = cluster.shared
@@ -72,4 +73,4 @@ def main():
             return True
 
 
-run(main)
+main(scenario)

@@ -13,7 +13,8 @@ import os
 import sys
 import time
 
-from cluster_kit import CONTROL, Cluster, kill, run
+from kit import CONTROL, kill, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -24,7 +25,7 @@ def make():
     return os.urandom(8) + b"x" * 250_000_000
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         cluster.add_workers(1, "--memory-limit", "1500MB")
         (holder,) = cluster.add_workers(1, "--memory-limit", "1500MB", "--resources", "BIG=1")
@@ -54,4 +55,4 @@ def main():
                 return True
 
 
-run(main)
+main(scenario)

@@ -15,7 +15,8 @@ import time
 
 import dask
 import numpy as np
-from cluster_kit import CONTROL, Cluster, run
+from kit import CONTROL, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -54,7 +55,7 @@ def total(offset, *parts):
     return offset + sum(int(part[0]) for part in parts)
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         apart = "--advertise", "127.0.0.2", "--no-share-memory", "--machine"
         for name in "ab":
@@ -80,4 +81,4 @@ def main():
         return stuck
 
 
-run(main)
+main(scenario)

@@ -20,7 +20,8 @@ import threading
 import time
 
 import numpy as np
-from cluster_kit import CONTROL, Cluster, HarnessError, run
+from kit import CONTROL, HarnessError, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -73,7 +74,7 @@ def draw(_):
     return np.random.default_rng().random(100_000)
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         file = os.path.join(cluster.folder, "private", "worker.json")
         cluster.command("worker-file", "--output", file)
@@ -114,4 +115,4 @@ def main():
         return not fine
 
 
-run(main)
+main(scenario)

@@ -9,7 +9,8 @@ With ``--control`` the third user's task is brief.
 
 import time
 
-from cluster_kit import CONTROL, Cluster, run, until
+from kit import CONTROL, main, until, wait_until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -19,7 +20,7 @@ def work(seconds):
     return seconds
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         for name in "ab":
             cluster.add_workers(1, "--machine", name)
@@ -32,10 +33,10 @@ def main():
         long = [client.submit(work, 600) for client in (ada, bob)]  # noqa: F841
         until(lambda: running() == ["ada", "bob"], 30, "the slots to fill")
         light = cy.submit(work, 3 if CONTROL else 600)
-        until(lambda: "cy" in running() or light.done(), 25)
-        back = until(lambda: running() == ["ada", "bob"], 35)
+        wait_until(lambda: "cy" in running() or light.done(), 25)
+        back = wait_until(lambda: running() == ["ada", "bob"], 35)
         print("the slots are held by", running())
         return not back
 
 
-run(main)
+main(scenario)

@@ -15,7 +15,8 @@ import time
 
 import dask
 import numpy as np
-from cluster_kit import CONTROL, Cluster, run
+from kit import CONTROL, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -55,7 +56,7 @@ def work(seconds):
     return seconds
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         for name in "abc":
             apart = "--advertise", "127.0.0.2", "--no-share-memory", "--machine", name
@@ -83,4 +84,4 @@ def main():
         return stuck
 
 
-run(main)
+main(scenario)

@@ -14,7 +14,8 @@ import time
 
 import dask
 import numpy as np
-from cluster_kit import CONTROL, Cluster, run, until
+from kit import CONTROL, main, until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -54,7 +55,7 @@ def work(seconds):
     return seconds
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         for name in "abc":
             apart = "--advertise", "127.0.0.2", "--no-share-memory", "--machine", name
@@ -80,4 +81,4 @@ def main():
         return False
 
 
-run(main)
+main(scenario)

@@ -10,12 +10,13 @@ import os
 import time
 import zlib
 
-from cluster_kit import CONTROL, Cluster, run
+from kit import CONTROL, main
+from kit.core import Cluster
 
 import tidegraph
 
 
-def main():
+def scenario():
     with Cluster(*(() if CONTROL else ("--lease", "900"))) as cluster:
         (old,) = cluster.add_workers(1)
         client = tidegraph.Client(cluster.user("ada"), progress=False)
@@ -35,4 +36,4 @@ def main():
             return True
 
 
-run(main)
+main(scenario)

@@ -12,7 +12,8 @@ import pathlib
 import tempfile
 import time
 
-from cluster_kit import CONTROL, Cluster, HarnessError, kill, run
+from kit import CONTROL, HarnessError, kill, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -23,7 +24,7 @@ def step(x):
     return x + b"x"
 
 
-def main():
+def scenario():
     storage = tempfile.TemporaryDirectory()
     with storage, Cluster("--checkpoint-dir", storage.name) as cluster:
         (first,) = cluster.add_workers(1, "--drain-grace", "6")
@@ -56,4 +57,4 @@ def main():
             print(f"{time.monotonic() - began:.0f} s, with {given_up} saved values given up")
 
 
-run(main)
+main(scenario)

@@ -11,7 +11,8 @@ With ``--control`` those tasks are one job, and are judged once it has been time
 import os
 import time
 
-from cluster_kit import CONTROL, Cluster, run
+from kit import CONTROL, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -29,7 +30,7 @@ def spans(path):
         return sorted(tuple(map(float, line.split())) for line in file)
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         for name in "abcdefgh":
             cluster.add_workers(1, "--machine", name)
@@ -53,4 +54,4 @@ def main():
         return least < 2.5
 
 
-run(main)
+main(scenario)

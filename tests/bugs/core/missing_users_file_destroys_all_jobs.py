@@ -14,12 +14,13 @@ import sys
 import tempfile
 import time
 
-from cluster_kit import CONTROL, Cluster, run
+from kit import CONTROL, main
+from kit.core import Cluster
 
 import tidegraph
 
 
-def main():
+def scenario():
     with tempfile.TemporaryDirectory() as local:
         flags = () if "--file" in sys.argv else ("--state-dir", f"{local}/state", "--log-dir", f"{local}/logs")
         with Cluster(*flags) as cluster:
@@ -44,4 +45,4 @@ def main():
                     return True
 
 
-run(main)
+main(scenario)

@@ -10,7 +10,8 @@ With ``--control`` two users have those four tasks. With ``--light`` the fifth w
 import sys
 import time
 
-from cluster_kit import CONTROL, Cluster, run, until
+from kit import CONTROL, main, until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -22,7 +23,7 @@ def work(seconds):
     return seconds
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         for name in "abcd":
             cluster.add_workers(1, "--machine", name)
@@ -41,4 +42,4 @@ def main():
         return False
 
 
-run(main)
+main(scenario)

@@ -9,7 +9,8 @@ With ``--control`` the two calls are made in the other order.
 
 import time
 
-from cluster_kit import CONTROL, Cluster, run, until
+from kit import CONTROL, main, until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -21,7 +22,7 @@ def work(seconds):
     return seconds
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         for name in "abc":
             cluster.add_workers(1, "--machine", name)
@@ -46,4 +47,4 @@ def main():
         return False
 
 
-run(main)
+main(scenario)

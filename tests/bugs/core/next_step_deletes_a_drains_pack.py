@@ -17,7 +17,8 @@ import time
 
 import dask
 import numpy as np
-from cluster_kit import CONTROL, Cluster, HarnessError, kill, run, send, until
+from kit import CONTROL, HarnessError, kill, main, send, until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -27,7 +28,7 @@ def step(x):
     return x + np.random.default_rng().random(100_000)
 
 
-def main():
+def scenario():
     root = tempfile.TemporaryDirectory()
     (storage := pathlib.Path(root.name, "mount")).mkdir()
     with root, Cluster("--checkpoint-dir", str(storage), "--checkpoint-seconds", "1") as cluster:
@@ -73,4 +74,4 @@ def main():
             return True
 
 
-run(main)
+main(scenario)

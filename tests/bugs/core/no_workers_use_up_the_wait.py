@@ -16,14 +16,15 @@ import tempfile
 import time
 import zlib
 
-from cluster_kit import CONTROL, Cluster, HarnessError, kill, run
+from kit import CONTROL, HarnessError, kill, main
+from kit.core import Cluster
 
 import tidegraph
 
 SMALL = "--small" in sys.argv
 
 
-def main():
+def scenario():
     storage = tempfile.TemporaryDirectory()
     with storage, Cluster("--checkpoint-dir", storage.name) as cluster:
         (first,) = cluster.add_workers(1, "--drain-grace", "6")
@@ -62,4 +63,4 @@ def main():
             return True
 
 
-run(main)
+main(scenario)

@@ -16,7 +16,8 @@ import time
 
 import dask
 import numpy as np
-from cluster_kit import CONTROL, Cluster, kill, run, until
+from kit import CONTROL, kill, main, until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -39,7 +40,7 @@ def fit(x, folder, n):
     return float(x.sum())
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         workers = cluster.add_workers(3)
         ada, folder = cluster.user("ada"), cluster.shared
@@ -81,4 +82,4 @@ def main():
         return got != expected
 
 
-run(main)
+main(scenario)

@@ -16,7 +16,8 @@ import time
 
 import dask
 import numpy as np
-from cluster_kit import CONTROL, Cluster, HarnessError, family, kill, run, until
+from kit import CONTROL, HarnessError, family, kill, main, until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -47,7 +48,7 @@ def slow(x, _, folder):
     return x[:1000].copy()
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         workers, folder = cluster.add_workers(3), cluster.shared
         client = tidegraph.Client(ada := cluster.user("ada"), progress=False)
@@ -83,4 +84,4 @@ def main():
         return not right
 
 
-run(main)
+main(scenario)

@@ -22,7 +22,8 @@ if "--inside" not in sys.argv:
     os.execvp("unshare", ["unshare", "-m", sys.executable, *sys.argv, "--inside"])
 
 import dask
-from cluster_kit import CONTROL, Cluster, HarnessError, kill, run, until
+from kit import CONTROL, HarnessError, kill, main, until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -84,7 +85,7 @@ def check(image, disk):
             return True
 
 
-def main():
+def scenario():
     with tempfile.TemporaryDirectory() as folder:
         image, disk = f"{folder}/image", f"{folder}/disk"
         with open(image, "wb") as file:
@@ -98,4 +99,4 @@ def main():
             subprocess.run(["umount", "--lazy", disk], capture_output=True)
 
 
-run(main)
+main(scenario)

@@ -13,7 +13,8 @@ import subprocess
 import sys
 import time
 
-from cluster_kit import CONTROL, Cluster, run, send, until
+from kit import CONTROL, main, send, until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -24,7 +25,7 @@ def regrid(marker):
     return 42
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         [preempted] = cluster.add_workers(1)
         with tidegraph.Client(cluster.user("ada"), progress=False) as client:
@@ -39,4 +40,4 @@ def main():
                 return True
 
 
-run(main)
+main(scenario)

@@ -13,7 +13,8 @@ import sys
 import tempfile
 import zlib
 
-from cluster_kit import CONTROL, Cluster, run, until
+from kit import CONTROL, main, until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -23,7 +24,7 @@ def purge(storage):
     subprocess.run(["find", storage, "-mindepth", depth, "-type", "d", "-empty", "-delete"])  # some go by themselves
 
 
-def main():
+def scenario():
     storage = tempfile.TemporaryDirectory()
     root = pathlib.Path(storage.name)
     (root / "other").write_text("somebody else's file")
@@ -48,4 +49,4 @@ def main():
             return True
 
 
-run(main)
+main(scenario)

@@ -14,12 +14,13 @@ import sys
 import tempfile
 import zlib
 
-from cluster_kit import CONTROL, Cluster, run, until
+from kit import CONTROL, main, until
+from kit.core import Cluster
 
 import tidegraph
 
 
-def main():
+def scenario():
     storage = tempfile.TemporaryDirectory()
     root = pathlib.Path(storage.name)
     with storage, Cluster("--checkpoint-dir", storage.name, "--checkpoint-seconds", "1") as cluster:
@@ -49,4 +50,4 @@ def main():
             return True
 
 
-run(main)
+main(scenario)

@@ -13,7 +13,8 @@ import sys
 import time
 
 import dask.array as da
-from cluster_kit import CONTROL, Cluster, run
+from kit import CONTROL, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -35,7 +36,7 @@ class Target:
             time.sleep(300)
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         for name in "abcd":
             cluster.add_workers(1, "--machine", name)
@@ -58,4 +59,4 @@ def main():
         return False
 
 
-run(main)
+main(scenario)

@@ -7,7 +7,8 @@ With ``--control`` it has 30 MB.
 import signal
 import time
 
-from cluster_kit import CONTROL, Cluster, HarnessError, run
+from kit import CONTROL, HarnessError, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -16,7 +17,7 @@ def size(_, data):
     return len(data)
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         cluster.add_workers(1, "--memory-limit", "2GB")
         client = tidegraph.Client(cluster.user("ada"), progress=False)
@@ -37,4 +38,4 @@ def main():
         raise HarnessError("it was answered")
 
 
-run(main)
+main(scenario)

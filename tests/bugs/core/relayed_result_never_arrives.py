@@ -17,7 +17,8 @@ import sys
 import threading
 import time
 
-from cluster_kit import CONTROL, Cluster, HarnessError, run, until
+from kit import CONTROL, HarnessError, main, until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -62,7 +63,7 @@ def part(folder, holders, i):
     return bytes([i]) * SIZE
 
 
-def main():
+def scenario():
     holders = 4 if CONTROL else PARTS
     with Cluster() as cluster:
         hidden = "--advertise", "127.0.0.2"  # where nothing listens
@@ -86,4 +87,4 @@ def main():
             return not right
 
 
-run(main)
+main(scenario)

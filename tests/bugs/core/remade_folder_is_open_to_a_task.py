@@ -18,7 +18,8 @@ import tempfile
 import time
 
 import dask
-from cluster_kit import CONTROL, Cluster, run, until
+from kit import CONTROL, main, until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -50,7 +51,7 @@ def pry(storage, shared, squat):
     return read
 
 
-def main():
+def scenario():
     storage = tempfile.TemporaryDirectory()
     with storage, Cluster("--checkpoint-dir", storage.name, "--checkpoint-seconds", "1") as cluster:
         files = cluster.user("ada"), cluster.user("bob")
@@ -80,4 +81,4 @@ def main():
         return bool(read)
 
 
-run(main)
+main(scenario)

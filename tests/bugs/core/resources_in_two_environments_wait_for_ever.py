@@ -12,12 +12,13 @@ import sys
 import warnings
 
 import dask
-from cluster_kit import CONTROL, Cluster, run
+from kit import CONTROL, main
+from kit.core import Cluster
 
 import tidegraph
 
 
-def main():
+def scenario():
     warnings.simplefilter("ignore")
     with Cluster() as cluster:
         cluster.add_workers(1, "--resources", "BIGMEM=1")
@@ -44,4 +45,4 @@ def main():
                 print(error)
 
 
-run(main)
+main(scenario)

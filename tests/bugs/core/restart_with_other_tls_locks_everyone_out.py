@@ -14,7 +14,8 @@ import sys
 import time
 
 import numpy as np
-from cluster_kit import CONTROL, Cluster, run, until
+from kit import CONTROL, main, until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -25,7 +26,7 @@ def draw():
     return np.random.default_rng().random(10_000)
 
 
-def main():
+def scenario():
     with Cluster(*(["--tls"] if SLIP else [])) as cluster:
 
         def restart(*flags):
@@ -65,4 +66,4 @@ def main():
                 return True
 
 
-run(main)
+main(scenario)

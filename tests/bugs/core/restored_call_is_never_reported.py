@@ -14,7 +14,8 @@ import sys
 import tempfile
 import time
 
-from cluster_kit import CONTROL, Cluster, kill, run, send, until
+from kit import CONTROL, kill, main, send, until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -26,7 +27,7 @@ def make(folder):
     return bytes(1_000_000)
 
 
-def main():
+def scenario():
     storage = tempfile.TemporaryDirectory()
     flags = () if CONTROL else ("--checkpoint-dir", storage.name)
     with storage, Cluster(*flags) as cluster:
@@ -57,4 +58,4 @@ def main():
         return False
 
 
-run(main)
+main(scenario)

@@ -14,7 +14,8 @@ import tempfile
 import time
 import zlib
 
-from cluster_kit import CONTROL, Cluster, HarnessError, family, kill, run
+from kit import CONTROL, HarnessError, family, kill, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -36,7 +37,7 @@ def make(_):
     return os.urandom(1000) * (SIZE // 1000)
 
 
-def main():
+def scenario():
     storage = tempfile.TemporaryDirectory()
     with storage, Cluster("--checkpoint-dir", storage.name) as cluster:
         (first,) = cluster.add_workers(1, "--memory-limit", "3GB", "--drain-grace", "15")
@@ -67,4 +68,4 @@ def main():
         return True
 
 
-run(main)
+main(scenario)

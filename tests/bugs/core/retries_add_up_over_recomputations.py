@@ -10,7 +10,8 @@ With ``--control`` the worker is not killed.
 import os
 import sys
 
-from cluster_kit import CONTROL, Cluster, kill, run
+from kit import CONTROL, kill, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -23,7 +24,7 @@ def download(path):
     return bytes(100_000)
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         [holder] = cluster.add_workers(1)
         with tidegraph.Client(cluster.user("ada"), progress=False) as client:
@@ -39,4 +40,4 @@ def main():
                 return True
 
 
-run(main)
+main(scenario)

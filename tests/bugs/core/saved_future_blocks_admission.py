@@ -12,7 +12,8 @@ import tempfile
 import threading
 import time
 
-from cluster_kit import CONTROL, Cluster, HarnessError, run
+from kit import CONTROL, HarnessError, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -25,7 +26,7 @@ def large_graph(name):
     return graph, name
 
 
-def main():
+def scenario():
     storage = tempfile.TemporaryDirectory()
     with storage, Cluster("--memory-budget", "5MB", "--checkpoint-dir", storage.name) as cluster:
         (large,) = cluster.add_workers(1, "--drain-grace", "6")
@@ -55,4 +56,4 @@ def main():
         return True
 
 
-run(main)
+main(scenario)

@@ -12,7 +12,8 @@ import sys
 import threading
 import time
 
-from cluster_kit import CONTROL, Cluster, family, kill, run, until
+from kit import CONTROL, family, kill, main, until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -42,7 +43,7 @@ def make(size):
     return np.zeros(size, "u1")
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         flags = "--memory-limit", str(LIMIT), "--no-share-memory"
         cluster.add_workers(1, *flags, "--machine", "a", "--resources", "A=1")
@@ -78,4 +79,4 @@ def main():
             container.join()
 
 
-run(main)
+main(scenario)

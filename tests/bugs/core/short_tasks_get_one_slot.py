@@ -13,7 +13,8 @@ import os
 import sys
 import time
 
-from cluster_kit import CONTROL, Cluster, run
+from kit import CONTROL, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -27,7 +28,7 @@ def work(seconds, path):
     return 1
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         for name in "abcdefgh":
             cluster.add_workers(1, "--machine", name)
@@ -44,4 +45,4 @@ def main():
         return slots < 2
 
 
-run(main)
+main(scenario)

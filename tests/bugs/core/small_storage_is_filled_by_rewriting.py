@@ -16,7 +16,8 @@ import zlib
 if "--inside" not in sys.argv:
     os.execvp("unshare", ["unshare", "-m", sys.executable, *sys.argv, "--inside"])
 
-from cluster_kit import CONTROL, Cluster, HarnessError, run
+from kit import CONTROL, HarnessError, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -51,7 +52,7 @@ def check(storage):
             return True
 
 
-def main():
+def scenario():
     with tempfile.TemporaryDirectory() as storage:
         size = f"size={200 if CONTROL else 100}m"
         subprocess.run(["mount", "-t", "tmpfs", "-o", size, "storage", storage], check=True)
@@ -61,4 +62,4 @@ def main():
             subprocess.run(["umount", "-l", storage], check=False)
 
 
-run(main)
+main(scenario)

@@ -10,7 +10,8 @@ import tempfile
 import time
 
 import dask.array as da
-from cluster_kit import CONTROL, Cluster, HarnessError, run
+from kit import CONTROL, HarnessError, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -20,7 +21,7 @@ def step(block):
     return block + 1
 
 
-def main():
+def scenario():
     storage = tempfile.TemporaryDirectory()
     flags = () if CONTROL else ("--checkpoint-dir", storage.name)
     with storage, Cluster("--checkpoint-seconds", "60", *flags) as cluster:
@@ -50,4 +51,4 @@ def main():
         return False
 
 
-run(main)
+main(scenario)

@@ -16,7 +16,8 @@ import threading
 import time
 
 import numpy as np
-from cluster_kit import CONTROL, Cluster, family, kill, run
+from kit import CONTROL, family, kill, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -40,7 +41,7 @@ def draw():
     return np.random.default_rng().random(10_000)
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         flags, kills, over = ("--memory-limit", str(LIMIT)), [], threading.Event()
 
@@ -84,4 +85,4 @@ def main():
         return not named and len(kills) > 5
 
 
-run(main)
+main(scenario)

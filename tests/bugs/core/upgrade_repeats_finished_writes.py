@@ -13,7 +13,8 @@ import time
 import warnings
 
 import dask
-from cluster_kit import CONTROL, Cluster, kill, run, until
+from kit import CONTROL, kill, main, until
+from kit.core import Cluster
 
 import tidegraph
 
@@ -24,7 +25,7 @@ def note(folder, i):
         file.write(f"{i}\n")
 
 
-def main():
+def scenario():
     warnings.simplefilter("ignore")
     with Cluster() as cluster:
         (old,) = cluster.add_workers(1)
@@ -60,4 +61,4 @@ def main():
             return len(twice) > ("--kill" in sys.argv)
 
 
-run(main)
+main(scenario)

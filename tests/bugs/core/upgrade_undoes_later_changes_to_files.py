@@ -16,7 +16,8 @@ import dask.dataframe as dd
 import pandas as pd
 import xarray as xr
 import zarr
-from cluster_kit import CONTROL, Cluster, kill, run, until
+from kit import CONTROL, kill, main, until
+from kit.core import Cluster
 from dask import delayed
 
 import tidegraph
@@ -34,7 +35,7 @@ def correct(folder, *_):
         file.write("9,9\n")
 
 
-def main():
+def scenario():
     warnings.simplefilter("ignore")
     with Cluster() as cluster:
         (old,) = cluster.add_workers(1, "--drain-grace", "3")
@@ -67,4 +68,4 @@ def main():
         return values != [-1, 1, 1, 1] or rows != [0, 1, 9]
 
 
-run(main)
+main(scenario)

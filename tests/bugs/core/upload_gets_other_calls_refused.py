@@ -16,7 +16,8 @@ import sys
 import threading
 import time
 
-from cluster_kit import CONTROL, Cluster, run
+from kit import CONTROL, main
+from kit.core import Cluster
 
 import tidegraph
 
@@ -50,7 +51,7 @@ class SlowLink:
             sink.shutdown(socket.SHUT_WR)
 
 
-def main():
+def scenario():
     with Cluster() as cluster:
         cluster.add_workers(2)
         SlowLink(user := cluster.user("ada"))
@@ -64,4 +65,4 @@ def main():
             return error is not None
 
 
-run(main)
+main(scenario)

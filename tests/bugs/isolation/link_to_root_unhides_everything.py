@@ -12,7 +12,8 @@ import os
 import sys
 import time
 
-from isolation_kit import CONTROL, Cluster, HarnessError, main, within
+from kit import CONTROL, HarnessError, main, within
+from kit.isolation import Cluster
 
 DRAIN = "--drain" in sys.argv
 

@@ -21,7 +21,8 @@ import sysconfig
 import time
 from pathlib import Path
 
-from isolation_kit import CONTROL, Cluster, HarnessError, free_port, main
+from kit import CONTROL, HarnessError, free_port, main
+from kit.isolation import Cluster
 
 CONTENT = "a marker that tasks cannot read"
 VERSION = "%d.%d" % sys.version_info[:2]

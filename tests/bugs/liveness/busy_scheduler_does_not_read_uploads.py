@@ -12,7 +12,8 @@ import sys
 import time
 
 import numpy as np
-from liveness_kit import CONTROL, PROMISE, Background, Cluster, main, say
+from kit import CONTROL, PROMISE, Background, main, say
+from kit.liveness import Cluster
 
 WORKERS, WIDTH, DEPTH = 200, 400, 1000
 BURN = "import time\nend = time.monotonic() + 150\nwhile time.monotonic() < end: pass"

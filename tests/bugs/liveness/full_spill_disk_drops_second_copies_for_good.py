@@ -13,7 +13,8 @@ import time
 
 import dask
 import numpy as np
-from liveness_kit import CONTROL, Background, Cluster, main, say
+from kit import CONTROL, Background, main, say
+from kit.liveness import Cluster
 
 CALM = float(os.environ.get("CALM", 20))
 

@@ -17,7 +17,8 @@ import time
 
 import dask
 import numpy as np
-from liveness_kit import CONTROL, PROMISE, Background, Cluster, main, say
+from kit import CONTROL, PROMISE, Background, main, say
+from kit.liveness import Cluster
 
 LOOKUP, FORGET, GETATTR, SETATTR, MKDIR, UNLINK, READ, WRITE = 1, 2, 3, 4, 9, 10, 15, 16
 RELEASE, FLUSH, INIT, CREATE, INTERRUPT, BATCH_FORGET = 18, 25, 26, 35, 36, 42

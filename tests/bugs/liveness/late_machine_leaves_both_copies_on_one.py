@@ -11,7 +11,9 @@ import sys
 import time
 
 import numpy as np
-from liveness_kit import CONTROL, Background, Cluster, Proxy, main, say
+from kit import CONTROL, Background, main, say
+from kit.liveness import Cluster
+from kit.proxies import SlowProxy
 
 
 def scenario():
@@ -22,7 +24,7 @@ def scenario():
         return float(x[0])
 
     with Cluster() as cluster:
-        proxy = Proxy(cluster.port)
+        proxy = SlowProxy(cluster.port)
         on_a = "--machine", "a", "--listen", "127.0.0.2:0"
         machine = [cluster.worker(*on_a, "--resources", "A=1"), cluster.worker(*on_a)]
         cluster.worker("--machine", "b", "--listen", "127.0.0.3:0", file=proxy.cluster_file(cluster))

@@ -9,7 +9,8 @@ import sys
 import time
 
 import dask.array as da
-from liveness_kit import CONTROL, Background, Cluster, main, say
+from kit import CONTROL, Background, main, say
+from kit.liveness import Cluster
 
 
 def scenario():

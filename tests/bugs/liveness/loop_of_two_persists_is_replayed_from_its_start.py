@@ -11,7 +11,8 @@ import tempfile
 import time
 
 import dask.array as da
-from liveness_kit import CONTROL, Cluster, main, say
+from kit import CONTROL, main, say
+from kit.liveness import Cluster
 
 STEPS = 100
 

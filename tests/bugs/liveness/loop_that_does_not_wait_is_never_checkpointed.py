@@ -11,7 +11,8 @@ import tempfile
 import time
 
 import dask.array as da
-from liveness_kit import CONTROL, Background, Cluster, main, say, wait_for
+from kit import CONTROL, Background, main, say, until
+from kit.liveness import Cluster
 
 STEPS, KILL_AT = 60, 30
 
@@ -41,7 +42,7 @@ def scenario():
             return ada.submit(u.mean()).result(120)
 
         running = Background(loop)
-        wait_for(lambda: steps().count(KILL_AT) >= 16, 60, "most of the loop")
+        until(lambda: steps().count(KILL_AT) >= 16, 60, "most of the loop")
         say(cluster.summary("packs saved", "generations insured").rpartition("]")[2])
         for worker in workers:
             os.killpg(worker.pid, signal.SIGKILL)

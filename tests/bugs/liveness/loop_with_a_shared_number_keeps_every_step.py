@@ -10,7 +10,8 @@ import time
 import dask
 import dask.array as da
 
-from liveness_kit import CONTROL, Background, Cluster, main, say
+from kit import CONTROL, Background, main, say
+from kit.liveness import Cluster
 
 
 def scenario():

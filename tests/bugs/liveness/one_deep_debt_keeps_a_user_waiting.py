@@ -9,7 +9,8 @@ Control: her first two tasks are short.
 
 import time
 
-from liveness_kit import CONTROL, PROMISE, Background, Cluster, main, say
+from kit import CONTROL, PROMISE, Background, main, say
+from kit.liveness import Cluster
 
 
 def scenario():

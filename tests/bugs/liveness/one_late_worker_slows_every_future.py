@@ -5,14 +5,15 @@
 import os, sys, time
 import dask
 import numpy as np
-from liveness_kit import CONTROL, Background, Cluster, main, say, wait_for
+from kit import CONTROL, Background, main, say
+from kit.liveness import Cluster
 WAIT = float(os.environ.get("WAIT", 65))
 
 def scenario():
-    from liveness_kit import Proxy
+    from kit.proxies import SlowProxy
 
     with Cluster() as cluster:
-        proxy = Proxy(cluster.port)
+        proxy = SlowProxy(cluster.port)
         cluster.worker()
         cluster.await_workers(1)
         cluster.worker(file=proxy.cluster_file(cluster))

@@ -14,7 +14,8 @@ import sys
 import time
 
 import numpy as np
-from liveness_kit import CONTROL, Background, Cluster, main, say
+from kit import CONTROL, Background, main, say
+from kit.liveness import Cluster
 
 SEED = 1 if "--seeded" in sys.argv else None
 

@@ -5,7 +5,8 @@
 import os, sys, time
 import dask
 import numpy as np
-from liveness_kit import CONTROL, Background, Cluster, main, say, wait_for
+from kit import CONTROL, Background, main, say
+from kit.liveness import Cluster
 WAIT = float(os.environ.get("WAIT", 65))
 
 def scenario():

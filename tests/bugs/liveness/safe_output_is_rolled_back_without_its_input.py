@@ -15,7 +15,8 @@ import time
 import dask
 import dask.array as da
 import numpy as np
-from liveness_kit import CONTROL, Cluster, main, say, wait_for
+from kit import CONTROL, main, say, until
+from kit.liveness import Cluster
 
 import tidegraph
 
@@ -51,7 +52,7 @@ def scenario():
         rows = [da.from_delayed(dask.delayed(draw)(np.zeros((1, 1, SIZE))), (1, 1, SIZE), float) for _ in range(ROWS)]
         noise = da.concatenate(rows)
         x = ada.persist(da.map_blocks(add, x, noise, folder, meta=x._meta), wait=False)
-        wait_for(lambda: victim(folder), 40, "some chunks")
+        until(lambda: victim(folder), 40, "some chunks")
         os.killpg(victim(folder), signal.SIGKILL)
         try:
             tidegraph.wait(x, timeout=60)

@@ -13,7 +13,8 @@ import signal
 import time
 import zlib
 
-from liveness_kit import CONTROL, Cluster, main, say
+from kit import CONTROL, main, say
+from kit.liveness import Cluster
 
 import tidegraph
 

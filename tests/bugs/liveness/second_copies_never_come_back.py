@@ -7,7 +7,8 @@ for a few seconds, and frees it all. 15 s later, one worker is killed.
 import os, sys, time
 import dask
 import numpy as np
-from liveness_kit import CONTROL, Background, Cluster, main, say, wait_for
+from kit import CONTROL, Background, main, say
+from kit.liveness import Cluster
 WAIT = float(os.environ.get("WAIT", 65))
 
 def scenario():

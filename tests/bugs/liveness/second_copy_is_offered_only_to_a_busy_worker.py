@@ -11,7 +11,8 @@ import sys
 import time
 
 import numpy as np
-from liveness_kit import CONTROL, Background, Cluster, main, say, wait_for
+from kit import CONTROL, Background, main, say, until
+from kit.liveness import Cluster
 
 
 def scenario():
@@ -37,7 +38,7 @@ def scenario():
         ada, bob = cluster.client("ada"), cluster.client("bob")
         size = 1 if CONTROL else 700_000_000
         busy = bob.submit(hog, size, resources={"B": 1})
-        wait_for(lambda: max(w.memory for w in cluster.status().workers) > size, 40, "the long task")
+        until(lambda: max(w.memory for w in cluster.status().workers) > size, 40, "the long task")
         data = ada.submit(draw, resources={"A": 1})
         before = ada.submit(first, data, resources={"A": 1}).result(60)
         time.sleep(20)

@@ -17,7 +17,8 @@ import time
 
 import dask
 import numpy as np
-from liveness_kit import CONTROL, Background, Cluster, main, say
+from kit import CONTROL, Background, main, say
+from kit.liveness import Cluster
 
 RATE = 16_000_000
 LOOKUP, FORGET, GETATTR, SETATTR, MKDIR, UNLINK, READ, WRITE = 1, 2, 3, 4, 9, 10, 15, 16

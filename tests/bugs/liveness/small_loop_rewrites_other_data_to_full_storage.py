@@ -16,7 +16,8 @@ if "--inside" not in sys.argv:
     flags = "-m" if os.geteuid() == 0 else "-Urm"
     os.execvp("unshare", ["unshare", flags, sys.executable, *sys.argv, "--inside"])
 import dask.array as da
-from liveness_kit import CONTROL, Cluster, main, say
+from kit import CONTROL, main, say
+from kit.liveness import Cluster
 
 STEPS = 60
 

@@ -5,7 +5,8 @@ It should fail with an error that names it, or (--large) move to the idle worker
 
 import os, sys, time
 import numpy as np
-from liveness_kit import CONTROL, Background, Cluster, main, say, wait_for
+from kit import CONTROL, Background, main, say
+from kit.liveness import Cluster
 WAIT = float(os.environ.get("WAIT", 65))
 
 def scenario():

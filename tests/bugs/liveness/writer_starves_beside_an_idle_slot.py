@@ -5,7 +5,8 @@
 import os, sys, time
 import dask
 import numpy as np
-from liveness_kit import CONTROL, Background, Cluster, main, say, wait_for
+from kit import CONTROL, Background, main, say, until
+from kit.liveness import Cluster
 WAIT = float(os.environ.get("WAIT", 65))
 
 def scenario():
@@ -20,7 +21,7 @@ def scenario():
         cluster.await_workers(1)
         ada, bob = cluster.client("ada"), cluster.client("bob", default=True)
         kept = ada.map(tidegraph.at_most_once(train), range(2 if CONTROL else 3))
-        wait_for(lambda: len(ada.status().cluster.running) == len(kept), 60, "Ada's tasks")
+        until(lambda: len(ada.status().cluster.running) == len(kept), 60, "Ada's tasks")
         import tempfile
         with tempfile.TemporaryDirectory() as folder:
             call = Background(da.ones(10, chunks=5).to_zarr, folder + "/a.zarr")

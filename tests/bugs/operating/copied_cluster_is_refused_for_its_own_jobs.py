@@ -11,7 +11,8 @@ import signal
 import subprocess
 import sys
 
-from operator_kit import CONTROL, Cluster, main, say
+from kit import CONTROL, main, say
+from kit.operating import Cluster
 
 import tidegraph
 

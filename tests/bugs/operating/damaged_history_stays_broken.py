@@ -7,7 +7,8 @@ The scheduler neither sets the file aside nor begins another. Jobs and their res
 
 import sys
 
-from operator_kit import CONTROL, Cluster, HarnessError, main, say
+from kit import CONTROL, HarnessError, main, say
+from kit.operating import Cluster
 
 import tidegraph
 

@@ -5,7 +5,8 @@
 
 import time
 
-from operator_kit import CONTROL, Cluster, main, say
+from kit import CONTROL, main, say
+from kit.operating import Cluster
 
 
 def shows_bug():

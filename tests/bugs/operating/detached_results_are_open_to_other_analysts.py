@@ -12,7 +12,8 @@ import os
 import sys
 import time
 
-from operator_kit import CONTROL, Cluster, HarnessError, main, say
+from kit import CONTROL, HarnessError, main, say
+from kit.operating import Cluster
 
 import tidegraph
 

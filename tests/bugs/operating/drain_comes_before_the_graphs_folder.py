@@ -10,7 +10,8 @@ import os
 import time
 import zlib
 
-from operator_kit import CONTROL, Cluster, main, say, until
+from kit import CONTROL, main, say, until
+from kit.operating import Cluster
 
 import tidegraph
 

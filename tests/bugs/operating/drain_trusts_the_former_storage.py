@@ -11,7 +11,8 @@ import os
 import time
 import zlib
 
-from operator_kit import CONTROL, Cluster, HarnessError, main, say, until
+from kit import CONTROL, HarnessError, main, say, until
+from kit.operating import Cluster
 
 import tidegraph
 

@@ -9,7 +9,8 @@ import signal
 import time
 
 import dask.array as da
-from operator_kit import CONTROL, Cluster, main, say
+from kit import CONTROL, main, say
+from kit.operating import Cluster
 
 import tidegraph
 

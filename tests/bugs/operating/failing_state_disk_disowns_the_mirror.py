@@ -18,7 +18,8 @@ if "--inside" not in sys.argv:
     os.execvp("unshare", ["unshare", "-m", sys.executable, *sys.argv, "--inside"])
 
 import dask
-from operator_kit import CONTROL, Cluster, main, say
+from kit import CONTROL, main, say
+from kit.operating import Cluster
 
 import tidegraph
 

@@ -9,7 +9,8 @@ ago, uncover it. It holds each confirmed job's recipes and saved results, and no
 import os
 import time
 
-from operator_kit import CONTROL, Cluster, main, say
+from kit import CONTROL, main, say
+from kit.operating import Cluster
 
 import tidegraph
 

@@ -9,7 +9,8 @@ mirror, which the documents say stay hidden. Workers that hid the state a moment
 import os
 import re
 
-from operator_kit import CONTROL, Cluster, HarnessError, main, say
+from kit import CONTROL, HarnessError, main, say
+from kit.operating import Cluster
 
 import tidegraph
 

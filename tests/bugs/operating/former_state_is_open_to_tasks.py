@@ -10,7 +10,8 @@ import os
 import shutil
 import sys
 
-from operator_kit import CONTROL, Cluster, HarnessError, main, say
+from kit import CONTROL, HarnessError, main, say
+from kit.operating import Cluster
 
 import tidegraph
 

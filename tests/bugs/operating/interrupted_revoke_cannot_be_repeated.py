@@ -9,7 +9,8 @@ The tester sent a real signal, which is a race. --control has no first command.
 import json
 import time
 
-from operator_kit import CONTROL, Cluster, main, say
+from kit import CONTROL, main, say
+from kit.operating import Cluster
 
 import tidegraph
 

@@ -3,7 +3,8 @@
 --control repeats --weight.
 """
 
-from operator_kit import CONTROL, Cluster, main, say
+from kit import CONTROL, main, say
+from kit.operating import Cluster
 
 
 def shows_bug():

@@ -11,7 +11,8 @@ The restored scheduler also gives the new job the id of one that was lost (D6).
 import os, shutil, signal, subprocess, sys, time
 from pathlib import Path
 
-from operator_kit import CONTROL, TIDEGRAPH, Cluster, HarnessError, main, say, until
+from kit import CONTROL, TIDEGRAPH, HarnessError, main, say, until
+from kit.operating import Cluster
 
 import tidegraph
 

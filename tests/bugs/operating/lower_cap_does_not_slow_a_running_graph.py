@@ -7,7 +7,8 @@ are still starting on all four. --seconds=N sets the tasks' length. --control se
 import os, shutil, signal, subprocess, sys, time
 from pathlib import Path
 
-from operator_kit import CONTROL, TIDEGRAPH, Cluster, HarnessError, main, say, until
+from kit import CONTROL, TIDEGRAPH, HarnessError, main, say, until
+from kit.operating import Cluster
 
 import tidegraph
 

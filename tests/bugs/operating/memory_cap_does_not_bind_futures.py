@@ -10,7 +10,8 @@ import sys
 import time
 
 import dask
-from operator_kit import CONTROL, Cluster, main, say
+from kit import CONTROL, main, say
+from kit.operating import Cluster
 
 import tidegraph
 

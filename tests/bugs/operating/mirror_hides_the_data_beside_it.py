@@ -7,7 +7,8 @@ The mirror writes only in a subfolder of its own, as checkpoints do. But workers
 
 import glob
 
-from operator_kit import CONTROL, Cluster, main, say
+from kit import CONTROL, main, say
+from kit.operating import Cluster
 
 import tidegraph
 

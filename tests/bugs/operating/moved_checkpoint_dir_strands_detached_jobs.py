@@ -10,7 +10,8 @@ absolute path, so the results are not found in the new folder, and are not made 
 import sys
 
 import dask
-from operator_kit import CONTROL, Cluster, main, say
+from kit import CONTROL, main, say
+from kit.operating import Cluster
 
 import tidegraph
 

@@ -14,7 +14,8 @@ import time
 
 import dask
 import psutil
-from operator_kit import CONTROL, Cluster, main, say, until
+from kit import CONTROL, main, say, until
+from kit.operating import Cluster
 
 import tidegraph
 

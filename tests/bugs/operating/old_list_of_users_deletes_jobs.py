@@ -12,7 +12,8 @@ import os
 import shutil
 import time
 
-from operator_kit import CONTROL, Cluster, main, say
+from kit import CONTROL, main, say
+from kit.operating import Cluster
 
 import tidegraph
 

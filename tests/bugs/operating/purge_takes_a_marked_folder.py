@@ -14,7 +14,8 @@ import sys
 import time
 import zlib
 
-from operator_kit import CONTROL, Cluster, free_port, main, say, until
+from kit import CONTROL, free_port, main, say, until
+from kit.operating import Cluster
 
 import tidegraph
 

@@ -11,7 +11,8 @@ import sys
 import time
 
 import numpy as np
-from operator_kit import CONTROL, Cluster, main, say, until
+from kit import CONTROL, main, say, until
+from kit.operating import Cluster
 
 import tidegraph
 

@@ -10,7 +10,8 @@ that, each worker takes the unchanged --checkpoint-dir for a new one, and kills 
 import os
 import time
 
-from operator_kit import CONTROL, Cluster, main, say, until
+from kit import CONTROL, main, say, until
+from kit.operating import Cluster
 
 import tidegraph
 

@@ -10,7 +10,8 @@ Needs root, and /usr/bin/python3 of the venv's version, for the other user. --co
 import os, shutil, signal, subprocess, sys, time
 from pathlib import Path
 
-from operator_kit import CONTROL, TIDEGRAPH, Cluster, HarnessError, main, say, until
+from kit import CONTROL, TIDEGRAPH, HarnessError, main, say, until
+from kit.operating import Cluster
 
 import tidegraph
 

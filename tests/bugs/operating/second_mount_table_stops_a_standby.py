@@ -11,7 +11,8 @@ import signal
 import sys
 import time
 
-from operator_kit import CONTROL, Cluster, main, say, until
+from kit import CONTROL, main, say, until
+from kit.operating import Cluster
 
 import tidegraph
 

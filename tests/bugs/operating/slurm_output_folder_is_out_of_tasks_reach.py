@@ -22,7 +22,8 @@ if "SLURM_SANDBOX" not in os.environ:
     sandbox = Path(tidegraph.__file__).parents[2] / "deploy" / "slurm" / "sandbox"
     os.execv(sandbox, [sandbox, sys.executable, *sys.argv])
 
-from operator_kit import CONTROL, TIDEGRAPH, Cluster, HarnessError, main, say, until
+from kit import CONTROL, TIDEGRAPH, HarnessError, main, say, until
+from kit.operating import Cluster
 
 
 def attack(output, target, top):

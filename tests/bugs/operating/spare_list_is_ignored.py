@@ -9,7 +9,8 @@ With --old the operator mends the list from last night's backup. An analyst who 
 import sys
 import time
 
-from operator_kit import CONTROL, Cluster, main, say
+from kit import CONTROL, main, say
+from kit.operating import Cluster
 
 import tidegraph
 

@@ -6,13 +6,14 @@
 import os, shutil, signal, subprocess, sys, time
 from pathlib import Path
 
-from operator_kit import CONTROL, TIDEGRAPH, Cluster, HarnessError, main, say, until
+from kit import CONTROL, TIDEGRAPH, HarnessError, main, say, until
+from kit.operating import Cluster
 
 import tidegraph
 
 
 def shows_bug():
-    from operator_kit import free_port
+    from kit import free_port
 
     with Cluster("--lease", 4) as cluster:
         scheduler = cluster.start_scheduler()

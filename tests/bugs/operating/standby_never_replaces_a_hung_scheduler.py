@@ -9,7 +9,8 @@ standard error is a pipe that has filled (a stuck logger, or Ctrl-S). It answers
 import os, shutil, signal, subprocess, sys, time
 from pathlib import Path
 
-from operator_kit import CONTROL, TIDEGRAPH, Cluster, HarnessError, main, say, until
+from kit import CONTROL, TIDEGRAPH, HarnessError, main, say, until
+from kit.operating import Cluster
 
 import tidegraph
 
@@ -17,7 +18,7 @@ import tidegraph
 def shows_bug():
     import json
 
-    from operator_kit import free_port
+    from kit import free_port
 
     with Cluster("--lease", 5) as cluster:
         os.mkfifo(fifo := cluster.folder / "messages")

@@ -8,7 +8,8 @@ deletes the list, which "is made again in full" from its spare. It is not, and n
 
 import os
 
-from operator_kit import CONTROL, Cluster, main, say
+from kit import CONTROL, main, say
+from kit.operating import Cluster
 
 import tidegraph
 

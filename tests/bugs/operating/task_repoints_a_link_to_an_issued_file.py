@@ -9,7 +9,8 @@ name. Ada's next client, given the same path as ever, submits as eve, who collec
 
 import os
 
-from operator_kit import CONTROL, Cluster, main, say
+from kit import CONTROL, main, say
+from kit.operating import Cluster
 
 import tidegraph
 

@@ -3,7 +3,8 @@
 A clean stop removes the marker, so the first purge takes the root. Then the resumed scheduler makes it anew and does not mark it. ``--control`` has no second purge.
 """
 import os, subprocess, time, zlib
-from operator_kit import CONTROL, Cluster, main, say
+from kit import CONTROL, main, say
+from kit.operating import Cluster
 import tidegraph
 
 def shows_bug():

@@ -10,7 +10,8 @@ address that it read earlier: none. Workers and analysts dial a dead address for
 import os, shutil, signal, subprocess, sys, time
 from pathlib import Path
 
-from operator_kit import CONTROL, TIDEGRAPH, Cluster, HarnessError, main, say, until
+from kit import CONTROL, TIDEGRAPH, HarnessError, main, say, until
+from kit.operating import Cluster
 
 import tidegraph
 
@@ -18,7 +19,7 @@ import tidegraph
 def shows_bug():
     import json
 
-    from operator_kit import free_port
+    from kit import free_port
 
     address = lambda file: json.loads(file.read_text())["address"]
     for attempt in range(1 if CONTROL else 4):  # the standbys must not claim in the very same moment

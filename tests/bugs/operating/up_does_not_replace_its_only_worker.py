@@ -6,7 +6,8 @@
 import os
 import signal
 
-from operator_kit import CONTROL, TIDEGRAPH, Cluster, main, say, until
+from kit import CONTROL, TIDEGRAPH, main, say, until
+from kit.operating import Cluster
 
 import tidegraph
 

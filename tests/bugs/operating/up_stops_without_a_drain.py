@@ -8,7 +8,8 @@ SIGTERM, which is how a scheduler is restarted or upgraded, makes `up` stop its 
 import os
 import time
 
-from operator_kit import CONTROL, TIDEGRAPH, Cluster, main, say, until
+from kit import CONTROL, TIDEGRAPH, main, say, until
+from kit.operating import Cluster
 
 import tidegraph
 

@@ -10,7 +10,8 @@ import subprocess
 import sys
 
 import numpy as np
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 import xarray as xr
 
 ANALYST = """
@@ -26,7 +27,7 @@ for line in sys.stdin:
 
 
 def check(folder):
-    with kit.Cluster(folder, 2) as cluster:
+    with Cluster(folder, 2) as cluster:
         cluster.client().close()
         command = [sys.executable, "-c", ANALYST, cluster.file]
         analysts = [subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) for _ in range(4)]
@@ -48,4 +49,4 @@ def check(folder):
 
 
 if __name__ == "__main__":
-    kit.main(check)
+    main(check)

@@ -12,7 +12,8 @@ import time
 
 import dask.dataframe as dd
 import pandas as pd
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 
 APPENDS, SILENCE = 25, 40
 
@@ -23,7 +24,7 @@ def append(path):
 
 def check(folder):
     os.mkdir(path := os.path.join(folder, "data"))
-    with kit.Cluster(f"{folder}/1", 1, cwd=folder) as one, kit.Cluster(f"{folder}/2", 1, cwd=folder) as two:
+    with Cluster(f"{folder}/1", 1, cwd=folder) as one, Cluster(f"{folder}/2", 1, cwd=folder) as two:
         files = [one.file, one.file if kit.CONTROL else two.file] * 2
         scripts = [subprocess.Popen([sys.executable, __file__, "--script", x, path]) for x in files]
         try:
@@ -55,4 +56,4 @@ if __name__ == "__main__":
             for _ in range(APPENDS):
                 append(sys.argv[3])
     else:
-        kit.main(check)
+        main(check)

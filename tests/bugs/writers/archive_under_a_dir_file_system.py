@@ -8,7 +8,8 @@ import os
 import zipfile
 
 import dask.dataframe as dd
-from writers_kit import CONTROL, Cluster, main
+from kit import CONTROL
+from kit.writers import Cluster, main
 
 from tidegraph.errors import TaskError
 

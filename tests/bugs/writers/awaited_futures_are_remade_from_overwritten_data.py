@@ -12,7 +12,8 @@ import time
 import dask.array as da
 import numpy as np
 import zarr
-from writers_kit import CONTROL, Cluster, main, until
+from kit import CONTROL, until
+from kit.writers import Cluster, main
 
 from tidegraph import ClusterError, TaskError
 

@@ -10,7 +10,8 @@ import dask
 import fsspec
 import numpy as np
 import s3fs
-from writers_kit import CONTROL, Cluster, main, s3_server
+from kit import CONTROL
+from kit.writers import Cluster, main, s3_server
 
 COUNT = 100_000
 

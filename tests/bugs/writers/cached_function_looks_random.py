@@ -8,7 +8,8 @@ is taken for random. ``--control`` leaves the decorators out.
 import functools
 
 import numpy as np
-from writers_kit import CONTROL, Cluster, main
+from kit import CONTROL
+from kit.writers import Cluster, main
 
 from tidegraph import TaskError, wait
 

@@ -12,7 +12,8 @@ import dask
 import numpy as np
 import xarray as xr
 import zarr
-from writers_kit import CONTROL, Cluster, main
+from kit import CONTROL
+from kit.writers import Cluster, main
 from zarr.storage import ZipStore
 
 

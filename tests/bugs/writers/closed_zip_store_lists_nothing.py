@@ -10,7 +10,8 @@ import os
 import dask
 import numpy as np
 import zarr
-from writers_kit import CONTROL, Cluster, main
+from kit import CONTROL
+from kit.writers import Cluster, main
 from zarr.storage import ZipStore
 
 

@@ -15,7 +15,8 @@ import time
 import numpy as np
 import psutil
 import xarray as xr
-from writers_kit import CONTROL, Cluster, family, main, send, until
+from kit import CONTROL, family, send, until
+from kit.writers import Cluster, main
 
 SAVER = """
 import sys, time, numpy as np, xarray as xr, tidegraph

@@ -11,7 +11,8 @@ import sys
 import threading
 import time
 
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 
 import dask.array as da
 import numpy as np
@@ -31,7 +32,7 @@ def slowly(block):
 
 def check(folder):
     wrong, path = [], os.path.join(folder, "a.zarr")
-    with kit.Cluster(folder, 2) as cluster:
+    with Cluster(folder, 2) as cluster:
         client = cluster.client()
         twos = da.full(2, 2, chunks=1).map_blocks(slowly, meta=np.empty(0, int))
         write = xr.Dataset({"a": ("x", twos)}).to_zarr(path, compute=False)
@@ -52,4 +53,4 @@ def check(folder):
 
 
 if __name__ == "__main__":
-    kit.main(check)
+    main(check)

@@ -9,7 +9,8 @@ import os
 import dask
 import dask.dataframe as dd
 import pandas as pd
-from writers_kit import CONTROL, Cluster, main
+from kit import CONTROL
+from kit.writers import Cluster, main
 
 from tidegraph import TaskError
 

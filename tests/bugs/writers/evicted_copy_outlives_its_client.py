@@ -10,7 +10,8 @@ import subprocess
 import sys
 
 import s3fs
-from writers_kit import CONTROL, Cluster, main, s3_server
+from kit import CONTROL
+from kit.writers import Cluster, main, s3_server
 
 BLOCK = 65536
 ONE_DAY = f"""

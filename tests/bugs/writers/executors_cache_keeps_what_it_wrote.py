@@ -7,7 +7,8 @@ No fault is needed. ``--control`` runs the same program serially.
 
 import dask
 import pandas as pd
-from writers_kit import CONTROL, Cluster, main, s3_server
+from kit import CONTROL
+from kit.writers import Cluster, main, s3_server
 
 URL = "simplecache::s3://bucket/settings.csv"
 

@@ -10,7 +10,8 @@ import sys
 import dask.array as da
 import icechunk
 import numpy as np
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 import xarray as xr
 import zarr
 from icechunk.xarray import to_icechunk
@@ -22,7 +23,7 @@ def check(folder):
     icechunk.set_logs_filter("error")
     os.mkdir(data := f"{folder}/data")
     values = np.arange(1.0, 6001)
-    with kit.Cluster(folder, 0) as cluster:
+    with Cluster(folder, 0) as cluster:
         hide = "true" if kit.CONTROL else f"mount -t tmpfs none {data}"
         command = f'{hide} && exec "$0" -m tidegraph worker --slots 1 --cluster-file {cluster.file}'
         worker = subprocess.Popen(["unshare", "--mount", "sh", "-c", command, sys.executable], cwd=folder)
@@ -49,4 +50,4 @@ def check(folder):
 if __name__ == "__main__":
     if subprocess.run(["unshare", "--mount", "true"]).returncode:
         sys.exit(2)
-    kit.main(check)
+    main(check)

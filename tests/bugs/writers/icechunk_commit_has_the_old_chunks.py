@@ -11,7 +11,8 @@ import dask
 import dask.array as da
 import icechunk
 import numpy as np
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 import zarr
 from icechunk.dask import store_dask
 
@@ -39,9 +40,9 @@ def check(folder):
     with dask.config.set(scheduler="synchronous"):
         if not np.array_equal(write(f"{folder}/serial"), VALUES):
             raise kit.HarnessError("the serial run is wrong")
-    with kit.Cluster(folder, 2) as cluster, cluster.client():
+    with Cluster(folder, 2) as cluster, cluster.client():
         if not np.array_equal(found := write(f"{folder}/cluster-repo"), VALUES):
             return f"the commit has {found[:3].tolist()}..., and a serial run's has [1, 2, 3]..."
 
 
-kit.main(check)
+main(check)

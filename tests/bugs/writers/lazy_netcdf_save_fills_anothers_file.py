@@ -11,7 +11,8 @@ import os
 import subprocess
 import sys
 
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 import xarray as xr
 
 MONTH = """
@@ -26,7 +27,7 @@ exec(MONTH)
 def abandon(folder, path):
     old = month(3).compute(scheduler="sync")
     old.to_netcdf(path)
-    with kit.Cluster(folder, 1) as cluster:
+    with Cluster(folder, 1) as cluster:
         cluster.client().close()
         analysts = []
         for n in (1, 2):
@@ -46,7 +47,7 @@ def check(folder):
     path = f"{folder}/latest.nc"
     if "--abandon" in sys.argv:
         return abandon(folder, path)
-    with kit.Cluster(folder, 2) as cluster, cluster.client(user="ann"):
+    with Cluster(folder, 2) as cluster, cluster.client(user="ann"):
         january = month(1).to_netcdf(path, compute=False)
         if kit.CONTROL:
             january.compute()
@@ -68,4 +69,4 @@ def check(folder):
 
 
 if __name__ == "__main__":
-    kit.main(check)
+    main(check)

@@ -9,7 +9,8 @@ import time
 import dask.array as da
 import numpy as np
 import rioxarray
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 import xarray as xr
 
 
@@ -24,7 +25,7 @@ def version(number, seconds=0.0):
 
 def check(folder):
     wrong, nc, tif = [], f"{folder}/a.nc", f"{folder}/a.tif"
-    with kit.Cluster(folder, 3) as cluster, cluster.client() as client:
+    with Cluster(folder, 3) as cluster, cluster.client() as client:
         version(0).to_netcdf(nc)
         version(0).a.rio.to_raster(tif)
         cases = {
@@ -50,4 +51,4 @@ def check(folder):
 
 
 if __name__ == "__main__":
-    kit.main(check)
+    main(check)

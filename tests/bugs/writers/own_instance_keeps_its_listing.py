@@ -6,7 +6,8 @@ writes make it forget its listings. No fault is needed. ``--control`` uses fsspe
 
 import dask
 import s3fs
-from writers_kit import CONTROL, Cluster, main, s3_server
+from kit import CONTROL
+from kit.writers import Cluster, main, s3_server
 
 
 def save(s3, day):

@@ -12,7 +12,8 @@ import sys
 import time
 
 import pandas as pd
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 
 DAY = """
 import time, dask.dataframe as dd, pandas as pd
@@ -27,7 +28,7 @@ exec(DAY)
 
 def check(folder):
     path = f"{folder}/table"
-    with kit.Cluster(folder, 2) as cluster, cluster.client():
+    with Cluster(folder, 2) as cluster, cluster.client():
         day(0).to_parquet(path, write_index=False)
         script = DAY + f"import tidegraph; c = tidegraph.Client({cluster.file!r}, progress=False)\n"
         script += f"day(-1, slow={3 if kit.CONTROL else 30}).to_parquet({path!r}, append=True, write_index=False)"
@@ -48,4 +49,4 @@ def check(folder):
 
 
 if __name__ == "__main__":
-    kit.main(check)
+    main(check)

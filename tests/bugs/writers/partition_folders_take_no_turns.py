@@ -10,7 +10,8 @@ import time
 
 import dask.dataframe as dd
 import pandas as pd
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 
 
 def version(number, seconds=0.0):
@@ -23,7 +24,7 @@ def version(number, seconds=0.0):
 
 def check(folder):
     wrong = []
-    with kit.Cluster(folder, 3) as cluster, cluster.client() as client:
+    with Cluster(folder, 3) as cluster, cluster.client() as client:
 
         def begin(name):
             options = {"partition_on": ["day"], "write_index": False}
@@ -47,4 +48,4 @@ def check(folder):
 
 
 if __name__ == "__main__":
-    kit.main(check)
+    main(check)

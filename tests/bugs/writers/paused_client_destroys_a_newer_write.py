@@ -14,7 +14,8 @@ import sys
 import time
 
 import pandas as pd
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 import xarray as xr
 
 KIND = "parquet" if "--parquet" in sys.argv else "zarr" if "--zarr" in sys.argv else "netcdf"
@@ -50,7 +51,7 @@ def check(folder):
         except Exception as error:
             return [repr(error), os.listdir(path) if os.path.isdir(path) else "no folder"]
 
-    with kit.Cluster(folder, 2, lease=6) as cluster:
+    with Cluster(folder, 2, lease=6) as cluster:
         cluster.client().close()
         users = {"ann": 1, "bob": 2} if KIND == "netcdf" else {"first": 0, "ann": 1, "bob": 2}
         analysts = [
@@ -81,4 +82,4 @@ def check(folder):
 
 
 if __name__ == "__main__":
-    kit.main(check)
+    main(check)

@@ -18,7 +18,8 @@ import dask.array as da
 import dask.dataframe as dd
 import numpy as np
 import pandas as pd
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 import xarray as xr
 
 
@@ -39,7 +40,7 @@ def write(kind, path, year, parts):
 
 def check(folder):
     wrong = []
-    with kit.Cluster(folder, 2, lease=4) as cluster, cluster.client():
+    with Cluster(folder, 2, lease=4) as cluster, cluster.client():
         for kind in ("zarr", "parquet"):
             path = os.path.join(folder, kind)
             if kind == "parquet":
@@ -78,4 +79,4 @@ if __name__ == "__main__":
         with Client(sys.argv[2], progress=False), dask.config.set(array_optimize=slowly):
             write(sys.argv[3], sys.argv[4], 2001, 300)
     else:
-        kit.main(check)
+        main(check)

@@ -9,7 +9,8 @@ import os
 
 import dask
 import fsspec
-from writers_kit import CONTROL, Cluster, main
+from kit import CONTROL
+from kit.writers import Cluster, main
 
 
 def cache():

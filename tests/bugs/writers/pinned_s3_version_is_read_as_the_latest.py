@@ -10,7 +10,8 @@ import os
 import numpy as np
 import s3fs
 import xarray as xr
-from writers_kit import CONTROL, Cluster, main, s3_server
+from kit import CONTROL
+from kit.writers import Cluster, main, s3_server
 
 from tidegraph import GraphError
 

@@ -20,7 +20,8 @@ import time
 
 import dask.array as da
 import numpy as np
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 import xarray as xr
 
 DURING = "--during" in sys.argv
@@ -46,7 +47,7 @@ def check(folder):
     run("mkdir disk; truncate -s 128M image; mkfs.ext4 -q image; mount -o loop image disk")
     path, ready = f"{folder}/disk/a.nc", f"{folder}/ready"
     try:
-        with kit.Cluster(folder, 1) as cluster:
+        with Cluster(folder, 1) as cluster:
             cluster.client().close()
             process = subprocess.Popen([sys.executable, __file__, "--analyst", cluster.file, path, ready, *sys.argv[1:]])
             try:
@@ -89,4 +90,4 @@ if __name__ == "__main__":
             sys.exit(2)
         os.execvp("unshare", ["unshare", "--mount", sys.executable, *sys.argv, "--inside"])
     else:
-        kit.main(check)
+        main(check)

@@ -18,7 +18,8 @@ import time
 
 import dask.array as da
 import numpy as np
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 import xarray as xr
 
 KIND = "ext4" if "--ext4" in sys.argv else "xfs"
@@ -49,7 +50,7 @@ def check(folder):
     run(f"mkdir disk after; truncate -s 320M image; mkfs.{KIND} -q image; mount -o loop image disk")
     ready = f"{folder}/ready"
     try:
-        with kit.Cluster(folder, 1) as cluster:
+        with Cluster(folder, 1) as cluster:
             cluster.client().close()
             arguments = cluster.file, f"{folder}/disk/a.zarr", ready
             process = subprocess.Popen([sys.executable, "-W", "ignore", __file__, "--analyst", *arguments])
@@ -85,4 +86,4 @@ if __name__ == "__main__":
             sys.exit(2)
         os.execvp("unshare", ["unshare", "--mount", sys.executable, *sys.argv, "--inside"])
     else:
-        kit.main(check)
+        main(check)

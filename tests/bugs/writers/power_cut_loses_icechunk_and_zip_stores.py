@@ -14,7 +14,8 @@ import dask.array as da
 import h5py
 import icechunk
 import numpy as np
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 import xarray as xr
 import zarr
 from icechunk.xarray import to_icechunk
@@ -56,7 +57,7 @@ def check(folder):
     icechunk.set_logs_filter("error")
     run("mkdir disk after; truncate -s 64M image; mkfs.ext4 -q image; mount -o loop image disk")
     try:
-        with kit.Cluster(folder, 2) as cluster, cluster.client():
+        with Cluster(folder, 2) as cluster, cluster.client():
             write(f"{folder}/disk")
             if kit.CONTROL:
                 run("sync -f disk")
@@ -81,4 +82,4 @@ if __name__ == "__main__":
         if subprocess.run(["unshare", "--mount", "true"]).returncode:
             sys.exit(2)
         os.execvp("unshare", ["unshare", "--mount", sys.executable, *sys.argv, "--inside"])
-    kit.main(check)
+    main(check)

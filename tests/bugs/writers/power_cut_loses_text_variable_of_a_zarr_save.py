@@ -14,7 +14,8 @@ import sys
 
 import dask.array as da
 import numpy as np
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 import xarray as xr
 import zarr
 from zarr.experimental.cache_store import CacheStore
@@ -30,7 +31,7 @@ def check(folder):
     try:
         names = np.array([f"st{i}" for i in range(600)], "U8" if kit.CONTROL else object)
         values = np.arange(1.0, 601)
-        with kit.Cluster(folder, 2) as cluster, cluster.client():
+        with Cluster(folder, 2) as cluster, cluster.client():
             lazy, path = da.from_array(values, 100), f"{folder}/disk/a.zarr"
             if CACHE:
                 store = zarr.storage.LocalStore(path)
@@ -60,4 +61,4 @@ if __name__ == "__main__":
         if subprocess.run(["unshare", "--mount", "true"]).returncode:
             sys.exit(2)
         os.execvp("unshare", ["unshare", "--mount", sys.executable, *sys.argv, "--inside"])
-    kit.main(check)
+    main(check)

@@ -14,7 +14,8 @@ import sys
 import time
 
 import numpy as np
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 import xarray as xr
 
 REWRITE = "--rewrite" in sys.argv
@@ -48,7 +49,7 @@ def check(folder):
     store, gate = f"{folder}/days.zarr", f"{folder}/gate"
     encoding = eval(PACKED % 0.1) if REWRITE else {"v": {"chunks": 10}}
     xr.Dataset({"v": ("t", np.full(15, 9.0))}).to_zarr(store, encoding=encoding)
-    with kit.Cluster(folder, 2) as cluster:
+    with Cluster(folder, 2) as cluster:
         cluster.client().close()
         analysts = [
             subprocess.Popen([sys.executable, "-c", ANALYST, cluster.file, user, store, gate, call],
@@ -80,4 +81,4 @@ def check(folder):
 
 
 if __name__ == "__main__":
-    kit.main(check)
+    main(check)

@@ -15,7 +15,8 @@ import dask.array as da
 import numpy as np
 import rasterio
 import rioxarray  # noqa: F401
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 import xarray as xr
 
 
@@ -41,9 +42,9 @@ def check(folder):
     with dask.config.set(scheduler="synchronous"):
         if list(spoilt(f"{folder}/serial")):
             raise kit.HarnessError("a serial run does the same")
-    with kit.Cluster(folder, 2) as cluster, cluster.client():
+    with Cluster(folder, 2) as cluster, cluster.client():
         if kinds := list(spoilt(f"{folder}/here")):
             return f"the archived raster was overwritten through a {' and a '.join(kinds)}"
 
 
-kit.main(check)
+main(check)

@@ -8,7 +8,8 @@ forget. No fault is needed. ``--control`` runs the same program serially.
 import dask
 import dask.dataframe as dd
 import pandas as pd
-from writers_kit import CONTROL, Cluster, main, s3_server
+from kit import CONTROL
+from kit.writers import Cluster, main, s3_server
 
 
 def save(url, options):

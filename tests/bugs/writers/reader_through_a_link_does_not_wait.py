@@ -8,7 +8,8 @@ No fault is needed. ``--control`` waits for each write first.
 import os
 import time
 
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 
 import dask
 import dask.dataframe as dd
@@ -45,7 +46,7 @@ def from_an_array(path):
 
 def check(folder):
     wrong = []
-    with kit.Cluster(folder, 2) as cluster, cluster.client() as client:
+    with Cluster(folder, 2) as cluster, cluster.client() as client:
         for read in (through_a_link, from_a_column, from_an_array):
             rows(1).to_parquet(path := os.path.join(folder, read.__name__))
             job = client.submit(rows(2).to_parquet(path, compute=False))
@@ -58,4 +59,4 @@ def check(folder):
 
 
 if __name__ == "__main__":
-    kit.main(check)
+    main(check)

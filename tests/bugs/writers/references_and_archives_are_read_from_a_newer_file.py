@@ -16,7 +16,8 @@ import dask.dataframe as dd
 import numpy as np
 import xarray as xr
 import zarr
-from writers_kit import CONTROL, Cluster, main
+from kit import CONTROL
+from kit.writers import Cluster, main
 
 from tidegraph import GraphError
 

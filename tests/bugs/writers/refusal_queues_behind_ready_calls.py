@@ -7,13 +7,14 @@ for the silent scheduler. The new call queues behind all of them. With ``--contr
 import signal
 import time
 
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 
 import tidegraph
 
 
 def check(folder):
-    with kit.Cluster(folder, 1) as cluster:
+    with Cluster(folder, 1) as cluster:
         client = cluster.client()
         first = client.submit(time.sleep, 2)
         count = 0 if kit.CONTROL else 100
@@ -34,4 +35,4 @@ def check(folder):
 
 
 if __name__ == "__main__":
-    kit.main(check)
+    main(check)

@@ -10,7 +10,8 @@ import dask
 import dask.dataframe as dd
 import fsspec
 import pandas as pd
-from writers_kit import CONTROL, Cluster, main
+from kit import CONTROL
+from kit.writers import Cluster, main
 
 from tidegraph import GraphError
 

@@ -11,7 +11,8 @@ import zipfile
 
 import dask
 import fsspec
-from writers_kit import CONTROL, Cluster, main
+from kit import CONTROL
+from kit.writers import Cluster, main
 
 YEARS = [2001, 2002, 2003]
 

@@ -16,7 +16,8 @@ import dask.dataframe as dd
 import h5py
 import pandas as pd
 import rioxarray
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 import xarray as xr
 
 HOST = "10.77.0.1"
@@ -51,7 +52,7 @@ def check(folder):
         write_and_read(1000.0)  # an older run
     os.chdir(project)
     wrong = []
-    with kit.Cluster(folder, 2, host=HOST, cwd=elsewhere) as cluster, cluster.client():
+    with Cluster(folder, 2, host=HOST, cwd=elsewhere) as cluster, cluster.client():
         for name, data in write_and_read(1.0).items():
             try:
                 if (got := data.mean().compute()) != 1:
@@ -67,4 +68,4 @@ if __name__ == "__main__":
         if subprocess.run(["unshare", "--net", *user, "true"]).returncode:
             sys.exit(2)
         os.execvp("unshare", ["unshare", "--net", *user, sys.executable, *sys.argv, "--inside"])
-    kit.main(check)
+    main(check)

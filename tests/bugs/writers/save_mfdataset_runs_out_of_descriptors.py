@@ -8,14 +8,15 @@ import os
 import resource
 
 import dask.array as da
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 import xarray as xr
 
 FILES = 1000
 
 
 def check(folder):
-    with kit.Cluster(folder, 2) as cluster, cluster.client():
+    with Cluster(folder, 2) as cluster, cluster.client():
         before = resource.getrlimit(resource.RLIMIT_NOFILE)
         os.mkdir(out := os.path.join(folder, "out"))
         sets = [xr.Dataset({"a": ("x", da.full(3, day))}) for day in range(FILES)]
@@ -29,4 +30,4 @@ def check(folder):
 
 
 if __name__ == "__main__":
-    kit.main(check)
+    main(check)

@@ -7,7 +7,8 @@ Here it was not at first, and is when it is made again. ``--control`` keeps that
 import dataclasses
 
 import numpy as np
-from writers_kit import CONTROL, Cluster, main
+from kit import CONTROL
+from kit.writers import Cluster, main
 
 from tidegraph import TaskError, wait
 

@@ -8,13 +8,14 @@ import sys
 
 import dask.array as da
 import numpy as np
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 import zarr
 
 
 def check(folder):
     wrong, values = [], np.arange(1.0, 4001.0)
-    with kit.Cluster(folder, 2, slots=2) as cluster, cluster.client():
+    with Cluster(folder, 2, slots=2) as cluster, cluster.client():
         for where, store in (("in memory", {}), ("on disk", f"{folder}/a.zarr")):
             z = zarr.create_array(store, shape=4000, chunks=2000, dtype="f8")
             da.store(da.from_array(values, chunks=20), z if kit.CONTROL else z.oindex, lock=False)
@@ -23,4 +24,4 @@ def check(folder):
     return "; ".join(wrong)
 
 
-kit.main(check)
+main(check)

@@ -9,7 +9,8 @@ import sys
 import time
 
 import dask.array as da
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 
 LIMIT = 20
 
@@ -28,7 +29,7 @@ def check(folder):
             frame = frame.f_back
         raise TimeoutError(f"{frame.f_code.co_filename}:{frame.f_lineno}")
 
-    with kit.Cluster(folder, 2) as cluster, cluster.client():
+    with Cluster(folder, 2) as cluster, cluster.client():
         signal.signal(signal.SIGALRM, stop)
         signal.alarm(LIMIT)
         start = time.monotonic()
@@ -41,4 +42,4 @@ def check(folder):
         print(f"it took {time.monotonic() - start:.1f} s")
 
 
-kit.main(check)
+main(check)

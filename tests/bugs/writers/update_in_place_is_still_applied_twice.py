@@ -12,7 +12,8 @@ import sys
 import dask
 import dask.array as da
 import numpy as np
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 import zarr
 
 SIZE = 20_000
@@ -39,7 +40,7 @@ def check(folder):
         x = numbers.map_blocks(read_global, meta=meta)
     else:
         x = da.from_array(Z, SIZE, getitem=lambda array, index: array[index])
-    with kit.Cluster(folder, 1) as cluster, cluster.client() as client:
+    with Cluster(folder, 1) as cluster, cluster.client() as client:
         job = client.submit(da.store(x + 1, Z, lock=False, compute=False))
         kit.until(lambda: (Z[:200] != 10).any())
         cluster.kill(cluster.workers[0])
@@ -58,4 +59,4 @@ def check(folder):
             return f"the write returned; every value should be 11, and they are {found}"
 
 
-kit.main(check)
+main(check)

@@ -5,7 +5,8 @@ it, but a worker first opens the latest version. ``--control`` does not delete t
 """
 
 import s3fs
-from writers_kit import CONTROL, Cluster, main, s3_server
+from kit import CONTROL
+from kit.writers import Cluster, main, s3_server
 
 from tidegraph import TaskError
 

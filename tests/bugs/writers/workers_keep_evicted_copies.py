@@ -10,7 +10,8 @@ import dask.dataframe as dd
 import fsspec
 import pandas as pd
 import s3fs
-from writers_kit import CONTROL, Cluster, main, s3_server
+from kit import CONTROL
+from kit.writers import Cluster, main, s3_server
 
 DAYS = list(range(5))  # more than there are executors
 

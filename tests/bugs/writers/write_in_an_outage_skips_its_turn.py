@@ -8,12 +8,14 @@ The control leaves the scheduler running: bob waits, and all is well.
 """
 
 import os
+import subprocess
 import sys
 import threading
 import time
 
 import numpy as np
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 import xarray as xr
 
 NETCDF = "--netcdf" in sys.argv
@@ -35,8 +37,8 @@ def check(folder):
     path, gate = f"{folder}/days.{'nc' if NETCDF else 'zarr'}", f"{folder}/gate"
     if not NETCDF:
         xr.Dataset({"v": ("t", np.full(30, 9.0))}).to_zarr(path, encoding={"v": {"chunks": 30}})
-    with kit.Cluster(folder, 2) as cluster, cluster.client(user="bob"):
-        job = kit.subprocess.check_output([sys.executable, "-c", ANN, cluster.file, path, gate], text=True, timeout=90).strip()
+    with Cluster(folder, 2) as cluster, cluster.client(user="bob"):
+        job = subprocess.check_output([sys.executable, "-c", ANN, cluster.file, path, gate], text=True, timeout=90).strip()
         if not kit.CONTROL:
             cluster.scheduler.terminate(), cluster.scheduler.wait()
         days, returned = xr.Dataset({"v": ("t", np.full(5, 2.0))}), []
@@ -61,4 +63,4 @@ def check(folder):
 
 
 if __name__ == "__main__":
-    kit.main(check)
+    main(check)

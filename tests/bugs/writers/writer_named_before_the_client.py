@@ -10,7 +10,8 @@ import functools
 import os
 import time
 
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 
 import dask.array as da
 import dask.dataframe as dd
@@ -42,7 +43,7 @@ def rows(value):
 
 def check(folder):
     wrong, early = [], helpers()
-    with kit.Cluster(folder, 2) as cluster, cluster.client() as client:
+    with Cluster(folder, 2) as cluster, cluster.client() as client:
         save_all, append, readers = helpers() if kit.CONTROL else early
 
         xr.Dataset({"a": ("x", [1, 1])}).to_netcdf(path := os.path.join(folder, "a.nc"))
@@ -70,4 +71,4 @@ def check(folder):
 
 
 if __name__ == "__main__":
-    kit.main(check)
+    main(check)

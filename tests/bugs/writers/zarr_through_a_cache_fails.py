@@ -7,7 +7,8 @@ One S3 session comes to be used from two event loops, fsspec's and Zarr's. No fa
 import dask
 import numpy as np
 import xarray as xr
-from writers_kit import CONTROL, Cluster, main, s3_server
+from kit import CONTROL
+from kit.writers import Cluster, main, s3_server
 
 from tidegraph import TaskError
 

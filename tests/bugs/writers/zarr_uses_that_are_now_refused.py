@@ -11,7 +11,8 @@ import sys
 
 import dask
 import numpy as np
-import writers_kit as kit
+import kit
+from kit.writers import Cluster, main
 import xarray as xr
 import zarr
 
@@ -33,7 +34,7 @@ def scratch(store):
 
 def check(folder):
     wrong, store = [], zarr.storage.MemoryStore if kit.CONTROL else lambda: "memory://scratch"
-    with kit.Cluster(folder, 1) as cluster, cluster.client():
+    with Cluster(folder, 1) as cluster, cluster.client():
         for use, *arguments in ((consolidated, f"{folder}/2", 2), (consolidated, f"{folder}/3", 3), (scratch, store)):
             try:
                 if use(*arguments) != 3:
@@ -43,4 +44,4 @@ def check(folder):
     return "\n".join(wrong)
 
 
-kit.main(check)
+main(check)

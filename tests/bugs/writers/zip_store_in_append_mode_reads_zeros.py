@@ -14,7 +14,8 @@ import zipfile
 import dask.array as da
 import numpy as np
 import zarr
-from writers_kit import CONTROL, Cluster, main
+from kit import CONTROL
+from kit.writers import Cluster, main
 from zarr.storage import ZipStore
 
 DATA = np.arange(4000.0)
