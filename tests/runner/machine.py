@@ -17,12 +17,18 @@ FULL = 0.8  # the part of the shared cores that jobs may be expected to use
 CROWDED = 0.9  # nothing starts while they are seen to be this busy, whoever is the cause
 ALWAYS_JOBS = 2  # unless fewer than this are running
 STARTING_SECONDS = 3  # a job uses a whole core at first, for imports
+WIDTH = 6  # a job sees only so many cores, since libraries start a thread for each in every process
 
 
 class Placed(NamedTuple):
     job: Job
     cores: list[int]
     seconds: float  # since it started
+
+    @property
+    def load(self) -> float:
+        """How many cores it is expected to be using."""
+        return max(self.job.cost.cores, self.seconds < STARTING_SECONDS)
 
 
 class Machine:
@@ -51,7 +57,7 @@ class Machine:
         first = next((job for job in ready if not job.own_cores), None)
         shared = [core for core in self._cores if core not in self._aside]
         if first in fitting and shared and _has_slack(shared, running, busy):
-            return Placed(first, shared, 0)
+            return Placed(first, _least_used(shared, running), 0)
         return None
 
     def _wanted_aside(self, waiting: Sequence[Job]) -> int:
@@ -60,10 +66,13 @@ class Machine:
 
 
 def _has_slack(shared: list[int], running: Sequence[Placed], busy: Sequence[float]) -> bool:
-    loads = [
-        max(each.job.cost.cores, each.seconds < STARTING_SECONDS)
-        for each in running
-        if not each.job.own_cores
-    ]
+    loads = [each.load for each in running if not each.job.own_cores]
     crowded = sum(busy[core] for core in shared) >= CROWDED * len(shared)
     return len(loads) < ALWAYS_JOBS or (sum(loads) < FULL * len(shared) and not crowded)
+
+
+def _least_used(shared: list[int], running: Sequence[Placed]) -> list[int]:
+    def load(core: int) -> float:
+        return sum(each.load / len(each.cores) for each in running if core in each.cores)
+
+    return sorted(sorted(shared, key=load)[:WIDTH])
