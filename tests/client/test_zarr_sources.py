@@ -4,6 +4,7 @@ import contextlib
 import operator
 import os
 import shutil
+import sys
 import uuid
 import warnings
 
@@ -264,3 +265,39 @@ def test_a_zip_store_is_read_while_it_is_open_to_write(client, tmp_path):
         with zarr.storage.ZipStore(path) as store:
             for name in "ab":
                 np.testing.assert_array_equal(zarr.open_array(store, path=name, mode="r"), VALUES)
+
+
+def test_an_absence_that_the_file_system_remembers_is_no_fill_value(client, tmp_path):
+    class Remembering(LocalStore):
+        """Like NFS, it takes a chunk to be absent until its folder is opened."""
+
+        async def get(self, key, *args, **named):
+            if key.startswith("c/") and str(self.root / "c") not in self.opened:
+                return None
+            return await super().get(key, *args, **named)
+
+    def read():
+        (store := Remembering(tmp_path)).opened = set()
+        sys.addaudithook(lambda event, given: event == "open" and store.opened.add(given[0]))
+        return zarr.open_array(store)[:]
+
+    zarr.create_array(tmp_path, data=VALUES, chunks=(3,))
+    assert (client.submit(read).result() == VALUES).all()
+
+
+def test_an_absence_in_an_old_listing_is_no_fill_value(client, tmp_path):
+    def read():
+        from fsspec import AbstractFileSystem
+        from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
+
+        class Listing(AbstractFileSystem):
+            def cat_file(self, path, **_):
+                self._ls_from_cache(path)  # raises if its folder is listed without it
+                return (tmp_path / path).read_bytes()
+
+        (files := Listing()).dircache["a/c"] = [{"name": "a/c/other", "type": "file"}]
+        store = FsspecStore(AsyncFileSystemWrapper(files, asynchronous=True), True, "a")
+        return zarr.open_array(store, mode="r")[:]
+
+    zarr.create_array(tmp_path / "a", data=VALUES, chunks=(3,))
+    assert (client.submit(read).result() == VALUES).all()

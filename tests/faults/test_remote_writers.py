@@ -519,3 +519,29 @@ def test_an_open_object_that_has_been_replaced_is_not_read_in_its_place(client, 
         files.pipe(path, b"new")
         with pytest.raises(TaskError, match="no longer exists"):
             client.submit(lambda own: own.read(), file).result()
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated")
+@pytest.mark.parametrize("consolidated", [False, True])
+@pytest.mark.parametrize("version", [2, 3])
+def test_a_removed_array_is_not_read_as_fill(client, bucket, consolidated, version):
+    options = {"consolidated": consolidated, "zarr_format": version, **bucket.options}
+    xr.Dataset({"v": ("t", [1, np.nan])}).chunk(1).to_zarr(f"{bucket.url}/z", **options)
+    lazy = xr.open_zarr(f"{bucket.url}/z", **options).v
+    if consolidated:  # which is all that some published stores have
+        bucket.files().rm(f"{bucket.name}/z/v/{'.zarray' if version == 2 else 'zarr.json'}")
+    assert lazy.sum().compute() == 1
+    bucket.files().rm(f"{bucket.name}/z/v", recursive=True)
+    with pytest.raises(OSError, match="cannot see the Zarr array"):
+        lazy.sum().compute()
+
+
+def test_an_array_that_is_removed_between_two_reads_is_not_read_as_fill(client, bucket):
+    def read(array, url=f"{bucket.url}/z", options=bucket.options["storage_options"]):
+        assert array[0] == 0
+        fsspec.filesystem("s3", **options).rm(url, recursive=True)
+        return array[1]
+
+    made = zarr.create_array(f"{bucket.url}/z", data=np.arange(2), chunks=(1,), **bucket.options)
+    with pytest.raises(OSError, match="cannot see the Zarr array"):
+        client.submit(read, made).result(PATIENCE)

@@ -26,6 +26,8 @@ class Slow(zarr.storage.LocalStore):
             folder, row, column = key.rsplit("/", 2)
             with open(self.root / "reads", "a") as reads:
                 print(time.monotonic(), file=reads)
+            if int(row) not in range(len(DATA)):
+                (self.root / "outside").touch()
             await asyncio.sleep(0.05)
             if int(row) == self.broken:
                 raise OSError("broken chunk")
@@ -69,6 +71,14 @@ def test_reads_overlap(client, opened, tmp_path):
     began = np.sort(np.loadtxt(tmp_path / "reads"))
     assert (began[3:] - began[:-3]).min() < 0.05  # more than one load's two chunks at once
     assert len(began) <= 2 * (len(DATA) + 8)
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_nothing_outside_the_array_is_asked_for(client, opened, tmp_path, step):
+    array, rows = opened(), range(len(DATA))[::step]
+    graph = {("load", n): (getter, array, np.s_[row : row + 1, :]) for n, row in enumerate(rows)}
+    assert (np.concatenate(client.get(graph, list(graph))) == DATA[::step]).all()
+    assert not (tmp_path / "outside").exists()
 
 
 def test_stores_that_look_alike_are_not_confused(client, opened):

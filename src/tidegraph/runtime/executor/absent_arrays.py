@@ -3,9 +3,12 @@
 Zarr takes a missing chunk for one that was never written, and gives the fill value. It also makes
 whatever folders a chunk needs. So a worker that lacks a mount or a bucket would read zeros, and
 write to its own disk. An array's metadata is always stored, so that tells the two cases apart.
+
+NFS and fsspec also remember that a name was absent, so a missing chunk is looked for afresh.
 """
 
 import contextlib
+import json
 import os
 import posixpath
 import re
@@ -15,13 +18,14 @@ from tidegraph.graph.recipes.library_hooks import Hooks
 
 _CHUNK: Final = re.compile(r"c|(c[./])?\d+([./]\d+)*")
 _METADATA: Final = ("zarr.json", ".zarray")
-_CONSOLIDATED: Final = (".zmetadata", "zarr.json")  # all that some published stores have
+# All that some published stores have, by what it stands for.
+_CONSOLIDATED: Final = {".zarray": ".zmetadata", "zarr.json": "zarr.json"}
 _SHARED_STORES: Final = frozenset({"LocalStore", "FsspecStore", "ObjectStore"})
 
 
 class AbsentArrays:
     def __init__(self) -> None:
-        self._seen: set[tuple[str, str]] = set()  # by store and key, where asking is slow
+        self._seen: set[tuple[str, str]] = set()  # metadata, by store and key, where asking is slow
 
     def install(self) -> None:
         hooks: dict[str, Any] = {"StorePath.get": self._get, "StorePath.get_sync": self._get_sync}
@@ -33,16 +37,20 @@ class AbsentArrays:
         self._seen = set()
 
     async def _get(self, original: Any, path: Any, *args: Any, **named: Any) -> Any:
-        if (chunk := await original(path, *args, **named)) is None:
-            await self._require(path)
+        if (chunk := await original(path, *args, **named)) is None and _may_be_hidden(path):
+            chunk = await original(path, *args, **named)
+        if chunk is None:
+            await self._require(path)  # every time, since an array can be removed at any
         return chunk
 
     async def _change(self, original: Any, path: Any, *args: Any, **named: Any) -> Any:
-        await self._require(path)
+        await self._require(path, once=True)
         return await original(path, *args, **named)
 
     def _get_sync(self, original: Any, path: Any, *args: Any, **named: Any) -> Any:
-        if (chunk := original(path, *args, **named)) is None:
+        if (chunk := original(path, *args, **named)) is None and _may_be_hidden(path):
+            chunk = original(path, *args, **named)
+        if chunk is None:
             self._require_sync(path)
         return chunk
 
@@ -50,43 +58,85 @@ class AbsentArrays:
         self._require_sync(path)
         return original(path, *args, **named)
 
-    async def _require(self, path: Any) -> None:
-        from zarr.core.buffer import default_buffer_prototype
-
-        store, keys = self._in_doubt(path)
-        for key in keys:
-            if await store.get(key, default_buffer_prototype()) is not None:
+    async def _require(self, path: Any, *, once: bool = False) -> None:
+        store, keys = _in_doubt(path)
+        seen = [key for key in keys if (str(store), key) in self._seen]
+        if not keys or (once and seen):
+            return
+        for key in seen or keys:
+            if await _read(store, key) is not None or await _is_published(store, key):
                 self._seen.add((str(store), key))
                 return
-        if keys:
-            raise _absent(path)
+        raise _absent(path)
 
     def _require_sync(self, path: Any) -> None:
-        store, keys = self._in_doubt(path)
+        store, keys = _in_doubt(path)
         if keys and all(store.get_sync(key) is None for key in keys):
             raise _absent(path)
 
-    def _in_doubt(self, path: Any) -> tuple[Any, list[str]]:
-        """The store to ask, and keys of which it must have one, unless that is known."""
-        from tidegraph.graph.dask.calls import class_names  # which imports numpy
-        from tidegraph.graph.writes.zarr_identity import innermost, local_root, unwrapped
 
-        store, parts = unwrapped(path.store), path.path.split("/")
-        keys = [
-            posixpath.join(*parts[:at], name)
-            for at in range(len(parts))  # an array's name may be a number too
-            if _CHUNK.fullmatch("/".join(parts[at:]))
-            for name in _METADATA
-        ]
-        if not keys or _SHARED_STORES.isdisjoint(class_names(innermost(store))):
+def _may_be_hidden(path: Any) -> bool:
+    """Drop what may have answered for the storage, and say whether to ask again."""
+    from tidegraph.graph.writes.zarr_identity import local_root, unwrapped  # which imports numpy
+
+    if (root := local_root(path.store)) is not None:
+        # To open a folder makes NFS ask its server whether that has changed.
+        for name in path.path.split("/"):
+            with contextlib.suppress(OSError):
+                os.close(os.open(root, os.O_RDONLY | os.O_DIRECTORY))
+            root = os.path.join(root, name)
+        return os.path.isfile(root)
+    # Asynchronous file systems ask for an object outright. Others may first look in a listing.
+    file_system: Any = getattr(getattr(unwrapped(path.store), "fs", None), "sync_fs", None)
+    if file_system is not None:
+        file_system.dircache.clear()
+    return file_system is not None
+
+
+def _in_doubt(path: Any) -> tuple[Any, list[str]]:
+    """The store to ask, and keys of which it must have one, unless that is known."""
+    from tidegraph.graph.dask.calls import class_names  # which imports numpy
+    from tidegraph.graph.writes.zarr_identity import innermost, local_root, unwrapped
+
+    store, parts = unwrapped(path.store), path.path.split("/")
+    keys = [
+        posixpath.join(*parts[:at], name)
+        for at in range(len(parts))  # an array's name may be a number too
+        if _CHUNK.fullmatch("/".join(parts[at:]))
+        for name in _METADATA
+    ]
+    if not keys or _SHARED_STORES.isdisjoint(class_names(innermost(store))):
+        return store, []
+    if (root := local_root(store)) is not None:
+        is_known = any(os.path.exists(os.path.join(root, key)) for key in keys)
+        if is_known or _is_consolidated_only(root, posixpath.dirname(keys[0])):
             return store, []
-        if (root := local_root(store)) is not None:
-            is_known = any(os.path.exists(os.path.join(root, key)) for key in keys)
-            is_known = is_known or _is_consolidated_only(root, posixpath.dirname(keys[0]))
-        else:
-            keys += _CONSOLIDATED
-            is_known = any((str(store), key) in self._seen for key in keys)
-        return store, [] if is_known else keys
+    return store, keys
+
+
+async def _read(store: Any, key: str) -> Any:
+    from zarr.core.buffer import default_buffer_prototype
+
+    return await store.get(key, default_buffer_prototype())
+
+
+async def _is_published(store: Any, key: str) -> bool:
+    """Whether consolidated metadata stands for this key, and has not just outlived its array."""
+    array, name = posixpath.split(key)
+    if (stored := await _read(store, _CONSOLIDATED[name])) is None:
+        return False
+    document = json.loads(stored.to_bytes())
+    listed = (document.get("consolidated_metadata") or document).get("metadata", ())
+    if key not in listed and array not in listed:
+        return False
+    return await _shows_any(store, array) or not await _shows_any(store, "")
+
+
+async def _shows_any(store: Any, folder: str) -> bool:
+    with contextlib.suppress(Exception):  # a web server lists nothing, and a bucket may refuse to
+        async for _ in store.list_dir(folder):
+            return True
+    return False
 
 
 def _is_consolidated_only(root: str, array: str) -> bool:

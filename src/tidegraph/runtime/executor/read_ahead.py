@@ -5,6 +5,8 @@ moved along by a fixed step. Only the graph's own loads are served, and only in 
 inputs. Such a load could have run at any time since its graph began, so an early read is one that
 it might have made itself. That is not so of a load that a user's code makes, or that runs such
 code or is given its result, since it may have just changed the store or waited for it to change.
+
+Nothing outside the array is asked for: NFS and proxies would remember that it was absent.
 """
 
 import asyncio
@@ -46,7 +48,7 @@ class _Array:
     depth: int = 0  # doubles while the step stays the same
     coming: dict[_Cell, Future[Any]] = field(default_factory=dict)
 
-    def look_ahead(self) -> None:
+    def look_ahead(self, grid: list[range]) -> None:
         """A load has ended. What was read ahead is kept only if it is still expected."""
         cells, size, last = sorted(self.cells), self.size, self.last
         self.cells, self.size, self.last = [], 0, cells
@@ -62,19 +64,28 @@ class _Array:
         coming = {}
         for ahead, cell in itertools.product(range(1, loads + 1), cells):
             later = tuple(at + ahead * by for at, by in zip(cell, step, strict=True))
-            coming[later] = self.coming.get(later) or self.read(later)
+            if len(later) == len(grid) and all(map(operator.contains, grid, later)):
+                coming[later] = self.coming.get(later) or self.read(later)
         self.coming = coming
 
 
-def _is_graphs_own(array: Any) -> bool:
-    """Whether a recipe is calling this load, and only xarray stands between it and Zarr."""
+def _graphs_own(array: Any) -> Any:
+    """The Zarr array, if a recipe is calling this load and only xarray stands between the two."""
     frame: Any = sys._getframe()
     while frame and frame.f_globals.get("__name__") in _GO_BETWEENS:
         frame = frame.f_back
     while type(array).__module__.startswith("xarray."):
         array = getattr(array, "_array" if hasattr(array, "_array") else "array", None)
     is_called = bool(frame) and frame.f_globals.get("__name__") == Interpreter.__module__
-    return is_called and type(array).__module__.startswith("zarr.")
+    return array if is_called and type(array).__module__.startswith("zarr.") else None
+
+
+def _grid(array: Any) -> list[range]:
+    """Its chunks, or its shards, along each axis. Empty if they are of uneven sizes."""
+    from tidegraph.graph.writes.zarr_cells import cell_shape_of  # which imports numpy
+
+    widths = cell_shape_of(array) or ()
+    return [range(-(-size // width)) for size, width in zip(array.shape, widths, strict=False)]
 
 
 class ReadAhead:
@@ -100,15 +111,15 @@ class ReadAhead:
         return original(*args, **named)
 
     def _load(self, original: Any, *args: Any, **named: Any) -> Any:
-        is_own = bool(args) and not self._has_inputs() and _is_graphs_own(args[0])
-        self._is_loading = is_own and self._is_literal()
+        source = _graphs_own(args[0]) if args and not self._has_inputs() else None
+        self._is_loading = source is not None and self._is_literal()
         try:
             return original(*args, **named)
         finally:
             self._is_loading = False
             for array in list(self._arrays.values()):
-                if array.cells:
-                    array.look_ahead()
+                if array.cells and source is not None:
+                    array.look_ahead(_grid(source))
 
     def _get(self, original: Any, path: Any, prototype: Any = None, byte_range: Any = None) -> Any:
         key = _CHUNK_KEY.fullmatch(path.path) if self._is_loading and byte_range is None else None
