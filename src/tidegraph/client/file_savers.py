@@ -40,6 +40,7 @@ from tidegraph.graph.writes import (
     skeletons,
     sources,
     staging,
+    zarr_appends,
     zarr_identity,
     zarr_layouts,
 )
@@ -324,7 +325,7 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
     for_graph = given["compute"] and is_lazy
     _saving_zarr.set((top, trees == [top]))
     own_writes.is_adding.set(not is_new or given.get("append_dim") is not None)
-    with holding(trees=trees, store=top, for_graph=for_graph):
+    with holding(trees=trees, store=top, for_graph=for_graph), zarr_appends.watching():
         result = original(*args, **kwargs)
     if is_lazy and addresses.is_local(root):
         # xarray computes a lazy variable of objects, and writes it from here.
@@ -406,13 +407,15 @@ def _opening(original: Any, *args: Any, **kwargs: Any) -> Any:
 
 
 def _delayed_close(original: Any, writes: Any, store: Any) -> Any:
-    if type(store).__name__ == "ZarrStore":
-        from tidegraph.graph.dask.late_writes import after_arrays  # which imports dask.array
+    if type(store).__name__ != "ZarrStore":
+        return original(writes, store)
+    from tidegraph.graph.dask import late_writes  # which imports dask.array
 
-        close = original.__globals__["_finalize_store"]
-        if (delayed := after_arrays(close, writes, store)) is not None:
-            return delayed
-    return original(writes, store)
+    close = original.__globals__["_finalize_store"]
+    if (delayed := late_writes.after_arrays(close, writes, store)) is None:
+        return original(writes, store)
+    record = zarr_appends.defer()
+    return delayed if record is None else late_writes.after(zarr_appends.finish, delayed, record)
 
 
 def _store_dask(original: Any, *, targets: Any, **kwargs: Any) -> Any:
@@ -449,6 +452,7 @@ def _iris_scheduler_type(original: Any) -> Any:
 _hooks: Final = Hooks(
     {
         **own_writes.HOOKS,
+        **zarr_appends.HOOKS,
         "fsspec.spec": own_writes.HOOKS["fsspec.spec"]
         | {"AbstractFileSystem.__reduce__": listings.sending},
         "xarray.backends.file_manager": {

@@ -30,3 +30,10 @@ def after_arrays(function: Any, arrays: Any, argument: Any) -> Delayed | None:
     keys = flatten([array.__dask_keys__() for array in arrays])  # type: ignore[no-untyped-call]
     task = Task(name, function, List(*map(TaskRef, keys)), argument)
     return DelayedWrites(name, HighLevelGraph.from_collections(name, {name: task}, arrays))  # type: ignore[no-untyped-call]
+
+
+def after(function: Any, writes: Any, argument: Any) -> Any:
+    """``function(result, argument)``."""
+    name = f"{function.__name__}-{uuid.uuid4()}"
+    task = Task(name, function, TaskRef(writes.key), argument)
+    return type(writes)(name, HighLevelGraph.from_collections(name, {name: task}, [writes]))

@@ -27,6 +27,7 @@ class FileWrites:
         self._must_end = False
         # What the plan took for granted, which an earlier graph may since have made untrue.
         self.premises: list[Callable[[], bool]] = []
+        self.on_beginning: list[Callable[[], None]] = []  # before any task can run
         self.on_launch: list[Callable[[], None]] = []
         self.remote: list[tuple[Any, str]] = []  # paths, each with its file system
 
@@ -75,6 +76,8 @@ class FileWrites:
     def _begin(self) -> None:
         self._must_end = True
         skeletons.reserve(set(self.targets), self)
+        for action in self.on_beginning:
+            action()
         for folder in self.folders:
             skeletons.open_folder(folder)
         for claim in self.withdrawn:
@@ -109,7 +112,8 @@ class FileWrites:
         skeletons.release(self)
         self._forget_remote()
         self.claims.let_go()
-        self.targets, self.handles, self.premises, self.on_launch = {}, [], [], []
+        self.targets, self.handles, self.premises = {}, [], []
+        self.on_beginning, self.on_launch = [], []
 
     def _forget_remote(self) -> None:
         """What this process knows of remote files is from before the workers wrote them."""

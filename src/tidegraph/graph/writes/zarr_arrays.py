@@ -20,7 +20,7 @@ from tidegraph.graph.dask.editing import Edits, from_here, renamed, with_last_ca
 from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.dask.task_spec import Task, TaskRef
 from tidegraph.graph.edges import Indexes
-from tidegraph.graph.writes import caches, zarr_cells, zarr_layouts, zarr_reads
+from tidegraph.graph.writes import caches, zarr_appends, zarr_cells, zarr_layouts, zarr_reads
 from tidegraph.graph.writes.claims import Claims
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.graph.writes.writers import STORE
@@ -151,6 +151,7 @@ def plan_stores(
     targets = [store.arguments["out"] for own in direct.values() for store in own]
     handles = list({id(x): x for x in itertools.chain(targets, *held.values())}.values())
     duties.premises.append(functools.partial(zarr_layouts.are_current, handles))
+    duties.on_beginning.append(functools.partial(zarr_appends.begin, handles))
     for handle in handles:
         store = unwrapped(handle.store)
         if caches.is_cached(file_system := getattr(store, "fs", None)):

@@ -80,9 +80,14 @@ def _compare(handle: Any, spelt: dict[str, Any], stored: Any) -> bool:
     cells = zarr_cells.cell_shape_of(handle) or [1] * len(old)
     if not any(was != now and was % cell for was, now, cell in zip(old, new, cells, strict=True)):
         return True  # no chunk that it would pad has more in it now
-    inner = getattr(handle, "async_array", None) or handle._async_array
-    object.__setattr__(inner, "metadata", handle.metadata.update_shape(new))  # as ``resize`` does
+    set_shape(handle, new)
     return False
+
+
+def set_shape(handle: Any, shape: tuple[int, ...]) -> None:
+    """As ``resize`` does, but only in the handle."""
+    inner = getattr(handle, "async_array", None) or handle._async_array
+    object.__setattr__(inner, "metadata", handle.metadata.update_shape(shape))
 
 
 def _document(metadata: Any) -> dict[str, Any]:

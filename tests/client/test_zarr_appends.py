@@ -1,0 +1,211 @@
+"""An append to Zarr that does not finish is undone, or written over, or stops the next."""
+
+import os
+import signal
+import subprocess
+import sys
+
+import cloudpickle
+import dask
+import dask.array as da
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+
+from tests.support.s3 import Bucket, s3_server
+from tests.support.waiting import eventually
+from tidegraph import Client, GraphError, LocalCluster
+
+pytestmark = pytest.mark.filterwarnings("ignore:Consolidated")
+cloudpickle.register_pickle_by_value(sys.modules[__name__])
+
+
+def days(start, stop, at_last=int, chunks=2):
+    def load(block):
+        if block[-1] == stop - 1:
+            at_last()
+        return block
+
+    values = da.arange(start, stop, chunks=chunks, dtype=float).map_blocks(load, meta=np.empty(0))
+    return xr.Dataset({"v": ("time", values)}, {"time": np.arange(start, stop)})
+
+
+def bad_file():
+    raise OSError("bad file")
+
+
+class Store:
+    def __init__(self, url, **options):
+        self.url, self.options = url, options
+        days(0, 4).to_zarr(url, **options)
+
+    def append(self, data, **more):
+        return data.to_zarr(self.url, append_dim="time", **self.options, **more)
+
+    def fail_lazily(self):
+        with pytest.raises(OSError, match="bad file"):
+            self.append(days(4, 8, bad_file), compute=False).compute()
+
+    def holds(self, count):
+        stored = xr.open_zarr(self.url, chunks=None, **self.options)
+        return stored.v.values.tolist() == stored.time.values.tolist() == list(range(count))
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with LocalCluster(2, lease=5) as own:
+        yield own
+
+
+@pytest.fixture(scope="module")
+def server():
+    with s3_server() as options:
+        yield options
+
+
+@pytest.fixture
+def local(client, tmp_path):
+    return Store(str(tmp_path / "a"))
+
+
+@pytest.fixture(params=["v3", "v2 group", pytest.param("s3", marks=pytest.mark.slow)])
+def store(request, client, tmp_path):
+    if request.param == "s3":
+        bucket = Bucket(request.getfixturevalue("server"))
+        return Store(f"{bucket.url}/a", **bucket.options)
+    options = {} if request.param == "v3" else {"zarr_format": 2, "group": "g"}
+    return Store(str(tmp_path / "a"), **options)
+
+
+def test_a_failed_append_is_undone(store, tmp_path):
+    with pytest.raises(OSError, match="has been undone"):
+        store.append(days(4, 10, bad_file))
+    assert store.holds(4)
+    store.append(days(4, 8))
+    assert store.holds(8) and not list(tmp_path.rglob(".unfinished*"))
+
+
+def test_an_append_that_xarray_rejects_half_way_is_undone(local):
+    with pytest.raises(ValueError, match="overlap"):
+        local.append(days(4, 10, chunks=3))
+    assert zarr.open_array(f"{local.url}/v").shape == (4,) and local.holds(4)
+
+
+def test_an_interrupted_append_is_undone(local, tmp_path):
+    def interrupt(pid=os.getpid()):  # noqa: B008
+        os.kill(pid, signal.SIGINT)
+        eventually((tmp_path / "over").exists)
+
+    with pytest.raises(KeyboardInterrupt):
+        local.append(days(4, 8, interrupt))
+    (tmp_path / "over").touch()
+    assert local.holds(4)
+
+
+def test_undoing_clears_the_rest_of_a_chunk_along_the_stored_axis(client, tmp_path):
+    def once_written():
+        eventually(lambda: zarr.open_array(tmp_path / "v")[0, 3] == 3)
+        bad_file()
+
+    days(0, 3).expand_dims("x").to_zarr(tmp_path)
+    more = days(3, 6, once_written, ((1, 2),)).expand_dims("x", axis=1)
+    with pytest.raises(OSError, match="bad file"):
+        more.to_zarr(tmp_path, append_dim="time")
+    array = zarr.open_array(tmp_path / "v")
+    assert array.shape == (1, 3)
+    array.resize((1, 4))
+    np.testing.assert_equal(array[0], [0, 1, 2, np.nan])
+
+
+def test_another_programs_append_is_not_undone(local):
+    def append_and_fail(path=f"{local.url}/time"):
+        code = f"import zarr; zarr.open_array({path!r}).append([99])"
+        subprocess.run([sys.executable, "-c", code], check=True)
+        bad_file()
+
+    with pytest.raises(OSError, match="bad file"):
+        local.append(days(4, 8, append_and_fail))
+    assert zarr.open_array(f"{local.url}/time")[-1] == 99
+
+
+def test_a_failed_lazy_append_stops_others_until_it_is_made_again(store):
+    store.fail_lazily()
+    for other in (days(8, 10), days(4, 6)):
+        with pytest.raises(GraphError, match=r"did not finish.*slice\(4, 8\)"):
+            store.append(other)
+    store.append(days(4, 10), compute=False).compute()
+    store.append(days(10, 12))
+    assert store.holds(12)
+
+
+@pytest.mark.parametrize("way", ["region", "resize"])
+def test_the_refusal_says_how_to_mend_it(local, way):
+    local.fail_lazily()
+    with pytest.raises(GraphError) as refusal:
+        local.append(days(8, 10))
+    if way == "region":
+        days(4, 8).to_zarr(local.url, region={"time": slice(4, 8)})
+        os.remove(str(refusal.value).partition("remove ")[2].partition(". To")[0])
+    else:
+        for name in ("time", "v"):
+            zarr.open_array(f"{local.url}/{name}").resize(4)
+        zarr.consolidate_metadata(local.url)
+    local.append(days(8 if way == "region" else 4, 10))
+    assert local.holds(10)
+
+
+def test_a_repeat_that_fails_keeps_what_was_written_since(local):
+    local.fail_lazily()
+    days(4, 8).to_zarr(local.url, region={"time": slice(4, 8)})
+    with pytest.raises(OSError, match="bad file"):
+        local.append(days(4, 8, bad_file))
+    assert local.holds(8)
+
+
+def test_without_coordinates_no_append_passes_for_a_repeat(client, tmp_path):
+    days(0, 4).drop_vars("time").to_zarr(tmp_path)
+    broken = days(4, 8, bad_file).drop_vars("time")
+    with pytest.raises(OSError, match="bad file"):
+        broken.to_zarr(tmp_path, append_dim="time", compute=False).compute()
+    with pytest.raises(GraphError, match="did not finish"):
+        days(8, 12).drop_vars("time").to_zarr(tmp_path, append_dim="time")
+
+
+def test_lazy_appends_may_make_room_for_regions_or_be_computed_together(store):
+    store.append(days(4, 8, bad_file), compute=False)
+    days(4, 8).to_zarr(store.url, region={"time": slice(4, 8)}, **store.options)
+    dask.compute(*(store.append(days(at, at + 2), compute=False) for at in (8, 10)))
+    store.append(days(12, 14), compute=False).compute(scheduler="sync")
+    store.append(days(14, 16))
+    assert store.holds(16)
+
+
+@pytest.mark.filterwarnings("ignore:this cluster has neither")
+@pytest.mark.parametrize("fails", [False, True])
+def test_a_detached_append_needs_no_client_to_finish(cluster, local, tmp_path, fails):
+    def at_last():
+        eventually((tmp_path / "gone").exists)
+        return fails and bad_file()
+
+    with Client(cluster) as first:
+        first.submit(local.append(days(4, 8, at_last), compute=False), detach=True)
+    (tmp_path / "gone").touch()
+    local.append(days(4 if fails else 8, 10))
+    assert local.holds(10)
+
+
+@pytest.mark.slow
+def test_a_killed_clients_append_is_written_over(client, local):
+    code = (
+        "import cloudpickle, os, sys, tidegraph\n"
+        "with tidegraph.Client(sys.argv[1]): cloudpickle.load(sys.stdin.buffer)(os.getpid())"
+    )
+
+    def work(pid):
+        local.append(days(4, 8, lambda: os.kill(pid, signal.SIGKILL) or bad_file()))
+
+    command = [sys.executable, "-c", code, client._connection.cluster_file]
+    assert subprocess.run(command, input=cloudpickle.dumps(work)).returncode == -signal.SIGKILL
+    local.append(days(4, 8))
+    assert local.holds(8)
