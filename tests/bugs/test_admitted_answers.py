@@ -77,10 +77,7 @@ def test_the_readers_of_a_generator_draw_different_numbers(client):
     [
         "",
         "; held = [generator]",
-        pytest.param(
-            "; import numpy; held = [generator := numpy.random.default_rng(0)]",
-            marks=open_bug("K8: it is NumPy's, and has another holder"),
-        ),
+        "; import numpy; held = [generator := numpy.random.default_rng(0)]",
     ],
 )
 def test_tasks_draw_different_numbers_from_a_modules_generator(rig, tmp_path, monkeypatch, more):
@@ -100,7 +97,6 @@ def test_tasks_draw_different_numbers_from_a_modules_generator(rig, tmp_path, mo
 
 
 UNWATCHED = {
-    "a counter": (lambda: [0], lambda held: held.append(0) or len(held)),
     "bits": (lambda: np.random.PCG64(0), lambda bits: bits.random_raw()),
     "a sequence": (lambda: np.random.SeedSequence(0), lambda seeds: seeds.spawn(1)[0].spawn_key),
     "an object": (
@@ -110,7 +106,6 @@ UNWATCHED = {
 }
 
 
-@open_bug("K8: each graph changes its own copy")
 @pytest.mark.parametrize("kind", UNWATCHED)
 def test_state_that_is_not_watched_is_not_repeated(client, kind):
     make, use = UNWATCHED[kind]

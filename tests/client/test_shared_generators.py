@@ -81,15 +81,17 @@ def test_so_does_a_later_call_of_a_map(client):
 def test_so_do_the_later_readers_of_a_scattered_one(client, kind):
     scattered = client.scatter(kind(0))
     for futures in (
-        client.map(draw, range(3), [scattered] * 3),
-        client.map(draw, range(3), generator=scattered),
+        client.map(draw, range(3), [client.scatter(kind(0))] * 3),
+        client.map(draw, range(3), generator=client.scatter(kind(0))),
     ):
         assert futures[0].result() == kind(0).random()
         with pytest.raises(TaskError, match="give each task a seed"):
             futures[2].result()
     assert client.compute(dask.delayed(draw)(0, scattered)) == (kind(0).random(),)
     with pytest.raises(TaskError, match="give each task a seed"):
-        client.compute(each(draw, scattered))
+        client.compute(dask.delayed(draw)(0, scattered))
+    with pytest.raises(TaskError, match="give each task a seed"):
+        client.compute(each(draw, client.scatter(kind(0))))
 
 
 def restarted(_, generator):
@@ -162,18 +164,23 @@ def test_each_task_may_choose_its_own_from_a_collection(way):
     assert ours == serial
 
 
-def test_so_may_each_call_of_a_map(client):
+MAPS = {
+    "closure": lambda c, gs: c.gather(c.map(lambda i: pick(i, gs), range(3))),
+    "keyword": lambda c, gs: c.gather(c.map(pick, range(3), generators=gs)),
+    "argument": lambda c, gs: c.gather(c.map(pick, range(3), [gs] * 3)),
+    "scattered": lambda c, gs: c.gather(c.map(pick, range(3), generators=gs)),
+    "scattered, in a graph": lambda c, gs: c.compute(each(pick, gs)),
+}
+
+
+@pytest.mark.parametrize("way", MAPS)
+def test_so_may_each_call_of_a_map_once(client, way):
     generators = np.random.default_rng(0).spawn(3)
     serial = [generator.random() for generator in copy.deepcopy(generators)]
-    scattered = client.scatter(generators)
-    for futures in (
-        client.map(lambda i: pick(i, generators), range(3)),
-        client.map(pick, range(3), generators=generators),
-        client.map(pick, range(3), [generators] * 3),
-        client.map(pick, range(3), generators=scattered),
-    ):
-        assert client.gather(futures) == serial
-    assert client.compute(each(pick, scattered)) == serial
+    given = client.scatter(generators) if "scattered" in way else generators
+    assert MAPS[way](client, given) == serial
+    with pytest.raises(TaskError, match="give each task a seed"):
+        MAPS[way](client, given)
 
 
 class Experiment(Model):

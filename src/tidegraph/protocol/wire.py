@@ -192,7 +192,10 @@ class Draw(Record):
 
     graph: int
     name: int
-    task: int
+    task: int  # or else a negative digest of its key, which is the same in any graph
+
+    def repeats(self, first: "Draw") -> bool:
+        return self == first or self.task == first.task < 0
 
 
 class CacheWrites(Record):

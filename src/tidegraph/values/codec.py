@@ -49,6 +49,7 @@ from tidegraph.values import (
     sentinels,
     sets,
     sharing,
+    streams,
     subclasses,
 )
 from tidegraph.values.computed import AMBIGUOUS, Computed
@@ -105,7 +106,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.from_pandas: list[Any] = []
         self.from_arrow: list[Any] = []  # buffers
         self.origin_of: origins.OriginOf | None = None
-        self.bits: set[int] = set()  # see ``randomness``
+        self.bits: randomness.Parts = {}
         self.departure = scripts.Departure()
         self._traced = 0
         self._trial = subclasses.Trial()
@@ -133,7 +134,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
         if randomness.is_method(obj):
             return obj.__reduce__()  # by its name
         if id(obj) in self.bits:
-            return randomness.reduce_bits(obj)
+            return randomness.reduce_bits(obj) if self.bits[id(obj)] else NotImplemented
         if type(obj) is Computed:
             raise TypeError(AMBIGUOUS)
         if isinstance(obj, set | frozenset):
@@ -147,6 +148,9 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return frames.reduce_pandas(obj)
         if (reduced := reduce_foreign(obj)) is not NotImplemented:
             return reduced
+        if streams.is_bare(obj):
+            self.bits[id(getattr(obj, "_seed_seq", None))] = False
+            return streams.reduce_bare(obj, self.name_stream(obj))
         if isinstance(type(obj), enum.EnumType):
             return classes.reduce_member(obj)
         reduced = subclasses.reduce_subclass(obj, self._trial)
@@ -182,6 +186,9 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             reduced = self._sharing_cells(obj, *reduced) if obj.__closure__ else reduced
             return scripts.attach(obj, reduced, self.departure, is_value=not self.redefines_classes)
         return reduced
+
+    def name_stream(self, source: Any) -> str | None:
+        return makers.name_of(source)
 
     def _sharing_cells(self, function: Any, make: Any, arguments: Any, *rest: Any) -> Any:
         """Cloudpickle gives each function new cells, which would part a ``nonlocal`` variable."""

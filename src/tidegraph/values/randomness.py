@@ -28,13 +28,16 @@ _KINDS: Final = frozenset(
         ("numpy.random._generator", "Generator"),
     }
 )
-_OURS: Final = "_is_watching"
+OURS: Final = "_is_watching"
 _LOOKS: Final = ("getstate", "get_state")
 _SEEDS: Final = ("seed", "setstate", "set_state")
 REFUSAL: Final = (
     "this task drew from a random generator that other tasks were given too. Each has a copy, so "
     "they would all draw the same numbers: give each task a seed, or a generator from spawn()"
 )
+
+Parts = dict[int, bool]
+"""The ids of the bits and sequences inside generators, and whether each is for ``reduce_bits``."""
 
 claim: Callable[[str, bytes], bool] | None = None
 """Set by an executor. Whether the running task may draw from this state, within this ``scope``."""
@@ -59,21 +62,18 @@ def is_method(obj: Any) -> bool:
     return type(obj) is types.MethodType and (is_generator(obj.__self__) or is_copy(obj.__self__))
 
 
-def reduce_refusing(generator: Any, bits: set[int]) -> tuple[Any, ...]:
-    """``bits`` are the ids of those that the pickler is to give to ``reduce_bits``."""
+def reduce_refusing(generator: Any, bits: Parts) -> tuple[Any, ...]:
     _note_bits(generator, bits)
     return _guarded, (_Plain(generator),)
 
 
-def reduce_watched(generator: Any, name: str | None, bits: set[int], among: str = "") -> Any:
+def reduce_watched(generator: Any, name: str | None, bits: Parts, among: str = "") -> Any:
     """A reduction, or ``NotImplemented``. ``name`` is that of the object, whatever its state.
 
     ``among`` takes the place of the running task's ``scope``.
     """
-    if not name:
-        return NotImplemented
-    _note_bits(generator, bits)
-    return _watch, (_Plain(generator), name, among)
+    _note_bits(generator, bits, is_guarded=bool(name))
+    return (_watch, (_Plain(generator), name, among)) if name else NotImplemented
 
 
 def reduce_bits(bits: Any) -> tuple[Any, ...]:
@@ -96,19 +96,12 @@ def refusing(value: Any) -> Any:
 
 def of_module(generator: Any, name: str) -> Any:
     """A copy to ``arm``. A module outlasts its graphs, so all its client's tasks are compared."""
-    _note_bits(generator, numpys := set[int]())
-    if numpys and sys.getrefcount(_bits(generator)) == 2:  # its own, and the argument
+    _note_bits(generator, parts := Parts())
+    if any(parts.values()) and sys.getrefcount(_bits(generator)) == 2:  # its own, and the argument
         generator = type(generator)(_watch_bits(_bits(generator)))
     made = _guarded(generator, name, "modules")
     disarm(made)
     return made
-
-
-def watch_in_place(generator: Any, name: str) -> Any:
-    """Like ``of_module``, for a ``random.Random``, whose class can be changed."""
-    generator.__class__ = _subclass(random.Random)
-    generator._name, generator._scope = name, "modules"
-    return generator
 
 
 def disarm(generator: Any) -> bool:
@@ -264,12 +257,14 @@ def _bits(generator: Any) -> Any:
 
 def _base(generator: Any) -> Any:
     kinds = type(generator).__mro__
-    return next(kind for kind in kinds if kind.__module__ != __name__ and _OURS not in vars(kind))
+    return next(kind for kind in kinds if kind.__module__ != __name__ and OURS not in vars(kind))
 
 
-def _note_bits(generator: Any, bits: set[int]) -> None:
-    if _is_new(generator) and _base(_bits(generator)).__module__.startswith("numpy."):
-        bits.add(id(_bits(generator)))
+def _note_bits(generator: Any, parts: Parts, is_guarded: bool = True) -> None:
+    if not isinstance(generator, random.Random):
+        is_numpys = _base(bits := _bits(generator)).__module__.startswith("numpy.")
+        parts[id(bits)] = is_guarded and is_numpys and _is_new(generator)
+        parts[id(bits._seed_seq)] = False
 
 
 class _Plain:
@@ -319,7 +314,7 @@ def _watching(kind: Any) -> Any:
 
     members = {"state": property(kind.state.__get__, seed), "__reduce__": reduce}
     # Dask chooses its array library by this module.
-    return type(kind.__name__, (kind,), {**members, "__module__": kind.__module__, _OURS: True})
+    return type(kind.__name__, (kind,), {**members, "__module__": kind.__module__, OURS: True})
 
 
 @functools.cache

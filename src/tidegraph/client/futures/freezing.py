@@ -45,7 +45,7 @@ def freeze(
     own = functools.cache(lambda: entangled.state_of(function))
     named: entangled.State | None = None
     allowance, is_always_whole = entangled.Allowance(), False
-    given = _Generators(function, *keywords.values(), is_map=not is_single)
+    given = _Generators(function, *keywords.values())
     for key, row in rows:
         try:
             if given.next_call(row):  # whose function and keywords must be other copies
@@ -94,13 +94,11 @@ def _supplied(value: object) -> bytes | None:
 class _Generators:
     """The random generators that the calls of a ``map`` are given, in each state: see ``draws``."""
 
-    def __init__(self, *common: Any, is_map: bool = False) -> None:
-        self.is_map = is_map
+    def __init__(self, *common: Any) -> None:
         self._calls = 0
         self._common = functools.cache(lambda: draws.to_choose_from(*common))
         self._row: tuple[Any, ...] = ()
         self._choices: set[int] | None = None  # of the row
-        self._lasting: set[int] = set()  # ids
         self._firsts: dict[tuple[int, bytes], tuple[int, object]] = {}
 
     @functools.cached_property
@@ -118,11 +116,6 @@ class _Generators:
         if self._firsts.setdefault(name, (self._calls, generator))[0] == self._calls:
             return False
         return not self.is_a_choice(generator)
-
-    def has_room_for(self, generator: Any) -> bool:
-        if len(self._lasting) < draws.MOST_LASTING:
-            self._lasting.add(id(generator))
-        return id(generator) in self._lasting
 
     def is_a_choice(self, generator: Any) -> bool:
         if self._choices is None:
@@ -142,6 +135,9 @@ class _Pickler(ValuePickler):
         self._given = given
         self._inputs = inputs
 
+    def name_stream(self, source: Any) -> str:
+        return draws.name_of(source)
+
     def reducer_override(self, obj: Any) -> Any:
         if randomness.is_generator(obj):
             return self._reduce_generator(obj)
@@ -149,27 +145,15 @@ class _Pickler(ValuePickler):
             return super().reducer_override(obj)
         is_late = obj.key.generator is not None and self._given.is_late(obj.key.generator)
         read = frozen.late_input_at if is_late else frozen.input_at
-        return self._in_map(read, (self._inputs.setdefault(obj.key, len(self._inputs)),))
+        return read, (self._inputs.setdefault(obj.key, len(self._inputs)),)
 
     def _reduce_generator(self, generator: Any) -> Any:
-        given = self._given
-        if given.is_late(generator):
+        if self._given.is_late(generator):
             return randomness.reduce_refusing(generator, self.bits)
-        if given.is_map and given.is_a_choice(generator):
-            name = draws.name_of(generator)
-            return self._in_map(*randomness.reduce_watched(generator, name, self.bits))
-        if given.is_map and not given.has_room_for(generator):
-            return NotImplemented
         name = draws.name_since_seeded(generator)
         if lend := lender.get():
             name = lend(generator, name)
         return randomness.reduce_watched(generator, name, self.bits, frozen.SUBMITTED)
-
-    def _in_map(self, make: Any, arguments: tuple[Any, ...]) -> Any:
-        given = self._given
-        return (
-            (frozen.in_map, (given.scope, make, *arguments)) if given.is_map else (make, arguments)
-        )
 
 
 class _DataPickler(_Pickler):

@@ -23,6 +23,7 @@ from tidegraph.graph.edges import Edges, Indexes
 from tidegraph.graph.probing import peek
 from tidegraph.values.codec import ATOMS, encode
 from tidegraph.values.randomness import is_generator
+from tidegraph.values.streams import is_bare
 
 if TYPE_CHECKING:
     from tidegraph.graph.dask.persisted import PersistedKey
@@ -349,7 +350,8 @@ class Scan:
         readers = edges.fan_out()
         for node in self.literals.intersection((readers > 1).nonzero()[0].tolist()):
             value = self.tasks[node]  # ``draws`` must see each task that is given a generator
-            if is_generator(value) or (readers[node] >= _POPULAR and _is_small(value)):
+            is_random = is_generator(value) or is_bare(value)
+            if is_random or (readers[node] >= _POPULAR and _is_small(value)):
                 inlined[node] = True
                 self.inlined[self.keys[node]] = self.tasks[node]
         if not self.inlined:

@@ -11,8 +11,6 @@ would repeat its numbers. One with the same key is the same collection computed 
 import contextlib
 import functools
 import itertools
-import re
-import secrets
 import sys
 import threading
 import types
@@ -22,16 +20,13 @@ from typing import Any, Final
 
 from tidegraph.graph.probing import peek
 from tidegraph.graph.recipes import entangled, frozen
+from tidegraph.graph.recipes.interpreter import is_chunks
 from tidegraph.values import randomness
 from tidegraph.values.codec import ATOMS
 from tidegraph.values.randomness import is_generator
 
 _FUTURE: Final = "tidegraph.client.futures.future", "Future"
 _FEW: Final = 256
-_TOKEN: Final = re.compile(r"[0-9a-f]{32}")
-
-MOST_LASTING: Final = 64
-"""Of one graph's or map's generators. Each task may have its own, and a first draw is slow."""
 
 
 class _Known:
@@ -72,8 +67,7 @@ def forget(generator: Any) -> None:
 def _lasting_key(key: Hashable, task: Any) -> Hashable:
     """Any but a chunk's or a fused task's, which Dask may name after whatever reads it."""
     is_fused = getattr(peek(task, "func", None), "__name__", "") == "_execute_subgraph"
-    is_chunk = not isinstance(key, str) and _TOKEN.search(str(key))
-    return None if is_fused or is_chunk else key
+    return None if is_fused or is_chunks(key) else key
 
 
 def _name_unless_repeated(generator: Any, key: Hashable) -> str | None:
@@ -153,7 +147,6 @@ class Users:
         self._lasting: dict[int, tuple[str | None, object]] = {}  # names, by id
         self._firsts: dict[int, tuple[Hashable, object]] = {}  # by id
         self._offered: dict[int, object] = {}  # by id
-        self._names: dict[int, tuple[str, object]] = {}  # by id
 
     def late(self, holder: Any, held: Sequence[Any]) -> list[int]:
         """The ids of those among its generators that an earlier task was given."""
@@ -161,12 +154,11 @@ class Users:
         firsts = (self._firsts.setdefault(id(each), (self.task, each)) for each in meant)
         return [id(each) for task, each in firsts if task != self.task]
 
-    def reduce(self, holder: Any, generator: Any, bits: set[int]) -> Any:
+    def reduce(self, holder: Any, generator: Any, bits: randomness.Parts) -> Any:
         """For a copy that is not refusing."""
         if not self._is_meant(holder, generator):
-            name = self._names.setdefault(id(generator), (secrets.token_hex(8), generator))[0]
-            return randomness.reduce_watched(generator, name, bits)
-        if id(generator) not in self._lasting and len(self._lasting) < MOST_LASTING:
+            return randomness.reduce_watched(generator, name_since_seeded(generator), bits)
+        if id(generator) not in self._lasting:
             key = _lasting_key(*self.named(self.task))
             lasting = None if key is None else _name_unless_repeated(generator, key)
             self._lasting[id(generator)] = lasting, generator

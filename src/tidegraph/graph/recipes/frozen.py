@@ -14,7 +14,7 @@ from tidegraph.values.codec import Verbatim, decode, recode
 SUPPLIED: Final = b"="
 """In place of a function: the call's value is its arguments, encoded as the client sent them."""
 
-SUBMITTED: Final = "submitted"  # one scope for all the calls that were submitted singly
+SUBMITTED: Final = "submitted"  # one scope for all of a client's calls
 
 _inputs: Final[ContextVar[list[Any]]] = ContextVar("inputs")
 
@@ -47,12 +47,6 @@ def run(
         return called(*given, **named or {})
     finally:
         randomness.scope = ""
-
-
-def in_map(scope: str, make: Any, *arguments: Any) -> Any:
-    """Unpickles what may hold a generator that other calls of the same ``map`` have too."""
-    randomness.scope = scope
-    return make(*arguments)
 
 
 def input_at(index: int) -> Any:

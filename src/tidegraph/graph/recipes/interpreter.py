@@ -9,6 +9,7 @@ for each run, so a rerun cannot see what the last run did to it.
 import functools
 import marshal
 import operator
+import re
 import sys
 import threading
 import types
@@ -19,7 +20,7 @@ from typing import Any, Final, NamedTuple
 from tidegraph.graph import once
 from tidegraph.graph.recipes import blobs
 from tidegraph.graph.recipes import instructions as op
-from tidegraph.values import origins
+from tidegraph.values import origins, randomness, streams
 from tidegraph.values.codec import ATOMS, decode, recode
 from tidegraph.values.generators import Unstarted
 
@@ -69,6 +70,8 @@ class Interpreter:
         self._blobs: OrderedDict[int, tuple[Any, int]] = OrderedDict()  # parsed, and their sizes
         self._cached_bytes = 0
         self._trail: list[Hashable] = []  # the fused steps that an exception has passed through
+        self._step: tuple[bytes, int] | None = None  # of a chain: its names, and which is running
+        self._fused: Any = None  # the latest task and step to have run what Dask had fused
         self._groups: list[Any] = []  # of the running call's entangled literals
         self._running: tuple[list[Any], int] = [], 0  # an expression, and how many inputs it has
         self._calling: list[Any] = []  # the part of it whose function was called last
@@ -148,6 +151,14 @@ class Interpreter:
         key: Hashable = names[task % blobs.NAMES_PER_BLOCK]
         return key
 
+    def lasting_key(self) -> Hashable:
+        """That of the call which is running, if it would be the same in any graph. Or None."""
+        if self._fused == (self._task(), self._step):
+            return None
+        step = self._step
+        key = blobs.decode_names(step[0])[step[1]] if step else self.key(self._task())
+        return None if is_chunks(key) else key
+
     def take_trail(self) -> bytes:
         """After ``run`` has raised: the keys of the fused steps that did, outermost first."""
         trail, self._trail = self._trail[::-1], []
@@ -177,11 +188,16 @@ class Interpreter:
         return self.run(recipes[-1], inputs)
 
     def _run_step(self, names: bytes, step: int, recipe: bytes, inputs: list[Any]) -> Any:
+        outer, self._step = self._step, (names, step)
         try:
             result = self.run(recipe, inputs)
+            if randomness.opened or streams.watched:
+                streams.settle()
         except BaseException:
             self._trail.append(blobs.decode_names(names)[step])
             raise
+        finally:
+            self._step = outer
         self._running = [], 0  # the next may be a flat call
         return result
 
@@ -212,6 +228,7 @@ class Interpreter:
             routine = items.pop(0)
             names, steps = self._routine(routine) if type(routine) is int else routine
             parameters = len(items)
+            self._fused = self._task(), self._step
             try:
                 for step in steps:
                     items.append(evaluate(step, items) if type(step) is list else step)
@@ -326,6 +343,11 @@ def load_shared(reference: int) -> Any:
 def load_copy(reference: int, _serial: int) -> Any:
     """Stands for a closure that looks like an earlier one, but whose state is its own."""
     return _decoding.interpreter.copy(reference)
+
+
+def is_chunks(key: Hashable) -> bool:
+    """Whether this is a key of an array, bag or frame, which Dask may name after its reader."""
+    return not isinstance(key, str) and re.search(r"[0-9a-f]{32}", str(key)) is not None
 
 
 def is_private(recipe: Blob) -> bool:

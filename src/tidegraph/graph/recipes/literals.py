@@ -315,6 +315,9 @@ class _Pickler(ValuePickler):
         # have their globals in common only within one pickle.
         self._whole = whole
 
+    def name_stream(self, source: Any) -> str:
+        return draws.name_of(source)
+
     def reducer_override(self, obj: Any) -> Any:
         if isinstance(obj, _DEFINITIONS):
             if not self._whole and entangled.travels_by_value(obj):

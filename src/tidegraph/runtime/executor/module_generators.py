@@ -1,4 +1,4 @@
-"""Watch the random generators that are globals of the analyst's own modules.
+"""Watch the random generators that the analyst's own modules hold or seed.
 
 Each executor imports a module afresh, so with a fixed seed they would all draw the same numbers.
 Draws that are made during an import are rightly the same everywhere, and do not count.
@@ -6,18 +6,23 @@ Draws that are made during an import are rightly the same everywhere, and do not
 
 import functools
 import gc
+import itertools
 import random
 import sys
 import zipimport
+from collections.abc import Iterator
 from importlib.machinery import ModuleSpec, SourceFileLoader
-from types import MethodType, ModuleType
+from types import FunctionType, ModuleType
 from typing import Any, Final
 
-from tidegraph.values import randomness
+from tidegraph.values import randomness, streams
 
 _ONLY_ITS_MODULE: Final = 2  # references, with the argument of ``getrefcount``
+_MOST_SEARCHED: Final = 20_000  # objects of one module, nearest first
+_SCOPE: Final = "modules"
 
 _undrawn: Final[list[Any]] = []
+_unmoved: Final[list[streams.Stream]] = []
 _importing: Final[list[ModuleType]] = []
 
 
@@ -29,28 +34,66 @@ def watch(spec: ModuleSpec) -> None:
 def _execute(loader: Any, module: ModuleType) -> None:
     if not _importing:
         _undrawn[:] = filter(randomness.disarm, _undrawn)
+        _unmoved[:] = [x for x in streams.watched if x.is_modules and not x.has_moved()]
+        for source in _shared_sources():
+            if streams.was_seeded(source):  # by the task that imports
+                streams.watched[:] = [x for x in streams.watched if x.source is not source]
+            streams.mark(source)
     _importing.append(module)
     try:
         type(loader).exec_module(loader, module)
         _replace_generators(module)
+        _watch_the_rest(module)
     finally:
         _importing.remove(module)
-        for generator in () if _importing else _undrawn:
-            randomness.arm(generator)
+        if not _importing:
+            for generator in _undrawn:
+                randomness.arm(generator)
+            for stream in _unmoved:
+                stream.begin()
 
 
 def _replace_generators(module: ModuleType) -> None:
-    """One that anything else holds must stay the same object, which only Python's own can."""
+    """With copies that raise before they draw. One that anything else holds must stay as it is."""
     named = vars(module)
     for name in [name for name in list(named) if randomness.is_generator(named.get(name))]:
         if sys.getrefcount(named[name]) == _ONLY_ITS_MODULE:
             named[name] = randomness.of_module(named[name], f"{module.__name__}.{name}")
             _undrawn.append(named[name])
-        elif type(named[name]) is random.Random and not _is_seeded_unseen(named[name]):
-            _undrawn.append(randomness.watch_in_place(named[name], f"{module.__name__}.{name}"))
 
 
-def _is_seeded_unseen(generator: random.Random) -> bool:
-    """A method that has been bound already is not that of its new class."""
-    bound = (holder for holder in gc.get_referrers(generator) if type(holder) is MethodType)
-    return any(getattr(method, "__name__", "") in ("seed", "setstate") for method in bound)
+def _watch_the_rest(module: ModuleType) -> None:
+    shared = _shared_sources()
+    found = [(x, "shared") for x in shared if streams.was_seeded(x)]
+    seeded = {id(x) for x, _ in found}
+    streams.watched[:] = [x for x in streams.watched if id(x.source) not in seeded]
+    known = {*map(id, shared), *(id(x.source) for x in streams.watched)}
+    held = enumerate(_sources_in(module))
+    found += [(x, f"{module.__name__} {at}") for at, x in held if id(x) not in known]
+    new = [streams.Stream(source, name, _SCOPE, is_modules=True) for source, name in found]
+    streams.watched.extend(new)
+    _unmoved.extend(new)
+
+
+def _shared_sources() -> list[Any]:
+    """Those behind ``random.random`` and ``numpy.random.normal``."""
+    numpys = getattr(sys.modules.get("numpy.random.mtrand"), "_rand", None)
+    return [vars(random)["_inst"], *([numpys._bit_generator] if numpys else [])]
+
+
+def _sources_in(module: ModuleType) -> Iterator[Any]:
+    items = [value for name, value in vars(module).copy().items() if not name.startswith("__")]
+    seen = set()
+    for item in itertools.islice(items, _MOST_SEARCHED):  # which grows
+        kind = type(item)
+        if id(item) in seen or issubclass(kind, ModuleType) or randomness.is_copy(item):
+            continue
+        seen.add(id(item))
+        if kind is random.Random or streams.is_bare(item):
+            yield item
+        elif kind is FunctionType:
+            items += item.__closure__, item.__defaults__, item.__kwdefaults__
+        elif not issubclass(kind, type):
+            items += filter(gc.is_tracked, gc.get_referents(item)[:_MOST_SEARCHED])
+        elif item.__module__ == module.__name__:
+            items += vars(item).values()

@@ -13,6 +13,7 @@ from xxhash import xxh3_64_intdigest
 
 from tidegraph.graph.recipes import cached_copies, fencing, listings, module_caches, unlisted
 from tidegraph.graph.recipes.environment import MODULES_BLOB, Environment, unpack_preamble
+from tidegraph.graph.recipes.frozen import SUBMITTED
 from tidegraph.graph.recipes.interpreter import Interpreter, RecipeError, is_private
 from tidegraph.protocol.begun import Run, SetAside
 from tidegraph.protocol.names import NONE_SIZE, client_of, fencing_token
@@ -67,6 +68,7 @@ from tidegraph.values import (
     heirs,
     origins,
     randomness,
+    streams,
 )
 from tidegraph.values.classes import Namespace
 from tidegraph.values.codec import recode
@@ -224,8 +226,8 @@ class Runner:
                 stage = _RUNNING
                 result = call(recipe, inputs)
                 del inputs
-                if randomness.opened:
-                    randomness.settle()
+                if randomness.opened or streams.watched:
+                    streams.settle()
                 if (took := clock() - began) > BRIEF_SECONDS:
                     notices.after_success(took, journal)
                 if files.run:
@@ -291,7 +293,7 @@ class Runner:
     def _failure(self, error: BaseException, stage: Stage, position: int) -> bytes:
         opened = self._graph.opened
         notices.after_failure()
-        randomness.forget()
+        streams.forget()
         if isinstance(error, OSError) and (unseen := self._switcher.unseen):
             with contextlib.suppress(Exception):
                 error.add_note(f"This worker cannot see {unseen}, where relative paths start.")
@@ -355,7 +357,16 @@ class Runner:
         return f"{self._graph.environment.client}-{self._graph.id:x}-{self._task}", self._assignment
 
     def claim(self, scope: str, state: bytes) -> bool:
-        """As ``values.randomness`` wants it. Steps that are fused have a copy each."""
+        """As ``values.randomness`` wants it. A later graph's call may, if it has the same key."""
+        if not self._claim(scope, state, self._task):
+            return False
+        key = None if scope or not self._graph.opened else self._graph.opened[0].lasting_key()
+        return key is None or self._claim(
+            SUBMITTED, state, ~(xxh3_64_intdigest(ascii(key).encode()) >> 2)
+        )
+
+    def _claim(self, scope: str, state: bytes, task: int) -> bool:
+        """Steps that are fused have a copy each."""
         graph = self._graph
         among = f"{graph.environment.client} {client_of(graph.id)} {scope or graph.id} "
         name = xxh3_64_intdigest(among.encode() + state) >> 1
@@ -364,7 +375,7 @@ class Runner:
         if name in self._drawn[1]:
             return False
         self._drawn[1].add(name)
-        answer, _ = self._channel.ask(WantDraw(graph.id, name, self._task))
+        answer, _ = self._channel.ask(WantDraw(graph.id, name, task))
         self._await_lease()
         return isinstance(answer, Blob) and answer.data is not None
 

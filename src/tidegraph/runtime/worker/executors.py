@@ -215,10 +215,12 @@ class Executor:
             self._pool.printed(message)
 
     def _ask_to_draw(self, draw: Draw) -> None:
-        if client_of(draw.graph) != self.client or draw.name >> 63 or draw.task >> 31:
+        if client_of(draw.graph) != self.client or draw.name >> 63 or abs(draw.task) >> 63:
             raise ValueError("an impossible draw")
         self.awaits_blob = True
-        self._pool.blobs.draws.ask(draw, lambda first: self._give(b"" if first == draw else "no"))
+        self._pool.blobs.draws.ask(
+            draw, lambda first: self._give(b"" if draw.repeats(first) else "no")
+        )
 
     def _tell_of_file(self, news: FileNews, unanswered: bool) -> None:
         run, file = news.run, news.file
