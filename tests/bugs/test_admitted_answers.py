@@ -185,7 +185,6 @@ def test_an_object_in_two_results_is_one_to_their_reader(client, kind):
         expect(same.compute(), "the reader was given two objects")
 
 
-@open_bug("V24: a global with so many objects is not looked at")
 def test_a_function_that_comes_back_sees_a_very_large_global(client, monkeypatch):
     script = vars(sys.modules["__main__"])
     monkeypatch.setitem(script, "NUMBERS", list(range(500_000)))

@@ -13,6 +13,7 @@ from tidegraph import TaskError
 BARE = {
     "bits": (np.random.PCG64, lambda bits: np.random.Generator(bits).random()),
     "older bits": (np.random.MT19937, lambda bits: bits.random_raw()),
+    "counting bits": (np.random.Philox, lambda bits: np.random.RandomState(bits).rand()),
     "a sequence": (np.random.SeedSequence, lambda seeds: seeds.spawn(1)[0].spawn_key),
     "an object": (
         lambda seed: types.SimpleNamespace(generator=np.random.default_rng(seed)),

@@ -23,6 +23,7 @@ from tidegraph.values import classes, definitions, randomness, scripts
 from tidegraph.values.codec import Parts, ValuePickler, decode, encode
 
 _MOST_BYTES: Final = 2 << 20  # of them all, since they travel in the preamble
+_HOPELESS: Final = 8 * _MOST_BYTES  # as a digest counts them, which repeats what is shared
 
 _lock: Final = threading.RLock()
 _digests: Final["weakref.WeakKeyDictionary[Any, bytes]"] = weakref.WeakKeyDictionary()
@@ -127,7 +128,7 @@ def _is_new(name: scripts.Global, digest: bytes) -> bool:
 
 def _value_of(name: scripts.Global) -> bytes:
     """Nothing if it is too large. That is remembered, since every reader would find it again."""
-    if name.is_large or _too_large.get(name) == name.stamp:
+    if name.size > _HOPELESS or _too_large.get(name) == name.stamp:
         return b""
     named: set[type] = set()
     encoded = _encoded(vars(sys.modules["__main__"]).get(name.name), named)

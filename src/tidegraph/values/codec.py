@@ -175,7 +175,7 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             elif randomness.is_generator(obj) or randomness.is_copy(obj):
                 name = randomness.name_of_untouched(obj) or makers.name_of(obj)
                 return randomness.reduce_watched(obj, name, self.bits)
-        elif str(type(obj).__module__).startswith("numba."):
+        elif type(obj).__name__ in compiled.KINDS:
             compiled.check(obj)
         reduced = super().reducer_override(obj)
         if isinstance(obj, type) and reduced is not NotImplemented:

@@ -13,13 +13,14 @@ from typing import Any, Final
 
 from tidegraph.values import authors, digests, unsent
 
+KINDS: Final = frozenset({"CPUDispatcher", "DUFunc", "GUFunc"})
 _LITERAL: Final = re.compile(r"@\.const\.array\.data\S* = .*|(?<=[ (<])-?(?:0x\w+|\d[\d.e+-]*)")
 
 _checked: Final = weakref.WeakKeyDictionary[Any, dict[str, Any]]()
 
 
 def check(obj: Any, callers: tuple[Any, ...] = ()) -> dict[str, Any]:
-    """``obj`` is any of numba's objects. Gives a mark of each of its constants."""
+    """``obj`` is of one of ``KINDS``. Gives a mark of each of its constants."""
     builder = getattr(obj, "__dict__", {}).get("gufunc_builder")
     dispatcher: Any = builder.nb_func if builder else getattr(obj, "_dispatcher", obj)
     function: Any = getattr(dispatcher, "__dict__", {}).get("py_func")

@@ -1,7 +1,9 @@
 """Tell whether an object has changed, within one process, by pickling it to nowhere."""
 
 import contextlib
+import functools
 import itertools
+import marshal
 import math
 import pickle
 import sys
@@ -15,6 +17,13 @@ from xxhash import xxh3_128
 from tidegraph.values import arrays, definitions, randomness
 from tidegraph.values.foreign import reduce_foreign
 
+_IMMUTABLE_TYPE: Final = 1 << 8
+_XARRAYS: Final = frozenset({"_variables", "_variable", "_coords", "_attrs", "_name"})  # no caches
+_CONTAINERS: Final = (dict, list, tuple, set)
+_ATOMS: Final = frozenset({int, float, bool, str, bytes, type(None)})
+_ATTEMPTS: Final = (1 << 18, True), (1 << 27, False), (math.inf, True)
+"""Bytes of objects. A memo takes most of a pickler's time, but cycles and much sharing need it."""
+
 _counter: Final = itertools.count()
 _numbers: Final = weakref.WeakKeyDictionary[Any, int]()  # since an id may be used again
 
@@ -22,27 +31,28 @@ _numbers: Final = weakref.WeakKeyDictionary[Any, int]()  # since an id may be us
 class Digest:
     """Of a value, less the insides of functions and classes.
 
-    Objects take far longer than the memory of arrays, so each has a limit, in bytes.
+    One that is ``outward`` also leaves out where objects keep their caches, which reading fills.
     """
 
-    def __init__(
-        self, value: Any, of_objects: float = math.inf, of_arrays: float = math.inf
-    ) -> None:
-        self.value: bytes | None = None  # if it can be pickled, within the limits
-        self.is_large = False
-        reader = _Reader(_Sink(of_objects, of_arrays))
-        try:
-            reader.dump(value)
-            self.value = reader.sink.state.digest()
-        except Exception as error:
-            self.is_large = isinstance(error, _TooLarge)
-        self.functions, self.buffers = reader.functions, reader.sink.buffers
-        self.has_graph = reader.has_graph
+    def __init__(self, value: Any, *, outward: bool = False) -> None:
+        self.value: bytes | None = None  # if it can be pickled
+        for limit, has_memo in _ATTEMPTS:
+            reader = (_Outward if outward else _Reader)(_Sink(limit))
+            reader.fast = not has_memo
+            try:
+                reader.dump(value)
+                self.value = reader.sink.state.digest()
+            except Exception as error:
+                if isinstance(error, _TooLarge) or not has_memo:
+                    continue
+            break
+        self.functions, self.has_graph = reader.functions, reader.has_graph
+        self.size, self.buffers = reader.sink.size, reader.sink.buffers
 
 
 def ids_within(value: Any, of_objects: float) -> set[int]:
     """Of what it holds, as far as the limit, other than through functions and classes."""
-    reader = _Reader(_Sink(of_objects, math.inf), reads_arrays=False)
+    reader = _Reader(_Sink(of_objects), reads_arrays=False)
     with contextlib.suppress(Exception):
         reader.dump(value)
     return set(reader.memo.copy())
@@ -53,21 +63,20 @@ class _TooLarge(Exception):
 
 
 class _Sink:
-    def __init__(self, of_objects: float, of_arrays: float) -> None:
+    def __init__(self, of_objects: float) -> None:
         self.state = xxh3_128()
         self.buffers: set[bytes] = set()  # a digest of each
-        self._for_objects, self.for_arrays = of_objects, of_arrays
+        self._for_objects, self.size = of_objects, 0
 
     def write(self, data: Any) -> None:
         self._for_objects -= len(data)
+        self.size += len(data)
         if self._for_objects < 0:
             raise _TooLarge
         self.state.update(data)
 
     def add(self, buffer: pickle.PickleBuffer) -> None:
-        self.for_arrays -= len(data := buffer.raw())
-        if self.for_arrays < 0:
-            raise _TooLarge
+        self.size += len(data := buffer.raw())
         self.buffers.add(digest := xxh3_128(data).digest())
         self.state.update(digest)
 
@@ -97,11 +106,37 @@ class _Reader(pickle.Pickler):
         if issubclass(kind, getattr(sys.modules.get("numpy"), "ndarray", ())):
             if not (self._reads_arrays or obj.dtype.hasobject):
                 return int, ()
-            if arrays.without_repeats(obj).nbytes > self.sink.for_arrays:
-                raise _TooLarge
+            is_objects = obj.dtype.kind == "O" and kind.__name__ == "ndarray"
+            if is_objects and set(map(type, items := obj.ravel().tolist())) <= _ATOMS:
+                return int, (pickle.PickleBuffer(marshal.dumps([obj.shape, items], 2)),)
             return arrays.reduce_array(obj)
         if randomness.is_generator(obj) or randomness.is_copy(obj):
             return int, (randomness.save(obj),)
         if str(kind.__module__).startswith("dask.") and hasattr(kind, "__dask_graph__"):
             self.has_graph = True
         return reduce_foreign(obj) if kind.__module__ == "h5py._hl.dataset" else NotImplemented
+
+
+class _Outward(_Reader):
+    """Sees containers and public attributes. ``Digest.buffers`` has the arrays."""
+
+    def __init__(self, sink: _Sink) -> None:
+        super().__init__(sink, reads_arrays=False)
+
+    def reducer_override(self, obj: Any) -> Any:
+        kind = type(obj)
+        if (reduced := super().reducer_override(obj)) is not NotImplemented:
+            return reduced
+        is_standard = str(kind.__module__).partition(".")[0] in sys.stdlib_module_names
+        if is_standard or kind.__flags__ & _IMMUTABLE_TYPE or issubclass(kind, _CONTAINERS):
+            return NotImplemented
+        state: Any = object.__getstate__(obj)
+        public = [
+            (name, value)
+            for part in (state if type(state) is tuple else (state,))
+            for name, value in (part or {}).items()
+            if name[:1] != "_" or (name in _XARRAYS and (type(value) is not dict or value))
+            if value is not None
+            and type(getattr(kind, name, None)) is not functools.cached_property
+        ]
+        return int, (), public

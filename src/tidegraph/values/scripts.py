@@ -27,8 +27,7 @@ _DEFINITIONS: Final = (types.ModuleType, type, types.FunctionType, types.Builtin
 _MOST_ITEMS: Final = 1000
 _LONGEST_TEXT: Final = 4096
 _ERA: Final = 8  # bytes
-_MOST_PICKLED: Final = 1 << 20  # bytes of a global's objects that are looked at
-_MOST_STAMPED: Final = 64 << 20  # and of its arrays, by a client, which does so for every reader
+_MOST_SEARCHED: Final = 1 << 20  # bytes of a result's objects, for a global among them
 
 _Look = list[Any] | bytes | None  # all of a plain value, a digest of another, or else nothing
 _Maker = Callable[[], Any] | None
@@ -54,7 +53,8 @@ class Global:
     def __init__(self, name: str) -> None:
         self.name = name
         self.stamp = b""  # when it was last looked at
-        self.is_large = self.has_graph = False
+        self.size, self.has_graph = 0, False
+        self._outward: bytes | None = None
         self.holders: Callable[[], object] = lambda: None  # what kept data that may name it holds
         self._is_same: Callable[[Any], bool] = lambda _: False
         self._buffers: set[bytes] = set()
@@ -64,18 +64,21 @@ class Global:
         """A stamp that changes with it, or only when it is bound again if it has no digest.
 
         Reading may fill caches that show in a digest, so it begins with an era, which changes only
-        if the name is bound again or an array is overwritten. It is empty if the name is deleted.
+        if the name is bound again, or an array, a container or a public attribute changes. It is
+        empty if the name is deleted.
         """
         now = vars(sys.modules["__main__"])
         if self.name not in now:
             self.stamp, self._is_same = b"", lambda _: False
-        elif not ((is_same := self._is_same(value := now[self.name])) and self.is_large):
-            digest = digests.Digest(value, _MOST_PICKLED, _MOST_STAMPED)
+        else:
+            is_same, digest = self._is_same(value := now[self.name]), digests.Digest(value)
             if digest.value is None:
                 self._era += not is_same
             elif digest.value != self.stamp[_ERA:]:
-                self._era += not (is_same and self._buffers <= digest.buffers)
-            self.is_large, self._buffers = digest.is_large, digest.buffers
+                before, self._outward = self._outward, digests.Digest(value, outward=True).value
+                is_read = before == self._outward and self._buffers <= digest.buffers
+                self._era += not (is_same and is_read)
+            self.size, self._buffers = digest.size, digest.buffers
             self._is_same, self.has_graph = _recogniser(value), digest.has_graph
             self.stamp = self._era.to_bytes(_ERA) + (digest.value or b"")
         return self.stamp
@@ -193,14 +196,14 @@ class Departure:
         if type(look) is not bytes:
             return look is not None and look == _look(value, met)
         if id(value) not in self._digests:
-            self._digests[id(value)] = digests.Digest(value, _MOST_PICKLED)
+            self._digests[id(value)] = digests.Digest(value)
         met += (digest := self._digests[id(value)]).functions
         may_change = getattr(type(value), "__hash__", None) in (None, object.__hash__)
         return look == digest.value and not (may_change and id(value) in self._held)
 
     @functools.cached_property
     def _held(self) -> set[int]:
-        return digests.ids_within(self._value, _MOST_PICKLED)
+        return digests.ids_within(self._value, _MOST_SEARCHED)
 
 
 def attach(
@@ -288,7 +291,7 @@ def _fill(function: Any, definition: tuple[str, int, bool, dict[str, bytes], Any
 def _whole_look(value: Any, met: list[Any]) -> _Look:
     if (look := _look(value, met)) is not None:
         return look
-    met += (digest := digests.Digest(value, _MOST_PICKLED)).functions
+    met += (digest := digests.Digest(value)).functions
     return digest.value
 
 

@@ -13,6 +13,7 @@ from typing import Any, Final
 
 from tidegraph.values import randomness
 
+_BARE: Final = frozenset({"SeedSequence", "MT19937", "PCG64", "PCG64DXSM", "Philox", "SFC64"})
 _USES: Final = ("spawn", "random_raw", "advance", "capsule", "ctypes", "cffi")
 
 watched: Final[list["Stream"]] = []
@@ -116,10 +117,7 @@ _Random: Final[Any] = type(
 
 def is_bare(obj: Any) -> bool:
     """Whether it is one of NumPy's own ``BitGenerator``s or a ``SeedSequence``."""
-    if not str(type(obj).__module__).startswith("numpy.random."):
-        return False
-    numpys = sys.modules["numpy.random"]
-    return isinstance(obj, numpys.BitGenerator | numpys.SeedSequence)
+    return type(obj).__name__ in _BARE and type(obj).__module__.startswith("numpy.random.")
 
 
 def reduce_bare(source: Any, name: str | None) -> Any:

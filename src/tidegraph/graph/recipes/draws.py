@@ -19,7 +19,7 @@ from collections.abc import Callable, Hashable, Iterable, Sequence
 from typing import Any, Final
 
 from tidegraph.graph.probing import peek
-from tidegraph.graph.recipes import entangled, frozen
+from tidegraph.graph.recipes import entangled
 from tidegraph.graph.recipes.interpreter import is_chunks
 from tidegraph.values import randomness
 from tidegraph.values.codec import ATOMS
@@ -32,7 +32,6 @@ _FEW: Final = 256
 class _Known:
     def __init__(self, generator: Any, number: int) -> None:
         self.generator, self.name = generator, f"submitted-{number}"
-        self.first: tuple[bytes, Hashable] = b"", None  # a state, and the key first given it
 
 
 _known: Final[dict[int, _Known]] = {}  # by the generator's id
@@ -64,20 +63,10 @@ def forget(generator: Any) -> None:
         _known.pop(id(generator), None)
 
 
-def _lasting_key(key: Hashable, task: Any) -> Hashable:
-    """Any but a chunk's or a fused task's, which Dask may name after whatever reads it."""
+def _is_lasting(key: Hashable, task: Any) -> bool:
+    """Any key but a chunk's or a fused task's, which Dask may name after whatever reads it."""
     is_fused = getattr(peek(task, "func", None), "__name__", "") == "_execute_subgraph"
-    return None if is_fused or is_chunks(key) else key
-
-
-def _name_unless_repeated(generator: Any, key: Hashable) -> str | None:
-    with _naming:
-        name, state = name_since_seeded(generator), randomness.state_of(generator)
-        if (known := _known[id(generator)]).first[0] != state:
-            known.first = state, key
-        elif known.first[1] == key:
-            return None
-        return name
+    return not (key is None or is_fused or is_chunks(key))
 
 
 def is_meant_for(holder: Any, generator: Any) -> bool:
@@ -144,7 +133,6 @@ class Users:
     def __init__(self) -> None:
         self.task: Hashable = None  # whose literals are being encoded
         self.named: Callable[[Any], tuple[Hashable, Any]] = lambda _: (None, None)  # key and task
-        self._lasting: dict[int, tuple[str | None, object]] = {}  # names, by id
         self._firsts: dict[int, tuple[Hashable, object]] = {}  # by id
         self._offered: dict[int, object] = {}  # by id
 
@@ -155,15 +143,10 @@ class Users:
         return [id(each) for task, each in firsts if task != self.task]
 
     def reduce(self, holder: Any, generator: Any, bits: randomness.Parts) -> Any:
-        """For a copy that is not refusing."""
-        if not self._is_meant(holder, generator):
-            return randomness.reduce_watched(generator, name_since_seeded(generator), bits)
-        if id(generator) not in self._lasting:
-            key = _lasting_key(*self.named(self.task))
-            lasting = None if key is None else _name_unless_repeated(generator, key)
-            self._lasting[id(generator)] = lasting, generator
-        lasting, _ = self._lasting.get(id(generator), (None, None))
-        return randomness.reduce_watched(generator, lasting, bits, frozen.SUBMITTED)
+        """For a copy that is not refusing. A chunk that has the only such copy needs no watch."""
+        is_alone = self._is_meant(holder, generator) and not _is_lasting(*self.named(self.task))
+        name = None if is_alone else name_since_seeded(generator)
+        return randomness.reduce_watched(generator, name, bits)
 
     def offer(self, values: Iterable[Any]) -> None:
         """The literal nodes that one task reads, which Dask may have taken out of a list."""
