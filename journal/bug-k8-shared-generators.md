@@ -1,5 +1,7 @@
 # K8: tasks that share a generator draw the same numbers
 
+What this entry calls open now gives the serial answer, raises, or is a stated limit: see [copies that differ](copies-that-differ.md).
+
 **Found by:** It was admitted in the documents.
 
 **How it showed.** Two tasks with one `default_rng(0)` both drew its first number.

@@ -1,5 +1,7 @@
 # K9: sharing between results is lost
 
+What this entry calls open now gives the serial answer, raises, or is a stated limit: see [copies that differ](copies-that-differ.md).
+
 **Found by:** It was admitted in the documents.
 
 **How it showed.** An object in two tasks' results reached their reader as two, as did a sentinel that a task made. `delayed(future)` was merged with another `Delayed` of its name.

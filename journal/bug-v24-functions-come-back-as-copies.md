@@ -1,5 +1,7 @@
 # V24: a notebook's function in a value runs with old globals
 
+What this entry calls open now gives the serial answer, raises, or is a stated limit: see [copies that differ](copies-that-differ.md).
+
 **Found by:** An independent tester.
 
 **How it showed.** A model that held a function of the script came back from a task, or was persisted. A later cell changed a global, and the model went on using the old value. A dictionary keyed by that function did not find it.

@@ -1,5 +1,7 @@
 # V44: a returned object empties its class in the script's registry
 
+What this entry calls open now gives the serial answer, raises, or is a stated limit: see [copies that differ](copies-that-differ.md).
+
 **Found by:** An independent tester.
 
 **How it showed.** A base class noted its subclasses by name in `__init_subclass__`. Once a result had held an object of one, the script's own registry had a class without its methods, so the script and later graphs gave wrong numbers. In tasks a list of names had some twice, and `__subclasses__()` was empty.

@@ -1,5 +1,7 @@
 # V49: numba compiles a function again with a newer global
 
+What this entry calls open now gives the serial answer or raises: see [copies that differ](copies-that-differ.md).
+
 **Found by:** An independent tester.
 
 **How it showed.** A function of `numba.vectorize` or `njit` had been compiled, and then a global that it names was changed. The script's own calls used the old value, and tasks the new.

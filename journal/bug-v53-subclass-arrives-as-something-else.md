@@ -1,5 +1,7 @@
 # V53: a subclass of a built-in type arrives as something else
 
+What this entry calls open now gives the serial answer or raises: see [copies that differ](copies-that-differ.md).
+
 **Found by:** An independent tester.
 
 **How it showed.** A `defaultdict` lost its attributes, a `dict` that was its own `__dict__` came apart from it, a subclass of `numpy.float64` lost its class, and a `float` gained an attribute that its `__new__` sets by default.

@@ -1,5 +1,7 @@
 # V55: a script's class has other attributes in a task
 
+What this entry calls open now gives the serial answer, raises, or is a stated limit: see [copies that differ](copies-that-differ.md).
+
 **Found by:** An independent tester.
 
 **How it showed.** Columns that were listed from `vars(cls)` came in alphabetical order, so a year was read as a day. A class with two bases inherited 1000 where it said 1. A nested class lost its qualified name. A `TypedDict` that was derived from another could not be loaded.

@@ -1,5 +1,7 @@
 # V57: ordinary objects change on their way between tasks
 
+What this entry calls open now gives the serial answer or raises: see [copies that differ](copies-that-differ.md).
+
 **Found by:** An independent tester.
 
 **How it showed.** A class with slots and a converting `__setattr__` converted on every trip. Subclasses of `Counter`, `datetime` and `Decimal` lost their attributes. An exception that a task returned lost its `__cause__`.

@@ -1,5 +1,7 @@
 # V58: a script's function misses globals that it does not name plainly
 
+What this entry calls open now gives the serial answer or raises: see [copies that differ](copies-that-differ.md).
+
 **Found by:** An independent tester.
 
 **How it showed.** `globals().get(f"fix_{station}", float)` gave its default in a task, with no error, as did `getattr` on the script's module. A global in the body of a local class, or in `query("a > @LIMIT")`, raised.

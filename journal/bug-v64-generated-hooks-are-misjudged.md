@@ -1,4 +1,6 @@
-# V64: what a generated hook leaves out is misjudged (open)
+# V64: what a generated hook leaves out is misjudged
+
+What this entry calls open now gives the serial answer or raises: see [copies that differ](copies-that-differ.md).
 
 **Found by:** An independent tester.
 

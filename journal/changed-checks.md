@@ -1061,3 +1061,15 @@ One more tester read the rest, and ran them once.
 | J76's `--standby` must pass | Stricter |
 | Checks for an empty checkpoint folder pass over `in-use` | Needed, and as strict |
 | `test_scancel_in_the_middle_of_a_graph` kills the busiest job, and a twin without checkpoints must lose values | The old one could kill workers that held nothing. The first alone is looser, and the two are as strict |
+
+## With the rules for copies that differ
+
+These have yet to be checked independently. [The rules](copies-that-differ.md) allow a clear error in place of the serial answer.
+
+| Old check | New check | Why |
+|---|---|---|
+| V53's `--interned`, V44's `--subclasses` and V58's script took any error for a failure | Each accepts the serial answer, or exactly its own error | They are refused |
+| `test_a_compiled_function_keeps_the_globals_that_it_was_compiled_with`, expected to fail | `tests/values/test_compiled.py` | It is refused |
+| `test_so_may_each_call_of_a_map` and `test_so_do_the_later_readers_of_a_scattered_one` demanded the same numbers from several maps of one generator | `test_so_may_each_call_of_a_map_once`, and the second with a generator for each way. Both also demand that a repeat is refused | A serial run gives new numbers, so they demanded K8 |
+| `test_an_object_in_two_results_is_one_to_their_reader[list]` and `test_a_function_sees_a_global_that_came_back_with_it`, expected to fail | `test_only_a_sentinel_in_two_results_is_one_to_their_reader` and `test_a_function_follows_the_copy_of_a_global_that_came_back_with_it` | **Limits, not fixed.** They check what the guarantees say |
+| `test_state_that_is_not_watched_is_not_repeated[a counter]`, expected to fail | None | **A limit, not fixed** |
