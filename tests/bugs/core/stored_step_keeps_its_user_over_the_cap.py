@@ -10,7 +10,7 @@ import tempfile
 import time
 
 import dask.array as da
-from kit import CONTROL, HarnessError, main
+from kit import CONTROL, HarnessError, main, wait_until
 from kit.core import Cluster
 
 import tidegraph
@@ -41,7 +41,7 @@ def scenario():
                 break  # the last step is not itself the checkpoint
         if count == 13:
             raise HarnessError("the loop was never checkpointed")
-        time.sleep(15)
+        wait_until(lambda: held() < 1.1 * x.nbytes, 15)
         print(f"the array has {x.nbytes / 1e6:.0f} MB, and its user holds {held() / 1e6:.0f} MB")
         try:
             (x[0] + 1).persist()

@@ -14,7 +14,7 @@ import time
 if "--inside" not in sys.argv:
     os.execvp("unshare", ["unshare", "-m", sys.executable, *sys.argv, "--inside"])
 
-from kit import CONTROL, main, say
+from kit import CONTROL, main, say, wait_until
 from kit.operating import Cluster
 
 import tidegraph
@@ -37,8 +37,7 @@ def shows_bug():
             users_path(cluster.file).rename(lab / "gone")  # which frees no room
             time.sleep(3)
             (lab / "filler").unlink(missing_ok=True)
-            time.sleep(5)
-            say("the list is back:", users_path(cluster.file).exists())
+            say("the list is back:", wait_until(users_path(cluster.file).exists, 5))
             cluster.cli("user", "add", "ada", "-o", ada)
             with tidegraph.Client(ada, progress=False) as client:
                 try:

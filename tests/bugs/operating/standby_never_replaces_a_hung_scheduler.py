@@ -9,7 +9,7 @@ standard error is a pipe that has filled (a stuck logger, or Ctrl-S). It answers
 import os, shutil, signal, subprocess, sys, time
 from pathlib import Path
 
-from kit import CONTROL, TIDEGRAPH, HarnessError, main, say, until
+from kit import CONTROL, TIDEGRAPH, HarnessError, main, say, until, wait_until
 from kit.operating import Cluster
 
 import tidegraph
@@ -38,8 +38,8 @@ def shows_bug():
                 except BlockingIOError:
                     pass
         cluster.start_worker()  # which the scheduler reports
-        time.sleep(25)
-        say("five leases later the standby has taken over:", cluster.is_up(standby))
+        wait_until(lambda: cluster.is_up(standby), 25)
+        say("within five leases the standby has taken over:", cluster.is_up(standby))
         status = cluster.cli("status", check=False)
         say("status:", status.stderr.strip() or "answers")
         return status.returncode != 0
