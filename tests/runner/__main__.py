@@ -7,6 +7,7 @@ import argparse
 import compileall
 import json
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -62,7 +63,7 @@ def work_through(waiting: list[Job], folder: Path, options: list[str], weigh: bo
     weighed = shown = time.monotonic()
     with ThreadPoolExecutor(1) as tidier:
         while waiting or running:
-            busy = [percent / 100 for percent in psutil.cpu_percent(TICK_SECONDS, percpu=True)]
+            busy = watch_cores()
             for run in list(running):
                 run.poll()
                 if run.spent:
@@ -79,6 +80,16 @@ def work_through(waiting: list[Job], folder: Path, options: list[str], weigh: bo
                 print(f"{len(running)} jobs run and {len(waiting)} wait; {tally(runs)}", flush=True)
                 shown = time.monotonic()
     return runs
+
+
+def watch_cores() -> list[float]:
+    """Wait a tick, and give the part of each core that went to anything but filling slack."""
+    before = psutil.cpu_times(percpu=True)
+    time.sleep(TICK_SECONDS)
+    return [
+        1 - (b.idle + b.iowait + b.nice - a.idle - a.iowait - a.nice) / (sum(b) - sum(a) or 1)
+        for a, b in zip(before, psutil.cpu_times(percpu=True), strict=True)
+    ]
 
 
 def note_memory(running: list[Run]) -> None:
@@ -125,8 +136,8 @@ def main() -> int:
     FAILURES.write_text(json.dumps(failures))
     if arguments.record:
         record(runs, arguments.stages == "all" and not (options or arguments.failed))
-    if not any(folder.iterdir()):
-        folder.rmdir()
+    if not failures:
+        shutil.rmtree(folder, ignore_errors=True)
     print_summary(runs, began, time.monotonic())
     return int(bool(failures))
 

@@ -28,6 +28,8 @@ class Placed(NamedTuple):
     @property
     def load(self) -> float:
         """How many cores it is expected to be using."""
+        if self.job.fills_slack:
+            return 0
         return max(self.job.cost.cores, self.seconds < STARTING_SECONDS)
 
 
@@ -57,12 +59,12 @@ class Machine:
         first = next((job for job in ready if not job.own_cores), None)
         shared = [core for core in self._cores if core not in self._aside]
         if first in fitting and shared and _has_slack(shared, running, busy):
-            return Placed(first, _least_used(shared, running), 0)
+            return Placed(first, shared if first.fills_slack else _least_used(shared, running), 0)
         return None
 
     def _wanted_aside(self, waiting: Sequence[Job]) -> int:
         counts = [job.own_cores for job in waiting]
-        return max([*counts, min(sum(counts), len(self._cores) // 4)])
+        return max([*counts, min(sum(counts), len(self._cores) // 3)])
 
 
 def _has_slack(shared: list[int], running: Sequence[Placed], busy: Sequence[float]) -> bool:

@@ -19,6 +19,7 @@ class Job(NamedTuple):
     cost: Cost
     own_cores: int = 0
     needs_packages: bool = True
+    fills_slack: bool = False
     tests: tuple[str, ...] = ()
 
 
@@ -26,7 +27,7 @@ def command_jobs(stages: list[str], record: dict[str, Cost]) -> Iterator[Job]:
     for name in stages:
         if isinstance(stage := STAGES[name], Command):
             cost = record.get(name, unrecorded(UNRECORDED_COMMAND_SECONDS))
-            yield Job(name, name, cost, stage.own_cores, stage.needs_packages)
+            yield Job(name, name, cost, stage.own_cores, stage.needs_packages, stage.fills_slack)
 
 
 def pytest_jobs(listed: Iterable[tuple[str, str, int]], record: dict[str, Cost]) -> Iterator[Job]:

@@ -19,6 +19,7 @@ class Command:
     line: str
     own_cores: int = 0
     needs_packages: bool = False
+    fills_slack: bool = False  # it reads no clock, so it runs only when nothing else wants to
 
 
 PACKAGES = "packages"
@@ -32,7 +33,7 @@ STAGES: dict[str, Tests | Command] = {
     "dask": Command("make test-dask ARGS=--quick"),
     "dask-versions": Command("bash .ci/dask-versions"),
     "smoke": Command("make smoke"),
-    "soak": Command("make soak TRANSITIONS=30000000 CORES=4"),
+    "soak": Command("make soak TRANSITIONS=30000000 CORES=12", fills_slack=True),
     "core-mutants": Command("make core-mutants CORES=4"),
     "driver-mutants": Command("make driver-mutants CORES=4", needs_packages=True),
     "docs": Command("make docs"),

@@ -1,0 +1,101 @@
+"""The runner loses no test and hides no failure."""
+
+import os
+import random
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.runner.costs import Cost
+from tests.runner.machine import Machine
+from tests.runner.plan import Job, pytest_jobs
+from tests.support.waiting import is_running
+
+SAMPLE = """
+import os, pathlib, subprocess, time
+import pytest
+
+@pytest.fixture
+def untidy():
+    yield
+    raise OSError
+
+def test_fails(tmp_path):
+    (tmp_path / "evidence").touch()
+    assert os.path.exists("mended")
+
+def test_waits_until_that_is_seen():
+    while not os.path.exists("seen"):
+        time.sleep(0.01)
+
+def test_leaves_a_process():
+    stray = subprocess.Popen(["sleep", "600"], start_new_session=True)
+    pathlib.Path("stray").write_text(str(stray.pid))
+
+def test_fails_afterwards(untidy): ...
+
+@pytest.mark.xfail(strict=True)
+def test_is_fixed(): ...
+
+@pytest.mark.xfail(strict=True)
+def test_is_open():
+    assert False
+
+def test_exits_as_if_all_were_well():
+    os._exit(0)
+"""
+
+
+def test_every_kind_of_failure_is_told_at_once_and_can_be_run_again(tmp_path):
+    def start(*arguments):
+        command = [sys.executable, "-m", "tests.runner", *arguments, "test_sample.py"]
+        env = os.environ | {"PYTHONPATH": str(Path(__file__).parents[2]), "TMPDIR": str(tmp_path)}
+        return subprocess.Popen(command, cwd=tmp_path, env=env, stdout=subprocess.PIPE, text=True)
+
+    (tmp_path / "test_sample.py").write_text(SAMPLE)
+    (tmp_path / ".ci").mkdir()
+    (tmp_path / ".ci" / "costs.tsv").touch()
+    with start() as first:
+        assert "== FAILED test_sample.py::test_fails\n" in first.stdout
+        (tmp_path / "seen").touch()
+        rest = first.stdout.read()
+    assert first.returncode == 1 and rest.endswith("\n2 passed, 4 failed, 1 skipped\n")
+    assert list(Path(re.search("kept in (.*)", rest)[1]).rglob("evidence"))
+    assert not is_running(int((tmp_path / "stray").read_text()))
+
+    (tmp_path / "mended").touch()
+    assert start("--failed").communicate()[0].endswith("\n1 passed, 3 failed, 0 skipped\n")
+
+
+def test_each_test_is_in_one_job_whatever_the_record_says():
+    listed = [(f"{file}.py::test[{n}]", "quick", n % 2) for file in "abc" for n in range(50)]
+    record = {
+        "a.py quick": Cost(5000, 1, 1, 3),
+        "b.py quick": Cost(0, 0, 0, 900),
+        "b.py::test[4]": Cost(90, 1, 1),
+        "gone.py quick": Cost(1, 1, 1),
+    }
+    jobs = pytest_jobs(listed, record)
+    planned = [(test, job.stage, job.own_cores) for job in jobs for test in job.tests]
+    assert sorted(planned) == sorted(listed)
+
+
+@pytest.mark.parametrize("cores", [1, 2, 5, 32])
+def test_every_job_runs_and_none_intrudes_on_cores_or_memory(cores):
+    rng = random.Random(cores)
+    costs = [Cost(rng.uniform(1, 99), rng.uniform(1, 99), rng.choice([1, 60])) for _ in range(99)]
+    waiting = [Job("quick", "", cost, rng.choice([0] * 9 + [2, 4, 12])) for cost in costs]
+    machine, running = Machine(list(range(cores)), 100, waiting), []
+    while waiting:
+        while chosen := machine.choose(waiting, running, [rng.choice([0, 1])] * cores):
+            waiting.remove(chosen.job)
+            running.append(chosen)
+        assert running and sum(each.job.cost.megabytes for each in running) <= 100
+        used = [core for each in running for core in each.cores]
+        for each in running:
+            if each.job.own_cores:
+                assert list(map(used.count, each.cores)) == [1] * min(each.job.own_cores, cores)
+        running.remove(rng.choice(running))
