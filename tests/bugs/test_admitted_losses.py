@@ -249,7 +249,6 @@ def test_a_read_that_is_no_graph_gives_what_an_earlier_graph_writes(rig):
     expect(reading.result().n[0] == 1, "it read the old value")
 
 
-@open_bug("K6: most reads that are no graph do not wait")
 def test_a_file_that_is_opened_without_chunks_has_what_an_earlier_graph_writes(rig):
     rig.start(1)
     xr.Dataset({"n": ("t", [0])}).to_netcdf(path := rig.folder / "a.nc")
@@ -285,21 +284,6 @@ def test_a_late_append_does_not_reach_a_newer_graphs_file(rig, newer):
     else:
         wake(executor)
     assert path.read_text() == "0\n" * SIZE * (newer == "a") + "2\n" * SIZE
-
-
-@open_bug("K6: a path that a task works out is not seen")
-def test_a_task_that_works_out_its_path_reads_what_an_earlier_graph_writes(rig):
-    rig.start(2)
-    array = zarr.create_array(rig.folder / "out", shape=1, dtype=int)
-    ones = da.from_delayed(dask.delayed(rig.diary.wait)("write", np.ones(1, int)), (1,), int)
-    writing = rig.client.submit(da.store(ones, array, lock=False, compute=False))
-    backwards = str(rig.folder / "out")[::-1]
-    reading = rig.client.submit(lambda: zarr.open_array(backwards[::-1])[0])
-    with contextlib.suppress(TimeoutError):  # with a fix, it would not start yet
-        reading.result(PATIENCE)
-    rig.diary.open("write")
-    writing.result(PATIENCE)
-    expect(reading.result(PATIENCE) == 1, "it read the old value")
 
 
 @open_bug("N19: a memory:// array is read-only outside the process that made it")

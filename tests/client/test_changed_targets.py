@@ -239,8 +239,7 @@ def test_a_file_from_before_a_dead_machines_save_is_read(cluster, client, tmp_pa
 
 
 @pytest.mark.slow
-@open_bug("K4: other programs read what a dead machine was writing in place")
-def test_another_program_reads_no_half_written_file(cluster, client, tmp_path):
+def test_a_dead_machine_leaves_a_copy_of_what_it_was_writing_in_place(cluster, client, tmp_path):
     script = f"""if True:
         import os, tidegraph
         from tests.client.test_changed_targets import days
@@ -253,7 +252,10 @@ def test_another_program_reads_no_half_written_file(cluster, client, tmp_path):
     os.link(path, tmp_path / "other name")
     before = path.read_bytes()
     assert subprocess.run([sys.executable, "-c", script]).returncode == 7
-    expect(path.read_bytes() == before, "it is neither the old file nor the new")
+    (copy,) = tmp_path.glob("*/copy-of-previous")
+    assert copy.read_bytes() == before and path.samefile(tmp_path / "other name")
+    with pytest.raises(OSError, match=f"may be half written.*{copy}"):
+        xr.load_dataset(path)
 
 
 def test_a_task_lists_no_fence_of_its_graph_and_may_remove_the_folder(client, tmp_path):
@@ -269,11 +271,48 @@ def test_a_task_lists_no_fence_of_its_graph_and_may_remove_the_folder(client, tm
     assert os.listdir(tmp_path) == ["copy"] and os.listdir(tmp_path / "copy") == ["0.csv"]
 
 
-@open_bug("T44: another program that a task runs sees the fence")
 def test_a_program_that_a_task_runs_lists_no_fence(client, tmp_path):
     writes = dd.from_pandas(pd.DataFrame({"n": [1]})).to_csv(f"{tmp_path}/*.csv", compute=False)
     listed = dask.delayed(lambda _: subprocess.check_output(["ls", "-A", tmp_path]))(writes)
     expect(listed.compute() == b"0.csv\n", "it is listed")
+
+
+@pytest.mark.parametrize("kind", ["csv", "parquet", "netcdf", "zarr"])
+def test_programs_between_a_graphs_writes_see_what_they_would_serially(client, tmp_path, kind):
+    def listed(folder, *_):
+        return sorted(subprocess.check_output(["find"], cwd=folder).split())
+
+    def both(top, **how):
+        (first := top / "first").mkdir(parents=True)
+        rows = dd.from_pandas(pd.DataFrame({"n": range(6)}), 3)
+        write = {
+            "csv": lambda: rows.to_csv(f"{first}/*.csv", compute=False),
+            "parquet": lambda: rows.to_parquet(first, compute=False),
+            "netcdf": lambda: days(20, 1).to_netcdf(first / "a.nc", compute=False),
+            "zarr": lambda: days(20, 1).to_zarr(first / "a", consolidated=False, compute=False),
+        }[kind]()
+        names = dask.delayed(listed)(first, write)
+        table = dd.from_delayed([dask.delayed(pd.Series)(names)], meta=pd.Series(dtype=object))
+        later = table.to_csv(f"{top}/second/*.csv", compute=False)
+        return dask.compute(names, dask.delayed(listed)(top, later), **how)
+
+    serial = both(tmp_path / "serial", scheduler="sync")  # where a lazy save has its notice
+    assert [*both(tmp_path / "ours")] == [
+        [x for x in xs if b".tidegraph-" not in x] for xs in serial
+    ]
+
+
+def test_a_program_leaves_the_fence_of_writes_that_are_yet_to_come(client, tmp_path):
+    def then(_):
+        subprocess.run(["true"], check=True)
+        return np.ones(1)
+
+    array = zarr.create_array(tmp_path, shape=3, chunks=1, dtype=float)
+    first = da.store(da.ones(1), array, regions=(slice(0, 1),), compute=False)
+    ones = da.from_delayed(dask.delayed(then)(first), (1,), float)
+    second = da.store(ones, array, regions=(slice(1, 2),), compute=False)
+    dask.delayed(lambda x: zarr.open_array(tmp_path).__setitem__(2, then(x)[0]))(second).compute()
+    assert array[:].tolist() == [1, 1, 1]
 
 
 @pytest.mark.parametrize("names", [None, lambda number: f"rows-{number + 100}.parquet"])

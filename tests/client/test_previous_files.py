@@ -163,14 +163,15 @@ def test_a_file_in_a_read_only_folder_is_put_back(cluster, tmp_path, compute):
     assert files_in(tmp_path) == previous
 
 
-@pytest.mark.xfail(strict=True, reason="K4: a lazy save's skeleton takes the file's place at once")
-def test_the_previous_file_stays_at_its_path_until_a_lazy_save_is_computed(client, tmp_path):
-    """If the client's whole machine died here, nothing would put it back."""
-    (path := tmp_path / "a.nc").write_text("previous")
-    write = dataset().to_netcdf(path, compute=False)
-    meanwhile = path.read_bytes()
-    write.compute()
-    assert meanwhile == b"previous"
+def test_another_program_fills_a_lazy_saves_skeleton_and_not_the_previous_file(client, tmp_path):
+    """As in a serial run. That is why the previous file must wait elsewhere."""
+    xr.Dataset({"v": ("t", [9.0, 9.0])}, {"t": [0, 1]}).to_netcdf(path := tmp_path / "a.nc")
+    before = path.read_bytes()
+    xr.Dataset({"v": ("t", da.ones(2))}, {"t": [2, 3]}).to_netcdf(path, compute=False)
+    assert [kept.read_bytes() for kept in tmp_path.glob("*/previous")] == [before]
+    script = f"import netCDF4\nwith netCDF4.Dataset({str(path)!r}, 'r+') as f: f['v'][:] = 5"
+    subprocess.run([sys.executable, "-c", script], check=True)
+    assert xr.load_dataset(path).v.to_series().to_dict() == {2: 5, 3: 5}
 
 
 @pytest.mark.slow

@@ -472,14 +472,11 @@ def test_other_clusters_see_a_data_set_and_its_partitions_meet(out, first):
     assert is_fenced
 
 
-def test_a_file_that_was_opened_too_early_is_not_taken_for_the_new_one(client, out, tmp_path):
-    variable("n").to_netcdf(path := out / "a.nc")
-    held = variable("n", waits_for(gate := tmp_path / "gate"))
-    client.submit(held.to_netcdf(path, compute=False))
-    early = xr.open_dataset(path).chunk()
-    gate.touch()
-    with pytest.raises(GraphError, match="open it again"):
-        early.n.sum().compute()
+def test_a_file_that_is_opened_during_its_write_is_the_new_one(client, out):
+    xr.Dataset({"n": ("t", filled(1))}).to_netcdf(path := out / "a.nc")
+    client.submit(xr.Dataset({"n": ("t", filled(3, slowly))}).to_netcdf(path, compute=False))
+    early = xr.open_dataset(xr.backends.NetCDF4DataStore.open(path)).chunk()
+    assert early.n.sum().compute() == 3 * SIZE
 
 
 def test_a_writer_that_falls_silent_in_its_upload_is_told_that_it_lost_its_turn(rig, out):

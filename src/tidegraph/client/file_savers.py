@@ -29,6 +29,7 @@ from tidegraph.graph.writes import (
     addresses,
     appends,
     caches,
+    claims,
     durability,
     file_targets,
     icechunk_files,
@@ -47,6 +48,7 @@ from tidegraph.graph.writes import (
 from tidegraph.values import foreign
 
 _TABULAR: Final = ("csv", "table", "fwf", "json", "parquet", "orc", "hdf")
+_SELECTIONS: Final = ("basic", "orthogonal", "mask", "coordinate", "block")
 _GDAL_TRUE: Final = ("true", "yes", "on", "1")
 
 _protected: Final = ContextVar("protected", default=False)  # one saver may call another
@@ -373,7 +375,9 @@ def _reading(original: Any, *args: Any, **kwargs: Any) -> Any:
 
 
 def _reading_table(original: Any, *args: Any, **kwargs: Any) -> Any:
-    if isinstance(uri := args[1] if len(args) > 1 else kwargs.get("con"), str):
+    connection: Any = args[1] if len(args) > 1 else kwargs.get("con")
+    if isinstance(connection, str) or hasattr(connection, "engine"):
+        uri = connection if isinstance(connection, str) else str(connection.engine.url)
         reads.await_writers_of([addresses.of_database(uri)])
     return original(*args, **kwargs)
 
@@ -385,13 +389,23 @@ def _open_dataset(original: Any, *args: Any, **kwargs: Any) -> Any:
     return _opening(original, *args, **kwargs)
 
 
-def _load_dataset(original: Any, *args: Any, **kwargs: Any) -> Any:
-    """No graph follows that could wait, or be refused."""
-    named = next(iter(args), kwargs.get("filename_or_obj"))
-    with contextlib.suppress(GraphError, ValueError):
-        if path := file_targets.local_path(_expanded(named)):
-            reads.await_file(path)
-    return original(*args, **kwargs)
+def _selecting(original: Any, array: Any, *args: Any, **kwargs: Any) -> Any:
+    """Dask selects nothing to learn a type, and xarray looks at the store that it saves to."""
+    if _saving_zarr.get() or not (earlier := reads.writers_of_array(array)):
+        return original(array, *args, **kwargs)
+    if getattr(selected := original(array, *args, **kwargs), "size", 1) == 0:
+        return selected
+    claims.await_end(earlier)
+    return original(array, *args, **kwargs)
+
+
+def _opening_handle(original: Any, own: Any, *args: Any, **kwargs: Any) -> Any:
+    is_read = (args[1] if args[1:] else kwargs.get("mode", "r")) == "r"
+    if is_read and claims.under_way():
+        with contextlib.suppress(GraphError, ValueError):
+            if path := file_targets.local_path(next(iter((*args, *kwargs.values())), None)):
+                claims.await_file(path)
+    return original(own, *args, **kwargs)
 
 
 def _reading_file(original: Any, *args: Any, **kwargs: Any) -> Any:
@@ -402,6 +416,7 @@ def _opening(original: Any, *args: Any, **kwargs: Any) -> Any:
     named = next(iter(args), kwargs.get("filename_or_obj") or kwargs.get("filename"))
     with contextlib.suppress(GraphError, ValueError):
         if path := file_targets.local_path(_expanded(named)):
+            claims.await_file(path)
             abandoned.settle(path, replacing=False)
     return original(*args, **kwargs)
 
@@ -475,13 +490,22 @@ _hooks: Final = Hooks(
             "open_datatree": _open_dataset,
             "open_groups": _open_dataset,
             "open_mfdataset": _reading,
-            **{f"load_{kind}": _load_dataset for kind in ("dataset", "dataarray", "datatree")},
         },
         "dask.dataframe": {
             **{f"read_{kind}": _reading for kind in _TABULAR},
             "read_sql_table": _reading_table,
             "read_sql_query": _reading_table,
         },
+        "pandas": {
+            **{f"read_{kind}": _reading for kind in _TABULAR},
+            **dict.fromkeys(("read_sql", "read_sql_table", "read_sql_query"), _reading_table),
+        },
+        "numpy": dict.fromkeys(("load", "loadtxt", "genfromtxt"), _reading),
+        "pyarrow.parquet": {"read_table": _reading, "ParquetFile.__init__": _opening_handle},
+        "pyarrow.dataset": {"dataset": _reading},
+        "h5py": {"File.__init__": _opening_handle},
+        "rasterio": {"open": _reading},
+        "zarr.core.array": {f"Array.get_{kind}_selection": _selecting for kind in _SELECTIONS},
         "dask.bag": {"read_text": _reading, "read_avro": _reading},
         "dask.dataframe.dask_expr.io.parquet": {"to_parquet": _to_parquet},
         "dask.array.core": {

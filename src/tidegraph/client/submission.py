@@ -25,6 +25,7 @@ from tidegraph.graph.recipes.environment import (
     checked_for_this_python,
     for_this_python,
 )
+from tidegraph.graph.writes import reads
 from tidegraph.protocol.job_ids import parse_job_id
 from tidegraph.protocol.jobs import Attach
 from tidegraph.protocol.names import SMALL_GRAPH, graph_id
@@ -91,6 +92,9 @@ def launch(
     connection.editions.outlives_client |= bool(options.keep_seconds)
     if compiled.reads_kept and surroundings is None:
         described = replace(described, classes=kept_classes.changed())
+    own = [compiled.files.claims] if compiled.files else []
+    if surroundings is None and (unfinished := reads.unfinished(besides=own)):
+        described = replace(described, unfinished=unfinished)
     if compiled.files is not None:
         claims = compiled.files.claims
         if isinstance(turns := claims.scheduler, SessionTurns) and turns.session is not session:

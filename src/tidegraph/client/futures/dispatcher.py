@@ -148,8 +148,11 @@ class Dispatcher:
         )
         with classes.noting(sent):
             changed = kept_classes.changed(read) if read else ()
-        if changed:
-            terms = terms._replace(environment=replace(terms.environment, classes=changed))
+        reader = None if function is frozen.same else (function, drawn, keywords)
+        writers = reads.earlier_writers(reader, None, (type(client), Future, Key, Job))
+        if (unfinished := reads.unfinished(besides=writers)) or changed:
+            described = replace(terms.environment, classes=changed, unfinished=unfinished)
+            terms = terms._replace(environment=described)
             for item in unsent:
                 item.terms = terms
         if held := read | kept_classes.note_kept(sent):
@@ -159,8 +162,6 @@ class Dispatcher:
             marked = terms._replace(annotations=annotations | {"at_most_once": True})
             for index in once.find_marked([(function, row, keywords) for row in drawn]):
                 unsent[index].terms = marked
-        reader = None if function is frozen.same else (function, drawn, keywords)
-        writers = reads.earlier_writers(reader, None, (type(client), Future, Key, Job))
         for item in unsent:
             inputs = item.frozen.inputs
             if writers or (inputs and any(key.call.status == "pending" for key in inputs)):

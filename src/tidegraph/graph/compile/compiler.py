@@ -102,6 +102,8 @@ def compile_graph(dsk: Any, keys: Any, *, finalize_locally: bool = True) -> "Com
         if (better := priorities.reorder(edges, ranks) if ranks else None) is not None:
             nodes = nodes[better]
             edges, number = scan.edges.renumbered(nodes)
+        if files is not None:
+            files.find_followers(functools.partial(_task_of, scan, number), edges)
         compiled = CompiledGraph(scan, nodes, edges, number, number[roots], answer, safe, files)
         compiled.priority, compiled.in_order = (
             whole_priority(max(ranks.values(), default=0)),
@@ -137,9 +139,12 @@ def _annotated(
     scan: Scan, number: Indexes, annotations: adapter.Annotations, name: str
 ) -> Iterator[tuple[int, Any]]:
     for key, value in annotations.get(name, {}).items():
-        node = scan.position(key)
-        if node is not None and number[node] >= 0:
-            yield int(number[node]), value
+        if (task := _task_of(scan, number, key)) >= 0:
+            yield task, value
+
+
+def _task_of(scan: Scan, number: Indexes, key: Hashable) -> int:
+    return -1 if (node := scan.position(key)) is None else int(number[node])
 
 
 def seconds_allowed(timeout: Timeout) -> float:

@@ -3,7 +3,7 @@
 A client sends ``pack_preamble(recipes_preamble, environment)`` as its graph's ``Preamble``.
 """
 
-from typing import Final
+from typing import Final, NamedTuple
 
 import msgspec
 
@@ -13,6 +13,13 @@ from tidegraph.version import PYTHON
 
 MODULES_BLOB: Final = 1
 """The id of the blob that holds shipped modules, as a zip file."""
+
+
+class Unfinished(NamedTuple):
+    """An earlier graph of the same process, which was still writing when this one was made."""
+
+    fence: str  # its name. It is blank if some target has none, to show when the graph has ended
+    targets: bytes  # their addresses, joined by zero bytes and compressed
 
 
 class Environment(msgspec.Struct, array_like=True, frozen=True):
@@ -28,6 +35,7 @@ class Environment(msgspec.Struct, array_like=True, frozen=True):
     edition: str = ""  # of the modules in ``paths``: see ``sources``
     cleared: tuple[tuple[str, str, int], ...] = ()  # cached functions: see ``module_caches``
     heirs: tuple[tuple[str, str, tuple[str, ...]], ...] = ()  # see ``values.heirs``
+    unfinished: tuple[Unfinished, ...] = ()
 
 
 def pack_preamble(recipes_preamble: bytes, environment: Environment) -> bytes:

@@ -5,12 +5,21 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 
+class Following(NamedTuple):
+    """These tasks come after every write through these fences. Each is a start and a stop."""
+
+    tasks: tuple[int, int]
+    fences: tuple[int, int]  # in ``Fences.followed``
+
+
 class Fences(NamedTuple):
     by_folder: dict[str, str]
     has_zarr: bool
     has_remote: bool = False
     has_unknown: bool = False  # a Zarr target that a task computes
     keeps_notes: bool = False  # since a store to Zarr gives a value that can be lost
+    followed: tuple[str, ...] = ()
+    following: tuple[Following, ...] = ()
 
 
 _fences: Fences | None = None  # the running graph's
@@ -49,9 +58,17 @@ def await_lease() -> None:
         _await_lease()
 
 
+def followed() -> list[str]:
+    """The fences whose writes all come before the running task."""
+    spans = (x.fences for x in current().following if running_task() in range(*x.tasks))
+    return [fence for span in spans for fence in current().followed[slice(*span)]]
+
+
 def fence_over(path: str) -> str | None:
-    """The nearest fence above this absolute path."""
+    """The nearest fence above this absolute path, unless it has gone for having served."""
     while _fences and (parent := os.path.dirname(path)) != path:
         if (path := parent) in _fences.by_folder:
-            return _fences.by_folder[path]
+            fence = _fences.by_folder[path]
+            is_gone = _fences.following and not os.path.isdir(fence)
+            return None if is_gone and fence in followed() else fence
     return None

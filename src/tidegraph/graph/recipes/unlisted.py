@@ -2,8 +2,12 @@
 
 A listing by descriptor has everything, since that is how ``shutil.rmtree`` empties a folder.
 One that seems empty can be removed.
+
+Nothing can be hidden from another program. So a task that starts one first takes away the fences
+whose writes all come before it. A write that is repeated after that may change nothing.
 """
 
+import contextlib
 import functools
 import os
 import shutil
@@ -12,6 +16,7 @@ from collections.abc import Iterator
 from typing import Any, Self
 
 from tidegraph.graph.recipes import fencing
+from tidegraph.graph.recipes.library_hooks import Hooks
 
 
 @functools.cache
@@ -41,6 +46,16 @@ def install() -> None:
     for original, wrapper in ((listdir, names), (scandir, entries), (rmdir, remove)):
         for module in (os, sys.modules[os.name]):  # a pickle names the second
             setattr(module, original.__name__, wrapper)
+    starters = {"subprocess": ["Popen.__init__"], "os": ["system", "posix_spawn", "posix_spawnp"]}
+    Hooks({name: dict.fromkeys(own, _start) for name, own in starters.items()}).activate(True)
+
+
+def _start(original: Any, *args: Any, **named: Any) -> Any:
+    for fence in fencing.followed():
+        with contextlib.suppress(OSError):  # another follower may be at it too
+            os.rename(fence, f"{fence}-discarded")
+        shutil.rmtree(f"{fence}-discarded", ignore_errors=True)
+    return original(*args, **named)
 
 
 def _fence_in(folder: Any) -> str | None:

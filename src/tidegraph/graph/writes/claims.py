@@ -20,11 +20,12 @@ from contextvars import ContextVar
 from typing import Final, Protocol
 
 from tidegraph.errors import GraphLost, SchedulerUnavailable
-from tidegraph.graph.recipes.fencing import Fences
+from tidegraph.graph.recipes.fencing import Fences, Following
 from tidegraph.graph.writes import addresses, cleanup, interrupts, rivals, skeletons, staging
 from tidegraph.protocol.targets import Box, Targets
 
 _STOPPING_SECONDS: Final = 1.0  # for a worker that has heard of a graph's end to kill its runs
+_POLL_SECONDS: Final = 0.02
 LOST: Final = "this call lost its turn to write to another writer: check its target"
 
 _held: Final[set["Claims"]] = set()
@@ -53,6 +54,7 @@ class Claims:
         self.name = f".tidegraph-{uuid.uuid4().hex[:16]}"
         self.has_zarr = False
         self.has_unknown = self.keeps_notes = False  # as in ``Fences``
+        self.followed: tuple[tuple[str, ...], tuple[Following, ...]] = (), ()  # likewise
         self.is_sent = False  # or is about to be
         self.scheduler: Scheduler | None = None  # once it has been asked
         self.targets = addresses.as_targets({}, ())  # likewise
@@ -129,7 +131,7 @@ class Claims:
     def for_executors(self) -> Fences:
         by_folder = dict(zip(self._wanted, self.fences, strict=True))
         kinds = self.has_zarr, self.has_unfenced, self.has_unknown
-        return Fences(by_folder, *kinds, self.keeps_notes)
+        return Fences(by_folder, *kinds, self.keeps_notes, *self.followed)
 
     def take(self, scheduler: Scheduler | None, *, is_away: bool = False) -> None:
         """Wait for this graph's turn. With no scheduler, only other clusters' ways are used.
@@ -293,6 +295,14 @@ def under_way() -> list[Claims]:
 def await_end(claims: list[Claims]) -> None:
     with _guard:
         _released.wait_for(lambda: set(under_way()).isdisjoint(claims))
+
+
+def await_file(path: str) -> None:
+    """One that a worker replaces only until it is in place, since its graph may write others."""
+    if not skeletons.is_for_a_worker(path):
+        await_end([x for x in under_way() if path in x.addresses])
+    while skeletons.is_outgoing(path) and any(path in x.addresses for x in under_way()):
+        time.sleep(_POLL_SECONDS)
 
 
 def _widen(boxes: dict[str, Box], name: str, box: Box | None) -> None:

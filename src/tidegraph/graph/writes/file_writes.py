@@ -3,11 +3,22 @@
 import contextlib
 import os
 import threading
-from collections.abc import Callable, Iterator
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterator
 from typing import Any
 
+from tidegraph.graph.edges import Edges
 from tidegraph.graph.recipes import listings
-from tidegraph.graph.writes import caches, cleanup, durability, file_targets, interrupts, skeletons
+from tidegraph.graph.writes import (
+    addresses,
+    caches,
+    cleanup,
+    durability,
+    file_targets,
+    followers,
+    interrupts,
+    skeletons,
+)
 from tidegraph.graph.writes.claims import Claims, Scheduler
 
 
@@ -30,6 +41,21 @@ class FileWrites:
         self.on_beginning: list[Callable[[], None]] = []  # before any task can run
         self.on_launch: list[Callable[[], None]] = []
         self.remote: list[tuple[Any, str]] = []  # paths, each with its file system
+        self.writers = defaultdict[str, list[Hashable]](list)  # keys, by the folder that they write
+
+    def find_followers(self, task_of: Callable[[Hashable], int], edges: Edges) -> None:
+        """Unless the client has to write too, or a target is unknown. Culled tasks are negative."""
+        if self.client_tasks is not None or self.claims.has_unknown:
+            return
+        fences = {os.path.realpath(os.path.dirname(fence)): fence for fence in self.claims.fences}
+        writers = defaultdict[str, list[int]](list)
+        for folder, keys in self.writers.items():
+            homes = (real := os.path.realpath(folder)), *addresses.above(real)
+            if fence := next(filter(None, map(fences.get, homes)), None):
+                writers[fence] += [task for task in map(task_of, keys) if task >= 0]
+        by_fence = {fence: sorted(tasks) for fence, tasks in writers.items() if tasks}
+        if following := followers.find(list(by_fence.values()), edges):
+            self.claims.followed = tuple(by_fence), following
 
     def take_turn(self, scheduler: Scheduler) -> bool:
         """Wait for other graphs that write the same, and say whether the plan still holds."""
@@ -65,7 +91,8 @@ class FileWrites:
             self._begin()
             durability.sync_prepared(map(os.path.dirname, (*self.claims.fences, *self.folders)))
             self.claims.is_sent = True
-            yield
+            with self.claims.enclosing():  # or a read as it is pickled would wait for ever
+                yield
             for action in self.on_launch:
                 action()
         except BaseException:

@@ -174,6 +174,8 @@ def _claim(write: _Write, duties: FileWrites) -> None:
         duties.claims.add_data_set(addresses.of(write.call.function.path, write.file_system))
     if write.file_system is None:
         duties.claims.add(*os.path.split(write.path))
+        if write.call is not None:
+            duties.writers[os.path.dirname(write.path)].append(write.call.key)
     else:
         duties.claims.add_unfenced(addresses.of(write.path, write.file_system))
         duties.remote.append((write.file_system, write.path))

@@ -147,6 +147,7 @@ class _Planner:
         committed = self._add(first, f"commit-{label}", _commit, claim.folder, made, path)
         tidied = self._add(first, f"tidy-{label}", _tidy, claim.folder, committed)
         self.commits.append(committed.key)
+        self.writes.writers[os.path.dirname(path)].append(tidied.key)
         for uses in groups:
             for use in uses:
                 self._add(use, use.task.key, after, None, tidied)

@@ -1,7 +1,8 @@
 """Make what reads a target wait for this process's graphs that are still writing it.
 
 Nothing marks a task as a reader. So, only while there are such graphs, a new one is searched for
-Zarr arrays, and for text that names a target, its folder, or a pattern in that folder.
+Zarr arrays, and for text that names a target, its folder, or a pattern in that folder. A read
+that this misses is refused where it happens: see ``executor.early_reads``.
 """
 
 import contextlib
@@ -10,12 +11,13 @@ import os
 import posixpath
 import re
 import sys
-import time
+import zlib
 from collections.abc import Iterable
 from pathlib import PurePath
 from typing import Any, Final
 
-from tidegraph.graph.writes import addresses, claims, skeletons, zarr_identity
+from tidegraph.graph.recipes.environment import Unfinished
+from tidegraph.graph.writes import addresses, claims, zarr_identity
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.graph.writes.referents import held_by
 
@@ -23,7 +25,6 @@ _PATTERN: Final = re.compile(r"[*?\[]")
 _IN_NO_PATH: Final = re.compile(r"[\0\ud800-\udc7f\udd00-\udfff]")  # other surrogates are bytes
 _LONGEST_PATH: Final = 4096
 _MOST_LISTED: Final = 10_000
-_POLL_SECONDS: Final = 0.02
 
 
 def await_writers_of(places: Iterable[Any], file_system: Any = None) -> None:
@@ -36,10 +37,20 @@ def await_writers_of(places: Iterable[Any], file_system: Any = None) -> None:
         claims.await_end(below + [x for x in earlier if any(map(x.covers, folders))])
 
 
-def await_file(path: str) -> None:
-    """Only until it is in place, since its graph may go on to write others."""
-    while skeletons.is_outgoing(path) and any(path in x.addresses for x in claims.under_way()):
-        time.sleep(_POLL_SECONDS)
+def writers_of_array(array: Any) -> list[claims.Claims]:
+    return [x for x in claims.under_way() if _address_of_array(array) in x.addresses]
+
+
+def unfinished(besides: Iterable[claims.Claims]) -> tuple[Unfinished, ...]:
+    """What a new graph must not read: all but the targets of its own claims, or those it awaits."""
+    if not (earlier := claims.under_way()):
+        return ()
+    allowed = {address for x in besides for address in x.addresses}
+    return tuple(
+        Unfinished("" if x.has_unfenced else x.name, zlib.compress(os.fsencode(listed), 1))
+        for x in earlier
+        if (listed := "\0".join(sorted(x.addresses - allowed)))
+    )
 
 
 def await_earlier_writers(graph: Any, own: FileWrites | None, opaque: tuple[type, ...]) -> None:
@@ -60,7 +71,7 @@ def earlier_writers(
         if isinstance(item, str) or (isinstance(item, os.PathLike) and (item := str(item))):
             texts.add(str.__str__(item))
         elif zarr_identity.is_zarr(item):
-            read.add(addresses.of(zarr_identity.local_folder(item) or zarr_identity.address(item)))
+            read.add(_address_of_array(item))
         else:
             texts.update(_texts_in(item))
     for text in texts:
@@ -69,6 +80,10 @@ def earlier_writers(
             read.add(_address(text))
     read -= _with_folders(own.claims.addresses) if own else set()
     return [x for x in earlier if read & written[x] or any(map(x.covers, read))]
+
+
+def _address_of_array(array: Any) -> str:
+    return addresses.of(zarr_identity.local_folder(array) or zarr_identity.address(array))
 
 
 def _texts_in(item: Any) -> list[str]:

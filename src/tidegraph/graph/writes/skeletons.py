@@ -84,6 +84,10 @@ def await_writers(*paths: str) -> None:
         _changed.wait_for(lambda: _claimed.keys().isdisjoint(paths))
 
 
+def is_for_a_worker(path: str) -> bool:
+    return path in _outgoing
+
+
 def is_outgoing(path: str) -> bool:
     """Whether a worker has yet to put this file in place, for one of this process's graphs."""
     return (before := _outgoing.get(path, ())) != () and before == signature(path)

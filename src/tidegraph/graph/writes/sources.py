@@ -36,13 +36,15 @@ _LAYERS: Final = _ARCHIVES | {
 }
 
 _opened: Final[dict[tuple[int, str], _Inode]] = {}  # by the id of a handle, and its name
-_early: Final[set[tuple[int, str]]] = set()  # those opened while a graph was to replace the file
 _copies: Final[dict[tuple[int, ...], str]] = {}
 _compared: Final[dict[tuple[Any, ...], bool]] = {}  # by the states of two files
 _copying: Final = threading.Lock()
 
 
 def acquire(original: Any, manager: Any, *args: Any, **named: Any) -> Any:
+    is_opening = claims.under_way() and manager._mode == "r" and _open_file(manager) is None
+    if is_opening and (name := _name(manager._args)):
+        claims.await_file(os.path.realpath(name))
     file, was_open = found = original(manager, *args, **named)
     if not was_open:
         _note(file, manager._args)
@@ -231,8 +233,6 @@ def _elsewhere(file: Any, name: str) -> str | None:
     inode, now = _opened.get((id(file), name)), _inode(name)
     if inode == now and now is not None:
         return None
-    if inode is not None and (id(file), name) in _early:
-        raise OSError(f"{name} was opened before an earlier graph had written it: open it again")
     held = _descriptors()
     if inode is None and now not in held:
         gone = f"{os.path.realpath(name)}{_GONE}"
@@ -273,9 +273,7 @@ def _copy(descriptor: int, path: str) -> str:
 
 def _note(file: Any, arguments: tuple[Any, ...]) -> None:
     if (name := _name(arguments)) and (inode := _inode(name)):
-        _opened[key := (id(file), name)] = inode
-        is_early = any(os.path.realpath(name) in x.addresses for x in claims.under_way())
-        _early.add(key) if is_early else _early.discard(key)
+        _opened[id(file), name] = inode
         if len(_opened) > _MOST_NOTED:
             _opened.pop(next(iter(_opened)), None)
 

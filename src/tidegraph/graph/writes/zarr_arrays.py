@@ -146,6 +146,10 @@ def plan_stores(
         edits.run_once(store, _QUEUE)
     for identity, array in arrays.items():
         _claim(array.handles, [] if identity in in_turn else array.box(), claims)
+    by_arrays = [(array.handles, array.stores) for array in arrays.values()]
+    for own, calls in by_arrays + [(held[id(x.arguments.get("out"))], [x]) for x in hidden]:
+        for folder in set(filter(None, map(local_folder, own))):
+            duties.writers[folder] += [call.key for call in calls]
     for own in held.values():
         _claim(own, [], claims)
     targets = [store.arguments["out"] for own in direct.values() for store in own]

@@ -92,7 +92,7 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
     runner.absent_arrays.install()
     runner.read_ahead.install()
     runner.whole_chunks.install()
-    file_uses.watch(runner.files.use, lambda: runner.files.inherited)
+    file_uses.watch(runner.use_file, runner.minds_reads)
 
     def disown() -> None:
         """A task has forked, and the child is not an executor."""

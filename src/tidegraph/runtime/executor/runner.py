@@ -24,6 +24,8 @@ from tidegraph.runtime.executor.absent_arrays import AbsentArrays
 from tidegraph.runtime.executor.begun import BegunFiles
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.current import CurrentTask
+from tidegraph.runtime.executor.early_reads import EarlyRead, EarlyReads
+from tidegraph.runtime.executor.file_uses import Finish, Use
 from tidegraph.runtime.executor.handed import Handed
 from tidegraph.runtime.executor.journal import (
     DATA_AT,
@@ -114,9 +116,10 @@ class Runner:
         self.read_ahead = ReadAhead(self._has_inputs, self._is_given_only_literals)
         self.whole_chunks = WholeChunks()
         self.absent_arrays = AbsentArrays()
-        self.files = BegunFiles(
+        self._files = BegunFiles(
             channel, lambda: Run(self._graph.id, self._task, self._assignment), self._await_lease
         )
+        self._early_reads = EarlyReads()
         heap.tune()
         self.printer = Printer(
             channel.send, lambda: (self._graph.id, self._task, self._graph.allowance)
@@ -130,9 +133,9 @@ class Runner:
             if type(message) is Batch:
                 self._runs, self._late = (message.assignments, message.inputs), message.late
                 cached_copies.exchange = self._exchange
-                self.files.is_in_batch = True
+                self._files.is_in_batch = True
                 failure = self._run(message)
-                self.files.end_batch(has_raised=failure is not None)
+                self._files.end_batch(has_raised=failure is not None)
                 cached_copies.exchange = None
                 self._handed.close()  # now, or the worker could not reuse what it frees next
                 if self._gathered:
@@ -181,7 +184,7 @@ class Runner:
         no_ticket, publish, write_row = journal.no_ticket, journal.publish, ROW.pack_into
         values[0], notices.signal = _NONE, 0
         row, end = ROWS_AT, DATA_AT
-        call, files, heirs = None, self.files, batch.heirs
+        call, files, early_reads, heirs = None, self._files, self._early_reads, batch.heirs
         began = clock()
         deadline = began + (_BULKY_BATCH_SECONDS if batch.bulky else _BATCH_SECONDS)
         inner, passing = batch.inner, Passing(batch, journal, began, self._origins)
@@ -230,6 +233,8 @@ class Runner:
                     streams.settle()
                 if (took := clock() - began) > BRIEF_SECONDS:
                     notices.after_success(took, journal)
+                if early_reads.refused:
+                    raise EarlyRead(early_reads.refused)
                 if files.run:
                     files.end_run()
                 stage, self._recipe = _ENCODING, recipe
@@ -334,6 +339,7 @@ class Runner:
             module_caches.follow(graph.environment.cleared, graph.opened[1].cleared)
         if len(graph.changed) < len(graph.environment.classes):
             graph.changed = list(map(_defined, graph.environment.classes))
+        self._early_reads.switch(graph.environment.unfinished)
         fencing.switch(graph.environment.fences, self._await_lease, self._late, lambda: self._task)
         return graph.opened[0]
 
@@ -351,6 +357,15 @@ class Runner:
             return None
         answer, _ = self._channel.ask(WantKernel(description))
         return answer.data if isinstance(answer, Blob) and type(answer.data) is bytes else None
+
+    def minds_reads(self) -> object:
+        return self._files.inherited or self._early_reads.unfinished
+
+    def use_file(self, path: str, use: Use) -> Finish | None:
+        """As ``file_uses`` wants it."""
+        if use is Use.READ and self._early_reads.unfinished:
+            self._early_reads.check(path)
+        return self._files.use(path, use)
 
     def running(self) -> tuple[str, int]:
         """As ``values.makers`` wants it."""

@@ -1,0 +1,124 @@
+"""What reads the target of an unfinished write waits for it, or is refused."""
+
+import contextlib
+import glob
+import os
+import subprocess
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
+
+import dask
+import dask.array as da
+import dask.dataframe as dd
+import h5py
+import numpy as np
+import pandas as pd
+import pyarrow.parquet as pq
+import pytest
+import xarray as xr
+import zarr
+
+from tests.faults.rig import PATIENCE
+from tests.faults.tasks import Diary
+from tests.support.s3 import Bucket, s3_server
+from tidegraph import TaskError
+
+
+@pytest.fixture
+def diary(tmp_path_factory):
+    yield (own := Diary(tmp_path_factory.mktemp("diary")))
+    own.open("write")
+
+
+def held_ones(diary):
+    return da.from_delayed(dask.delayed(diary.wait)("write", np.ones(1, int)), (1,), int)
+
+
+def start_writing(client, diary, kind, path):
+    """A one, in place of a zero or of nothing."""
+    ones = held_ones(diary)
+    rows = dd.from_dask_array(ones, columns=["n"])
+    if kind == "zarr":
+        write = da.store(ones, zarr.create_array(path, shape=1, dtype=int), compute=False)
+    elif kind == "netcdf":
+        xr.Dataset({"n": ("t", [0])}).to_netcdf(path)
+        write = xr.Dataset({"n": ("t", ones)}).to_netcdf(path, compute=False)
+    elif kind == "parquet":
+        write = rows.to_parquet(path, compute=False)
+    else:
+        write = rows.to_csv(path, single_file=True, index=False, compute=False)
+    return client.submit(write)
+
+
+def by_xarray(path):
+    with xr.open_dataset(path, engine="netcdf4") as opened:
+        return opened.n.item()
+
+
+LIBRARIES = {
+    "zarr": ("zarr", lambda path: zarr.open_array(path)[0]),
+    "xarray": ("netcdf", by_xarray),
+    "h5py": ("netcdf", lambda path: h5py.File(path)["n"][0]),
+    "read_csv": ("csv", lambda path: pd.read_csv(path).n.item()),
+    "read_parquet": ("parquet", lambda path: len(pd.read_parquet(path))),
+    "arrow": ("parquet", lambda path: len(pq.read_table(path))),
+    "numpy": ("csv", lambda path: np.loadtxt(path, skiprows=1)),
+}
+READERS = LIBRARIES | {
+    "open": ("csv", lambda path: int(Path(path).read_text().split()[1])),
+    "exists": ("csv", lambda path: os.path.exists(path)),
+    "glob": ("parquet", lambda path: len(glob.glob(f"{path}/*.parquet"))),
+    "program": ("csv", lambda path: int(subprocess.check_output(f"tail -1 {path}", shell=True))),
+}
+
+
+@pytest.mark.parametrize(("kind", "read"), LIBRARIES.values(), ids=LIBRARIES)
+def test_a_read_that_is_no_graph_waits(client, diary, tmp_path, kind, read):
+    writing = start_writing(client, diary, kind, path := str(tmp_path / "out"))
+    with ThreadPoolExecutor() as threads:
+        wait([reading := threads.submit(read, path)], timeout=0.3)
+        diary.open("write")
+    writing.result(PATIENCE)
+    assert reading.result() == 1
+
+
+@pytest.mark.parametrize(("kind", "read"), READERS.values(), ids=READERS)
+def test_a_task_that_works_out_its_path_is_refused(client, diary, tmp_path, kind, read):
+    def careless():
+        with contextlib.suppress(Exception):
+            return read(backwards[::-1])
+
+    writing = start_writing(client, diary, kind, path := str(tmp_path / "out"))
+    backwards = path[::-1]
+    with pytest.raises(TaskError, match=f"still writing {path}"):
+        client.submit(careless).result(PATIENCE)
+    diary.open("write")
+    writing.result(PATIENCE)
+    assert client.submit(careless).result(PATIENCE) == 1
+
+
+def test_a_path_in_a_long_array_is_refused(client, diary, tmp_path):
+    start_writing(client, diary, "zarr", path := str(tmp_path / "out"))
+    paths = da.from_array(np.array([path] * 10_001), chunks=-1)
+    with pytest.raises(TaskError, match=f"still writing {path}"):
+        paths.map_blocks(lambda own: zarr.open_array(own[0])[:], meta=np.empty(0)).compute()
+
+
+@pytest.mark.slow
+def test_a_remote_array_is_refused_too(client, diary):
+    with s3_server() as options:
+        url = f"{Bucket(options).url}/out"
+        array = zarr.create_array(url, shape=1, dtype=int, storage_options=options)
+        writing = client.submit(da.store(held_ones(diary), array, compute=False))
+        reading = client.submit(lambda x: zarr.open(x[::-1], storage_options=options)[0], url[::-1])
+        assert "still writing s3:" in str(reading.exception(PATIENCE))
+        diary.open("write")
+        writing.result(PATIENCE)
+
+
+def test_a_task_may_read_other_files_in_that_folder(client, diary, tmp_path):
+    (tmp_path / "in.txt").write_text("1")
+    start_writing(client, diary, "csv", str(tmp_path / "out"))
+    backwards = str(tmp_path)[::-1]
+    reading = client.submit(lambda: [x.read_text() for x in Path(backwards[::-1]).glob("*.txt")])
+    assert reading.result(PATIENCE) == ["1"]
