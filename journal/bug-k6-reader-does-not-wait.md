@@ -28,9 +28,9 @@ An independent tester found both, with no fault.
 - **A netCDF file that is opened without `chunks`** during the write is the previous one. A graph that reads it afterwards is refused.
 - **`load_dataset` and its likes** wait until a worker has put the new file in place, or its graph has ended. Waiting for the whole graph hung `test_a_file_does_not_wait_for_another`, which rightly reads one finished file while another is held up. So they can no longer read the previous file meanwhile.
 
-**Still open.** `open_dataset` without `chunks` is documented to give the previous file. A load does not wait for a Zarr store or a file that the client fills, since the same graph's later tasks may run in the client, and would wait for themselves. A path that a task works out cannot be seen. We tried making every graph wait for every write, and a write that waited for a later graph's work then never ended.
+We tried making every graph wait for every write, and a write that waited for a later graph's work then never ended.
 
-**Tests.** The last three in `tests/faults/test_turns.py`. In `tests/bugs/test_admitted_losses.py`, `test_a_task_that_works_out_its_path_reads_what_an_earlier_graph_writes` and `test_a_file_that_is_opened_without_chunks_has_what_an_earlier_graph_writes` are expected to fail. `test_a_read_that_is_no_graph_gives_what_an_earlier_graph_writes` shows the wait of a load.
+**Tests.** The last ones in `tests/faults/test_turns.py`.
 
 ## Links, and lists of files
 
@@ -39,3 +39,16 @@ An independent tester's graphs read old rows through a link called `latest`, and
 **Test.** `tests/bugs/writers/reader_through_a_link_does_not_wait.py`.
 
 **Cost.** Only while writes are under way: one look at the disk for each path in a graph whose folder exists, and a listing of the working folder.
+
+## The rule that closed the rest
+
+- **In the client, libraries' readers wait.** That replaced the refusal of a file that was opened too early, and the separate wait of `load_dataset`.
+- **In a task, a read that the client could not see is refused** (`executor/early_reads.py`). Each graph carries the targets that were unfinished when it was made, and a target's fence shows whether it still is. The task fails even if it catches the error, since readers take errors for absence. It does not wait: such readers could fill the slots that the write needs.
+
+**A limit.** The script's own `open`, its listings and other programs do not wait. `submit` is asynchronous by request, and looking at its folder meanwhile is right code, which would hang if the write awaited anything from the script. Nothing tells that from a mistaken read, and another program's reads cannot be seen at all. `netCDF4.Dataset` in the client does not wait either. That could be done, but only by replacing a class that the user holds.
+
+**Right programs that are refused.** A task that works out the path of a finished file of an unfinished graph, or of another region of its array, or that polls for it. On remote storage, which has no fence, that holds even once the write has ended, if it had not when the task was submitted.
+
+**Test.** `tests/client/test_early_reads.py`.
+
+**Cost.** None unless a write is under way. Then a `realpath` for each file that a task opens.

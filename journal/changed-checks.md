@@ -1073,3 +1073,12 @@ These have yet to be checked independently. [The rules](copies-that-differ.md) a
 | `test_so_may_each_call_of_a_map` and `test_so_do_the_later_readers_of_a_scattered_one` demanded the same numbers from several maps of one generator | `test_so_may_each_call_of_a_map_once`, and the second with a generator for each way. Both also demand that a repeat is refused | A serial run gives new numbers, so they demanded K8 |
 | `test_an_object_in_two_results_is_one_to_their_reader[list]` and `test_a_function_sees_a_global_that_came_back_with_it`, expected to fail | `test_only_a_sentinel_in_two_results_is_one_to_their_reader` and `test_a_function_follows_the_copy_of_a_global_that_came_back_with_it` | **Limits, not fixed.** They check what the guarantees say |
 | `test_state_that_is_not_watched_is_not_repeated[a counter]`, expected to fail | None | **A limit, not fixed** |
+
+These were changed with the rules for unfinished files. They await an independent check.
+
+| Old check | New check | Why |
+|---|---|---|
+| `test_a_task_that_works_out_its_path_reads_what_an_earlier_graph_writes` (expected to fail) | `test_a_task_that_works_out_its_path_is_refused` | K6 ends in an error that names the path. The new one demands exactly that, for eleven readers, and the new value afterwards |
+| `test_a_file_that_was_opened_too_early_is_not_taken_for_the_new_one` | `test_a_file_that_is_opened_during_its_write_is_the_new_one` | The opening now waits, so it gives the serial answer and not a refusal |
+| `test_the_previous_file_stays_at_its_path_until_a_lazy_save_is_computed` (expected to fail) | `test_another_program_fills_a_lazy_saves_skeleton_and_not_the_previous_file` | K4 is [a limit](bug-k4-files-written-in-place.md). The old one demanded what no serial run does |
+| `test_another_program_reads_no_half_written_file` (expected to fail) | `test_a_dead_machine_leaves_a_copy_of_what_it_was_writing_in_place` | The same. The new one is **weaker**: it demands an intact copy and a client's refusal |

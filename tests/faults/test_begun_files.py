@@ -287,3 +287,19 @@ def test_a_file_ends_complete_whatever_becomes_of_its_worker(rig, diary, fault):
     future.result(PATIENCE)
     assert values(text, path) == [1, 1]
     first.kill()
+
+
+@pytest.mark.slow
+def test_a_file_ends_complete_when_its_run_is_stopped_for_memory(rig, diary):
+    def swell():
+        diary.wait("gate")
+        _held = np.ones(700_000_000, "u1")
+        time.sleep(PATIENCE * (len(diary.runs()) == 1))
+
+    rig.start()
+    rig.add_worker("--memory-limit=500MB")
+    future = begin(rig.client, path := rig.folder / "day", swell)
+    rig.add_worker("--memory-limit=2GB")
+    diary.open("gate")
+    future.result(PATIENCE)
+    assert values(text, path) == [1, 1] and len(diary.runs()) > 1
