@@ -12,9 +12,10 @@ COPY src /tmp/tidegraph/src
 # PACKAGES is a list of words, and constraints.txt pins their versions.
 # hadolint ignore=SC2086,DL3013
 RUN pip install --no-cache-dir -c /tmp/tidegraph/constraints.txt /tmp/tidegraph ${PACKAGES} \
-    && useradd --create-home --uid 10001 tidegraph
+    && useradd --create-home --uid 10001 tidegraph \
+    && install -d -o tidegraph /home/tidegraph/work
 
 USER 10001
-WORKDIR /home/tidegraph
+WORKDIR /home/tidegraph/work
 ENTRYPOINT ["tidegraph"]
 CMD ["--help"]

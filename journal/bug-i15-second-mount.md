@@ -15,3 +15,5 @@
 **Test.** `tests/bugs/operating/second_mount_shows_hidden_files.py` and `tests/worker/test_other_names.py`. `test_a_hidden_file_cannot_be_read_beneath_an_overlay`, in `tests/bugs/test_admitted_gaps.py`, is expected to fail.
 
 **Cost.** A worker reads the mount table twice a second, and as each executor starts.
+
+**Closed since,** by [allowing folders](confine-by-what-is-allowed.md). Another name outside the allowed folders is refused like anything else. Inside them, overlays' and FUSE programs' absolute sources, NFS mounts with other options, and mounts inside a secret are now followed. A FUSE mirror in a data folder that does not name its source is like a copy, and stays a stated limit. The tests above must now pass.

@@ -1,4 +1,4 @@
-# I17: tasks can change a Python that is not their worker's (open)
+# I17: tasks can change a Python that is not their worker's
 
 **Found by:** An independent tester, by reading the code.
 
@@ -11,3 +11,5 @@
 **Test.** `test_a_task_cannot_change_the_python_of_newer_workers`, in `tests/bugs/test_admitted_gaps.py`, passes with `--hide`, and is expected to fail without.
 
 **Cost.** None.
+
+**Closed since,** by [allowing folders](confine-by-what-is-allowed.md). Another Python is not writable unless it lies in a data folder. There, those in the working folder and beside the worker's own are read-only if they exist as it starts. Any other is data, which is a stated limit. The tests above must now pass.

@@ -1,4 +1,4 @@
-# I31: a task makes the checkpoint folder again, and holds it open (open)
+# I31: a task makes the checkpoint folder again, and holds it open
 
 **Found by:** An independent tester.
 
@@ -11,3 +11,5 @@
 **Test.** `tests/bugs/core/remade_folder_is_open_to_a_task.py --removed --squat`, expected to fail.
 
 **Cost.** None that we know of.
+
+**Closed since,** by [allowing folders](confine-by-what-is-allowed.md). `--checkpoint-dir` itself is covered, and that mount outlasts the cluster's folder. If it holds a data folder it cannot be, and `status` says so. The tests above must now pass.

@@ -1,4 +1,4 @@
-# K16: running tasks saw new secrets, and their processes outlived revocation (partly open)
+# K16: running tasks saw new secrets, and their processes outlived revocation
 
 **Found by:** The documents admitted it.
 
@@ -28,3 +28,5 @@ py-spy runs in a read-only copy of its executor's namespace, with no other proce
 **Test.** `tests/bugs/test_admitted_gaps.py`, where `test_a_running_task_has_no_moment_in_which_to_read_a_new_file` is expected to fail, and so are `test_without_namespaces_a_running_task_cannot_read_a_new_file`, and `test_the_profiler_is_confined` without mounts.
 
 **Cost.** Each worker starts one short process when a file is issued or a protected path changes, and one more Python for each flame graph.
+
+**Closed since,** by [allowing folders](confine-by-what-is-allowed.md). A file that is issued where tasks can read is a link into the private folder, which is hidden already. py-spy is refused where it cannot be confined. The tests above must now pass.

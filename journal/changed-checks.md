@@ -1082,3 +1082,19 @@ These were changed with the rules for unfinished files. They await an independen
 | `test_a_file_that_was_opened_too_early_is_not_taken_for_the_new_one` | `test_a_file_that_is_opened_during_its_write_is_the_new_one` | The opening now waits, so it gives the serial answer and not a refusal |
 | `test_the_previous_file_stays_at_its_path_until_a_lazy_save_is_computed` (expected to fail) | `test_another_program_fills_a_lazy_saves_skeleton_and_not_the_previous_file` | K4 is [a limit](bug-k4-files-written-in-place.md). The old one demanded what no serial run does |
 | `test_another_program_reads_no_half_written_file` (expected to fail) | `test_a_dead_machine_leaves_a_copy_of_what_it_was_writing_in_place` | The same. The new one is **weaker**: it demands an intact copy and a client's refusal |
+
+## Confinement by what is allowed
+
+Not yet judged by anybody else.
+
+| Old test | New test | Why |
+|---|---|---|
+| `test_no_library_can_be_planted_above_python` demanded that a placeholder comes back | The same name: nothing may appear above Python, those folders cannot be moved, and there is no gap | Placeholders are forbidden |
+| `test_a_running_task_cannot_take_a_name_that_is_tidied_away` built a policy around a placeholder | The same name, with the worker's real policy, with and without mounts | The same |
+| `test_a_folder_that_does_not_exist_yet_cannot_be_planted` had a task make `~/results` | That folder exists beforehand | The home folder takes no new entries |
+| `test_preloading_reads_no_hidden_file_for_a_task` had a task plant the link | The task is refused, and the test plants it | `DASK_CONFIG` is read-only |
+| `test_without_namespaces_status_names_an_issued_file_that_is_open` | First removes the workers' note, so that a plain file is issued | Otherwise the file is no longer open |
+| `test_the_profiler_is_confined[False]` (expected to fail) | Demands a refusal | py-spy cannot be confined there |
+| `test_a_hidden_file_cannot_be_read_beneath_an_overlay` skipped if nothing could be read | Must read a plain file; the layer is inside, and outside, the data | It would have skipped once mended |
+| `test_a_running_task_has_no_moment_in_which_to_read_a_new_file` signalled with files | Signals with a folder, and returns what it read | A task that begins a file now waits for its worker, which the test has stopped |
+| `task_still_runs_unconfined_python.py --tidied` removed the worker's placeholder | Makes one itself first | Workers make none |

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 import venv
+from pathlib import Path
 
 import msgspec
 import psutil
@@ -15,7 +16,7 @@ import pytest
 from msgspec.structs import replace
 
 from chaos import attacks
-from tests.bugs.marks import expect, open_bug
+from tests.bugs.marks import expect
 from tests.cli.test_cli_confinement import (
     call,
     skip_unless_confinable,
@@ -28,16 +29,20 @@ from tests.support.waiting import eventually, is_running
 from tidegraph.net.auth.users import add_user, write_issued
 from tidegraph.runtime import confinement
 from tidegraph.runtime.worker import profiler
+from tidegraph.runtime.worker.allowance import allow
+from tidegraph.runtime.worker.config import WorkerConfig
 
 pytestmark = pytest.mark.slow
-
-OTHER_PYTHON = open_bug("I17: a worker protects only the Python that it runs itself")
 
 
 @pytest.fixture
 def lab(tmp_path):
     with started(tmp_path) as own:
         yield own
+
+
+def usual_policy(**means):
+    return allow(replace(confinement.probe()[0], **means), WorkerConfig(Path("unused"))).policy
 
 
 def readable_after(lab, change, pattern):
@@ -70,7 +75,6 @@ def test_a_running_task_cannot_read_a_newly_issued_file(lab):
     expect(not found, f"it read {found}")
 
 
-@open_bug("K16: a new file is open to running tasks until their worker has heard of it")
 def test_a_running_task_has_no_moment_in_which_to_read_a_new_file(lab):
     (signs := lab.shell.folder / "signs").mkdir()
     issued = lab.shell.folder / "bob.json"
@@ -79,9 +83,11 @@ def test_a_running_task_has_no_moment_in_which_to_read_a_new_file(lab):
         (signs / "started").write_text(str(os.getppid()))
         while not (signs / "go").exists():
             time.sleep(0.01)
+        read = None
         with contextlib.suppress(OSError):
-            (signs / "read").write_bytes(issued.read_bytes())
-        (signs / "looked").touch()
+            read = issued.read_bytes()
+        (signs / "looked").mkdir()  # beginning a file would wait for the worker
+        return read
 
     with lab.client("eve") as eve:
         job = eve.submit({"look": (look,)}, "look")
@@ -94,11 +100,9 @@ def test_a_running_task_has_no_moment_in_which_to_read_a_new_file(lab):
             eventually((signs / "looked").exists)
         finally:
             worker.resume()
-        job.result(PATIENCE)
-    expect(not (signs / "read").exists(), "it read the file")
+        expect(job.result(PATIENCE) is None, "it read the file")
 
 
-@open_bug("K16: without mount namespaces, a new file stays open to the tasks that are running")
 def test_without_namespaces_a_running_task_cannot_read_a_new_file(lab, tmp_path_factory):
     with contextlib.closing(Shell(tmp_path_factory.mktemp("inner"))) as shell:
         (work := shell.folder / "work").mkdir()
@@ -120,20 +124,25 @@ def test_without_namespaces_a_running_task_cannot_read_a_new_file(lab, tmp_path_
     expect(not found, "it read the file")
 
 
-@open_bug("I4: a running task can take a placeholder's name once that has been removed")
-def test_a_running_task_cannot_take_a_name_that_is_tidied_away(tmp_path):
-    """The worker would set the file aside within a second, but a Python may start before that."""
+@pytest.mark.parametrize("mounts", [True, False])
+def test_a_running_task_cannot_take_a_name_that_is_tidied_away(tmp_path, monkeypatch, mounts):
+    """Earlier workers left such folders above their Python."""
     skip_unless_confinable()
     (name := tmp_path / "lib" / "python311.zip").mkdir(parents=True)
-    if not (policy := confinement.probe()[0]).mounts:
-        pytest.skip("without mounts, nothing can be added to the folders above")
-    with executor(replace(policy, read_only=(str(name),))) as task:
+    (work := tmp_path / "work").mkdir()
+    with monkeypatch.context() as patch:
+        patch.chdir(work)
+        patch.setattr("tempfile.tempdir", str(work))
+        patch.setattr(sys, "_base_executable", str(tmp_path / "python/bin/python3"))
+        policy = usual_policy(mounts=mounts)
+    with executor(policy) as task:
         name.rmdir()
-        task.communicate(f"import os; os.system('touch {name}')\n".encode())
+        task.communicate(f"import os; os.system('touch {name} {work}/output')\n".encode())
+    assert (work / "output").exists()
     expect(not name.is_file(), "the task has made the file")
 
 
-@pytest.mark.parametrize("hidden", [True, pytest.param(False, marks=OTHER_PYTHON)])
+@pytest.mark.parametrize("hidden", [True, False])
 def test_a_task_cannot_change_the_python_of_newer_workers(tmp_path, hidden):
     """It leaves a file that every Python there runs as it starts, unconfined."""
     venv.create(newer := tmp_path / "newer")
@@ -148,16 +157,18 @@ def test_a_task_cannot_change_the_python_of_newer_workers(tmp_path, hidden):
     expect(not subprocess.check_output([newer / "bin/python", "-c", ""]), "its code was run")
 
 
-@open_bug("I15: what is hidden in an overlay can be read in the folder that holds its changes")
-def test_a_hidden_file_cannot_be_read_beneath_an_overlay(tmp_path):
+@pytest.mark.parametrize("in_data", [False, True])
+def test_a_hidden_file_cannot_be_read_beneath_an_overlay(tmp_path, in_data):
+    """A layer inside a data folder is found by its name, and any other need not be."""
     skip_unless_confinable()
     for name in ("lower", "upper", "work", "lab"):
         (tmp_path / name).mkdir()
-    policy = replace(confinement.probe()[0], hidden=(str(tmp_path / "lab/secret"),))
-    mount = "mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work overlay lab"
-    shell = f'{mount} && echo secret > lab/secret && exec "$@"'
+    data, top = (tmp_path, f"{tmp_path}/") if in_data else (tmp_path / "lab", "")
+    policy = replace(usual_policy(), data=(str(data),), hidden=(str(tmp_path / "lab/secret"),))
+    mount = f"mount -t overlay -o lowerdir=lower,upperdir={top}upper,workdir=work overlay lab"
+    shell = f'{mount} && echo secret | tee lab/open > lab/secret && exec "$@"'
     command = ["unshare", "-m", "sh", "-c", shell, "sh", sys.executable, "-c", CONFINED]
-    look = "import os; os.system('grep -l secret lab/secret upper/secret')\n"
+    look = "import os; os.system('grep -l secret lab/open lab/secret upper/secret')\n"
     done = subprocess.run(
         [*command, msgspec.json.encode(policy)],
         input=look.encode(),
@@ -166,6 +177,7 @@ def test_a_hidden_file_cannot_be_read_beneath_an_overlay(tmp_path):
     )
     if not done.stdout:
         pytest.skip("no overlay can be mounted here")
+    assert b"lab/open" in done.stdout
     assert b"lab/secret" not in done.stdout
     expect(b"upper/secret" not in done.stdout, "it read the file")
 
@@ -234,7 +246,6 @@ print(flush=True)
 exec(sys.stdin.readline())
 sys.stdin.read()
 """
-NO_MOUNTS = open_bug("K16: without mount namespaces, py-spy reads a task's memory unconfined")
 
 
 @contextlib.contextmanager
@@ -245,18 +256,19 @@ def executor(policy):
         yield process
 
 
-@pytest.mark.parametrize("mounts", [True, pytest.param(False, marks=NO_MOUNTS)])
+@pytest.mark.parametrize("mounts", [True, False])
 def test_the_profiler_is_confined(tmp_path, monkeypatch, mounts):
     skip_unless_confinable()
     (secret := tmp_path / "secret").touch()
-    policy = replace(confinement.probe()[0], mounts=mounts, hidden=(str(secret),))
+    policy = replace(usual_policy(mounts=mounts), hidden=(str(secret),))
     with executor(policy) as target, executor(policy) as other:
         about = {"target": target.pid, "other": other.pid, "folder": tmp_path}
         (program := tmp_path / "py-spy").write_text(SPY.format(python=sys.executable, **about))
         program.chmod(0o755)
         monkeypatch.setattr(profiler, "_program", lambda: str(program))
         error = asyncio.run(profiler.profile(1, [target.pid], policy)).error
-    expect(error == "py-spy failed: target", error)
+    refusal = "py-spy cannot be confined without a mount namespace and seccomp"
+    expect(error == ("py-spy failed: target" if mounts else refusal), error)
 
 
 def test_a_confined_profiler_still_sees_what_a_task_does(lab):
@@ -297,6 +309,6 @@ print(*(os.waitpid(stray, 0)[1] for stray in strays))
 
 def test_strays_are_told_apart_without_mount_namespaces():
     skip_unless_confinable()
-    policy = msgspec.json.encode(replace(confinement.probe()[0], mounts=False))
+    policy = msgspec.json.encode(usual_policy(mounts=False))
     command = [sys.executable, "-c", SWEEPER, sys.executable, "-c", CONFINED, policy]
     assert subprocess.check_output(command, text=True).split() == ["9", "15"]

@@ -129,7 +129,7 @@ def test_a_folder_that_does_not_exist_yet_cannot_be_planted(tmp_path, monkeypatc
             (folder / "planted").touch()
 
     home, work = tmp_path / "home", tmp_path / "work"
-    home.mkdir()
+    (home / "results").mkdir(parents=True)
     work.mkdir()
     folders = [home / ".ssh", home / ".local/bin", home / "code"]
     monkeypatch.setenv("HOME", str(home))

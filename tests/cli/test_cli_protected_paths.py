@@ -6,7 +6,6 @@ import shutil
 import subprocess
 import sys
 import sysconfig
-import time
 from pathlib import Path
 
 import pytest
@@ -100,6 +99,7 @@ def test_a_link_on_the_way_to_a_hidden_path_cannot_be_moved(tmp_path):
 def test_without_namespaces_status_names_an_issued_file_that_is_open(confined, shell):  # noqa: F811
     (folder := shell.folder / "work").mkdir()
     with worker_without_namespaces(confined, shell, folder) as client:
+        (shell.folder / "cluster.json.private/shown").unlink()  # as before any worker had joined
         shell.succeed("user", "add", "bob", "-o", file := folder / "bob.json")
         assert call(client, attacks.read_files, [str(file)])
         eventually(lambda: str(file) in " ".join(shell.status()["scheduler"]["unconfined"]))
@@ -123,28 +123,19 @@ def test_no_library_can_be_planted_above_python(shell):
             path.parent.mkdir(exist_ok=True)
             path.write_bytes(b"")
 
-    def squat(path, signs):
-        if not (signs / "started").exists():  # it may be run again
-            (signs / "started").touch()
-            while not (signs / "tidied").exists():
-                time.sleep(0.001)
-            plant(path)
-
+    (results := shell.folder / "results").mkdir()
     with subprocess.Popen(command, cwd=shell.folder, env=variables) as worker:
         try:
             shell.await_workers(1)
             with connect(shell.cluster_file) as client:
                 for folder in (prefix.parent, shell.folder):
                     call(client, plant, folder / name)
-                    assert not (folder / name).is_file()
-                (signs := shell.folder / "signs").mkdir()
-                job = client.submit({"squat": (squat, prefix.parent / name, signs)}, "squat")
-                eventually((signs / "started").exists)
-                with contextlib.suppress(OSError):
-                    (prefix.parent / name).rmdir()  # somebody tidies up
-                (signs / "tidied").touch()
-                job.result(60)
-                eventually((prefix.parent / name).is_dir)
+                    assert not (folder / "lib").exists()  # so there is nothing to tidy away
+                    with pytest.raises(OSError, match=r"Read-only|busy"):
+                        call(client, os.rename, folder, f"{folder}.old")
+                call(client, (results / "output").touch)
+                assert not call(client, can_open, f"{shell.cluster_file}.private/worker.json")
+            assert shell.status()["scheduler"]["unconfined"] == {}
         finally:
             worker.terminate()
     found = subprocess.check_output([python, "-c", "import sys; print(sys.prefix)"], text=True)
@@ -163,7 +154,9 @@ def test_preloading_reads_no_hidden_file_for_a_task(tmp_path, monkeypatch):
         return sys.modules["dask"].config.get("own"), sys.modules["dask"].config.get("marker", 0)
 
     with started(tmp_path, "--hide=hidden", "--memory-limit=2GB") as lab:
-        lab.attack(os.symlink, secret, settings / "planted.yaml")
+        with pytest.raises(OSError, match="Read-only"):
+            lab.attack(os.symlink, secret, settings / "planted.yaml")
+        os.symlink(secret, settings / "planted.yaml")  # as a task of another worker could
         with_preloading(lab, "dask")
         assert lab.attack(look) == (1, 0)
 

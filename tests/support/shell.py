@@ -26,6 +26,7 @@ class Shell:
 
     def _options(self, variables: dict[str, str]) -> dict[str, Any]:
         inherited = {k: v for k, v in os.environ.items() if not k.startswith("TIDEGRAPH_")}
+        inherited["TIDEGRAPH_READ_ONLY"] = str(Path(__file__).parents[2])  # tasks import the tests
         return {"cwd": self.folder, "env": inherited | variables}
 
     def run(self, *arguments: object, **variables: str) -> subprocess.CompletedProcess[str]:

@@ -150,13 +150,26 @@ _worker = settings(
     setting(
         "--confine/--no-confine",
         default=True,
-        help="Keep tasks from the cluster's credentials and logs, and from other processes.",
+        help="Keep tasks from other processes, and from all files but software and their data.",
+    ),
+    setting(
+        "--data",
+        type=_paths,
+        metavar="PATH[:PATH...]",
+        help="Folders that tasks may read and write, besides the temporary ones.  "
+        "[default: the working folder, and usual mounts such as /data and /scratch]",
+    ),
+    setting(
+        "--read-only",
+        type=_paths,
+        metavar="PATH[:PATH...]",
+        help="More that tasks may read, such as inputs, or software outside the usual places.",
     ),
     setting(
         "--hide",
         type=_paths,
         metavar="PATH[:PATH...]",
-        help="More files and folders that confined tasks are not to see.",
+        help="Files and folders inside those that tasks are not to see.",
     ),
 )
 
@@ -284,6 +297,8 @@ def _worker_config(options: dict[str, Any], host: str, ports: tuple[int, int]) -
         share_memory=options["share_memory"],
         drain_grace=options["drain_grace"],
         confine=options["confine"],
+        data=options["data"] or (),
+        read_only=options["read_only"] or (),
         hide=options["hide"] or (),
         settings_file=click.get_current_context().meta.get("config"),
         log=_log(options, options["log_dir"]),

@@ -35,6 +35,7 @@ def add(name: str, weight: float | None, output: Path | None, cluster_file: Path
     except ValueError as error:
         raise click.UsageError(str(error)) from None
     click.echo(f"Wrote {output}. Give it to {name} alone: whoever holds it can run code.")
+    _explain_link(output)
 
 
 @user.command(cls=Command)
@@ -113,6 +114,12 @@ def worker_file(output: Path, cluster_file: Path) -> None:
     issued = ClusterFile.read(cluster_file).issue(WORKER)
     write_issued(issued, _elsewhere(output, cluster_file), cluster_file)
     click.echo(f"Wrote {output}. Start workers with: tidegraph worker --cluster-file {output}")
+    _explain_link(output)
+
+
+def _explain_link(output: Path) -> None:
+    if output.is_symlink():
+        click.echo(f"It is a link to {output.resolve()}, so hand over a copy, as cp or scp makes.")
 
 
 def _require_own(cluster_file: Path) -> None:

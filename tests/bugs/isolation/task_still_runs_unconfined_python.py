@@ -71,6 +71,8 @@ def check():
             (site / "local" / "bin").mkdir(parents=True)
             (link := site / "local" / "bin" / "python3").symlink_to(python)
             python = link
+        elif WAY == "--tidied":  # as earlier workers left it
+            (site / "lib" / f"python{VERSION.replace('.', '')}.zip").mkdir(parents=True)
         elif WAY == "--read-only":
             subprocess.run(["chown", "-hR", f"{NOBODY}:{NOBODY}", cluster.root], check=True)
             site.chmod(0o555)
@@ -87,7 +89,7 @@ def check():
             raise HarnessError(cluster.output("worker"))
         if WAY == "--tidied":
             time.sleep(2)
-            os.removedirs(site / "lib" / f"python{VERSION.replace('.', '')}.zip")
+            shutil.rmtree(site / "lib")
             time.sleep(2)
         if "Not confined" in (status := cluster.cli("status").stdout):
             if str(site) in status:

@@ -46,6 +46,10 @@ class ClusterFile(msgspec.Struct, frozen=True):
             raise ClusterFileError(f"{path} is not a cluster file: {error}") from None
 
     def write(self, path: str | os.PathLike[str]) -> None:
+        if not self.update(path):
+            write_private(Path(path), self)
+
+    def update(self, path: str | os.PathLike[str]) -> bool:
         """A file with the same credentials is updated in place, which keeps it hidden from tasks.
 
         A new file under the old name would not be: see ``runtime.confinement.mounts``.
@@ -56,8 +60,8 @@ class ClusterFile(msgspec.Struct, frozen=True):
                 if status.st_mode & 0o077:
                     os.chmod(path, 0o600)
                 self._overwrite(path)
-                return
-        write_private(Path(path), self)
+                return True
+        return False
 
     def _overwrite(self, path: str | os.PathLike[str]) -> None:
         with open(path, "r+b") as file:

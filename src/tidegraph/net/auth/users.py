@@ -20,6 +20,7 @@ from pathlib import Path
 
 import msgspec
 
+from tidegraph.net.auth import issuing
 from tidegraph.net.auth.clusterfile import (
     ClusterFile,
     aliases_list,
@@ -167,9 +168,8 @@ def revoke_user(cluster_file: Path, name: str) -> None:
 
 def write_issued(issued: ClusterFile, path: Path, cluster_file: Path) -> None:
     """Write an analyst's or a worker's file, and have the workers hide it from their tasks."""
-    issued.write(path)
+    issuing.place(issued, path, cluster_file)
     name = bytes(path.resolve())
-    # After an edit, the scheduler tells every worker to look again.
     with editing(cluster_file), issued_list(cluster_file).open("ab") as listing:
         if path.absolute() != path.resolve():
             with aliases_list(cluster_file).open("ab") as aliases:

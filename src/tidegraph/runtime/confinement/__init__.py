@@ -1,11 +1,11 @@
-"""Keep an executor's tasks away from the cluster's secrets, and from every other process.
+"""Let an executor's tasks use software and the folders for data, and no other file or process.
 
 A new executor calls :func:`confine` once, before it has threads or user code. It cannot be
 undone, and subprocesses inherit it. It needs no privileges, and has three parts:
 
-* ``mounts`` hides some paths and makes others read-only. All other files are as they were.
-* ``landlock`` cuts the executor off from other processes' memory, descriptors and signals.
-  Where there can be no mounts, it protects the paths too.
+* ``landlock`` refuses to open or list what is not allowed, and cuts the executor off from other
+  processes' memory, descriptors and signals.
+* ``mounts`` makes all but the data read-only, and hides the secrets that lie in allowed folders.
 * ``privileges`` takes away the means of getting round those two.
 
 Machines differ in which they allow, so a worker finds out with :func:`probe`. Its executors must
@@ -17,16 +17,27 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterable
-from pathlib import Path
 from typing import Final
 
 import msgspec
+from msgspec.structs import replace
 
 from tidegraph.runtime.confinement import landlock, mounts, privileges
-from tidegraph.runtime.confinement.paths import other_names
+from tidegraph.runtime.confinement.paths import (
+    is_real,
+    is_within,
+    other_names,
+    outermost,
+    seeming_names,
+)
 
 NOWHERE: Final = "/proc/self/ns"
 """A working folder with no data, in which nobody can make a file."""
+
+SHARED_MEMORY: Final = "/dev/shm"
+
+_KERNELS: Final = "/dev", "/proc"
+_STORAGE_SECONDS: Final = 2.0
 
 
 class Policy(msgspec.Struct, frozen=True):
@@ -35,17 +46,15 @@ class Policy(msgspec.Struct, frozen=True):
     mounts: bool = False
     landlock: int = 0  # the version of its interface
     filter_calls: bool = False
-    hidden: tuple[str, ...] = ()
+    data: tuple[str, ...] = ()  # this and the rest are paths with no links in them
     read_only: tuple[str, ...] = ()
-    links: tuple[str, ...] = ()  # symbolic links on the way to those, which must stay as they are
-    vacant: tuple[
-        str, ...
-    ] = ()  # those that were missing, so that a task may have put a link there
-    lists: tuple[str, ...] = ()  # files that name more files to hide, one a line
-    placeholders: tuple[str, ...] = ()  # names that are occupied so that tasks cannot have them
-    needed: tuple[str, ...] = ()  # folders that tasks must be able to work in
-    storage: str = ""  # the hidden folder of checkpoints, which may hang: see ``shelter``
-    former_storage: tuple[str, ...] = ()  # others that may hang, but that no worker writes to
+    hidden: tuple[str, ...] = ()  # even where they lie in those
+    withheld: tuple[str, ...] = ()  # those of the hidden that may have somebody's data
+    sockets: tuple[str, ...] = ()  # hidden wherever they lie
+    storage: tuple[str, ...] = ()  # hidden folders that may hang
+    checkpoints: str = ""  # the one of those that workers write to
+    links: tuple[str, ...] = ()  # symbolic links on the way to these, which must stay as they are
+    cache: str = ""  # for libraries, in place of ``~/.cache``
 
     @property
     def protects_paths(self) -> bool:
@@ -55,37 +64,47 @@ class Policy(msgspec.Struct, frozen=True):
     def can_work_apart(self) -> bool:
         return self.landlock >= landlock.PATHS_FROM or not self.mounts
 
-    def listed(self) -> list[str]:
-        return [path for file in self.lists for path in _files_named_in(file)]
+    @property
+    def readable(self) -> tuple[str, ...]:
+        return (*self.data, *self.read_only, *_KERNELS) if self.landlock else ("/",)
 
-    def to_hide(self) -> list[Path]:
-        hidden = filter(self._leads_safely, self.hidden)
-        return self._by_every_name([*hidden, *filter(self.can_protect, self.listed())])
+    def shows(self, path: str) -> bool:
+        return is_within(path, self.readable)
 
-    def to_freeze(self) -> list[Path]:
-        return self._by_every_name(filter(self._leads_safely, self.read_only))
+    def can_write(self, path: str) -> bool:
+        around = [x for x in (*self.data, *self.read_only) if is_within(path, [x])]
+        return max(around, key=len, default="") in self.data
 
-    def _by_every_name(self, paths: Iterable[str]) -> list[Path]:
-        # Not only the outermost, since one that is inside another may be a mount of its own.
-        named = {os.path.realpath(path) for path in paths if os.path.exists(path)}
-        others = (name for name in other_names(named) if self.can_protect_real(Path(name)))
-        return _outermost([*named, *others])
+    def may_show(self, path: str) -> bool:
+        """By any name. It is not touched."""
+        return self.shows(path) or any(self.shows(name) for _, name, _ in seeming_names([path]))
 
-    def _leads_safely(self, path: str) -> bool:
-        real = os.path.realpath(path)
-        return real == path or (path not in self.vacant and self.can_protect_real(Path(real)))
+    def in_sight(self, secrets: Iterable[str]) -> list[str]:
+        """Every name of those that have one in an allowed folder. No other path is touched."""
+        names = set(filter(self.may_show, secrets))
+        names |= other_names(names)
+        harmless = (name for name in names if not any(is_within(x, [name]) for x in self.data))
+        return outermost(filter(is_real, harmless))
 
-    def can_protect(self, path: str) -> bool:
-        """Whether the needed folders would still be of use."""
-        return self.can_protect_real(Path(os.path.realpath(path)))
+    def with_storage(self, folders: Iterable[str]) -> "Policy":
+        """Makes them hidden like the rest, which may hang.
 
-    def can_protect_real(self, real: Path) -> bool:
-        """The same for a path with no links in it, which is not touched."""
-        return not any(
-            Path(need).is_relative_to(real)
-            or (not self.mounts and real.is_relative_to(need) and os.access(need, os.W_OK))
-            for need in self.needed
-        )
+        A mount goes when its folder is removed, so checkpoints are hidden by the folder above.
+        """
+        hidden, withheld = [*self.hidden, *folders], self.withheld
+        above = os.path.dirname(self.checkpoints)
+        is_needed = any(is_within(x, [above]) for x in (*self.data, *self.read_only))
+        if self.mounts and self.checkpoints in hidden and self.may_show(above) and not is_needed:
+            hidden.append(above)
+            with contextlib.suppress(OSError):
+                if not all(x.startswith(("tidegraph-", "lost+found")) for x in os.listdir(above)):
+                    withheld += (above,)
+        return replace(self, hidden=tuple(hidden), withheld=withheld, storage=())
+
+    def covers(self) -> dict[str, bool]:
+        """The paths to mount something over, and whether each is withheld."""
+        paths = outermost([*self.in_sight(self.hidden), *filter(is_real, self.sockets)])
+        return {path: path in self.withheld for path in paths}
 
 
 def confine(policy: Policy) -> None:
@@ -94,25 +113,28 @@ def confine(policy: Policy) -> None:
         return
     if len(os.listdir("/proc/self/task")) > 1:
         raise OSError("a process that already has threads cannot be confined")
-    hidden, read_only = policy.to_hide(), policy.to_freeze()
-    if Path("/") in hidden + read_only:  # a link was made just now, and this would uncover the rest
-        raise OSError("a protected path leads to /")
-    links = list(map(Path, policy.links))
+    policy = policy.with_storage(policy.storage)
+    aliases = other_names(policy.read_only, lambda name: is_within(name, policy.data))
+    frozen, hidden = [*policy.read_only, *aliases], []
     if policy.mounts:
-        mounts.enter(hidden, read_only, links)
-        hidden = read_only = links = []
+        mounts.enter([*policy.data, "/proc"], frozen, policy.covers(), policy.links)
+        frozen = []
     else:
+        hidden = policy.in_sight(policy.hidden)
         privileges.brand()  # with no namespace to tell whose a process is
     privileges.drop()
-    if policy.landlock:
-        free = [link for link in links if not any(map(link.is_relative_to, hidden + read_only))]
-        landlock.enter(policy.landlock, hidden, read_only + free)
+    if policy.landlock and policy.protects_paths:
+        landlock.enter(policy.landlock, [*policy.data, *_KERNELS], policy.read_only, hidden, frozen)
+    elif policy.landlock:
+        landlock.enter(policy.landlock, ["/"])
     if policy.filter_calls:
         privileges.filter_calls()
+    if policy.cache and not policy.can_write(os.getenv("XDG_CACHE_HOME", "")):
+        os.environ["XDG_CACHE_HOME"] = policy.cache
 
 
 def apart(policy: Policy, work: Callable[[], None]) -> None:
-    """Do something in a thread that is kept from the policy's paths, though its process is not.
+    """Do something in a thread that can only read software, though its process is not confined.
 
     That guards against what a task has left in files, such as a link in place of some settings.
     It needs ``policy.can_work_apart``, and raises ``OSError`` if the thread cannot be confined.
@@ -124,8 +146,9 @@ def apart(policy: Policy, work: Callable[[], None]) -> None:
 
     def confined() -> None:
         privileges.drop()
-        # What it maps keeps the rules alive for as long as the process.
-        landlock.enter(policy.landlock, policy.to_hide(), policy.to_freeze(), largest=4 << 20)
+        software = replace(policy, data=())
+        hidden = [*software.in_sight(policy.hidden), *policy.storage]
+        landlock.enter(policy.landlock, _KERNELS, policy.read_only, hidden)
         work()
         done.set()
 
@@ -144,36 +167,20 @@ def probe() -> tuple[Policy, list[str]]:
     This forks, so call it before there are threads.
     """
     version = landlock.version()
-    sample = Policy(mounts=True, hidden=("/dev/zero",), read_only=("/etc",))
+    sample = Policy(mounts=True, hidden=("/dev/zero",))
     no_mounts = _failure_of(lambda: confine(sample))
     no_filter = _failure_of(lambda: confine(Policy(filter_calls=True)))
     gaps = []
     if no_mounts and version < landlock.PATHS_FROM:
-        gaps.append(f"reach the credentials and logs (no mount namespace: {no_mounts})")
+        gaps.append(f"reach all files, credentials too (no mount namespace: {no_mounts})")
     if not version:
-        gaps.append("reach other processes (no Landlock, or Linux is older than 5.19)")
+        why = "no Landlock, or Linux is older than 5.19"
+        gaps.append(f"reach other processes, and read undeclared folders ({why})")
     elif version < landlock.SCOPES_FROM:
         gaps.append("signal other processes (Linux is older than 6.12)")
     if no_filter:
         gaps.append(f"lower other processes' limits (no seccomp: {no_filter})")
     return Policy(not no_mounts, version, not no_filter), gaps
-
-
-def _outermost(paths: Iterable[str]) -> list[Path]:
-    """Those that do not exist, or are already out of our reach, are passed over."""
-    kept: list[Path] = []
-    for path in sorted({Path(os.path.realpath(path)) for path in paths if os.path.exists(path)}):
-        if not kept or not path.is_relative_to(kept[-1]):
-            kept.append(path)
-    return kept
-
-
-def _files_named_in(file: str) -> list[str]:
-    try:
-        lines = Path(file).read_bytes().splitlines()
-    except (FileNotFoundError, PermissionError):  # then what it names is out of reach too
-        return []
-    return [os.fsdecode(line) for line in lines if os.path.isfile(line)]
 
 
 def _failure_of(attempt: Callable[[], None]) -> str:

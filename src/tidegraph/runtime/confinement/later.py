@@ -8,40 +8,36 @@ import contextlib
 import os
 import signal
 import sys
-from pathlib import Path
 
 import msgspec
 import psutil
 from msgspec.structs import replace
 
 from tidegraph.runtime.confinement import Policy, mounts, privileges
+from tidegraph.runtime.confinement.paths import Identity, identity, mount_table
 
 
 def main() -> None:
     if not (encoded := sys.stdin.buffer.read()):
         return  # the worker has been killed
     policy = msgspec.msgpack.decode(encoded, type=Policy)
-    slow = list(filter(None, (policy.storage, *policy.former_storage)))
-    _hide_from_all(replace(policy, hidden=tuple(set(policy.hidden) - set(slow))))
-    for folder in slow:  # last, since storage may hang
-        _hide_from_all(replace(policy, hidden=(folder,), lists=(), placeholders=()))
+    _hide_from_all(policy)
+    for folder in filter(policy.may_show, policy.storage):  # last, since it may hang
+        _hide_from_all(replace(policy, hidden=(), sockets=()).with_storage([folder]))
 
 
 def _hide_from_all(policy: Policy) -> None:
-    found = {}
-    for path in policy.to_hide():
-        with contextlib.suppress(OSError):
-            found[path] = path.stat()
+    found = {path: identity(path) for path in policy.covers()}
     for child in psutil.Process(os.getppid()).children():
         if not (helper := os.fork()):
             try:
-                _hide_from(child.pid, found, policy.placeholders)
+                _hide_from(child.pid, found, policy)
             finally:
                 os._exit(0)
         os.waitpid(helper, 0)
 
 
-def _hide_from(pid: int, found: dict[Path, os.stat_result], placeholders: tuple[str, ...]) -> None:
+def _hide_from(pid: int, found: dict[str, Identity], policy: Policy) -> None:
     process = os.open(f"/proc/{pid}", os.O_RDONLY)  # which goes on meaning this one
     if not privileges.are_dropped(process):  # if it is about to be, it will look for itself
         return
@@ -54,10 +50,10 @@ def _hide_from(pid: int, found: dict[Path, os.stat_result], placeholders: tuple[
     if mounts.is_ours(space, "mnt") or not privileges.are_dropped(process):
         return
     mounts.join(users, space, root)
-    for path, status in found.items():
+    for path, secret in found.items():
         with contextlib.suppress(OSError):
-            if os.path.samestat(path.stat(), status):
-                mounts.cover(path)
-    for name in placeholders:  # one that was tidied away and made again has lost its mount
+            if identity(path) == secret:
+                mounts.cover(path, path in policy.withheld)
+    for link in set(policy.links) - {mount.point for mount in mount_table()}:
         with contextlib.suppress(OSError):
-            mounts.freeze(Path(name))
+            mounts.pin(link)

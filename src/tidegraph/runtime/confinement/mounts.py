@@ -1,4 +1,4 @@
-"""Give this process a view of the files in which some are hidden and some are read-only.
+"""Give this process a view of the files in which only data can be changed, and secrets are hidden.
 
 A path is hidden by mounting something over it, in a mount namespace of our own. That mount lasts
 only while the name is kept, so whoever updates a hidden file must write it in place.
@@ -6,10 +6,12 @@ only while the name is kept, so whoever updates a hidden file must write it in p
 
 import os
 import struct
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Final
 
 from tidegraph.runtime.confinement.kernel import call
+from tidegraph.runtime.confinement.paths import folders_above, is_folder, is_real, is_within
 
 _NEW_MOUNTS, _NEW_USERS = 0x20000, 0x10000000  # flags of unshare
 _READ_ONLY, _NO_DEVICES, _BIND, _RECURSIVE, _SLAVE = 1, 4, 0x1000, 0x4000, 0x80000  # of mount
@@ -17,39 +19,48 @@ _OPEN_TREE, _MOVE_MOUNT, _MOUNT_SETATTR = 428, 429, 442
 _CLONE, _FROM_DESCRIPTOR = 1, 4  # flags of the first two
 _AT_CWD, _NO_FOLLOW, _AT_RECURSIVE = -100, 0x100, 0x8000
 _STAGE: Final = b"/proc"  # any folder would do that holds nothing to be protected
+_CLOSED_TO_ROOT: Final = "/proc/1/fdinfo"  # once it cannot trace that process
 
 PARTS: Final = "ns/user", "ns/mnt", "root"
 """What ``join`` needs of a process, in ``/proc``."""
 
 
-def enter(covered: list[Path], frozen: list[Path], links: list[Path]) -> None:
-    """Hide the first, and make the second read-only. No path may be below another in its list.
-
-    The ``links`` can then be neither removed nor replaced.
-    """
+def enter(
+    writable: Sequence[str],
+    read_only: Sequence[str],
+    covered: dict[str, bool],
+    links: Sequence[str],
+) -> None:
+    """Of the first two, the innermost prevails. No folder above any of these can be renamed."""
     start = os.getcwd()
     _unshare()
     # The machine's later mounts, such as an automounter's, come in, and ours do not go out.
     _mount(None, b"/", _SLAVE | _RECURSIVE)
-    for path in frozen:
-        _bind(path, path, _READ_ONLY)
-    for path in covered:
-        cover(path)
-    links = [link for link in links if os.path.islink(link)]  # and not hidden
+    is_open = {"/": "/" in writable}  # at each path where that changes
+    for path in sorted({*writable, *(x for x in read_only if is_within(x, writable))}):
+        around = next((is_open[x] for x in folders_above(path) if x in is_open), False)
+        if path != "/" and (path in writable) != around and is_real(path):
+            is_open[path] = not around
+    copies = {path: _copy(path) for path in is_open if path != "/"}
+    if not is_open["/"]:
+        _restrict(b"/", _READ_ONLY)
+    for path, copy in copies.items():
+        _attach(copy, path, 0 if is_open[path] else _READ_ONLY)
+    for path, is_withheld in covered.items():
+        cover(path, is_withheld)
+    for link in filter(os.path.islink, links):
+        pin(link)
 
     # A task that could rename a folder above one of these could put its own in that place, and
     # the next executor would protect the wrong one. A folder cannot be renamed while anything
     # in this namespace is mounted on it, but files could not be moved across that mount either.
     # So tasks live in a copy of the tree, and those mounts are made in the original.
+    above = {folder for path in (*copies, *covered, *links) for folder in folders_above(path)}
+    movable = [x for x in above if is_within(os.path.dirname(x), writable) and is_real(x)]
     _mount(b"/", _STAGE, _BIND | _RECURSIVE)
     os.chdir(_STAGE)
-    for link in sorted(links, reverse=True):
-        if not link.is_relative_to(os.fsdecode(_STAGE)):
-            _cover_link(link, Path(os.devnull))
-    above = {folder for path in frozen + covered + links for folder in path.parents[:-1]}
-    for folder in sorted(above, reverse=True):
-        if not folder.is_relative_to(os.fsdecode(_STAGE)):
-            _cover_folder(folder)
+    for folder in sorted(set(movable) - {"/", os.fsdecode(_STAGE)}, reverse=True):
+        _cover_folder(folder)
     os.chroot(".")  # after which the kernel also refuses us any new user namespace
     os.chdir(start)
 
@@ -68,13 +79,12 @@ def narrow_to(pid: int) -> None:
     own = os.getpid()
     call("unshare", _NEW_MOUNTS)
     _mount(None, b"/", _SLAVE | _RECURSIVE)
-    kept = {n: call("syscall", _OPEN_TREE, _AT_CWD, b"/proc/%d" % n, _CLONE) for n in (pid, own)}
+    kept = {n: _copy(f"/proc/{n}") for n in (pid, own)}
     call("mount", b"narrow", b"/proc", b"tmpfs", 0, b"mode=755")
     os.symlink(str(own), "/proc/self")
     for number, copy in kept.items():
-        os.mkdir(place := b"/proc/%d" % number)
-        call("syscall", _MOVE_MOUNT, copy, b"", _AT_CWD, place, _FROM_DESCRIPTOR)
-        os.close(copy)
+        os.mkdir(place := f"/proc/{number}")
+        _attach(copy, place)
     _restrict(b"/", _READ_ONLY)
 
 
@@ -82,28 +92,31 @@ def is_ours(namespace: int, kind: str) -> bool:
     return os.path.samestat(os.fstat(namespace), os.stat(f"/proc/self/ns/{kind}"))
 
 
-def freeze(path: Path) -> None:
-    """Unless it is so already. A link is kept as it is, and not followed."""
-    if path.is_symlink():
-        _cover_link(path, path)
-    elif not os.statvfs(path).f_flag & os.ST_RDONLY:
-        _bind(path, path, _READ_ONLY)
+def pin(link: str) -> None:
+    """It can then be neither removed nor replaced."""
+    _attach(_copy(link), link)
 
 
-def cover(path: Path) -> None:
-    if path.is_dir():
-        _cover_folder(path)
+def cover(path: str, is_withheld: bool) -> None:
+    """To root an ordinary cover is an empty folder, which must not be taken for its data."""
+    if not is_folder(path):
+        _attach(_copy(os.devnull), path, _READ_ONLY | _NO_DEVICES)  # which nobody can open
+    elif is_withheld and not os.geteuid():
+        _attach(_copy(_CLOSED_TO_ROOT), path, _READ_ONLY)
     else:
-        _bind(Path(os.devnull), path, _READ_ONLY | _NO_DEVICES)  # which nobody can open
+        _cover_folder(path)
 
 
-def _cover_link(link: Path, source: Path) -> None:
-    """``mount`` would follow it."""
-    copy = call("syscall", _OPEN_TREE, _AT_CWD, bytes(source), _CLONE | _NO_FOLLOW)
-    try:
-        call("syscall", _MOVE_MOUNT, copy, b"", _AT_CWD, bytes(link), _FROM_DESCRIPTOR)
-    finally:
-        os.close(copy)
+def _copy(path: str) -> int:
+    flags = _CLONE | _NO_FOLLOW | _AT_RECURSIVE
+    return call("syscall", _OPEN_TREE, _AT_CWD, os.fsencode(path), flags)
+
+
+def _attach(copy: int, path: str, restrictions: int = 0) -> None:
+    call("syscall", _MOVE_MOUNT, copy, b"", _AT_CWD, os.fsencode(path), _FROM_DESCRIPTOR)
+    os.close(copy)
+    if restrictions:
+        _restrict(os.fsencode(path), restrictions)
 
 
 def _unshare() -> None:
@@ -118,13 +131,8 @@ def _unshare() -> None:
         Path("/proc/self/gid_map").write_text(f"{group} {group} 1")
 
 
-def _cover_folder(path: Path) -> None:
-    call("mount", b"hidden", bytes(path), b"tmpfs", _READ_ONLY, b"mode=0")
-
-
-def _bind(source: Path, target: Path, restrictions: int) -> None:
-    _mount(bytes(source), bytes(target), _BIND | _RECURSIVE)
-    _restrict(bytes(target), restrictions)
+def _cover_folder(path: str) -> None:
+    call("mount", b"hidden", os.fsencode(path), b"tmpfs", _READ_ONLY, b"mode=0")
 
 
 def _restrict(target: bytes, restrictions: int) -> None:

@@ -6,7 +6,7 @@ import functools
 import os
 import re
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -26,6 +26,7 @@ class Mount(NamedTuple):
     root: str  # the part of that file system which it shows
     point: str
     exported: str  # the root again, but for NFS, which always says "/", the server's name for it
+    layers: tuple[str, ...]  # the folders that an overlay or a FUSE program says that it shows
 
 
 def mount_table() -> tuple[Mount, ...]:
@@ -40,30 +41,102 @@ def _parse_mounts(table: bytes) -> tuple[Mount, ...]:
 
     def parsed(line: bytes) -> Mount:
         device, root, point = line.split()[2:5]
-        nfs = re.search(rb" - nfs4? \S*?:(/\S*)", line)
-        return Mount(*map(unescaped, (device, root, point, nfs[1] if nfs else root)))
+        # Mounts of one NFS server are different devices if their options differ.
+        nfs = re.search(rb" - nfs4? (\S*?):(/\S*)", line)
+        device, exported = nfs.groups() if nfs else (device, root)
+        layers = b":".join(
+            re.findall(rb"(?: - fuse\S* (?=/)|,upperdir=|,lowerdir\+?=)([^\s,]*)", line)
+        )
+        shown = [unescaped(x) for x in layers.split(b":") if re.match(rb"/(?!dev/)", x)]
+        device_name, *places = map(unescaped, (device, root, point, exported))
+        return Mount(device_name, places[0], places[1], places[2], tuple(shown))
 
     return tuple(map(parsed, table.splitlines()))
 
 
-def other_names(real: Iterable[str]) -> set[str]:
+def is_within(path: str, folders: Iterable[str]) -> bool:
+    """By their names alone."""
+    return any(x and path.startswith(x) and _below(path, x) is not None for x in folders)
+
+
+def real_path(path: str) -> str:
+    """As ``os.path.realpath``, but it does not wait at the top of a mount that hangs."""
+    return _kernels_name(path) or os.path.realpath(path)
+
+
+def is_real(path: str) -> bool:
+    """Whether it is there, with no link on the way. A task may have made one since it was named."""
+    return _kernels_name(path) == path
+
+
+def is_folder(path: str) -> bool:
+    """Even the top of a mount that hangs, or has failed."""
+    return bool(_kernels_name(f"{path}/"))
+
+
+def _kernels_name(path: str) -> str:
+    try:
+        place = os.open(path, os.O_PATH)
+    except OSError:
+        return ""
+    try:
+        return os.readlink(f"/proc/self/fd/{place}")
+    finally:
+        os.close(place)
+
+
+def all_but(top: str, left_out: Iterable[str]) -> Iterator[str]:
+    """The fewest files and folders that cover everything else in it."""
+    if not (inside := [path for path in left_out if is_within(path, [top])]):
+        yield top
+    elif top not in inside:
+        with contextlib.suppress(OSError):
+            for name in os.listdir(top):
+                yield from all_but(os.path.join(top, name), inside)
+
+
+def outermost(paths: Iterable[str]) -> list[str]:
+    named = set(paths)
+    return sorted(path for path in named if named.isdisjoint(folders_above(path)))
+
+
+def folders_above(path: str) -> Iterator[str]:
+    while path != "/":
+        yield (path := path.rpartition("/")[0] or "/")
+
+
+def other_names(real: Iterable[str], matters: Callable[[str], bool] = bool) -> set[str]:
     """Where other mounts show these paths, or parts of them. It looks at those that have any."""
-    table, found = mount_table(), set()
+    found = set()
+    for part, name, is_layer in seeming_names(real):
+        with contextlib.suppress(OSError):  # another mount may be in the way
+            if matters(name) and (os.stat(name).st_ino == os.stat(part).st_ino or is_layer):
+                found.add(name)
+    return found
+
+
+def seeming_names(real: Iterable[str]) -> Iterator[tuple[str, str, bool]]:
+    """By the table of mounts alone: a part of one, its other name, and if that is a layer's."""
+    table = mount_table()
     at = {mount.point: mount for mount in table}
-    for path in real:
-        own = next((at[x] for x in (path, *map(str, Path(path).parents)) if x in at), None)
-        if own is None or own.root == "/null" or f"{path}/".startswith(_KERNELS):
-            continue  # a container may have covered it with ``/dev/null``
-        for same in _overlaps(path, own, table):
-            with contextlib.suppress(OSError):  # another mount may be in the way
-                if same[1] != path and os.path.samefile(*same):
-                    found.add(same[1])
-    return {path for path in found if not path.startswith(_KERNELS)}
+    layers = [(mount.point, layer) for mount in table for layer in mount.layers]
+    layers = [pair for pair in layers if pair[0] != "/"]  # a container's are named from outside
+    for top in real:
+        for path in {top, *(point for point in at if is_within(point, [top]))}:
+            own = next((at[x] for x in (path, *folders_above(path)) if x in at), None)
+            if own is None or own.root == "/null" or f"{path}/".startswith(_KERNELS):
+                continue  # a container may have covered it with ``/dev/null``
+            for part, name in _overlaps(path, own, table):
+                if name != path and not name.startswith(_KERNELS):
+                    yield part, name, False
+            for one, other in (*layers, *(pair[::-1] for pair in layers)):
+                if (rest := _below(path, one)) is not None:
+                    yield path, os.path.normpath(os.path.join(other, rest)), True
 
 
 def _overlaps(path: str, own: Mount, table: Iterable[Mount]) -> Iterator[tuple[str, str]]:
     """The path or a part of it, and the name that another mount seems to give that."""
-    within = os.path.relpath(path, own.point)
+    within = _below(path, own.point) or ""
     for other in table:
         if other.device != own.device or other == own:
             continue

@@ -1,4 +1,4 @@
-"""Start confined executors while checkpoint storage hangs.
+"""Start confined executors while checkpoint storage hangs inside a folder that tasks may use.
 
 To hide a folder one must look it up, which waits for its storage. So before each fork a helper
 tries that first, and leaves a mount namespace in which the folder is hidden. While helpers get no
@@ -39,14 +39,13 @@ class Shelter:
 
     def prepare(self, policy: Policy) -> Policy:
         """Gives what is left to apply, after ``enter``."""
-        silent = {
-            folder
-            for folder in policy.former_storage
-            if self._ask(folder, _look, FORMER_SECONDS) is None
-        }
+        shown = set(filter(policy.may_show, policy.storage))
+        former = shown - {policy.checkpoints}
+        silent = {x for x in former if self._ask(x, _look, FORMER_SECONDS) is None}
         self.is_hung = self._is_sheltered = False
-        if policy.protects_paths and (folder := policy.storage):
-            namespace = self._ask(folder, _hide if policy.mounts else _look, _ACTIVE_SECONDS)
+        if (folder := policy.checkpoints) in shown:
+            work = partial(_hide, policy) if policy.mounts else _look
+            namespace = self._ask(folder, work, _ACTIVE_SECONDS)
             self.is_hung = namespace is None
             if namespace is not None:
                 _close(self._kept[1])
@@ -54,7 +53,7 @@ class Shelter:
             elif self._kept[0] == folder and self._kept[1]:
                 self._is_sheltered = True
                 silent.add(folder)
-        return replace(policy, hidden=tuple(path for path in policy.hidden if path not in silent))
+        return replace(policy, storage=tuple(shown - silent))
 
     def enter(self) -> None:
         """In a new executor, which must keep none of these descriptors."""
@@ -83,9 +82,9 @@ def _look(folder: str) -> list[int]:
     return []
 
 
-def _hide(folder: str) -> list[int]:
+def _hide(policy: Policy, folder: str) -> list[int]:
     os.chdir("/")
-    mounts.enter(Policy(hidden=(folder,)).to_hide(), [], [])
+    mounts.enter(["/"], [], replace(policy, hidden=()).with_storage([folder]).covers(), [])
     return [os.open(Path("/proc/self", name), os.O_RDONLY) for name in mounts.PARTS]
 
 

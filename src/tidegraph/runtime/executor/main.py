@@ -13,7 +13,7 @@ from typing import Final, NoReturn
 from tidegraph.graph import once
 from tidegraph.graph.recipes import cached_copies
 from tidegraph.net.spawn import NOWHERE
-from tidegraph.runtime.confinement import confine
+from tidegraph.runtime.confinement import confine, refusals
 from tidegraph.runtime.confinement.shelter import Shelter
 from tidegraph.runtime.executor import current, file_uses, kernels, libraries
 from tidegraph.runtime.executor.channel import Channel
@@ -43,6 +43,7 @@ def run(start: Start, descriptors: Descriptors, shelter: Shelter) -> NoReturn:
         _enter_folder(start.folder)
         # Here it has one thread, only its own descriptors, and nothing of any client's.
         confine(start.policy)
+        refusals.install(start.policy)
         _serve(start, descriptors)
     except BaseException:
         os.write(2, traceback.format_exc().encode())

@@ -19,6 +19,7 @@ from tidegraph.protocol.begun import Run, SetAside
 from tidegraph.protocol.names import NONE_SIZE, client_of, fencing_token
 from tidegraph.protocol.wire import CacheWrites
 from tidegraph.runtime import half_files
+from tidegraph.runtime.confinement import refusals
 from tidegraph.runtime.executor import heap, libraries
 from tidegraph.runtime.executor.absent_arrays import AbsentArrays
 from tidegraph.runtime.executor.begun import BegunFiles
@@ -302,6 +303,7 @@ class Runner:
         if isinstance(error, OSError) and (unseen := self._switcher.unseen):
             with contextlib.suppress(Exception):
                 error.add_note(f"This worker cannot see {unseen}, where relative paths start.")
+        refusals.explain(error)
         return encode_failure(error, stage, position, opened[0].take_trail() if opened else b"")
 
     def _enter(self, graph: _Graph, follows_others: bool) -> Interpreter:

@@ -22,7 +22,9 @@ class WorkerConfig:
     share_memory: bool = True  # False, like TIDEGRAPH_SHARE_MEMORY=0, forces the network path
     drain_grace: float = 30.0  # seconds from SIGTERM to exit
     confine: bool = False  # keep tasks from credentials, logs and other processes
-    hide: tuple[Path, ...] = ()  # more that confined tasks are not to see
+    data: tuple[Path, ...] = ()  # where confined tasks read and write; by default, where it starts
+    read_only: tuple[Path, ...] = ()  # what they may read, besides the system's software
+    hide: tuple[Path, ...] = ()  # what they are not to see in those
     settings_file: Path | None = None  # which confined tasks are not to change
     log: LogSettings = field(default_factory=LogSettings)
     """Without a folder, ``log_folder`` chooses one."""
@@ -37,6 +39,8 @@ class WorkerConfig:
             self,
             cluster_file=self.cluster_file.absolute(),
             spill_dir=anchor(self.spill_dir),
+            data=tuple(path.absolute() for path in self.data),
+            read_only=tuple(path.absolute() for path in self.read_only),
             hide=tuple(path.absolute() for path in self.hide),
             settings_file=anchor(self.settings_file),
             log=replace(self.log, folder=anchor(self.log.folder), ship_to=anchor(self.log.ship_to)),

@@ -5,9 +5,7 @@ import contextlib
 import logging
 import os
 import subprocess
-import sys
-import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Final
 
 import msgspec
@@ -16,12 +14,8 @@ import psutil
 from tidegraph.net.spawn import NOWHERE, python_command
 from tidegraph.runtime.checkpoints.threads import DaemonPool
 from tidegraph.runtime.confinement import Policy, paths, privileges
-from tidegraph.runtime.confinement.shelter import FORMER_SECONDS
 
 logger = logging.getLogger(__name__)
-
-PYTHON_HOME: Final[dict[str, str]] = {"PYTHONHOME": f"{sys.base_prefix}:{sys.base_exec_prefix}"}
-"""With this, a starting Python does not search the folders above it for its library."""
 
 _PROGRAM: Final = "tidegraph.runtime.confinement.later"
 _LOOK_SECONDS: Final = 0.5
@@ -29,48 +23,21 @@ _HIDING_SECONDS: Final = 60.0
 _SWEEPS: Final = 60  # a second apart, since a revoked analyst's executors take a while to end
 
 
-async def watch(has_changed: Callable[[], bool], changed: Callable[[], None]) -> None:
-    """The question is asked in a thread, since storage may hang."""
-    pool = DaemonPool(1, "tidegraph-guard")
+async def watch(look: Callable[[], set[object]], changed: Callable[[], None]) -> None:
+    """Calls back when there is something new. It looks in a thread, since storage may hang."""
+    pool, seen = DaemonPool(1, "tidegraph-guard"), None
     while True:
-        await asyncio.sleep(_LOOK_SECONDS)
         with contextlib.suppress(RuntimeError):  # there is no thread to be had just now
-            if await pool.run(has_changed):
+            before, seen = seen, await pool.run(look)
+            if before is not None and seen - before:
                 changed()
+        await asyncio.sleep(_LOOK_SECONDS)
 
 
-class Folder:
-    """Tells when a folder is made or mounted again, or executors may have started with it open."""
-
-    def __init__(self, path: str) -> None:
-        self.is_former = False
-        self._path = path
-        self._seen: list[paths.Identity] = []
-        self._mounted: tuple[paths.Mount, ...] = ()
-        self._others: set[str] = set()  # the names that other mounts give it
-
-    def is_new(self) -> bool:
-        began = time.monotonic()
-        now = paths.identity(self._path)
-        is_shown_again = now is not None and self._has_new_name()
-        was_silent = self.is_former and time.monotonic() > began + FORMER_SECONDS / 2
-        before, self._seen = self._seen or [now], [now]
-        return now is not None and (was_silent or is_shown_again or [now] != before)
-
-    def _has_new_name(self) -> bool:
-        if (mounted := paths.mount_table()) == self._mounted:
-            return False
-        before, self._others = self._others, paths.other_names([self._path])
-        self._mounted = mounted
-        return bool(self._others - before)
-
-
-def wary_command(module: str, policy: Policy) -> list[str]:
-    """For a Python that is not confined, and so must not look where a task could leave settings."""
-    *_, program = python_command(module)
-    places = [path for path in sys.path if os.path.isabs(path) and policy.can_protect(path)]
-    python = os.path.realpath(getattr(sys, "_base_executable", sys.executable))
-    return [python, "-S", "-P", "-c", f"import sys; sys.path[:] = {places!r}\n{program}"]
+def identities(names: Iterable[str]) -> set[object]:
+    """A mount or a rule lasts only as long as what it is on, and none is on what is not there."""
+    tops = {mount.point: mount for mount in paths.mount_table()}  # which may hang
+    return {(name, found) for name in names if (found := tops.get(name) or paths.identity(name))}
 
 
 async def hide_from_running(policy: Policy) -> None:
@@ -78,8 +45,9 @@ async def hide_from_running(policy: Policy) -> None:
 
     def run() -> None:
         request = msgspec.msgpack.encode(policy)
-        command, env = wary_command(_PROGRAM, policy), os.environ | PYTHON_HOME
-        subprocess.run(command, input=request, cwd=NOWHERE, env=env, timeout=_HIDING_SECONDS)
+        subprocess.run(
+            python_command(_PROGRAM), input=request, cwd=NOWHERE, timeout=_HIDING_SECONDS
+        )
 
     try:
         await DaemonPool(1, "tidegraph-guard").run(run)

@@ -13,10 +13,9 @@ import msgspec
 from msgspec.structs import replace
 
 from tidegraph.net.spawn import folder_to_start_in, python_command
-from tidegraph.runtime.confinement import Policy
+from tidegraph.runtime.confinement import SHARED_MEMORY, Policy
 from tidegraph.runtime.executor.kernels import AHEAD
 from tidegraph.runtime.worker.forking import executor_environment
-from tidegraph.runtime.worker.guarding import PYTHON_HOME
 
 _PROGRAM: Final = "tidegraph.runtime.executor.kernels"
 _MOST_KEPT: Final = 64  # of about 100 kB each
@@ -57,11 +56,12 @@ class Kernels:
             code.cancel()
 
     async def _compile(self, description: bytes) -> bytes:
-        """The compiler is confined as a task is, but has the folder of kernels."""
+        """The compiler is confined as a task is, but its only data is the folder of kernels."""
         policy, folder = self._policy(), self._private_folder()
-        if folder is not None:
-            policy = replace(policy, hidden=tuple(set(policy.hidden) - {str(folder.parent)}))
-        home = PYTHON_HOME if policy.protects_paths else {}
+        if policy.protects_paths:
+            data = (SHARED_MEMORY, str(folder)) if folder else (SHARED_MEMORY,)
+            hidden = set(policy.hidden) - {folder and str(folder.parent)}
+            policy = replace(policy, data=data, hidden=tuple(hidden))
         try:
             process = subprocess.Popen(
                 python_command(_PROGRAM, folder or ""),
@@ -69,7 +69,7 @@ class Kernels:
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 stderr=subprocess.DEVNULL,
-                env=executor_environment() | home,
+                env=executor_environment(),
                 process_group=0,
             )
         except OSError:

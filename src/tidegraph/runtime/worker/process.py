@@ -31,6 +31,7 @@ from tidegraph.net.stream.dialer import worker_dialer
 from tidegraph.net.transfer.server import TransferServer
 from tidegraph.protocol.wire import Roster, SchedulerToWorker, Unconfined, Welcome, WorkerHello
 from tidegraph.runtime.confinement import Policy
+from tidegraph.runtime.confinement.shelter import FORMER_SECONDS
 from tidegraph.runtime.executor.journal import clock
 from tidegraph.runtime.worker import descriptors, guarding
 from tidegraph.runtime.worker.child import adopt_orphans
@@ -69,7 +70,7 @@ class _Worker:
         self._config = config
         self._protection = Protection(config)
         self._policy = Policy()
-        self._storage: dict[str, guarding.Folder] = {}
+        self._storage: set[str] = set()  # that is watched
         self._guards: set[asyncio.Task[None]] = set()
         self._roster: set[str] = set()  # the latest, from any incarnation
         self._gaps: list[str] = []
@@ -95,8 +96,6 @@ class _Worker:
             logger.error("Cannot start a worker: %s", error)
             return 1
         self._dialer = worker_dialer(self._config.cluster_file, self)
-        if self._config.confine:
-            self._guard(guarding.watch(self._protection.is_outdated, self._protect_again))
         status = await self._status
         self._dialer.retire()  # or it could join as new while its executors are ending
         self._end_incarnation()
@@ -106,6 +105,7 @@ class _Worker:
             guard.cancel()
         if self._policy.protects_paths:
             guarding.end_strays([])
+        self._protection.close()
         await self._dialer.close()
         self._listener.close()
         return status
@@ -138,8 +138,6 @@ class _Worker:
         if self._policy.protects_paths and self._roster - self._analysts:
             self._guard(guarding.sweep(lambda: self.holdings.pids() if self.holdings else []))
         self._roster = self._analysts
-        if self._protection.is_known_outdated():
-            self._protect_again()
         for server, principal in list(self._servers.items()):
             if not self._is_welcome(principal):
                 server.hang_up()
@@ -158,24 +156,31 @@ class _Worker:
             self._broke(error)
             return
         self._adopt(policy)
-        if self._protection.was_squatted:  # by a task that could do so again
-            self._guard(guarding.sweep(lambda: self.holdings.pids() if self.holdings else []))
-            self._dialer.restart("a task has taken a name that Python looks for")
-        elif gaps != self._gaps:
+        if gaps != self._gaps:
             self._report_gaps(gaps)
 
     def _adopt(self, policy: Policy) -> None:
         if self._policy.mounts:  # so there may be processes that have an older one
             self._guard(guarding.hide_from_running(policy))
+        if policy.protects_paths and not self._policy.protects_paths:
+            self._guard(guarding.watch(self._look, self._protect_again))
         self._policy = policy
-        for path in filter(None, (policy.storage, *policy.former_storage)):
-            if path not in self._storage:
-                self._storage[path] = guarding.Folder(path)
-                self._guard(guarding.watch(partial(self._is_new, path), self._protect_again))
-            self._storage[path].is_former = path != policy.storage
+        for path in set(policy.storage) - self._storage:
+            self._storage.add(path)
+            self._guard(guarding.watch(partial(self._look_at, path), self._protect_again))
 
-    def _is_new(self, storage: str) -> bool:
-        return self._storage[storage].is_new() and self._protection.answers()
+    def _look(self) -> set[object]:
+        policy = self._policy
+        issued = self._protection.issued_in_sight()
+        names = *policy.data, *policy.read_only, *policy.sockets, *policy.in_sight(policy.hidden)
+        return guarding.identities([*names, *issued])
+
+    def _look_at(self, storage: str) -> set[object]:
+        began, policy = clock(), self._policy
+        found = guarding.identities(filter(os.path.exists, policy.in_sight([storage])))
+        if storage != policy.checkpoints and clock() > began + FORMER_SECONDS / 2:
+            found.add(began)  # executors may have started without hiding it
+        return found
 
     def _serve(self, principal: Principal) -> TransferServer:
         server = TransferServer(self, principal.id if principal.role is Role.ANALYST else "")
@@ -285,10 +290,7 @@ class _Worker:
             return
         self._complaint, gaps = "", self._gaps
         try:
-            if (
-                _paths_in(welcome) != _paths_in(self._welcome)
-                or self._protection.is_known_outdated()
-            ):
+            if _paths_in(welcome) != _paths_in(self._welcome):
                 policy, gaps = self._protection.policy(welcome, self._log_folder)
                 self.holdings.replace_executors(policy)
                 self._adopt(policy)

@@ -14,10 +14,9 @@ from collections import Counter
 from functools import partial
 from typing import Final
 
-from tidegraph.net.spawn import NOWHERE
+from tidegraph.net.spawn import NOWHERE, python_command
 from tidegraph.protocol.wire import Profiled
 from tidegraph.runtime.confinement import Policy
-from tidegraph.runtime.worker.guarding import PYTHON_HOME, wary_command
 
 _CONFINER: Final = "tidegraph.runtime.confinement.looking"
 _SECONDS: Final = 5
@@ -32,6 +31,10 @@ _OWN_WORK: Final = "(Tidegraph reads inputs and stores results)"
 
 
 async def profile(graph: int, pids: list[int], policy: Policy | None = None) -> Profiled:
+    if policy and policy.protects_paths and not (policy.mounts and policy.filter_calls):
+        return Profiled(
+            graph, {}, "py-spy cannot be confined without a mount namespace and seccomp"
+        )
     stacks: Counter[str] = Counter()
     error = ""
     recordings = [_record_same_process(pid, policy) for pid in pids[:_MOST_EXECUTORS]]
@@ -56,7 +59,7 @@ async def _record_same_process(pid: int, policy: Policy | None) -> str:
     try:
         process = os.open(f"/proc/{pid}", os.O_RDONLY)  # which goes on meaning this one
         try:
-            confined = policy and policy.mounts and policy.filter_calls
+            confined = policy and policy.protects_paths
             stacks = await asyncio.to_thread(
                 partial(_record, policy=policy) if confined else _record, pid
             )
@@ -83,16 +86,11 @@ def _record(pid: int, policy: Policy | None = None) -> str:
         command = [program, "record", "--nonblocking", "--idle", "--format=raw", f"--pid={pid}"]
         command += [f"--duration={_SECONDS}", f"--output=/proc/self/fd/{output.fileno()}"]
         if policy is not None:
-            command = [*wary_command(_CONFINER, policy), str(pid), *command]
-        env = (
-            PYTHON_HOME | {"LD_LIBRARY_PATH": os.environ.get("LD_LIBRARY_PATH", "")}
-            if policy
-            else {}
-        )
+            command = python_command(_CONFINER, pid, *command)
         ended = subprocess.run(
             command,
             capture_output=True,
-            env=env,
+            env=None if policy else {},
             cwd=NOWHERE,
             pass_fds=[output.fileno()],
             timeout=_PATIENCE,

@@ -1,0 +1,141 @@
+"""Tasks have software and the folders for data. Anything else is an error that names a setting."""
+
+import contextlib
+import glob
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import dask.array as da
+import pytest
+
+from chaos import attacks
+from chaos.analyst import connect
+from tests.cli.test_cli_confinement import call, skip_unless_confinable, started
+from tests.support.waiting import eventually
+from tidegraph import TaskError
+
+
+@pytest.fixture(scope="module")
+def outside():
+    """In the home folder, since every temporary one is allowed."""
+    with tempfile.TemporaryDirectory(dir=Path.home(), prefix="tidegraph-test-") as folder:
+        for name in ("other", "inputs", "outputs"):
+            da.ones(4, chunks=2).to_zarr(f"{folder}/{name}/ones.zarr")
+        yield Path(folder)
+
+
+@pytest.fixture(scope="module")
+def lab(tmp_path_factory, outside):
+    folder = tmp_path_factory.mktemp("allowed")
+    shutil.copytree(outside / "other", folder / "hidden")
+    options = f"--data={outside}/outputs", f"--read-only={outside}/inputs", "--hide=hidden"
+    with started(folder, *options) as own:
+        yield own
+
+
+@contextlib.contextmanager
+def refused():
+    with pytest.raises(TaskError, match="--data"):
+        yield
+
+
+def test_declared_folders_can_be_used(lab, outside):
+    with lab.client("ada") as ada:
+        twos = da.from_zarr(outside / "inputs/ones.zarr") * 2
+        ada.compute(twos.to_zarr(outside / "outputs/twos.zarr", compute=False))
+    assert da.from_zarr(outside / "outputs/twos.zarr").sum().compute(scheduler="sync") == 8
+
+
+@pytest.mark.parametrize("name", ["other", "hidden"])
+def test_another_folder_never_reads_as_empty_or_as_fill_values(lab, outside, name):
+    store = (outside if name == "other" else lab.shell.folder) / name / "ones.zarr"
+    with lab.client("ada") as ada:
+        with refused():
+            ada.compute(da.from_zarr(store).sum())
+        for read in (
+            lambda: os.listdir(store),
+            lambda: glob.glob(f"{store.parent}/*"),
+            lambda: list(store.glob("*")),
+            lambda: list(os.walk(store)),
+            (store / "zarr.json").read_text,
+        ):
+            with refused():
+                call(ada, read)
+
+
+@pytest.mark.parametrize("name", ["other", "inputs", "hidden"])
+def test_a_write_elsewhere_is_refused(lab, outside, name):
+    store = (lab.shell.folder if name == "hidden" else outside) / name / "ones.zarr"
+    with lab.client("ada") as ada:
+        for write in ((store / "new").touch, (store / "zarr.json").unlink, lambda: store.chmod(0)):
+            with refused():
+                call(ada, write)
+
+
+def test_libraries_have_somewhere_to_cache(lab, outside):
+    (outside / "inputs/cached.py").write_text(
+        "import numba\nprint(numba.njit(cache=True)(lambda: 7)())"
+    )
+    command = [sys.executable, outside / "inputs/cached.py"]
+    assert lab.attack(subprocess.check_output, command) == b"7\n"
+
+
+def test_a_file_that_is_issued_among_the_data_can_be_handed_over(lab, outside):
+    assert "hand over a copy" in lab.shell.succeed("user", "add", "bob")
+    with connect(shutil.copy(lab.shell.folder / "bob.json", outside)) as bob:
+        assert call(bob, abs, -1) == 1
+    for folder in (outside, lab.shell.folder / "hidden"):
+        lab.shell.succeed("user", "add", "carl", "-o", folder / "carl.json")
+        assert not (folder / "carl.json").is_symlink()
+
+
+def test_a_worker_in_the_home_folder_gives_tasks_only_its_ordinary_folders(tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    for name in (".aws/credentials", ".config/other/token", ".config/dask/a.txt", "project/input"):
+        (tmp_path / name).parent.mkdir(parents=True)
+        (tmp_path / name).write_text("text")
+    with started(tmp_path) as lab, lab.client("eve") as eve:
+        call(eve, shutil.copy, tmp_path / ".config/dask/a.txt", tmp_path / "project/output")
+        secrets = lab.paths("*.json", "cluster.json.private/*.json")
+        assert len(secrets) > 4
+        assert call(eve, attacks.read_files, secrets) == []
+        for name in (".aws/credentials", ".config/other/token"):
+            with refused():
+                call(eve, (tmp_path / name).read_text)
+        with refused():
+            call(eve, (tmp_path / ".bash_profile").touch)
+
+
+def test_a_running_task_cannot_make_or_open_a_checkpoint_folder_that_was_removed(shell):
+    skip_unless_confinable()
+    shell.start("scheduler", f"--checkpoint-dir={shell.folder / 'packs'}")
+    eventually(shell.cluster_file.exists)
+    shell.start("worker")
+    shell.await_workers(1)
+    (root,), signs = (shell.folder / "packs").glob("tidegraph-*/"), shell.folder
+
+    def pry():
+        succeeded = []
+        for step, act in enumerate((root.mkdir, (root / "pack").read_text)):
+            (signs / f"ready{step}").touch()
+            while not (signs / f"go{step}").exists():
+                time.sleep(0.001)
+            with contextlib.suppress(OSError):
+                succeeded.append((step, act()))
+        return succeeded
+
+    with connect(shell.cluster_file) as client:
+        job = client.submit({"pry": (pry,)}, "pry")
+        eventually((signs / "ready0").exists)
+        shutil.rmtree(root)
+        (signs / "go0").touch()
+        eventually((signs / "ready1").exists)
+        root.mkdir(exist_ok=True)
+        (root / "pack").write_text("another's")
+        (signs / "go1").touch()
+        assert job.result(60) == []
