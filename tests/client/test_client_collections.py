@@ -11,7 +11,7 @@ import pandas as pd
 import pytest
 import xarray as xr
 
-from tests.support.tasks import count_run, runs
+from tests.support.tasks import Gate, count_run, runs
 from tests.support.waiting import eventually, holds_nothing
 from tidegraph import Client, GraphError, GraphLost, TaskError
 
@@ -156,6 +156,19 @@ def test_a_failure_in_persisted_work_names_its_own_task(client):
         broken.persist()
     with pytest.raises(TaskError, match="broken"):
         (client.persist(broken, wait=False) + 1).compute()
+
+
+def test_a_large_error_in_persisted_work_is_not_overtaken_by_its_readers(client, tmp_path):
+    def fail(gate):
+        gate()
+        raise ValueError("x" * 100_000)
+
+    broken = client.persist(dask.delayed(fail)(gate := Gate(tmp_path)), wait=False)
+    reader = client.submit(client.persist(broken + 1, wait=False) + 1)
+    reader.progress()  # so the scheduler has it
+    gate.open()
+    with pytest.raises(TaskError, match="ValueError"):
+        reader.result()
 
 
 def test_persisted_data_goes_with_its_client(cluster, client):

@@ -6,6 +6,7 @@ milliseconds of each turn of the event loop.
 """
 
 import asyncio
+import bisect
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Coroutine, Sequence
@@ -16,7 +17,7 @@ import msgspec
 from tidegraph.net.auth.credentials import Principal
 from tidegraph.net.failures import ProtocolError
 from tidegraph.net.stream.sessions import Session
-from tidegraph.protocol.jobs import JobMessage
+from tidegraph.protocol.jobs import Ending, GraphFailed, JobMessage
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.wire import Mark, PullBlob, Synced, Welcome
 from tidegraph.runtime.scheduler.storage.graphs import Graphs
@@ -43,6 +44,7 @@ class Party(Session):
         self._read_errors = 0  # in a row
         self._retry: asyncio.TimerHandle | None = None
         self._deliveries: dict[Delivery, None] = {}  # those with something to send, in rotation
+        self.failed: list[int] = []  # in order: the graphs whose failures it has yet to be sent
         self.errands: set[asyncio.Task[None]] = set()  # slow answers, which end with the session
 
     def start(self, errand: Coroutine[None, None, None]) -> None:
@@ -139,8 +141,16 @@ class Delivery:
 
     def announce(self, messages: list[JobMessage]) -> None:
         self._held += messages
-        if self._uploads.bytes_from(self._sent) > _AT_ONCE_BYTES or not self.send_some():
+        for failure in _failures(messages):
+            bisect.insort(self.client.failed, failure.graph)
+        is_bulky = self._uploads.bytes_from(self._sent) > _AT_ONCE_BYTES
+        # The failure of a source may be among the rest of this step's news.
+        if is_bulky or self._lost_sources() or not self.send_some():
             self.client.deliver(self)
+
+    def _lost_sources(self) -> list[GraphFailed]:
+        """These wait for earlier graphs' failures, by which the client explains them."""
+        return [news for news in _failures(self._held) if news.ending is Ending.SOURCE_LOST]
 
     def send_some(self) -> bool:
         """Send one frame, and say whether that was everything."""
@@ -153,12 +163,19 @@ class Delivery:
                 return True
             self._sent += len(messages)
         done = self._sent == len(self._uploads)
+        done &= all(news.graph == self.client.failed[0] for news in self._lost_sources())
         if done:
             messages += self._held
+            for failure in _failures(self._held):
+                self.client.failed.remove(failure.graph)
             self._held = []
         if messages:
             self.client.send(messages)
         return done
+
+
+def _failures(messages: list[JobMessage]) -> list[GraphFailed]:
+    return [message for message in messages if type(message) is GraphFailed]
 
 
 class Outbox:
