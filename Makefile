@@ -12,7 +12,7 @@ EXAMPLES ?= 100
 SEED ?= 0
 MODELS ?= medium small
 
-.PHONY: help demo test lint format test-slow test-bugs test-dask fuzz soak model-check mutants core-mutants driver-mutants scenarios chaos bench docs smoke clean
+.PHONY: help demo test check lint format test-slow test-bugs test-dask fuzz soak model-check mutants core-mutants driver-mutants scenarios chaos bench docs smoke clean
 
 help: ## List these targets
 	@grep -E '^[a-z-]+:.*## ' Makefile | sed -E 's/:.*## /\t/' | expand -t 13
@@ -22,6 +22,9 @@ demo: $(VENV)/.demo ## Compute a climatology on a local cluster, and kill a work
 
 test: $(VENV)/.dev ## Style, types, import contracts and the quick tests (STAGES= for others)
 	$(BIN)/python -m tests.runner --stages $(STAGES) $(ARGS)
+
+check: $(VENV)/.dev $(VENV)/.docs $(VENV)/.demo ## What is most worth running before a merge
+	$(BIN)/python -m tests.runner --stages lint,quick,docs,demo,smoke $(ARGS)
 
 lint: $(VENV)/.dev ## Style, types and import contracts
 	$(BIN)/ruff check .
