@@ -45,6 +45,7 @@ if TYPE_CHECKING:
         JobCancelled,
         PythonMismatch,
         SchedulerUnavailable,
+        TargetInDoubt,
         TaskError,
         TidegraphError,
     )
@@ -65,6 +66,7 @@ __all__ = [
     "Progress",
     "PythonMismatch",
     "SchedulerUnavailable",
+    "TargetInDoubt",
     "TaskError",
     "TidegraphError",
     "UnmetResourcesWarning",

@@ -35,6 +35,10 @@ class GraphLost(ClusterError):
     """The scheduler that was running the graph has gone, or no longer knows it."""
 
 
+class TargetInDoubt(ClusterError):
+    """An earlier writer of the target is silent, and nothing could stop it if it woke."""
+
+
 class PythonMismatch(ClusterError):
     """Code that one version of Python made would have had to run on another."""
 

@@ -19,9 +19,11 @@ from zarr.storage import FsspecStore
 
 from tests.bugs.marks import expect, open_bug
 from tests.faults.rig import BRIEF, PATIENCE
+from tests.faults.test_doubts import silent_writers
 from tests.faults.test_two_writers import SIZE, elsewhere, filled, frame, paused, wake
 from tests.support.stores import Bucket
-from tidegraph import ClusterError, GraphError, TaskError, wait
+from tests.support.waiting import eventually
+from tidegraph import ClusterError, GraphError, TargetInDoubt, TaskError, wait
 
 pytestmark = pytest.mark.slow
 
@@ -33,7 +35,7 @@ pytestmark = pytest.mark.slow
         "computed",
         "remote",
         "remote, at its rename",
-        pytest.param("bucket", marks=open_bug("K5: a store with no rename or condition")),
+        "bucket",
     ],
 )
 def test_a_late_write_does_not_replace_a_newer_graphs(rig, target):
@@ -61,6 +63,15 @@ def test_a_late_write_does_not_replace_a_newer_graphs(rig, target):
         executor = paused(marker)
         with contextlib.suppress(TaskError, ClusterError):
             job.result(PATIENCE)
+        if target == "bucket":  # which has neither a rename nor a condition
+            with pytest.raises(TargetInDoubt, match="tidegraph release worker-"):
+                da.store(filled(2), array, lock=False)
+            assert set(array[:].tolist()) == {1}
+            wake(executor)
+            eventually(lambda: len(rig.client.status().cluster.workers) == 2, PATIENCE)
+            da.store(filled(2), array, lock=False)
+            assert not executor.is_running() and set(array[:].tolist()) == {2}
+            return
         da.store(filled(2), array, lock=False)
         assert set(array[:].tolist()) == {2}
         wake(executor)
@@ -182,7 +193,7 @@ def test_a_late_statement_does_not_drop_a_newer_graphs_table(rig):
     "driver",
     [
         "pysqlite",
-        pytest.param("another", marks=open_bug("K5: nothing is held before the statement")),
+        "another",
     ],
 )
 def test_a_late_statement_that_commits_itself_drops_no_newer_table(rig, driver):
@@ -211,7 +222,6 @@ def test_a_late_statement_that_commits_itself_drops_no_newer_table(rig, driver):
         expect(connection.execute("select * from sqlite_master").fetchall(), "it has been dropped")
 
 
-@open_bug("K5: only a lock can stop a write in place")
 def test_a_late_append_without_locks_does_not_reach_a_newer_graphs_file(rig):
     def appends(name, known):
         return name == "BufferedWriter.write" and "piece" in known
@@ -230,8 +240,12 @@ def test_a_late_append_without_locks_does_not_reach_a_newer_graphs_file(rig):
     os.link(path, rig.folder / "other name")
     write = frame(1, without_locks).to_csv(path, mode="a", compute=False, **options)
     executor = frozen_write(rig, write)
-    frame(2).to_csv(path, **options)
+    with pytest.raises(TargetInDoubt, match="tidegraph release worker-1"):
+        frame(2).to_csv(path, **options)
+    assert path.read_text() == "0\n" * SIZE
     wake(executor)
+    eventually(lambda: len(rig.client.status().cluster.workers) == 2, PATIENCE)
+    frame(2).to_csv(path, **options)
     expect(path.read_text() == "2\n" * SIZE, "it has the first graph's rows too")
 
 
@@ -279,7 +293,8 @@ def test_a_late_append_does_not_reach_a_newer_graphs_file(rig, newer):
         frame(2).to_csv(path, mode=newer, **options)
     except TaskError as error:
         assert "end that worker" in str(error)
-        executor.kill()
+        executor.parent().kill()
+        eventually(lambda: not silent_writers(rig), PATIENCE)
         frame(2).to_csv(path, mode=newer, **options)
     else:
         wake(executor)

@@ -18,12 +18,12 @@ import xarray as xr
 from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 from zarr.storage import FsspecStore
 
-from tests.bugs.marks import expect, open_bug
+from tests.bugs.marks import expect
 from tests.faults.rig import AMPLE, BRIEF, PATIENCE
 from tests.faults.test_turns import elsewhere
 from tests.support.stores import Bucket
 from tests.support.waiting import eventually
-from tidegraph import GraphLost
+from tidegraph import GraphLost, TargetInDoubt
 from tidegraph.graph.writes import claims, skeletons
 
 pytestmark = pytest.mark.slow
@@ -76,7 +76,7 @@ def files_in(folder):
         ("parquet", "a"),
         ("npy", "a/info"),
         ("netcdf", "a"),
-        pytest.param("bucket", "a/t/c/0", marks=open_bug("T25: a remote request goes on")),
+        ("bucket", "a/t/c/0"),
     ],
 )
 def test_a_paused_call_changes_nothing_that_the_next_has_written(rig, saver, ending):
@@ -102,6 +102,13 @@ def test_a_paused_call_changes_nothing_that_the_next_has_written(rig, saver, end
     save(out / "a", 3)
     script = elsewhere(rig, first)
     eventually(lambda: psutil.Process(script.process.pid).status() == "stopped", PATIENCE)
+    if saver == "bucket":  # where nothing can stop its request
+        before = files_in(out)
+        with pytest.raises(TargetInDoubt, match="tidegraph release call-"):
+            save(out / "a", 2)
+        assert files_in(out) == before
+        script.thaw()
+        assert script.process.wait(PATIENCE) == 0
     save(out / "a", 2)
     written = files_in(out)
     script.thaw()

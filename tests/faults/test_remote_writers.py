@@ -280,7 +280,6 @@ def test_a_request_that_was_under_way_cannot_replace_a_newer_graphs(rig, bucket,
     assert stored(kind, bucket) == {2}
 
 
-@open_bug("K5: an object is written as it was")
 def test_a_request_that_was_under_way_cannot_replace_an_object_written_as_it_was(rig, bucket):
     marker = rig.folder / "marker"
 
@@ -355,10 +354,7 @@ def test_a_paused_clients_request_cannot_replace_a_newer_calls(rig, bucket):
     assert script.process.wait(PATIENCE) == 0 and bucket.contents() == written
 
 
-@pytest.mark.parametrize(
-    "compared",
-    ["n/c/0", pytest.param("n/zarr.json", marks=open_bug("T25: an object is written as it was"))],
-)
+@pytest.mark.parametrize("compared", ["n/c/0", "n/zarr.json"])
 def test_a_paused_clients_deletion_spares_a_newer_calls_objects(rig, bucket, compared):
     def save(value, url=f"{bucket.url}/z", options=bucket.options):
         import xarray

@@ -1,9 +1,11 @@
 """An S3 server on loopback."""
 
 import contextlib
+import io
 import socket
 import subprocess
 import sys
+import threading
 import uuid
 from collections.abc import Iterator
 
@@ -37,6 +39,41 @@ def s3_server() -> Iterator[dict[str, str]]:
             server.kill()
             server.wait()
     raise RuntimeError("the S3 server does not start")
+
+
+class Front:
+    """A server in this process. Its ``rule`` may delay, change or fail each request."""
+
+    def __init__(self) -> None:
+        from moto.server import DomainDispatcherApplication, create_backend_app
+        from werkzeug.serving import make_server
+
+        self.rule = lambda request: None  # or a status and a code
+        self.answered: list[dict] = []
+        self._moto = DomainDispatcherApplication(create_backend_app)
+        self._server = make_server("127.0.0.1", 0, self._serve, threaded=True)
+        url = f"http://127.0.0.1:{self._server.server_port}"
+        self.options = {"key": "any", "secret": "any", "endpoint_url": url}
+        self.options["config_kwargs"] = {"retries": {"max_attempts": 0}}
+        threading.Thread(target=self._server.serve_forever, daemon=True).start()
+
+    def close(self) -> None:
+        self._server.shutdown()
+
+    def _serve(self, request, start):
+        body = request["wsgi.input"].read(int(request.get("CONTENT_LENGTH") or 0))
+        method, query = request["REQUEST_METHOD"], request["QUERY_STRING"]
+        request |= {
+            "wsgi.input": io.BytesIO(body),
+            "changes": method in (("POST",) if "uploadId" in query else ("PUT", "DELETE")),
+            "condition": request.get("HTTP_IF_MATCH") or request.get("HTTP_IF_NONE_MATCH"),
+        }
+        if failure := self.rule(request):
+            start(f"{failure[0]} No", [("Content-Type", "application/xml")])
+            return [f"<Error><Code>{failure[1]}</Code><Message>No</Message></Error>".encode()]
+        answer = list(self._moto(request, start))
+        self.answered.append(request | {"wsgi.input": None})
+        return answer
 
 
 class Bucket:

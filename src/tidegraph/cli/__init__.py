@@ -29,6 +29,7 @@ from tidegraph.version import VERSION
         operate.dashboard,
         operate.cancel,
         operate.drain,
+        operate.release,
         forensics.why,
         forensics.replay,
         forensics.timeline,

@@ -176,3 +176,24 @@ def drain(names: tuple[str, ...], drain_grace: float, wait: bool, cluster_file: 
             workers = (await scheduler.status()).cluster.workers
 
     converse(cluster_file, talk)
+
+
+@click.command()
+@click.argument("names", nargs=-1, metavar="[WRITER]...")
+@cluster_file
+def release(names: tuple[str, ...], cluster_file: Path) -> None:
+    """Unlock the targets that silent writers were writing.
+
+    Make sure first that each WRITER has ended: one that wakes can undo newer writes. With none,
+    list them.
+    """
+    from tidegraph.cli.remote import Conversation, converse
+    from tidegraph.protocol.wire import AskRelease
+
+    async def talk(scheduler: Conversation) -> None:
+        silent = (await scheduler.ask(AskRelease, list(names))).caution.silent
+        lines = [f"Released {name}." for name in names]
+        lines = lines or [f"{writer.name} on {writer.host}" for writer in silent]
+        click.echo("\n".join(lines) or "No writer is silent.")
+
+    converse(cluster_file, talk)

@@ -280,8 +280,14 @@ def _to_parquet(original: Any, *args: Any, **kwargs: Any) -> Any:
     scheduler = (given["compute_kwargs"] or {}).get("scheduler") if given["compute"] else None
     if given["overwrite"] and is_scheduler(scheduler):
         _refuse_before_emptying(path, own, given["storage_options"], given["compute"])
+    is_foreseen = given["overwrite"] and not (given["name_function"] or given["partition_on"])
+    count = given["df"].npartitions if is_foreseen and addresses.is_remote(address) else 0
+    summaries = ("_metadata", "_common_metadata") if count and given["write_metadata_file"] else ()
+    parts = [f"{address}/{name}" for name in (*map(appends.usual_name, range(count)), *summaries)]
     # Other clusters see a claim beside the folder, which lasts when that is removed.
-    with holding([address], [address], for_graph=given["compute"]):
+    with holding(
+        [address], [address], for_graph=given["compute"], writes=parts, empties=given["overwrite"]
+    ):
         return original(*bound.args, **bound.kwargs)
 
 
@@ -316,18 +322,22 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
     in_memory = [array for array in arrays if arrays[array].chunks is None]
     has_region = given.get("region") is not None
     is_new = given["mode"] in ("w", "w-") or (given["mode"] is None and not has_region)
-    trees = [root]
+    trees, empties = [root], given["mode"] == "w"
+    filled = arrays if empties and given["compute"] else in_memory
+    writes = [*filled, *(f"{array}/zarr.json" for array in arrays)]
     if not (is_tree or is_new or given.get("append_dim") is not None):
         # Regions can be written at once, and so can variables that share only their coordinates.
         trees = [] if has_region else list(arrays.keys() - in_memory) or in_memory
         # It reads each array's metadata, so it waits for whoever may change that.
-        with holding(trees=[*in_memory, *(f"{array}/zarr.json" for array in arrays)]):
-            pass
+        with holding(trees=writes, writes=writes) as caution:
+            if caution.is_wary:  # only what is written in a turn can be
+                trees = trees or in_memory
     is_lazy, began = is_dask_collection(data) or _has_lazy_nodes(data), time.time()
     for_graph = given["compute"] and is_lazy
     _saving_zarr.set((top, trees == [top]))
     own_writes.is_adding.set(not is_new or given.get("append_dim") is not None)
-    with holding(trees=trees, store=top, for_graph=for_graph), zarr_appends.watching():
+    turn = holding(trees=trees, store=top, for_graph=for_graph, writes=writes, empties=empties)
+    with turn, zarr_appends.watching():
         result = original(*args, **kwargs)
     if is_lazy and addresses.is_local(root):
         # xarray computes a lazy variable of objects, and writes it from here.
@@ -340,7 +350,8 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
 def _consolidate(original: Any, *args: Any, **kwargs: Any) -> Any:
     """Calls that add to one store at once each list all of it, and the last must have seen all."""
     top, is_held = _saving_zarr.get() or ("", True)
-    with holding(trees=[] if is_held else [f"{top}/zarr.json"], store=top):
+    trees = [] if is_held else [f"{top}/zarr.json"]
+    with holding(trees=trees, store=top, writes=trees):
         return original(*args, **kwargs)
 
 
@@ -352,7 +363,11 @@ def _array_to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
         return original(*args, **kwargs)
     top = addresses.of(os.fsdecode(url))
     root = "/".join([top, *filter(None, (given["component"] or "").split("/"))])
-    with holding(trees=[root], store=top, for_graph=given["compute"]):
+    empties = bool(kwargs.get("overwrite") or given.get("overwrite") or kwargs.get("mode") == "w")
+    writes = [f"{root}/zarr.json", *[root] * (empties and given["compute"])]
+    with holding(
+        trees=[root], store=top, for_graph=given["compute"], writes=writes, empties=empties
+    ):
         return original(*args, **kwargs)
 
 

@@ -11,10 +11,11 @@ import dask.config
 from tidegraph.client import current
 from tidegraph.client.connection import Connection, Patience
 from tidegraph.client.turns import SessionTurns
-from tidegraph.errors import ClusterError, GraphLost, SchedulerUnavailable
+from tidegraph.errors import ClusterError, GraphLost, SchedulerUnavailable, TargetInDoubt
 from tidegraph.graph.recipes import listings
 from tidegraph.graph.writes import addresses, interrupts, own_writes
 from tidegraph.graph.writes.claims import LOST, Claims
+from tidegraph.protocol.turns import Caution
 
 
 @interrupts.contextmanager
@@ -24,11 +25,15 @@ def holding(
     *,
     store: str | None = None,
     for_graph: bool = False,
-) -> Iterator[None]:
+    writes: Iterable[str] = (),
+    empties: bool = False,
+) -> Iterator[Caution]:
     """Have a turn at these addresses while a library changes them, before there is any graph.
 
     Unless the block is going to wait for a graph too, it can do without the scheduler.
     The trees may be in a ``store``. Its fence goes beside it, to last when it is emptied.
+    The call itself ``writes`` some addresses there. If it ``empties`` the trees, those are all
+    that it or its graph is going to fill.
     """
     claims = Claims()
     interrupts.on_failure(claims.close)
@@ -36,17 +41,21 @@ def holding(
         claims.add(*os.path.split(address))
     for address in trees:
         claims.add_tree(address)
+        if empties and addresses.is_remote(address):
+            claims.empty(address)
         if store is not None and addresses.is_local(store):
             claims.add(parent := os.path.dirname(store), os.path.relpath(address, parent))
+    for address in filter(addresses.is_remote, writes):
+        claims.expose(address)
     if not claims:
-        yield
+        yield claims.caution
         return
     try:
         client, is_default = _client()
         try:
             claims.take(client and SessionTurns(client._connection))
         except ClusterError as error:
-            if (for_graph and is_default) or isinstance(error, GraphLost):
+            if (for_graph and is_default) or isinstance(error, GraphLost | TargetInDoubt):
                 raise
             claims.let_go()
             claims.take(None, is_away=isinstance(error, SchedulerUnavailable))
@@ -55,7 +64,7 @@ def holding(
         roots = [store] if store else list(claims.addresses)
         require = functools.partial(_require, claims)
         with claims.enclosing(), own_writes.under(claims, require, roots):
-            yield
+            yield claims.caution
         if not (for_graph and is_default):  # or else it was checked when the graph had its turn
             if isinstance(claims.scheduler, SessionTurns):
                 claims.scheduler.patience = Patience()

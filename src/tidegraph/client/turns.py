@@ -1,22 +1,40 @@
 """Ask the scheduler for turns at writing. See ``graph.writes.claims``."""
 
 import asyncio
+import contextlib
 import logging
+import math
+import os
+import socket
 import threading
 import time
 from typing import Any, Final
 
+import psutil
+
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.session import Session
 from tidegraph.errors import ClusterError, GraphLost, SchedulerUnavailable
+from tidegraph.graph.recipes.fencing import refuse_if_silent
 from tidegraph.graph.writes.claims import LOST
 from tidegraph.protocol.targets import Targets
-from tidegraph.protocol.wire import Answer, AskTurn, AskTurnHeld, EndTurn, Query, TurnView
+from tidegraph.protocol.turns import Caution, Exposure, Risk, Writer
+from tidegraph.protocol.wire import (
+    Answer,
+    AskRelease,
+    AskTurn,
+    AskTurnHeld,
+    EndTurn,
+    Query,
+    TurnView,
+)
 
 logger = logging.getLogger(__name__)
 
 _QUIET_SECONDS: Final = 10.0
 _SURE: Final = 0.6  # of a lease: how long an answer is relied on
+
+_returned: Final[set[Writer]] = set()  # calls of this process whose end may not have been heard of
 
 
 class SessionTurns:
@@ -28,16 +46,39 @@ class SessionTurns:
         self.lease = self.session.lease
         self.patience: Patience | None = None  # for ``is_held``
         self._asked: set[str] = set()
+        self._ventured: set[str] = set()
         self._heard: dict[str, float] = {}  # when each was last asked about, and found to be held
         self._ticked = self._woke = _now()  # when the loop last ran, and last ran after a pause
 
-    def take(self, name: str, targets: Targets, unfenced: bool, within: list[str]) -> str:
+    def take(
+        self, name: str, targets: Targets, unfenced: bool, exposure: Exposure, within: list[str]
+    ) -> tuple[str, Caution]:
+        def queue() -> TurnView:
+            began, view = _now(), self._ask(AskTurn, *request, False, patience=Patience())
+            self._heard[name] = began
+            is_decided = view.is_held or view.caution.silent
+            return view if is_decided else self._ask(AskTurn, *request, True)
+
         self._asked.add(name)
         self._connection.post(lambda: self.session.spawn(self._keep(name)))
-        request = name, targets, unfenced, within
-        began, view = _now(), self._ask(AskTurn, *request, False, patience=Patience())
-        self._heard[name] = began
-        return view.cluster if view.is_held else self._ask(AskTurn, *request, True).cluster
+        request = name, _caller(name), targets, unfenced, exposure, within
+        view = queue()
+        if dead := [writer.name for writer in view.caution.silent if _is_over(writer)]:
+            self._connection.ask(AskRelease, dead)
+            view = queue()
+        if not view.is_held:
+            refuse_if_silent(view.caution)
+        return view.cluster, view.caution
+
+    def venture(self, name: str, risk: Risk) -> None:
+        """Return once the scheduler has saved it, however long it is away."""
+        self._ventured.add(name)
+        try:
+            view = self._ask(AskTurnHeld, name, risk, patience=Patience(math.inf))
+        except SchedulerUnavailable as error:
+            raise GraphLost(LOST) from error
+        if not view.is_held:
+            raise GraphLost(LOST)
 
     def is_held(self, name: str) -> bool:
         return self._ask(AskTurnHeld, name, patience=self.patience).is_held
@@ -46,14 +87,16 @@ class SessionTurns:
         """Raise if it has been lost. This seldom has to ask.
 
         With no scheduler to say, a call goes on, unless it was paused and no fence can tell.
+        One that is writing where there is no fence waits, since it may only be cut off.
         """
         if (now := _now()) < self._heard[name] + _SURE * self.lease:
             return
         try:
-            is_held = self._ask(AskTurnHeld, name, patience=Patience()).is_held
+            patience = Patience(math.inf) if name in self._ventured else Patience()
+            is_held = self._ask(AskTurnHeld, name, patience=patience).is_held
         except SchedulerUnavailable:
             was_paused = now > self._ticked + _SURE * self.lease or self._woke > self._heard[name]
-            is_held, now = is_fenced or not was_paused, _now()
+            is_held, now = is_fenced or not (was_paused or name in self._ventured), _now()
         if not is_held:
             raise GraphLost(LOST)
         self._heard[name] = now
@@ -64,7 +107,16 @@ class SessionTurns:
 
         if name in self._asked:
             self._connection.post(tell, self.session)
+            if name in self._ventured:
+                self._report_back(name)
             self._asked.discard(name)  # last, so that an interrupted call can be made again
+
+    def _report_back(self, name: str) -> None:
+        """If the call may have been taken for silent, say so in whatever session there is now."""
+        if self.session.ended or _now() > self._heard[name] + _SURE * self.lease:
+            _returned.add(_caller(name))
+            with contextlib.suppress(ClusterError):
+                self._connection.ask(EndTurn, name)
 
     async def _keep(self, name: str) -> None:
         """Show that this process is not paused."""
@@ -108,6 +160,27 @@ class SessionTurns:
         if not isinstance(view := answers[0].result, TurnView):
             raise ClusterError(f"nothing was submitted: {answers[0].error}")
         return view
+
+
+def _caller(turn: str) -> Writer:
+    return Writer(f"call-{turn[-12:]}", socket.gethostname(), f"{_pid_space()} {os.getpid()}")
+
+
+def _pid_space() -> str:
+    """The same for processes that can see each other, or empty if that cannot be told."""
+    with contextlib.suppress(OSError), open("/proc/sys/kernel/random/boot_id") as boot:
+        return f"{boot.read().strip()}-{os.stat('/proc/self/ns/pid').st_ino}"
+    return ""
+
+
+def _is_over(writer: Writer) -> bool:
+    space, _, pid = writer.place.partition(" ")
+    if writer in _returned or not (space == _pid_space() != "" and pid.isdecimal()):
+        return writer in _returned
+    try:
+        return bool(psutil.Process(int(pid)).status() == psutil.STATUS_ZOMBIE)
+    except psutil.Error:
+        return not psutil.pid_exists(int(pid))
 
 
 def _now() -> float:

@@ -93,6 +93,7 @@ class WritingJob(Job):
     def _write_here(self) -> None:
         if self._files.ousted():
             self._error = GraphLost(f"job {self.id} lost its turn to write: nothing was written")
+        self._files.claims.venture()
         with self._files.claims.enclosing():  # a task here may read what the graph has written
             began = time.time()
             self._assemble()

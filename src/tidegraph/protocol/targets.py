@@ -22,12 +22,12 @@ class Targets(msgspec.Struct, array_like=True):
         return len(self.boxes) + len(self.trees) + len(self.above)
 
     def meets(self, other: "Targets") -> bool:
-        if self._covers(other) or other._covers(self):
+        if self.covers(other) or other.covers(self):
             return True
         both = self.boxes.keys() & other.boxes.keys()
         return any(meet(self.boxes[name], other.boxes[name]) for name in both)
 
-    def _covers(self, other: "Targets") -> bool:
+    def covers(self, other: "Targets") -> bool:
         names = other.boxes.keys(), other.trees, other.above
         return not all(some.isdisjoint(self.trees) for some in names)
 

@@ -17,6 +17,7 @@ from tidegraph.protocol.jobs import ClientMessage, JobMessage
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.reports import Explanation, History, JobReport
 from tidegraph.protocol.targets import Targets
+from tidegraph.protocol.turns import Caution, Exposure, Risk, Writer
 from tidegraph.protocol.views import ClusterView, GraphView, TaskView
 
 PIECE_BYTES: Final = 1 << 20
@@ -404,8 +405,10 @@ class AskTurn(Query):
     """
 
     turn: str
+    caller: Writer
     targets: Targets
     has_unfenced: bool  # so that after a failure it must outlast the workers' leases
+    exposure: Exposure
     within: list[str]  # turns that the same call has already
     waits: bool
 
@@ -420,11 +423,19 @@ class AskTurnHeld(Query):
     """Answered with a ``TurnView``, whoever's turn it is. Its owner keeps it by asking."""
 
     turn: str
+    risk: Risk | None = None  # of what the owner sends by itself from now on
+
+
+class AskRelease(Query):
+    """These silent writers will never wake. A ``TurnView`` lists those that there were."""
+
+    writers: list[str]
 
 
 class TurnView(msgspec.Struct, tag=True):
     is_held: bool
     cluster: str  # tells this scheduler and its successors from all others
+    caution: Caution = Caution()  # a turn that has silent writers and is not held is refused
 
 
 class KeyBlobs(msgspec.Struct, tag=True):
@@ -547,6 +558,7 @@ ClientToScheduler = (
     | AskDrain
     | AskTurn
     | EndTurn
+    | AskRelease
     | AskTurnHeld
 )
 

@@ -4,6 +4,9 @@ import os
 from collections.abc import Callable
 from typing import NamedTuple
 
+from tidegraph.errors import TargetInDoubt
+from tidegraph.protocol.turns import Caution
+
 
 class Following(NamedTuple):
     """These tasks come after every write through these fences. Each is a start and a stop."""
@@ -20,6 +23,7 @@ class Fences(NamedTuple):
     keeps_notes: bool = False  # since a store to Zarr gives a value that can be lost
     followed: tuple[str, ...] = ()
     following: tuple[Following, ...] = ()
+    caution: Caution = Caution()
 
 
 _fences: Fences | None = None  # the running graph's
@@ -62,6 +66,18 @@ def followed() -> list[str]:
     """The fences whose writes all come before the running task."""
     spans = (x.fences for x in current().following if running_task() in range(*x.tasks))
     return [fence for span in spans for fence in current().followed[slice(*span)]]
+
+
+def refuse_if_silent(caution: Caution) -> None:
+    """For a write that can do nothing to stop an earlier writer's late request."""
+    if caution.silent:
+        some = ", ".join(f"{writer.name} on {writer.host}" for writer in caution.silent[:5])
+        names = " ".join(writer.name for writer in caution.silent)
+        raise TargetInDoubt(
+            f"the target is locked: {some} fell silent while writing it, and could wake and finish "
+            "over a newer write. Wait for it to return, or end it. If it is gone for good, run "
+            f"`tidegraph release {names}`"
+        )
 
 
 def fence_over(path: str) -> str | None:

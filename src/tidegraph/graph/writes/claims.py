@@ -23,6 +23,7 @@ from tidegraph.errors import GraphLost, SchedulerUnavailable
 from tidegraph.graph.recipes.fencing import Fences, Following
 from tidegraph.graph.writes import addresses, cleanup, interrupts, rivals, skeletons, staging
 from tidegraph.protocol.targets import Box, Targets
+from tidegraph.protocol.turns import Caution, Exposure, Risk
 
 _STOPPING_SECONDS: Final = 1.0  # for a worker that has heard of a graph's end to kill its runs
 _POLL_SECONDS: Final = 0.02
@@ -39,9 +40,12 @@ class Scheduler(Protocol):
 
     lease: float
 
-    def take(self, name: str, targets: Targets, unfenced: bool, within: list[str]) -> str:
-        """Wait for the turn, and give the cluster's name."""
+    def take(
+        self, name: str, targets: Targets, unfenced: bool, exposure: Exposure, within: list[str]
+    ) -> tuple[str, Caution]:
+        """Wait for the turn, and give the cluster's name. Raises ``TargetInDoubt``."""
 
+    def venture(self, name: str, risk: Risk) -> None: ...
     def is_held(self, name: str) -> bool: ...
     def require(self, name: str, *, is_fenced: bool) -> None: ...
     def end(self, name: str) -> None: ...
@@ -58,6 +62,11 @@ class Claims:
         self.is_sent = False  # or is about to be
         self.scheduler: Scheduler | None = None  # once it has been asked
         self.targets = addresses.as_targets({}, ())  # likewise
+        self.caution = Caution()  # likewise
+        self._exposed: dict[str, Box] = {}  # by address. These four are as in ``Exposure``
+        self._emptied: set[str] = set()
+        self._of_runs = self._of_granted = Risk.NONE
+        self._ventured = Risk.NONE  # by this process
         self._boxes: dict[str, Box] = {}  # by address
         self._trees: set[str] = set()
         self._data_sets: set[str] = set()
@@ -89,6 +98,36 @@ class Claims:
             address = addresses.of(address)
         _widen(self._boxes, address, box)
         _widen(self._unfenced, f"{addresses.hashed(address):x}", box)
+
+    def expose(
+        self,
+        address: str,
+        risk: Risk = Risk.NONE,
+        box: Box | None = None,
+        *,
+        runs_once: bool = False,
+    ) -> None:
+        """Say that a late request could change this, and what risk the graph's own runs are."""
+        _widen(self._exposed, address, box)
+        self._of_granted = max(self._of_granted, risk)
+        self._of_runs = max(self._of_runs, Risk.NONE if runs_once else risk)
+
+    def empty(self, address: str) -> None:
+        """Say that all below it will be absent, but for what is exposed."""
+        self._emptied.add(address)
+
+    def venture(self, risk: Risk | None = None) -> None:
+        """This process is about to send requests of its own, by default like its graph's."""
+        risk = self._of_runs if risk is None else risk
+        if risk > self._ventured and self.scheduler is not None:
+            self.scheduler.venture(self.name, risk)
+            self._ventured = max(self._ventured, risk)
+
+    def _rest(self) -> None:
+        """Its own requests have been answered, so a pause from now on leaves nothing in doubt."""
+        if self._ventured and self.scheduler is not None:
+            self._ventured = Risk.NONE
+            self.scheduler.venture(self.name, Risk.NONE)
 
     def add_tree(self, address: str) -> None:
         """Claim all that is in or below a folder, or a URL."""
@@ -131,7 +170,7 @@ class Claims:
     def for_executors(self) -> Fences:
         by_folder = dict(zip(self._wanted, self.fences, strict=True))
         kinds = self.has_zarr, self.has_unfenced, self.has_unknown
-        return Fences(by_folder, *kinds, self.keeps_notes, *self.followed)
+        return Fences(by_folder, *kinds, self.keeps_notes, *self.followed, self.caution)
 
     def take(self, scheduler: Scheduler | None, *, is_away: bool = False) -> None:
         """Wait for this graph's turn. With no scheduler, only other clusters' ways are used.
@@ -149,7 +188,11 @@ class Claims:
         if is_away:
             self._require_unclaimed({x.name for x in (self, *outer)})
         if scheduler is not None:
-            cluster = scheduler.take(self.name, targets, self.has_unfenced, within)
+            for claims in outer:
+                claims._rest()
+            exposed = addresses.as_targets(self._exposed, self._emptied)
+            asked = targets, self.has_unfenced, Exposure(exposed, self._of_runs, self._of_granted)
+            cluster, self.caution = scheduler.take(self.name, *asked, within)
         is_held = scheduler.is_held if scheduler else lambda _: False
         self._outlast_rivals(rivals.Owner(cluster, time.time()), is_held, outer)
         with _guard:

@@ -83,6 +83,7 @@ def write_now(route: Route, function: Any, /, *args: Any, **named: Any) -> Any:
         upload = stack.enter_context(contextlib.closing(uploads.Upload(file_system, path)))
         if mode != "wb":
             upload.prepare()
+            uploads.running().check_plain()
             return None
         steps.append(upload.commit)
         return upload.file
@@ -185,7 +186,7 @@ def _put_in_place(piece: Piece, is_open: bool) -> None:
     if mode == "x":
         open(target, "xb").close()
     is_near = os.stat(file).st_dev == os.stat(os.path.dirname(target)).st_dev
-    if mode != "a" and is_near and not is_open and _can_rename_onto(target):
+    if mode != "a" and is_near and not is_open and can_rename_onto(target):
         staging.copy_access(target, file)
         os.replace(file, target)
         return
@@ -203,7 +204,7 @@ def _copy(source: str, target: str, mode: str) -> None:
         shutil.copyfileobj(reading, writing)
 
 
-def _can_rename_onto(target: str) -> bool:
+def can_rename_onto(target: str) -> bool:
     return staging.is_replaceable(target) and not staging.has_other_names(target)
 
 

@@ -25,8 +25,9 @@ from tidegraph.errors import GraphError
 from tidegraph.graph.dask.calls import Call, Computed, class_names
 from tidegraph.graph.dask.editing import Edits, after, renamed, with_last_call, wrapped
 from tidegraph.graph.dask.task_spec import Task
-from tidegraph.graph.writes import addresses, appends, diverting, staging, writers
+from tidegraph.graph.writes import addresses, appends, diverting, staging, uploads, writers
 from tidegraph.graph.writes.file_writes import FileWrites
+from tidegraph.protocol.turns import Risk
 
 # Two streams of these kinds, end to end, are what appending gives.
 _JOINABLE: Final = (None, "gzip", "bz2", "xz", "lzma")
@@ -79,6 +80,12 @@ def plan_files(calls: list[Call], edits: Edits, duties: FileWrites) -> None:
     replaced = {write.call.key for write in staged}
     once = {write.call.key for write in in_turn}
     held = staging.held_open({write.path for write in (*staged, *in_turn) if write.named})
+    for write in repeated:
+        _expose(write, held, duties, runs_once=False)
+    for write in in_turn:
+        _expose(write, held, duties, runs_once=True)
+    for write in {write.path: write for write in sorted(staged, key=lambda x: x.mode)}.values():
+        _expose(write, held, duties, runs_once=True)  # appends are joined to any first piece
     for call in {call.key: call for call in calls if call.key not in replaced}.values():
         _write_now(call, by_task[call.key], call.key in once, held, edits)
     for write in in_turn:
@@ -179,6 +186,16 @@ def _claim(write: _Write, duties: FileWrites) -> None:
     else:
         duties.claims.add_unfenced(addresses.of(write.path, write.file_system))
         duties.remote.append((write.file_system, write.path))
+
+
+def _expose(write: _Write, held: set[str], duties: FileWrites, *, runs_once: bool) -> None:
+    path, own = write.path, write.file_system
+    if own is not None:
+        is_whole = write.mode == "w" and (uploads.is_s3(own) or not runs_once)
+        risk = uploads.risk_on(own) if is_whole else Risk.CERTAIN
+        duties.claims.expose(addresses.of(path, own), risk, runs_once=runs_once)
+    elif runs_once and (write.mode == "a" or path in held or not diverting.can_rename_onto(path)):
+        duties.claims.expose(path, Risk.AVOIDABLE, runs_once=True)  # see ``in_place``
 
 
 class _Listings:

@@ -2,6 +2,7 @@
 
 No rename can fence it. So it opens the file and locks it, and only then checks its turn. If a later
 graph replaces the file, the run is left with the old one. One that writes in place finds the lock.
+A lock may be refused, or be taken from a silent machine, so it also heeds the scheduler's doubts.
 """
 
 import contextlib
@@ -14,7 +15,7 @@ from typing import IO, Final
 
 import xxhash
 
-from tidegraph.graph.recipes.fencing import fence_over
+from tidegraph.graph.recipes.fencing import current, fence_over, refuse_if_silent
 from tidegraph.graph.writes import fences
 
 # A run locks one byte, in its graph's span of a range that no file reaches.
@@ -32,6 +33,7 @@ def open_file(target: str, mode: str) -> IO[bytes]:
     try:
         if os.path.isfile(target):
             _lock(file.fileno(), target)
+            refuse_if_silent(current().caution)
             fences.require_turn(target)
             if "w" in mode:
                 file.truncate(0)

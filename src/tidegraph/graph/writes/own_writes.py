@@ -2,7 +2,7 @@
 
 A local file is changed by a rename out of the call's fence or into it, as a run does (``fences``).
 Whoever has the next turn removes that fence. Remote storage has none, so the turn is checked before
-each request, and on S3 the request has a condition, as in ``uploads``.
+each request, which is made as in ``uploads``, once the scheduler knows of its risk.
 """
 
 import asyncio
@@ -16,8 +16,16 @@ from typing import IO, Any, Final, NamedTuple
 
 from tidegraph.graph.dask.calls import class_names
 from tidegraph.graph.recipes.library_hooks import Hook
-from tidegraph.graph.writes import addresses, interrupts, staging, uploads, zarr_identity
+from tidegraph.graph.writes import (
+    addresses,
+    interrupts,
+    s3_objects,
+    staging,
+    uploads,
+    zarr_identity,
+)
 from tidegraph.graph.writes.claims import Claims
+from tidegraph.protocol.turns import Risk
 
 
 class _Turn(NamedTuple):
@@ -127,15 +135,22 @@ def _address(store: Any, key: str) -> str | None:
     return address if _turn_over(address) else None
 
 
-async def _change_remote(store: Any, address: str, key: str, data: Any) -> bool:
-    def require() -> None:
-        fence_of(address)
+def _sender(address: str) -> s3_objects.Sender:
+    """For a remote address at which the running call has a turn."""
+    turn = _turn_over(address)
+    assert turn is not None
 
-    if "S3FileSystem" not in class_names(file_system := getattr(store, "fs", None)):
-        require()
-        return False
-    path, stored = f"{store.path.rstrip('/')}/{key}", None if data is None else data.to_bytes()
-    return await uploads.change_object(file_system, path, stored, require)
+    def check(risk: Risk) -> None:
+        turn.claims.venture(risk)
+        turn.require(address)
+
+    return s3_objects.Sender(turn.claims.caution, check)
+
+
+def _is_fill(original: Any, *args: Any, **named: Any) -> Any:
+    """As in ``zarr_fences``."""
+    is_wary = any(turn.claims.caution.is_wary for turn in _turns.get())
+    return not is_wary and original(*args, **named)
 
 
 async def _set(original: Any, store: Any, key: str, value: Any, *args: Any, **named: Any) -> None:
@@ -147,7 +162,7 @@ async def _set(original: Any, store: Any, key: str, value: Any, *args: Any, **na
         await original(store, key, value, *args, **named)
     elif zarr_identity.local_root(store) is not None:
         await asyncio.to_thread(_put, address, value.as_buffer_like())
-    elif not await _change_remote(store, address, key, value):
+    elif not await uploads.change_key(store, key, value, _sender(address)):
         await original(store, key, value)
 
 
@@ -157,7 +172,7 @@ async def _delete(original: Any, store: Any, key: str) -> None:
     elif zarr_identity.local_root(store) is not None:
         if not await asyncio.to_thread(_remove, address):
             await original(store, key)
-    elif not await _change_remote(store, address, key, None):
+    elif not await uploads.change_key(store, key, None, _sender(address)):
         await original(store, key)
 
 
@@ -168,6 +183,10 @@ async def _delete_dir(original: Any, store: Any, prefix: str) -> None:
             named = zarr_identity.absolute(root, prefix)
             if not (os.path.islink(named) or os.path.isfile(named)) and _remove(address):
                 return
+        elif uploads.risk_on(getattr(store, "fs", None)) is Risk.CERTAIN:
+            _sender(address).check_plain()
+        elif not uploads.is_s3(store.fs):
+            _sender(address).check(Risk.CERTAIN)
     await original(store, prefix)
 
 
@@ -175,6 +194,8 @@ def _remove_files(original: Any, own: Any, path: Any, *args: Any, **named: Any) 
     """The ``rm`` of one of fsspec's file systems."""
     if _turns.get() and isinstance(path, str) and _turn_over(address := addresses.of(path, own)):
         fence_of(address)
+        if addresses.is_remote(address):
+            _sender(address).check_plain()
         is_folder = addresses.is_local(address) and os.path.isdir(address)
         if is_folder and named.get("recursive") and not os.path.islink(path) and _remove(address):
             return None
@@ -182,35 +203,45 @@ def _remove_files(original: Any, own: Any, path: Any, *args: Any, **named: Any) 
 
 
 def _checked(original: Any, *args: Any, **named: Any) -> Any:
+    _check_all(Risk.CERTAIN)
+    return original(*args, **named)
+
+
+def _check_all(risk: Risk) -> None:
     for turn in _turns.get():
         for root in turn.roots[:1]:
+            if addresses.is_remote(root):
+                turn.claims.venture(risk)
             turn.require(root)
-    return original(*args, **named)
 
 
 async def _checked_later(original: Any, *args: Any, **named: Any) -> Any:
     return await _checked(original, *args, **named)
 
 
+async def _set_if_not_exists(original: Any, *args: Any, **named: Any) -> Any:
+    _check_all(Risk.NONE)  # it has a condition of its own, or goes through ``set``
+    return await original(*args, **named)
+
+
 async def _bulk_delete(original: Any, s3: Any, paths: list[str], **named: Any) -> Any:
     if _turns.get() and paths and not named and _turn_over(address := addresses.of(paths[0], s3)):
-
-        def require() -> None:
-            fence_of(address)
-
-        paths = await uploads.delete_objects(s3, paths, require)
+        if not (left := await s3_objects.delete_many(s3, paths, _sender(address))):
+            return paths
+        paths = left
     return await _checked(original, s3, paths, **named)
 
 
 def _of_store(kind: str) -> dict[str, Hook]:
     changes: dict[str, Hook] = {"set": _set, "delete": _delete, "delete_dir": _delete_dir}
-    changes |= dict.fromkeys(("clear", "set_if_not_exists"), _checked_later)
+    changes |= {"clear": _checked_later, "set_if_not_exists": _set_if_not_exists}
     changes |= dict.fromkeys(("set_sync", "delete_sync"), _checked)
     return {f"{kind}.{name}": hook for name, hook in changes.items()}
 
 
 HOOKS: Final[dict[str, dict[str, Hook]]] = {
     "zarr.storage": _of_store("LocalStore") | _of_store("FsspecStore") | _of_store("ObjectStore"),
+    "zarr.core.buffer.core": {"NDBuffer.all_equal": _is_fill},
     "fsspec.spec": {"AbstractFileSystem.rm": _checked},
     "fsspec.asyn": {"AsyncFileSystem._rm": _checked_later},
     "fsspec.implementations.local": {"LocalFileSystem.rm": _remove_files},

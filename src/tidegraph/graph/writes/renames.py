@@ -8,6 +8,7 @@ import contextlib
 import posixpath
 import shutil
 import uuid
+from collections.abc import Callable
 from typing import IO, Any, Final
 
 import xxhash
@@ -28,12 +29,19 @@ def can_rename(file_system: Any) -> bool:
     return is_own and not (file_system.async_impl or _WITHOUT_RENAMES & class_names(file_system))
 
 
-def change(file_system: Any, path: str, data: IO[bytes] | None, *, replaces: bool = True) -> bool:
+def change(
+    file_system: Any,
+    path: str,
+    data: IO[bytes] | None,
+    check: Callable[[], None] = await_lease,
+    *,
+    replaces: bool = True,
+) -> bool:
     """Write it, or with no data delete it. If this gives False, a plain request may follow."""
     parent, name = posixpath.split(path)
     folder = posixpath.join(parent, f".tidegraph-{xxhash.xxh3_128_hexdigest(name.encode())}")
     own = posixpath.join(folder, uuid.uuid4().hex)
-    await_lease()
+    check()
     try:
         if file_system.exists(folder):
             file_system.rm(folder, recursive=True)
@@ -43,12 +51,12 @@ def change(file_system: Any, path: str, data: IO[bytes] | None, *, replaces: boo
             return False
         file_system.makedirs(folder, exist_ok=True)
         if data is None:
-            await_lease()
+            check()
             file_system.mv(path, own)
             return not file_system.exists(path)
         with file_system.open(own, "wb") as file:
             shutil.copyfileobj(data, file, _BLOCK)
-        await_lease()
+        check()
         file_system.mv(own, path)
         return not file_system.exists(own)  # some decline to replace a file, and say nothing
     except Exception:  # each kind has its own
@@ -58,4 +66,4 @@ def change(file_system: Any, path: str, data: IO[bytes] | None, *, replaces: boo
             file_system.rm(own)
         with contextlib.suppress(Exception):
             file_system.rmdir(folder)
-        await_lease()
+        check()

@@ -10,22 +10,33 @@ from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterator
 from typing import Any, Final
 
+import psutil
+
 from tidegraph.graph.dask.calls import Call, name_of
 from tidegraph.graph.dask.editing import Edits, wrapped
+from tidegraph.graph.recipes.fencing import current, refuse_if_silent
 from tidegraph.graph.writes import addresses, durability, fences, locks, writers
 from tidegraph.graph.writes.claims import Claims
+from tidegraph.protocol.turns import Risk
 
 _COMMITS_ITSELF: Final = re.compile(r"\s*(DROP|CREATE) (TABLE|INDEX)")  # in Python's SQLite
 _DROPS: Final = re.compile(r"\s*DROP TABLE (.+)")
+_HOLDS_DROPS: Final = ("sqlite", "postgres", "mssql", "duckdb")  # until their transaction ends
+_KEEPS_LOCKS: Final = {"ext3", "ext4", "xfs", "btrfs", "zfs", "tmpfs", "overlay"}
 
 
 def plan_tables(calls: list[Call], edits: Edits, claims: Claims) -> None:
     named: dict[Hashable, list[str]] = defaultdict(list)  # by task
+    keeps_locks = functools.cache(_keeps_locks)
     for call in calls:
         named[call.key] += [path] if (path := _file_of(call)) else []
-        if not path:
+        if path:
+            address = os.path.realpath(path)
+        else:
             uri, table = (str(call.arguments.get(name)) for name in ("uri", "name"))
-            claims.add_unfenced(f"{addresses.of_database(uri)}/{table.lower()}")
+            claims.add_unfenced(address := f"{addresses.of_database(uri)}/{table.lower()}")
+        is_held = _is_in_transaction(call) and (not path or keeps_locks(address))
+        claims.expose(address, Risk.NONE if is_held else Risk.AVOIDABLE, runs_once=True)
     for call in {call.key: call for call in calls}.values():
         paths = list(map(os.path.realpath, named[call.key]))
         for path in paths:
@@ -37,6 +48,22 @@ def plan_tables(calls: list[Call], edits: Edits, claims: Claims) -> None:
         edits.run_once(call, *paths)  # a file can have only one writer at a time
 
 
+def _is_in_transaction(call: Call) -> bool:
+    """Whether a run holds a lock from its last check until it has written."""
+    if call.name == writers.HDF:
+        return locks.are_used_by_hdf5()
+    given = call.arguments
+    if "autocommit" in f"{given.get('uri')} {given.get('engine_kwargs')}".lower():
+        return False
+    return given.get("if_exists") != "replace" or str(given.get("uri")).startswith(_HOLDS_DROPS)
+
+
+def _keeps_locks(path: str) -> bool:
+    """A shared file system may have none, or take them from a silent machine."""
+    kinds = {mount.mountpoint: mount.fstype for mount in psutil.disk_partitions(all=True)}
+    return next((kinds[x] for x in addresses.above(path) if x in kinds), "") in _KEEPS_LOCKS
+
+
 def _write(paths: list[str], cwd: str | None, function: Any, /, *args: Any, **named: Any) -> Any:
     """Relative paths start from the client's directory, and not the worker's."""
 
@@ -45,6 +72,7 @@ def _write(paths: list[str], cwd: str | None, function: Any, /, *args: Any, **na
             fences.require_turn(path)
 
     check()
+    refuse_if_silent(current().caution)
     if name_of(function) == writers.HDF:
         args = functools.partial(_to_hdf, check, args[0]), *args[1:]
     with contextlib.chdir(cwd) if cwd else contextlib.nullcontext(), _checking(function, check):

@@ -1,26 +1,41 @@
 """One run's write of one file on remote storage, which has no rename to be fenced.
 
-S3 has conditions instead. A run notes the object's version, then checks its lease, and asks that
-the object be changed only if it is still that version. So if it was frozen after the check, it
-cannot replace what others have written meanwhile. After a refusal it starts again, and one that has
-been given up never gets past the check. The last try is plain, for servers that lack conditions.
+S3 has conditions instead (``s3_objects``), and some file systems a rename of their own
+(``renames``). Elsewhere nothing stops a request that is under way: see ``core.doubts``.
 """
 
-import contextlib
+import asyncio
+import functools
+import io
+import mmap
 import os
 import shutil
 import tempfile
-from collections.abc import Callable
 from typing import IO, Any, Final
 
+from fsspec.asyn import sync
+
 from tidegraph.graph.dask.calls import class_names
-from tidegraph.graph.recipes.fencing import await_lease, is_late
-from tidegraph.graph.writes import caches, fences, renames
+from tidegraph.graph.recipes.fencing import await_lease, current, is_late
+from tidegraph.graph.writes import caches, fences, renames, s3_objects
+from tidegraph.protocol.turns import Risk
 
 _IN_MEMORY: Final = 64 << 20
 _BLOCK: Final = 1 << 20
-_TRIES: Final = 2  # with a condition
-_ABSENT: Final = {"IfNoneMatch": "*"}
+
+
+def is_s3(file_system: Any) -> bool:
+    return "S3FileSystem" in class_names(file_system)
+
+
+def risk_on(file_system: Any) -> Risk:
+    """Of a request that writes a new file, or a Zarr chunk."""
+    can_rename = renames.can_rename(getattr(file_system, "sync_fs", file_system))
+    return Risk.AVOIDABLE if is_s3(file_system) or can_rename else Risk.CERTAIN
+
+
+def running() -> s3_objects.Sender:
+    return s3_objects.Sender(current().caution, lambda _: await_lease())
 
 
 class _Buffer(tempfile.SpooledTemporaryFile[bytes]):
@@ -53,30 +68,27 @@ class Upload:
         self.file.seek(0)
         if is_late() and self._is_stored():
             return
-        if renames.can_rename(self._file_system):
-            self.prepare()  # a file that exists is written in place, to keep its permissions
-            if renames.change(self._file_system, self._path, self.file, replaces=False):
-                return
-        for _ in range(_TRIES * ("S3FileSystem" in class_names(self._file_system))):
-            with contextlib.suppress(OSError):
-                return self._send(**self._condition())
-        return self._send()
+        self.prepare()
+        if is_s3(own := self._file_system):
+            self._send_object()
+            return
+        # A file that exists is written in place, to keep its permissions.
+        if renames.can_rename(own) and renames.change(own, self._path, self.file, replaces=False):
+            return
+        running().check_plain()
+        self.file.seek(0)
+        with own.open(self._path, "wb") as remote:
+            shutil.copyfileobj(self.file, remote, _BLOCK)
+            await_lease()  # it is the closing that makes the file
 
     def close(self) -> None:
         self._file_system.invalidate_cache()
 
-    def _condition(self) -> dict[str, str]:
-        try:
-            return _condition(self._file_system.info(self._path, refresh=True))
-        except FileNotFoundError:
-            return _ABSENT
-
-    def _send(self, **condition: str) -> None:
-        self.prepare()
+    def _send_object(self) -> None:
+        s3, size = self._file_system, self.file.seek(0, os.SEEK_END)
         self.file.seek(0)
-        with self._file_system.open(self._path, "wb", **condition) as remote:
-            shutil.copyfileobj(self.file, remote, _BLOCK)
-            await_lease()  # it is the closing that makes the file
+        data = mmap.mmap(self.file.fileno(), 0) if size > _IN_MEMORY else self.file.read()
+        sync(s3.loop, s3_objects.change, s3, self._path, data, running())
 
     def _is_stored(self) -> bool:
         self._file_system.invalidate_cache()
@@ -90,54 +102,17 @@ class Upload:
             return not remote.read(1)
 
 
-async def change_object(
-    s3: Any, path: str, data: bytes | None, check: Callable[[], None] = await_lease
-) -> bool:
-    """Write it, or with no data delete it. If this gives False, a plain request may follow."""
-    bucket, key, _ = s3.split_path(path)
-    where = {"Bucket": bucket, "Key": key}
-    for _ in range(_TRIES):
-        with contextlib.suppress(OSError):
-            try:
-                condition = _condition(await s3._call_s3("head_object", **where))
-            except FileNotFoundError:
-                condition = _ABSENT
-            check()
-            if data is not None:
-                await s3._pipe_file(path, data, **condition)
-            elif condition is not _ABSENT:
-                await s3._call_s3("delete_object", **where, **condition)
-                s3.invalidate_cache(path)
+async def change_key(store: Any, key: str, value: Any, sender: s3_objects.Sender) -> bool:
+    """Write to a Zarr store, or with no value delete. After False, a plain request may follow."""
+    file_system: Any = getattr(store, "fs", None)
+    if risk_on(file_system) is Risk.AVOIDABLE:
+        path, data = f"{store.path.rstrip('/')}/{key}", None if value is None else value.to_bytes()
+        if is_s3(file_system):
+            await s3_objects.change(file_system, path, data, sender)
             return True
-    check()
+        file = None if data is None else io.BytesIO(data)
+        check = functools.partial(sender.check, Risk.AVOIDABLE)
+        if await asyncio.to_thread(renames.change, file_system.sync_fs, path, file, check):
+            return True
+    sender.check_plain()
     return False
-
-
-async def delete_objects(s3: Any, paths: list[str], check: Callable[[], None]) -> list[str]:
-    """Of one bucket, in one request. Gives those that are left for a plain one."""
-    by_key, bucket = {s3.split_path(path)[1]: path for path in paths}, s3.split_path(paths[0])[0]
-    prefix = os.path.commonprefix(list(by_key))  # noqa: RUF071 (S3 has no folders)
-    asked = {"Prefix": prefix, "StartAfter": min(by_key)[:-1]}
-    tags: dict[str, str] = {}
-    with contextlib.suppress(OSError):
-        while True:
-            page = await s3._call_s3("list_objects_v2", Bucket=bucket, **asked)
-            found = {about["Key"]: about.get("ETag") for about in page.get("Contents", ())}
-            tags |= {key: tag for key, tag in found.items() if key in by_key and tag}
-            if not page.get("NextContinuationToken") or max(found, default="") >= max(by_key):
-                break
-            asked["ContinuationToken"] = page["NextContinuationToken"]
-    check()
-    if tags:
-        objects = [{"Key": key, "ETag": tag} for key, tag in tags.items()]
-        with contextlib.suppress(Exception):  # an older server or botocore knows no such condition
-            answer = await s3._call_s3("delete_objects", Bucket=bucket, Delete={"Objects": objects})
-            for about in answer.get("Deleted", ()):
-                by_key.pop(about["Key"], None)
-        s3.invalidate_cache()
-        check()
-    return list(by_key.values())
-
-
-def _condition(about: dict[str, Any]) -> dict[str, str]:
-    return {"IfMatch": about["ETag"]} if about.get("ETag") else _ABSENT

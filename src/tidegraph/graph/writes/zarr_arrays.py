@@ -15,12 +15,20 @@ from collections import defaultdict
 from collections.abc import Hashable
 from typing import Any, Final
 
-from tidegraph.graph.dask.calls import Call, Computed
+from tidegraph.graph.dask.calls import Call, Computed, class_names
 from tidegraph.graph.dask.editing import Edits, from_here, renamed, with_last_call
 from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.dask.task_spec import Task, TaskRef
 from tidegraph.graph.edges import Indexes
-from tidegraph.graph.writes import caches, zarr_appends, zarr_cells, zarr_layouts, zarr_reads
+from tidegraph.graph.writes import (
+    addresses,
+    caches,
+    uploads,
+    zarr_appends,
+    zarr_cells,
+    zarr_layouts,
+    zarr_reads,
+)
 from tidegraph.graph.writes.claims import Claims
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.graph.writes.writers import STORE
@@ -172,7 +180,12 @@ def _claim(handles: list[Any], box: Box, claims: Claims) -> None:
     for handle in handles:
         claims.has_zarr = True
         if (folder := local_folder(handle)) is None:
-            claims.add_unfenced(address(handle), box)
+            claims.add_unfenced(place := address(handle), box)
+            place = addresses.of(place) if "://" in place else place
+            store = unwrapped(handle.store)
+            # Icechunk never writes an object twice.
+            if addresses.is_remote(place) and "IcechunkStore" not in class_names(store):
+                claims.expose(place, uploads.risk_on(getattr(store, "fs", None)), box)
         else:
             claims.add(folder, "", box)
 

@@ -7,13 +7,12 @@ object holds, and costs nothing when a graph is compiled.
 import asyncio
 import contextlib
 import functools
-import io
 import os
 from typing import Any
 
-from tidegraph.graph.dask.calls import class_names
 from tidegraph.graph.recipes.fencing import await_lease, current, fence_over, is_late
-from tidegraph.graph.writes import durability, fences, icechunk_files, renames, uploads
+from tidegraph.graph.recipes.library_hooks import Hooks
+from tidegraph.graph.writes import durability, fences, icechunk_files, uploads
 from tidegraph.graph.writes.zarr_identity import absolute, local_root
 
 
@@ -22,11 +21,17 @@ def install() -> None:
     import zarr.storage
 
     icechunk_files.install()
+    Hooks({"zarr.core.buffer.core": {"NDBuffer.all_equal": _is_fill}}, False).activate(True)
     for kind in ("LocalStore", "FsspecStore", "ObjectStore"):
         for name in ("set", "delete", "set_sync", "delete_sync"):
             if original := getattr(store := getattr(zarr.storage, kind, None), name, None):
                 wrap = _fenced_sync if name.endswith("_sync") else _fenced
                 setattr(store, name, functools.wraps(original)(wrap(original)))
+
+
+def _is_fill(original: Any, *args: Any, **named: Any) -> Any:
+    """Zarr leaves such a chunk absent, and a late request could then make it."""
+    return not current().caution.is_wary and original(*args, **named)
 
 
 def _fenced(original: Any) -> Any:
@@ -77,17 +82,9 @@ def _sync(store: Any, key: str) -> None:
 
 
 async def _change_remote(store: Any, key: str, value: Any = None, byte_range: Any = None) -> bool:
-    """Whether it was done, in the way that ``uploads`` or ``renames`` describes."""
-    file_system = getattr(store, "fs", None)
-    is_s3, plain = "S3FileSystem" in class_names(file_system), getattr(file_system, "sync_fs", None)
-    can_rename = local_root(store) is None and renames.can_rename(plain)
-    if not (is_s3 or can_rename) or byte_range or not current().has_zarr:
+    if local_root(store) is not None or byte_range or not current().has_zarr:
         return False
-    path, data = f"{store.path.rstrip('/')}/{key}", None if value is None else value.to_bytes()
-    if is_s3:
-        return await uploads.change_object(file_system, path, data)
-    file = None if data is None else io.BytesIO(data)
-    return await asyncio.to_thread(renames.change, plain, path, file)
+    return await uploads.change_key(store, key, value, uploads.running())
 
 
 def _prototype() -> Any:

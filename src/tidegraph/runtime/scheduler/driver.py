@@ -153,7 +153,15 @@ class Driver:
         self.jobs = Jobs(
             config, self.origin, self.core, self._tell_worker, self.state.is_superseded
         )
-        self.turns = Turns(cluster, self.origin, self.core, self.inbox, self.state, self.graphs)
+        self.turns = Turns(
+            cluster,
+            self.origin,
+            config.settings.lease,
+            self.core,
+            self.inbox,
+            self.state,
+            self.graphs,
+        )
         self.files = BegunFiles(self.core, self.inbox, self.state, workers)
         self._context = Context(
             cluster,
@@ -304,6 +312,7 @@ class Driver:
         self._hang_up()
         self.state.close()
         self._shelves.close()
+        self.turns.close()
         self._multiplexer.close()
         if self._ticker is not None:
             self._ticker.cancel()

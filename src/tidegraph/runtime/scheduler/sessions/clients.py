@@ -30,6 +30,7 @@ from tidegraph.protocol.jobs import (
 from tidegraph.protocol.names import CHUNK_ITEMS, graph_id, split_graph_id
 from tidegraph.protocol.scheduler_io import ClientLeft, ClientRejoined, FromClient, RecipesSpooled
 from tidegraph.protocol.wire import (
+    AskRelease,
     AskTurn,
     AskTurnHeld,
     BlobPiece,
@@ -134,6 +135,8 @@ class ClientSession(Party):
                     self._context.relay.pull(self, message)
                 case AskTurn() | EndTurn() | AskTurnHeld():
                     self._context.inbox.post(partial(self._context.turns.ask, self, message))
+                case AskRelease():
+                    self._context.inbox.post(partial(self._context.turns.release, self, message))
                 case Query():
                     queries.ask(self._context, self, message)
 

@@ -115,6 +115,7 @@ class Members:
         entry = WorkerEntry(next(self._worker_ids), token, principal, hello)
         worker = self._worker_session(entry)
         self._context.inbox.note(entry)
+        self._context.turns.worker_joined(worker.id, hello)
         peer = Peer(worker.id, hello.address, hello.host)
         environment = environment_of(hello.versions)
         joined = WorkerJoined(

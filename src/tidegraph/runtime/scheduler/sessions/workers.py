@@ -19,8 +19,10 @@ from tidegraph.net.stream.reliable import decode
 from tidegraph.protocol.begun import FileNews, SetAside
 from tidegraph.protocol.control import (
     Assign,
+    Cancel,
     DropGraph,
     Finished,
+    Goodbye,
     Grant,
     Replicate,
     SchedulerMessage,
@@ -105,7 +107,7 @@ class WorkerSession(Party):
         self.hello = hello
         self.gaps: list[str] = []  # in its tasks' confinement
         self.counters: dict[str, int] = {}
-        self._dismissed = False
+        self._dismissed = self._has_drained = False
         self._last_words: list[WorkerMessage] = []  # what to conclude if it is killed
         self._spoken_at = 0.0
         self._served: set[int] = set()  # the clients that it may have executors for
@@ -127,6 +129,7 @@ class WorkerSession(Party):
         That is cheaper to log and to check, and frees their parts while they are still in cache.
         """
         inbox, counts = self._context.inbox, self._context.received
+        self._context.turns.heard.add(self.id)
         reports: list[WorkerMessage] = []
         joined: Finished | None = None  # the last of the reports, if it is one
         cost = 0
@@ -146,6 +149,7 @@ class WorkerSession(Party):
                     joined = message
                 elif kind in _FOR_CORE:
                     cost += _tasks_in(message)
+                    self._has_drained |= kind is Goodbye
                     joined = None
                 else:
                     self._handle(message)
@@ -234,7 +238,8 @@ class WorkerSession(Party):
     def ended(self, reason: str) -> None:
         address, fields = self.hello.address, {"worker": self.id, "reason": reason}
         logger.info("worker %d at %s is gone: %s", self.id, address, reason, extra=fields)
-        self._probe.close()
+        is_dead = self._has_drained or not self._dismissed
+        self._context.turns.worker_left(self.id, self._probe, is_dead=is_dead)
         self._stop_looking()
         self._postponed.clear()
         self.room_made()
@@ -279,6 +284,8 @@ class WorkerSession(Party):
                         continue
             elif type(message) is DropGraph and (data := graphs.get(message.graph)) is not None:
                 data.briefed.discard(self.id)
+            elif type(message) is Cancel:
+                self._context.turns.runs_cancelled(message.graph, self.id)
             elif type(message) is Grant:
                 outgoing += self.news_of(self._context.state.mark)
             outgoing.append(message)

@@ -10,7 +10,14 @@ from tidegraph.core.scheduler import SchedulerCore, views
 from tidegraph.net.auth.credentials import Principal
 from tidegraph.protocol.begun import BegunFile, Run
 from tidegraph.protocol.names import client_of
-from tidegraph.protocol.targets import Targets
+from tidegraph.protocol.turns import (
+    DoubtBegan,
+    DoubtChanged,
+    DoubtEnded,
+    TurnEnded,
+    TurnEntry,
+    TurnNote,
+)
 from tidegraph.protocol.wire import Draw, WorkerHello
 from tidegraph.runtime.scheduler.storage.graphs import MOST_DRAWS, UserData
 
@@ -58,21 +65,6 @@ class Heard(_Entry):
     count: int
 
 
-class TurnEntry(_Entry):
-    """A turn at writing, which has been granted. See ``sessions.turns``."""
-
-    name: str
-    client: int
-    targets: Targets
-    has_unfenced: bool
-    has_graph: bool = False
-    is_wanted: bool = True  # by its client
-
-
-class TurnEnded(_Entry):
-    name: str
-
-
 class Drew(_Entry):
     """This task was the first to draw from a random generator."""
 
@@ -110,8 +102,7 @@ Entry = (
     | GraphEntry
     | Unsaved
     | Heard
-    | TurnEntry
-    | TurnEnded
+    | TurnNote
     | Drew
     | FileEntry
     | FileEnded
@@ -127,6 +118,7 @@ class Ledger(msgspec.Struct):
     clients: dict[int, ClientEntry] = {}
     graphs: dict[int, GraphEntry] = {}
     turns: dict[str, TurnEntry] = {}
+    doubts: dict[str, DoubtBegan] = {}
     draws: dict[str, dict[int, Draw]] = {}  # by user, and then by name
     files: dict[bytes, FileEntry] = {}
 
@@ -142,6 +134,12 @@ class Ledger(msgspec.Struct):
                 self.turns[entry.name] = entry
             case TurnEnded():
                 self.turns.pop(entry.name, None)
+            case DoubtBegan():
+                self.doubts[entry.name] = entry
+            case DoubtChanged() if (old := self.doubts.get(entry.name)) is not None:
+                self.doubts[entry.name] = DoubtBegan(old.name, old.turn, entry.silent)
+            case DoubtEnded():
+                self.doubts.pop(entry.name, None)
             case Drew():
                 draws = self.draws.setdefault(entry.user, {})
                 draws[entry.draw.name] = entry.draw
