@@ -1,4 +1,4 @@
-# K5: late writes to remote stores, tables and computed targets (partly open)
+# K5: late writes to remote stores, tables and computed targets
 
 **Found by:** The documents admitted it.
 
@@ -6,7 +6,7 @@
 
 **Cause.** A fence is a folder that renames go through. These targets had none.
 
-**Fix.** In part.
+**Fix.** In two steps. The second, [silent writers](silent-writers.md), closed what the first left open, and no test is expected to fail now. This is the first.
 
 - A finished graph's write is no longer repeated, on any storage, and [turns](turns.md) hold for them all.
 - A computed local Zarr target is changed out of a folder beside the chunk, which any later graph's write of that chunk takes away.
@@ -16,7 +16,7 @@
 - `to_hdf` checks once it has the file open under HDF5's lock, and empties it only after that.
 - An append, or any other write in place, opens its file and locks a byte of it before it checks (`in_place.py`). A newer graph that replaces the file leaves it the old one. One that writes in place waits 10 s for that lock, and then raises. Other programs' locks are not waited for.
 
-**Still open.** A condition does not help if the newer graph has left the object as it was, or on a server that ignores it. Appends and empty files have none. A store with neither a condition nor a rename obeys any request whenever it arrives, so no fence is possible there. Nothing is held between the check and a statement that any other server commits by itself, or MySQL's if its user may not lock tables. SQL has no common way to hold anything there, and we had no such server to try. A write in place is stopped only by locks, so not where the file system has none or takes them from a silent machine. To copy the file and rename it would lose what other programs append meanwhile, which is worse. A proxy or a firewall can still pass for a death, which then lets a lease outlast its worker.
+**Left open.** A condition does not help if the newer graph has left the object as it was, or on a server that ignores it. Appends and empty files have none. A store with neither a condition nor a rename obeys any request whenever it arrives, so no fence is possible there. Nothing is held between the check and a statement that any other server commits by itself, or MySQL's if its user may not lock tables. SQL has no common way to hold anything there, and we had no such server to try. A write in place is stopped only by locks, so not where the file system has none or takes them from a silent machine. To copy the file and rename it would lose what other programs append meanwhile, which is worse. A proxy or a firewall can still pass for a death, which then lets a lease outlast its worker.
 
 We tried three ways to tell an S3 object that was written as it was, with a script against our test server. Metadata does not change an ETag. A signed URL that expires would leave it to the server's clock, and ours obeyed one that had expired. A multipart upload that the next writer aborts did stop the late write. But every object's ETag then stops being its MD5 sum, a write takes more requests and two more permissions, a killed run leaves an upload that is billed and not listed, aborting by prefix ended another's upload too, and deletions are not covered. That would harm every write to catch a rare one, so we left it out.
 

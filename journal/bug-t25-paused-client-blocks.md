@@ -30,9 +30,9 @@ Before that check, a resumed call could write coordinates or metadata over the n
 
 **Fix.** The call has a fence beside its store, which any later writer in, above or below it removes. While it runs, Zarr's stores, fsspec's `rm` and `to_npy_stack` change local files only by renames through that fence (`graph/writes/own_writes.py`). For remote storage the turn is checked before each request, by the clock if it was confirmed lately, and on S3 each object has a condition. `to_zarr` now holds a turn in every mode, except for a region.
 
-**Still open.** A remote request that had passed its check goes on, as in [K5](bug-k5-late-writes-without-a-fence.md): a store that has no conditions cannot refuse it.
+**Left open,** until the rule for [silent writers](silent-writers.md). A remote request that had passed its check goes on, as in [K5](bug-k5-late-writes-without-a-fence.md): a store that has no conditions cannot refuse it.
 
-**Test.** `test_a_paused_call_changes_nothing_that_the_next_has_written` in `tests/faults/test_interrupted_calls.py`, whose `bucket` case is expected to fail.
+**Test.** `test_a_paused_call_changes_nothing_that_the_next_has_written` in `tests/faults/test_interrupted_calls.py`.
 
 **Cost.** A fence for each call, one more rename for each file (2,000 tiny chunks from memory took 6.6 s and not 3.3 s, on a busy machine), and a `HEAD` for each object on S3. A call to remote storage that was paused until its session ended raises, even if nobody else wrote.
 
@@ -40,8 +40,8 @@ Before that check, a resumed call could write coordinates or metadata over the n
 
 **Fix.** Such a deletion now lists its objects' ETags, checks the turn, and names each ETag as a condition. What is left, as on a server that refuses conditions, is deleted plainly after another check.
 
-**Still open.** An ETag is a digest of the content, so an object that the newer call wrote just as it was, such as an array's metadata, is still deleted. An ordinary bucket has no other condition. To delete by version would destroy the history that a versioned bucket is there to keep.
+**Left open,** until the rule for [silent writers](silent-writers.md). An ETag is a digest of the content, so an object that the newer call wrote just as it was, such as an array's metadata, is still deleted. An ordinary bucket has no other condition. To delete by version would destroy the history that a versioned bucket is there to keep.
 
-**Test.** `test_a_paused_clients_deletion_spares_a_newer_calls_objects` in `tests/faults/test_remote_writers.py`, whose case of metadata is expected to fail.
+**Test.** `test_a_paused_clients_deletion_spares_a_newer_calls_objects` in `tests/faults/test_remote_writers.py`.
 
 **Cost.** One or two more requests for each thousand objects.

@@ -1098,3 +1098,12 @@ Not yet judged by anybody else.
 | `test_a_hidden_file_cannot_be_read_beneath_an_overlay` skipped if nothing could be read | Must read a plain file; the layer is inside, and outside, the data | It would have skipped once mended |
 | `test_a_running_task_has_no_moment_in_which_to_read_a_new_file` signalled with files | Signals with a folder, and returns what it read | A task that begins a file now waits for its worker, which the test has stopped |
 | `task_still_runs_unconfined_python.py --tidied` removed the worker's placeholder | Makes one itself first | Workers make none |
+
+## Silent writers
+
+Not yet judged by anybody else. See [the rule](silent-writers.md).
+
+| Old test | New test | Why |
+|---|---|---|
+| `test_a_late_write_does_not_replace_a_newer_graphs[bucket]`, `test_a_late_append_without_locks_does_not_reach_a_newer_graphs_file` and `test_a_paused_call_changes_nothing_that_the_next_has_written[bucket]` (expected to fail) | The same names. The newer write must raise `TargetInDoubt` and change nothing, and then succeed and last once the old writer has woken | Nothing can stop the late request there, so the newer write is refused |
+| `test_a_late_append_does_not_reach_a_newer_graphs_file` killed the frozen executor, and wrote again | Kills its worker, as the error says to | A lock that has gone no longer proves that its holder has, since NFS takes locks from a silent machine. The data that it demands is the same |
