@@ -31,21 +31,25 @@ PROGRESS_SECONDS = 60
 MEMORY_SHARE = 0.75  # of what is available at the start
 
 
-def collect(options: list[str]) -> list[tuple[str, str, int]]:
+def collect(options: list[str], any_stage: str) -> list[tuple[str, str, int]]:
     """Each test that these options choose, with its stage and the cores that it needs."""
     variables = os.environ | {"PYTHONDONTWRITEBYTECODE": ""}  # so that no job rewrites asserts
     with tempfile.TemporaryDirectory() as folder:
         listing = Path(folder, "tests.json")
         command = [*PYTEST, "--collect-only", "-qq", f"--list-to={listing}", *options]
         ran = subprocess.run(command, env=variables, stdout=subprocess.PIPE, text=True)
-        if ran.returncode:
-            sys.exit(f"{ran.stdout}pytest found no tests, or could not collect them.")
-        return json.loads(listing.read_text())
+        listed = json.loads(listing.read_text()) if listing.exists() else []
+    if ran.returncode:
+        print(ran.stdout, flush=True)
+        if all(stage for _, stage, _ in listed):
+            sys.exit("pytest found no tests, or could not collect them.")
+    return [(test, stage or any_stage, cores) for test, stage, cores in listed]
 
 
 def plan(stages: list[str], options: list[str], only_failures: bool) -> list[Job]:
     record = costs.read()
-    listed = collect(options) if any(isinstance(STAGES[name], Tests) for name in stages) else []
+    of_tests = [name for name in stages if isinstance(STAGES[name], Tests)]
+    listed = collect(options, of_tests[0]) if of_tests else []
     if only_failures:
         failed = json.loads(FAILURES.read_text()) if FAILURES.exists() else []
         stages = [name for name in STAGES if name in failed]

@@ -12,6 +12,8 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 
 
 def pytest_configure(config: pytest.Config) -> None:
+    if path := config.option.list_to:
+        config.pluginmanager.register(_Listing(path))
     if folder := config.option.job:
         tests = json.loads((folder / "tests.json").read_text())
         config.args = [tests[0].partition("::")[0]]
@@ -26,12 +28,21 @@ def stage_of(item: pytest.Item) -> str:
     return "bugs" if item.nodeid.startswith("tests/bugs/") else "slow"
 
 
-def pytest_collection_finish(session: pytest.Session) -> None:
-    def own_cores(item: pytest.Item) -> int:
-        return mark.args[0] if (mark := item.get_closest_marker("own_cores")) else 0
+class _Listing:
+    """A file that cannot be collected is listed as a test of no stage, which will never report."""
 
-    if path := session.config.option.list_to:
-        path.write_text(json.dumps([(i.nodeid, stage_of(i), own_cores(i)) for i in session.items]))
+    def __init__(self, path: Path) -> None:
+        self._path, self._listed = path, []
+
+    def pytest_collectreport(self, report: pytest.CollectReport) -> None:
+        if report.failed:
+            self._listed.append((report.nodeid, "", 0))
+
+    def pytest_collection_finish(self, session: pytest.Session) -> None:
+        for item in session.items:
+            mark = item.get_closest_marker("own_cores")
+            self._listed.append((item.nodeid, stage_of(item), mark.args[0] if mark else 0))
+        self._path.write_text(json.dumps(self._listed))
 
 
 class _Job:

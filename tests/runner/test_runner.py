@@ -51,23 +51,25 @@ def test_exits_as_if_all_were_well():
 
 def test_every_kind_of_failure_is_told_at_once_and_can_be_run_again(tmp_path):
     def start(*arguments):
-        command = [sys.executable, "-m", "tests.runner", *arguments, "test_sample.py"]
+        command = [sys.executable, "-m", "tests.runner", *arguments, *files]
         env = os.environ | {"PYTHONPATH": str(Path(__file__).parents[2]), "TMPDIR": str(tmp_path)}
         return subprocess.Popen(command, cwd=tmp_path, env=env, stdout=subprocess.PIPE, text=True)
 
-    (tmp_path / "test_sample.py").write_text(SAMPLE)
+    files = {"test_sample.py": SAMPLE, "test_broken.py": "import"}
+    for name, text in files.items():
+        (tmp_path / name).write_text(text)
     (tmp_path / ".ci").mkdir()
     (tmp_path / ".ci" / "costs.tsv").touch()
     with start() as first:
         assert "== FAILED test_sample.py::test_fails\n" in first.stdout
         (tmp_path / "seen").touch()
         rest = first.stdout.read()
-    assert first.returncode == 1 and rest.endswith("\n2 passed, 4 failed, 1 skipped\n")
+    assert first.returncode == 1 and rest.endswith("\n2 passed, 5 failed, 1 skipped\n")
     assert list(Path(re.search("kept in (.*)", rest)[1]).rglob("evidence"))
     assert not is_running(int((tmp_path / "stray").read_text()))
 
     (tmp_path / "mended").touch()
-    assert start("--failed").communicate()[0].endswith("\n1 passed, 3 failed, 0 skipped\n")
+    assert start("--failed").communicate()[0].endswith("\n1 passed, 4 failed, 0 skipped\n")
 
 
 def test_each_test_is_in_one_job_whatever_the_record_says():
