@@ -215,7 +215,8 @@ class Run:
             leftovers += [f"spill of worker {w.worker}" for w in view.workers if w.spilled]
             leftovers += [f"{status.driver.spooled} spooled bytes"] * bool(status.driver.spooled)
             if cluster.storage:
-                leftovers += [str(x) for x in cluster.storage.glob("*/*") if x.name != MARKER]
+                stored = (x for x in cluster.storage.glob("*/*") if not x.match("state-*"))
+                leftovers += [str(x) for x in stored if x.name != MARKER]
             if not leftovers or time.time() > deadline:
                 break
         await asyncio.sleep(1)

@@ -1,4 +1,4 @@
-# J68: two purges around a restart take the checkpoint folder (open)
+# J68: two purges around a restart take the checkpoint folder
 
 **Found by:** An independent tester.
 
@@ -11,3 +11,5 @@
 **Test.** `tests/bugs/operating/two_purges_take_an_unmarked_folder.py`, expected to fail.
 
 **Cost.** None that we know of.
+
+**How it ended.** A scheduler that leaves a state leaves the marker, and one that makes the folder marks it at once. The empty minute let an old folder be moved back. Now a folder that had results is not made again until it is given up. The script passes.

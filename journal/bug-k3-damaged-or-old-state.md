@@ -1,4 +1,4 @@
-# K3: a damaged, old or emptied state loses its confirmed jobs (open without a mirror)
+# K3: a damaged, old or emptied state loses its confirmed jobs (a limit without a second place)
 
 **Found by:** The documents admitted it.
 
@@ -20,7 +20,7 @@ With `--state-mirror`, each step, snapshot and saved result also goes to a secon
 
 **A full state disk.** The mirror only copied the state, so when the state's disk filled, a healthy mirror was disowned, and graphs that had no room were in neither (`K3-full`). Now the mirror stands in. No step is taken until a snapshot in its folder has succeeded, so no graph is unsaved even for a moment. The state's own folder is then emptied. A start that has no room to catch up carries on in the mirror, and results go there too. The state moves back once there is ample room, or if the mirror fails in its turn. `tests/faults/test_mirror_stands_in.py` shows each. Three runs of two minutes, with the disk filled and freed and the scheduler killed or stopped at random, lost none of 2,700 graphs and repeated no task.
 
-**Still open.** The state does not move while there is a detached job. A disk that fails then loses nothing, since work waits. But a graph that it has no room for is left unsaved, and a restart fails it loudly. The first version moved in that case too, and was taken back: one analyst's large graph would leave everybody's confirmed jobs with one copy. Having both needs logs and snapshots that differ between the two folders, which was not built. `test_a_graph_that_is_too_large_outlasts_a_restart_beside_a_detached_job` is expected to fail.
+**What that left.** The state does not move while there is a detached job. A disk that fails then loses nothing, since work waits. But a graph that it has no room for is left unsaved, and a restart fails it loudly. The first version moved in that case too, and was taken back: one analyst's large graph would leave everybody's confirmed jobs with one copy. Having both needs logs and snapshots that differ between the two folders, which was not built. `test_a_graph_that_is_too_large_outlasts_a_restart_beside_a_detached_job` is expected to fail.
 
 A scheduler that is given no second place has nothing to catch up from, and no fix is possible once its only copy has gone. The mirror is not on by default, since no other storage is known to be there: a folder beside the state shares its disk and its backups, and checkpoint storage may hang, which must not stop the scheduler. These were weighed too:
 
@@ -33,3 +33,5 @@ A scheduler that is given no second place has nothing to catch up from, and no f
 **Test.** `tests/faults/test_state_mirror.py` and `test_a_stopped_state_outlasts_damage_to_its_snapshot_or_log`. What remains is `test_a_confirmed_job_outlasts_its_state_folder`, which has no mirror and is expected to fail.
 
 **Cost.** Each snapshot is written twice, in the background. A mirror adds a sync to each step that is waited for, doubles the room, and makes a start copy the snapshot. One that hangs stops the scheduler, as the state's own disk does. While one is failing, jobs are confirmed with one copy, and `status` says so. So it is while one stands in, and each move pauses work for a snapshot.
+
+**How it ended.** By [one rule](missing-never-means-empty.md). The state is mirrored into `--checkpoint-dir` by default. A `--state-dir` that is missing or old is waited for. A graph that is too large for the state's disk, beside a detached job, is filed in a `--state-mirror` alone. A destroyed only copy is a limit, and so is a restart before that filing, which fails the graph with an error.

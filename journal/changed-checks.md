@@ -1107,3 +1107,21 @@ Not yet judged by anybody else. See [the rule](silent-writers.md).
 |---|---|---|
 | `test_a_late_write_does_not_replace_a_newer_graphs[bucket]`, `test_a_late_append_without_locks_does_not_reach_a_newer_graphs_file` and `test_a_paused_call_changes_nothing_that_the_next_has_written[bucket]` (expected to fail) | The same names. The newer write must raise `TargetInDoubt` and change nothing, and then succeed and last once the old writer has woken | Nothing can stop the late request there, so the newer write is refused |
 | `test_a_late_append_does_not_reach_a_newer_graphs_file` killed the frozen executor, and wrote again | Kills its worker, as the error says to | A lock that has gone no longer proves that its holder has, since NFS takes locks from a silent machine. The data that it demands is the same |
+## Missing never means empty
+
+Not yet judged by anybody else.
+
+| Old check | New check | Why |
+|---|---|---|
+| `test_a_start_needs_the_mirror_only_if_that_may_have_stood_in` | `test_a_start_needs_the_mirror_until_it_is_given_up`. "failed once" is gone, with the note that it tested | Three cases demanded a start without the mirror, which is J44 |
+| `test_results_that_only_the_mirror_has_room_for_are_kept[mirror away]` started, and waited | Demands the refusal, and then the results | The same |
+| Its `[room]`, `test_graphs_outlast_a_restart_after_the_disk_has_filled[moved back]`, `test_a_detached_job_keeps_two_copies_beside_a_graph_that_is_too_large`, `test_an_old_mirror_does_not_pass_for_current`, `test_a_mirror_that_comes_back_keeps_the_sound_copy_of_damaged_results`, `results_stay_in_the_mirror_alone.py`, `mirror_mounted_late_after_it_was_left_out.py` | Each runs `give-up` before it starts without its mirror. No assertion is removed | The same |
+| `former_state_is_given_up_and_open.py` and `state_disk_mounted_anew_is_refused_for_good.py` looked for advice to delete the notes | They run the command that is advised. The second also demands that it works | The notes are gone |
+| `test_an_analyst_who_is_added_again_to_a_lost_list_keeps_their_jobs[False-True]`, expected to fail | Demands the refusal, puts the list back, and demands the job | J41 ends in an error |
+| `test_a_confirmed_job_outlasts_its_state_folder`, expected to fail | The same `_if_there_is_storage`, and `test_an_only_copy_that_is_not_there_is_waited_for_until_given_up` | With no second place it is **a limit, not fixed** |
+| `test_a_graph_that_is_too_large_outlasts_a_restart_beside_a_detached_job`, expected to fail | Waits until `status` says that it is saved, restarts twice, and checks the answers | **Weaker** by that wait |
+| `contents` in `test_checkpoint_dir.py`, the chaos run's leftovers, `purged_folder_fails_every_drain.py` | Pass over the `state-` folder | It is the default mirror, and no graph's |
+| `test_a_scheduler_that_has_lost_its_state_leaves_no_packs` | Loses that mirror too, and gives it up | Otherwise the state catches up |
+| `test_storage_is_looked_at_before_it_counts_as_away` | The same, through `RollCall` | `home.py` is gone |
+| `former_state_is_open_to_tasks.py` let a task see `lock` | And `in-use` | The identity file has a drawn name and two numbers, and nothing of any job |
+| `test_a_restart_uncovers_neither_checkpoints_nor_the_administrators_file[True]` removed the folder with `rmdir` | With `rmtree` | It is no longer left empty, which was J68 |

@@ -73,7 +73,7 @@ def test_a_restart_uncovers_neither_checkpoints_nor_the_administrators_file(shel
         scheduler.wait()
         assert root.exists()  # and so a scheduler that was superseded leaves it too
         if removed:
-            root.rmdir()
+            shutil.rmtree(root)
         shell.start(*options)
         eventually(lambda: shell.cluster_file.read_bytes() != before)
         shell.await_workers(1)

@@ -107,6 +107,14 @@ class Rig(contextlib.ExitStack):
         arguments, within = self._scheduler_command
         return self._spawn([*arguments, *options], within, self.cluster_file)
 
+    def refusal(self, *options: object) -> str:
+        """What a scheduler says that must not start."""
+        before, said = self.cluster_file.read_bytes(), len(self.messages())
+        process = self.launch_scheduler(*options).process
+        eventually(lambda: process.poll() or self.cluster_file.read_bytes() != before, PATIENCE)
+        assert process.poll() == 1, "it has started"
+        return self.messages()[said:]
+
     def restart(self, *options: object) -> None:
         self.scheduler.kill()
         self.start_scheduler(*options)

@@ -69,7 +69,7 @@ def packs_in(store):
 
 
 def contents(store):
-    return [x for x in store.glob("*/*") if x.name != MARKER]
+    return [x for x in store.glob("*/*") if x.name != MARKER and not x.match("state-*")]
 
 
 def is_empty(store):
@@ -155,7 +155,7 @@ def test_a_full_store_only_costs_time_and_is_used_again_when_it_has_room(rig, st
     work = Work(rig.client, rig.diary, stages=4)
     work.run_stage(0)  # whose cut other workers must take instead
     assert rig.count("packs not saved") and not rig.count("packs saved")
-    eventually(lambda: not list(store.glob("*/*/*")))
+    eventually(lambda: not [x for folder in contents(store) for x in folder.glob("*")])
     kill(rig, rig.workers[:1])
     (store / "ballast").unlink()
     work.run_stage(1)
@@ -240,6 +240,8 @@ def test_a_scheduler_that_has_lost_its_state_leaves_no_packs(rig, store):
     rig.scheduler.kill()
     assert packs_in(store)
     shutil.rmtree(rig.cluster_file.with_suffix(".json.private") / "state")
+    shutil.rmtree(*store.glob("*/state-*"))
+    rig.command("give-up", store)
     rig.start_scheduler()
     eventually(lambda: not contents(store))
 

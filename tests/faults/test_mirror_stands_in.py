@@ -7,13 +7,12 @@ import shutil
 import dask
 import pytest
 
-from tests.bugs.marks import expect, open_bug
 from tests.faults import test_failing_state_disk
 from tests.faults.rig import AMPLE, PATIENCE, Rig, Stencil
 from tests.faults.test_failing_state_disk import collect, filled, gated
 from tests.faults.test_state_mirror import stop_cleanly
 from tests.support.waiting import eventually
-from tidegraph import ClusterError, at_most_once
+from tidegraph import at_most_once
 
 pytestmark = pytest.mark.slow
 
@@ -63,6 +62,7 @@ def test_graphs_outlast_a_restart_after_the_disk_has_filled(small_disk, tmp_path
         rig.scheduler.kill()
         if then == "moved back":
             shutil.rmtree(tmp_path / "mirror")
+            rig.command("give-up", tmp_path / "mirror")
         with contextlib.suppress(OSError), (small_disk / "filler").open("r+b") as filler:
             filler.seek(0, os.SEEK_END)
             filler.write(bytes(50 << 20))  # the room that the state has left
@@ -106,6 +106,7 @@ def test_a_detached_job_keeps_two_copies_beside_a_graph_that_is_too_large(
             submit_too_much(rig, small_disk)
         rig.scheduler.kill()
         shutil.rmtree(tmp_path / "mirror")
+        rig.command("give-up", tmp_path / "mirror")
         rig.start_scheduler()
         rig.diary.open("gate", "open")
         assert collect(rig, job) == expected
@@ -149,32 +150,32 @@ def test_results_that_only_the_mirror_has_room_for_are_kept(small_disk, tmp_path
             worker.kill()
         if then != "restart":
             mirror.rename(tmp_path / "away")
+        if then == "room":
+            rig.command("give-up", tmp_path / "mirror")
         if then == "mirror away":
             mirror.touch()
+            assert "cannot be read" in rig.refusal()
+            mirror.unlink()
+            (tmp_path / "away").rename(mirror)
         rig.start_scheduler()
         rig.client = rig.connect()
         rig.add_worker()
-        if then == "mirror away":
-            with pytest.raises(TimeoutError):
-                rig.client.job(job.id).result(3)
-            mirror.unlink()
-            (tmp_path / "away").rename(mirror)
-            eventually(lambda: "cannot keep its mirror" not in trouble(), PATIENCE)
         if then != "room":
             eventually(lambda: expected in trouble(), PATIENCE)
         assert collect(rig, job.id) == value
 
 
-@open_bug("K3: a detached job keeps the state on a disk that has no room for another graph")
 def test_a_graph_that_is_too_large_outlasts_a_restart_beside_a_detached_job(small_disk, tmp_path):
-    expect(small_disk, "it has failed as expected, in a process with a disk of its own")
+    if small_disk is None:
+        return
     with started(small_disk, tmp_path) as rig:
-        job, _ = gated(rig, "gate")
+        job, expected = gated(rig, "gate")
         large = submit_too_much(rig, small_disk)
-        rig.restart()
+        eventually(lambda: not rig.client.status().driver.state_error)
+        assert all(x.stat().st_size < LARGE for x in small_disk.rglob("user-data-*"))
+        for _ in range(2):
+            rig.restart()
         rig.diary.open("gate", "open")
-        collect(rig, job)
-        try:
-            large.result(PATIENCE)
-        except ClusterError as error:
-            expect(False, str(error))
+        assert collect(rig, job) == expected
+        assert large.result(PATIENCE) == LARGE
+        assert len(rig.diary.runs("x")) == 1

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.bugs.marks import BugShows, open_bug
+from tests.bugs.marks import BugShows
 from tests.faults.rig import AMPLE, PATIENCE, Rig, Stencil
 from tests.support.waiting import eventually
 from tidegraph import ClusterError, GraphLost, TaskError, at_most_once
@@ -27,10 +27,6 @@ from tidegraph.runtime.scheduler.state.marks import Marks
 from tidegraph.runtime.scheduler.state.recovery import claim_and_recover
 
 pytestmark = pytest.mark.slow
-
-NO_LIST = open_bug(
-    "J41: with both lists lost and no scheduler running, a name gets new credentials"
-)
 
 
 @pytest.fixture
@@ -298,7 +294,7 @@ def test_an_old_list_of_users_revokes_nobody(rig, running):
 
 @pytest.mark.parametrize(
     ("running", "spare_too"),
-    [(True, False), (True, True), (False, False), pytest.param(False, True, marks=NO_LIST)],
+    [(True, False), (True, True), (False, False), (False, True)],
 )
 def test_an_analyst_who_is_added_again_to_a_lost_list_keeps_their_jobs(rig, running, spare_too):
     rig.start(1)
@@ -307,11 +303,20 @@ def test_an_analyst_who_is_added_again_to_a_lost_list_keeps_their_jobs(rig, runn
         job = ada.submit({"x": (abs, -1)}, "x", detach=True)
     if not running:
         rig.scheduler.kill()
+    listed = users_path(rig.cluster_file).read_bytes()
     if spare_too:
         users_path(rig.cluster_file).with_name("users.spare").unlink(missing_ok=True)
     users_path(rig.cluster_file).unlink()
     if running:
         eventually(lambda: users_path(rig.cluster_file).exists() and list_users(rig.cluster_file))
+    elif spare_too:
+        for _ in range(2):  # neither a start nor another command may pass the loss off as no users
+            with pytest.raises(OSError, match="the list of users is missing"):
+                add_user(rig.cluster_file, "ada", weight=2)
+            rig.start_scheduler()
+            rig.command("worker-file")
+            rig.scheduler.kill()
+        users_path(rig.cluster_file).write_bytes(listed)
     add_user(rig.cluster_file, "ada", weight=2).write(rig.folder / "ada.json")
     if not running:
         rig.start_scheduler()
@@ -323,6 +328,18 @@ def test_an_analyst_who_is_added_again_to_a_lost_list_keeps_their_jobs(rig, runn
         finally:
             (kept := rig.connect(user="ada").job(job.id)).result(PATIENCE)
             kept.cancel()
+
+
+def test_a_lost_list_of_users_can_be_given_up(rig):
+    rig.start()
+    old = add_user(rig.cluster_file, "ada")
+    rig.scheduler.kill()
+    shutil.rmtree(users_path(rig.cluster_file).parent)
+    with pytest.raises(OSError, match=f"give-up {users_path(rig.cluster_file)}`"):
+        add_user(rig.cluster_file, "ada")
+    rig.command("give-up", users_path(rig.cluster_file))
+    assert add_user(rig.cluster_file, "ada").credential != old.credential
+    rig.start_scheduler()
 
 
 def test_a_start_takes_a_lost_list_of_users_from_its_spare(rig):

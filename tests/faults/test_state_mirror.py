@@ -7,7 +7,7 @@ import signal
 
 import pytest
 
-from tests.bugs.marks import expect, open_bug
+from tests.bugs.marks import expect
 from tests.faults.rig import AMPLE, PATIENCE
 from tests.faults.tasks import blend
 from tests.faults.test_failing_state_disk import collect, gated
@@ -21,7 +21,6 @@ from tidegraph.runtime.scheduler.state.ledger import Ledger
 pytestmark = pytest.mark.slow
 
 PRIVATE = "cluster.json.private"
-ROLLED_BACK = open_bug("J44: a rolled back state with a job is resumed without its mirror")
 
 
 def start(rig, workers=1):
@@ -133,6 +132,8 @@ def test_an_old_mirror_does_not_pass_for_current(rig, diary):
     empty(rig)
     shutil.rmtree(rig.folder / "mirror")
     (rig.folder / "old").rename(rig.folder / "mirror")
+    assert "an old copy" in rig.refusal()
+    rig.command("give-up", rig.folder / "mirror")
     rig.start_scheduler()
     with pytest.raises(ClusterError):
         rig.connect().job(job.id).result(PATIENCE)
@@ -226,46 +227,33 @@ def test_a_file_of_the_same_name_from_another_history_mends_nothing(tmp_path):
         assert files.is_intact(tmp_path / "file", 1, Ledger(7, steps)) == is_ours
 
 
-@pytest.mark.parametrize("past", ["stopped", "was failing", "has a job", "killed", "failed once"])
-def test_a_start_needs_the_mirror_only_if_that_may_have_stood_in(rig, past):
-    def spoil():
-        mirror.rename(rig.folder / "away")
-        mirror.touch()
-
-    def mend():
-        mirror.unlink()
-        (rig.folder / "away").rename(mirror)
-
-    def trouble():
-        return rig.client.status().driver.state_error
-
+@pytest.mark.parametrize("past", ["stopped", "was failing", "has a job", "killed"])
+def test_a_start_needs_the_mirror_until_it_is_given_up(rig, past):
     start(rig)
     (mirror,) = rig.folder.glob("mirror/*")
     if past == "has a job":
         job = rig.client.submit({"x": (abs, -1)}, "x", detach=True)
-    if past in ("was failing", "failed once"):
-        stop_cleanly(rig)
-        spoil()
-        rig.start_scheduler()
-        assert eventually(trouble, PATIENCE)
-    if past == "failed once":
-        mend()
-        eventually(lambda: not trouble(), 2 * PATIENCE)
     stop_cleanly(rig) if past == "stopped" else rig.scheduler.kill()
-    if past != "was failing":
-        spoil()
-    if past in ("killed", "failed once"):
-        assert rig.launch_scheduler().process.wait(PATIENCE)
-        assert "may have jobs that the state lacks" in rig.messages()
-        mend()
+    mirror.rename(rig.folder / "away")
+    assert f"tidegraph give-up {mirror.parent}`" in rig.refusal()
+    mirror.touch()
+    if past == "was failing":
+        rig.command("give-up", mirror.parent)
+        rig.start_scheduler()
+        assert eventually(lambda: rig.client.status().driver.state_error, PATIENCE)
+        rig.scheduler.kill()
+    assert "cannot be read" in rig.refusal()
+    mirror.unlink()
+    rig.command("give-up", mirror.parent)
     rig.start_scheduler()
     assert rig.client.submit(abs, -2).result(PATIENCE) == 2
+    assert not rig.client.status().driver.state_error
     if past == "has a job":
         assert job.result(PATIENCE) == 1
         job.cancel()
 
 
-@pytest.mark.parametrize("had_a_job", [False, True, pytest.param("rolled back", marks=ROLLED_BACK)])
+@pytest.mark.parametrize("had_a_job", [False, True, "rolled back"])
 def test_a_start_does_not_leave_out_a_mirror_that_has_a_job_which_the_state_lacks(rig, had_a_job):
     """As after it has stood in for a read-only disk, which keeps even the mark as it was."""
     rig.start(0, AMPLE)
@@ -363,6 +351,7 @@ def test_a_mirror_that_comes_back_keeps_the_sound_copy_of_damaged_results(rig):
     rot(rig, "results-*")
     mirror.rename(rig.folder / "away")
     mirror.touch()
+    rig.command("give-up", mirror.parent)
     rig.start_scheduler()
     rig.client = rig.connect()
     assert rig.client.status().driver.state_error

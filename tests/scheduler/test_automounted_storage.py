@@ -5,26 +5,34 @@ import os
 import pytest
 
 from tests.support.loops import on_loop
+from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.net.auth.credentials import Credential
 from tidegraph.runtime.confinement.paths import Mount
-from tidegraph.runtime.scheduler.state import home
+from tidegraph.runtime.scheduler.config import SchedulerConfig
+from tidegraph.runtime.scheduler.state import identities
+from tidegraph.runtime.scheduler.state.roll_call import RollCall
 
 
 @pytest.mark.parametrize("comes", [True, False])
 @on_loop
 async def test_storage_is_looked_at_before_it_counts_as_away(tmp_path, monkeypatch, comes):
-    def stat(path, *arguments, stat=os.stat, **options):
+    def lstat(path, *arguments, lstat=os.lstat, **options):
         if comes and str(path).startswith(str(storage)):
             table.append(mount)
-        return stat(path, *arguments, **options)
+        return lstat(path, *arguments, **options)
 
-    cluster_file, storage = tmp_path / "cluster.json", tmp_path / "net"
-    table = [mount := Mount("0:1", "/", str(storage), "/")]
-    monkeypatch.setattr(home, "mount_table", lambda: tuple(table))
-    home.remember_storage(cluster_file, storage, storage / "own")
+    async def called() -> RollCall:
+        await (roll := RollCall(config, cluster, has_run=False)).look()
+        return roll
+
+    config = SchedulerConfig(
+        tmp_path / "cluster.json", checkpoint_dir=(storage := tmp_path / "net")
+    )
+    cluster = ClusterFile("127.0.0.1:0", Credential.generate(), epoch=1)
+    table = [mount := Mount("0:1", "/", str(storage), "/", ())]
+    monkeypatch.setattr(identities, "mount_table", lambda: tuple(table))
+    await (await called()).record(has_storage=True)
     table.clear()
-    monkeypatch.setattr(os, "stat", stat)
-    if comes:
-        await home.require_storage(cluster_file, storage, storage / "own")
-    else:
-        with pytest.raises(OSError, match="not mounted"):
-            await home.require_storage(cluster_file, storage, storage / "own")
+    monkeypatch.setattr(os, "lstat", lstat)
+    problem = (await called()).storage_problem()
+    assert not problem if comes else "not mounted" in problem

@@ -1,20 +1,22 @@
 """Only proof of damage is damage. Anything else stops the start, and the state is kept."""
 
 import asyncio
+import contextlib
 import errno
 import io
 import os
 import pickle
 import shutil
+import threading
 import time
 from collections import Counter
+from functools import partial
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 from xxhash import xxh3_64
 
-from tests.bugs.marks import expect, open_bug
 from tests.support.dialing import Recorder
 from tests.support.loops import until
 from tests.support.waiting import eventually
@@ -29,8 +31,10 @@ from tidegraph.protocol.job_ids import parse_job_id
 from tidegraph.protocol.jobs import Ending
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.process import scheduler
+from tidegraph.runtime.scheduler.state import writer
 from tidegraph.runtime.scheduler.state.files import unreadable
 from tidegraph.runtime.scheduler.state.marks import Marks
+from tidegraph.runtime.scheduler.state.register import give_up
 
 
 def by_name(member, protocol):
@@ -185,17 +189,108 @@ def test_a_stopped_state_outlasts_damage_to_its_snapshot_or_log(tmp_path, kind, 
     saved.assert_resumes()
 
 
-@open_bug("K3: without a mirror, there is nothing to catch up from")
 @pytest.mark.parametrize("harm", ["emptied", "put back"])
-def test_a_confirmed_job_outlasts_its_state_folder(tmp_path, harm):
+def test_a_confirmed_job_outlasts_its_state_folder_if_there_is_storage(tmp_path, harm):
     saved = Saved(tmp_path, 1000)
+    run = partial(saved.run, checkpoint_dir=tmp_path / "storage")
     shutil.copytree(saved.state, tmp_path / "copy")
-    job = saved.run(lambda client: client.submit({"x": (abs, -1)}, "x", detach=True).id)
+    job = run(lambda client: client.submit({"x": (abs, -1)}, "x", detach=True).id)
     shutil.rmtree(saved.state)
     if harm == "put back":
         (tmp_path / "copy").rename(saved.state)
-    graphs = saved.run(lambda client: client.status().cluster.graphs)
-    expect(parse_job_id(job)[1] in [graph.graph for graph in graphs], "the job is lost")
+    graphs = run(lambda client: client.status().cluster.graphs)
+    assert parse_job_id(job)[1] in [graph.graph for graph in graphs]
+
+
+@pytest.mark.parametrize("harm", ["missing", "put back"])
+@pytest.mark.parametrize("is_back", [True, False])
+def test_an_only_copy_that_is_not_there_is_waited_for_until_given_up(tmp_path, harm, is_back):
+    saved = Saved(tmp_path, 1000)
+    shutil.copytree(saved.state, tmp_path / "copy")
+    saved.run()
+    saved.state.rename(tmp_path / "away")
+    if harm == "put back":
+        (tmp_path / "copy").rename(saved.state)
+    for _ in range(2):
+        saved.assert_refused(f"tidegraph give-up {saved.state}`")
+    if is_back:
+        shutil.rmtree(saved.state)
+        (tmp_path / "away").rename(saved.state)
+        saved.assert_resumes()
+    else:
+        with pytest.raises(OSError, match="not one of this cluster's"):
+            give_up(tmp_path / "cluster.json", tmp_path / "mistyped")
+        give_up(tmp_path / "cluster.json", saved.state)
+        assert not saved.run(lambda client: client.status().cluster.graphs)
+
+
+@pytest.mark.parametrize("harm", ["none", "emptied", "put back", "private folder too"])
+def test_storage_that_is_away_stops_a_start_only_if_the_state_is_in_doubt(tmp_path, harm):
+    (lab := tmp_path / "lab").mkdir()
+    saved, storage = Saved(lab, 1000), tmp_path / "storage"
+    run = partial(saved.run, checkpoint_dir=storage)
+    run()
+    shutil.copytree(lab, tmp_path / "backup")
+    job = run(lambda client: client.submit({"x": (abs, -1)}, "x", detach=True).id)
+    storage.rename(tmp_path / "away")
+    if harm == "none":
+        run()
+    else:
+        shutil.rmtree(lab if harm == "put back" else saved.state)
+        if harm == "put back":
+            (tmp_path / "backup").rename(lab)
+        if harm == "private folder too":
+            shutil.rmtree(private_folder(lab / "cluster.json"))
+        saved.assert_refused("may have jobs that no other folder has", checkpoint_dir=storage)
+    shutil.rmtree(storage, ignore_errors=True)
+    (tmp_path / "away").rename(storage)
+    assert not run(lambda client: client.job(job).done())
+
+
+def test_a_mirror_that_was_given_up_and_has_another_history_condemns_nothing(tmp_path):
+    def submit(client):
+        return client.submit({"x": (abs, -1)}, "x", detach=True).id
+
+    (lab := tmp_path / "lab").mkdir()
+    saved, mirror = Saved(lab, 1000), tmp_path / "mirror"
+    saved.run(state_mirror=mirror)
+    shutil.copytree(lab, tmp_path / "backup")
+    saved.run(submit, state_mirror=mirror)
+    epoch = ClusterFile.read(lab / "cluster.json").epoch
+    shutil.rmtree(lab)
+    (tmp_path / "backup").rename(lab)
+    give_up(lab / "cluster.json", mirror)
+    eventually(lambda: time.time() > epoch + 1)
+    job = saved.run(submit)
+    with contextlib.suppress(OSError):
+        saved.run(state_mirror=mirror)
+    assert not saved.run(lambda client: client.job(job).done())
+
+
+def test_storage_that_hangs_stops_no_work_and_its_mirror_is_made_whole_again(tmp_path, monkeypatch):
+    def fdatasync(file, real=os.fdatasync):
+        if os.readlink(f"/proc/self/fd/{file}").startswith(str(storage)):
+            answers.wait()
+        real(file)
+
+    def use(client):
+        answers.clear()
+        try:
+            job = client.submit({"x": (abs, -1)}, "x", detach=True)
+            assert "does not answer" in client.status().driver.state_error
+        finally:
+            answers.set()
+        eventually(lambda: not client.status().driver.state_error)
+        shutil.copytree(storage, tmp_path / "as it ran")
+        return job.id
+
+    saved, storage, answers = Saved(tmp_path, 1000), tmp_path / "storage", threading.Event()
+    answers.set()
+    monkeypatch.setattr(os, "fdatasync", fdatasync)
+    monkeypatch.setattr(writer, "_SHORTAGE_SECONDS", 0.0)
+    job = saved.run(use, checkpoint_dir=storage)
+    shutil.rmtree(saved.state)
+    assert not saved.run(lambda c: c.job(job).done(), checkpoint_dir=tmp_path / "as it ran")
 
 
 def test_a_late_witness_costs_only_what_came_from_the_old_copy(tmp_path):

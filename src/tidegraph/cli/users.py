@@ -52,7 +52,7 @@ def cap(name: str, slots: int | None, memory: int | None, cluster_file: Path) ->
     """Cap what an analyst may use, at once. 0 lifts a cap, and one that is not given stays."""
     from tidegraph.net.auth.users import cap_user
 
-    _require_own(cluster_file)
+    require_own(cluster_file)
     try:
         capped = cap_user(cluster_file, name, slots, memory)
     except ValueError as error:
@@ -71,7 +71,7 @@ def revoke(name: str, cluster_file: Path) -> None:
     """End an analyst's graphs, and refuse their file from now on."""
     from tidegraph.net.auth.users import revoke_user
 
-    _require_own(cluster_file)
+    require_own(cluster_file)
     try:
         revoke_user(cluster_file, name)
     except ValueError as error:
@@ -85,7 +85,7 @@ def list_(cluster_file: Path) -> None:
     """List the analysts, their weights and their caps."""
     from tidegraph.net.auth.users import list_users
 
-    _require_own(cluster_file)
+    require_own(cluster_file)
     for listed in list_users(cluster_file):
         caps = _caps(listed.slots, listed.memory)
         click.echo("\t".join([listed.name, f"{listed.weight:g}", *caps]))
@@ -122,7 +122,7 @@ def _explain_link(output: Path) -> None:
         click.echo(f"It is a link to {output.resolve()}, so hand over a copy, as cp or scp makes.")
 
 
-def _require_own(cluster_file: Path) -> None:
+def require_own(cluster_file: Path) -> None:
     """Beside any other path, the list of users would look empty."""
     from tidegraph.net.auth.clusterfile import ClusterFile
     from tidegraph.net.auth.credentials import ADMIN

@@ -35,7 +35,7 @@ def scenario():
             client.submit(zlib.crc32, future).result(60)
             for pack in list(root.glob("*/*/*.pack")):
                 pack.unlink()
-        for folder in until(lambda: [x for x in root.glob("*/*") if x.is_dir()], 30, "the graph's folder"):
+        for folder in until(lambda: [x for x in root.glob("*/[0-9]*") if x.is_dir()], 30, "the graph's folder"):
             if not CONTROL:
                 with contextlib.suppress(FileNotFoundError):  # that of a graph which has just ended
                     folder.rmdir()

@@ -39,10 +39,9 @@ def shows_bug():
             if CONTROL:
                 job.cancel()
         cluster.stop_scheduler()
-        if (started := cluster.start_scheduler("--state-dir", new, must=False)).poll() is not None:
+        while (started := cluster.start_scheduler("--state-dir", new, must=False)).poll() is not None:
             say(refusal := started.log.read_text().strip())
-            os.unlink(re.search(r"delete (\S+)", refusal)[1])
-            cluster.start_scheduler("--state-dir", new)
+            cluster.cli("give-up", re.search(r"give-up (\S+)`", refusal)[1])
         say("Bob's task reads:", found := look())
         return any("results-" in path for path in found)
 

@@ -22,7 +22,7 @@ def snoop(*folders):
     found = []
     for folder in folders:
         for place, _, names in os.walk(folder):
-            found += [name for name in names if name != "lock"]
+            found += [name for name in names if name not in ("lock", "in-use")]
     return found
 
 

@@ -32,6 +32,7 @@ def shows_bug():
             cluster.stop_scheduler(signal.SIGKILL)
             subprocess.run(["umount", "-l", there], check=True)
             say(cluster.start_scheduler(*mirror, must=False).log.read_text())
+            cluster.cli("give-up", there / "mirror")
             cluster.start_scheduler()
             cluster.stop_scheduler()
             if "--link" in sys.argv:

@@ -61,6 +61,7 @@ def shows_bug():
             cluster.stop_scheduler()
             worker.kill()
             shutil.rmtree(mirror)
+            cluster.cli("give-up", mirror)
             cluster.start_scheduler()
             cluster.start_workers(1)
             right = int((cluster.work / "sum").read_text())

@@ -35,9 +35,10 @@ def shows_bug():
             cluster.stop_scheduler()
             subprocess.run(["mount", "--bind", old if CONTROL else new, point], check=True)
             say(said := (started := cluster.start_scheduler(*usual, must=False)).log.read_text().strip())
-            if started.poll() is None:
-                say("status:", said := cluster.status()["scheduler"]["state_error"])
-            return bool(said) and "state-home.json" not in said
+            if f"give-up {point / 'ours'}`" in said:
+                cluster.cli("give-up", point / "ours")
+                started = cluster.start_scheduler(*usual, must=False)
+            return started.poll() is not None or bool(cluster.status()["scheduler"]["state_error"])
         finally:
             subprocess.run(["umount", "-l", point], capture_output=True)
 

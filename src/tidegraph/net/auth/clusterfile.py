@@ -6,7 +6,7 @@ import os
 import tempfile
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Final, Self
 
@@ -168,6 +168,24 @@ def make_private_folder(cluster_file: Path) -> None:
             with contextlib.suppress(FileNotFoundError):
                 cluster_file.with_name(f"{cluster_file.name}.{name}").rename(folder / name)
                 sync_folder(folder)
+
+
+@contextlib.contextmanager
+def as_owner(cluster_file: Path) -> Iterator[None]:
+    """What root wrote in the private folder, a scheduler with a user of its own could not read."""
+    folder = private_folder(cluster_file)
+    owner = os.stat(folder if folder.exists() else cluster_file)
+    if os.geteuid() or not owner.st_uid:
+        yield
+        return
+    group = os.getegid()
+    os.setegid(owner.st_gid)
+    os.seteuid(owner.st_uid)
+    try:
+        yield
+    finally:
+        os.seteuid(0)
+        os.setegid(group)
 
 
 def aliases_list(cluster_file: Path) -> Path:

@@ -24,6 +24,7 @@ from tidegraph.net.auth import issuing
 from tidegraph.net.auth.clusterfile import (
     ClusterFile,
     aliases_list,
+    as_owner,
     issued_list,
     make_private_folder,
     private_folder,
@@ -77,14 +78,15 @@ def merged(older: list[User], newer: list[User]) -> list[User]:
 
 def mend_list(cluster_file: Path, known: list[User], is_newer: bool = False) -> None:
     """Give the list what it lacks of these entries."""
-    with _as_owner(cluster_file), _locked(cluster_file) as entries:
+    with as_owner(cluster_file), _locked(cluster_file) as entries:
         entries[:] = merged(entries, known) if is_newer else merged(known, entries)
 
 
-def prepare_list(cluster_file: Path) -> None:
+def prepare_list(cluster_file: Path, owners: Iterable[Principal] = ()) -> None:
     """As a scheduler starts. It keeps earlier releases' commands out, by a folder for their lock.
 
     They revoke by leaving a name out, which would now be taken for an old copy, and undone.
+    A missing list is begun anew only if no analyst is among the ``owners`` of the state's graphs.
     """
     path = users_path(cluster_file)
     with contextlib.suppress(OSError):
@@ -93,6 +95,13 @@ def prepare_list(cluster_file: Path) -> None:
             old_lock.mkdir(0o700)
     with contextlib.suppress(OSError):
         _catch_up_from_spare(cluster_file)
+    with contextlib.suppress(OSError):
+        if is_lost(cluster_file) and all(owner.role is not Role.ANALYST for owner in owners):
+            write_private(spare_of(path), [])
+
+
+def is_lost(cluster_file: Path) -> bool:
+    return not ((path := users_path(cluster_file)).exists() or spare_of(path).exists())
 
 
 def _catch_up_from_spare(cluster_file: Path) -> None:
@@ -104,7 +113,7 @@ def _catch_up_from_spare(cluster_file: Path) -> None:
         set_aside(path, error)
     except FileNotFoundError:
         pass
-    with _as_owner(cluster_file), _locked(cluster_file, is_edited=False):
+    with as_owner(cluster_file), _locked(cluster_file, is_edited=False):
         pass  # the spare may have names that an old list lacks
 
 
@@ -141,6 +150,12 @@ def add_user(cluster_file: Path, name: str, weight: float | None = None) -> Clus
     if weight is not None and not 0 < weight < math.inf:
         raise ValueError(f"a weight must be a positive number, not {weight}")
     cluster = ClusterFile.read(cluster_file)
+    if cluster.epoch and is_lost(cluster_file):
+        raise ClusterFileError(
+            f"the list of users is missing, and new credentials would not reach {name}'s jobs. "
+            "Put it back, or start the scheduler, which mends it if it can. If it is gone for "
+            f"good, run `tidegraph give-up {users_path(cluster_file)}`"
+        )
     with editing(cluster_file) as users:
         listed = users.get(name) or User(name, secrets.randbits(48), 1.0)
         users[name] = msgspec.structs.replace(listed, weight=weight or listed.weight)
@@ -170,7 +185,10 @@ def write_issued(issued: ClusterFile, path: Path, cluster_file: Path) -> None:
     """Write an analyst's or a worker's file, and have the workers hide it from their tasks."""
     issuing.place(issued, path, cluster_file)
     name = bytes(path.resolve())
-    with editing(cluster_file), issued_list(cluster_file).open("ab") as listing:
+    with as_owner(cluster_file):
+        make_private_folder(cluster_file)
+    edit = as_owner if is_lost(cluster_file) else editing  # which would begin an empty list
+    with edit(cluster_file), issued_list(cluster_file).open("ab") as listing:
         if path.absolute() != path.resolve():
             with aliases_list(cluster_file).open("ab") as aliases:
                 aliases.write(bytes(path.absolute()) + b"\n")
@@ -182,27 +200,9 @@ def write_issued(issued: ClusterFile, path: Path, cluster_file: Path) -> None:
 
 
 @contextlib.contextmanager
-def _as_owner(cluster_file: Path) -> Iterator[None]:
-    """What root wrote in the private folder, a scheduler with a user of its own could not read."""
-    folder = private_folder(cluster_file)
-    owner = os.stat(folder if folder.exists() else cluster_file)
-    if os.geteuid() or not owner.st_uid:
-        yield
-        return
-    group = os.getegid()
-    os.setegid(owner.st_gid)
-    os.seteuid(owner.st_uid)
-    try:
-        yield
-    finally:
-        os.seteuid(0)
-        os.setegid(group)
-
-
-@contextlib.contextmanager
 def editing(cluster_file: Path) -> Iterator[dict[str, User]]:
     """Whoever is taken out is revoked."""
-    with _as_owner(cluster_file), _locked(cluster_file) as entries:
+    with as_owner(cluster_file), _locked(cluster_file) as entries:
         users = {user.name: user for user in entries if user.name}
         yield users
         gone = {user.serial for user in entries} - {user.serial for user in users.values()}

@@ -12,7 +12,7 @@ import os
 import re
 import shutil
 import stat
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 from typing import Final
 
@@ -25,7 +25,7 @@ _START_SECONDS: Final = 10.0
 _CLOSE_SECONDS: Final = 5.0
 _RETRY_SECONDS: Final = 2.0
 _MARK_SECONDS: Final = 60.0
-MARKER: Final = "in-use"
+MARKER: Final = "in-use"  # which is also the folder's identity file
 _REMOVED: Final = ".removed"
 _GRAPH_FOLDER: Final = re.compile(r"(\d+)-(\d+)")
 
@@ -36,21 +36,21 @@ def root_of(storage: Path, key: bytes) -> Path:
     return storage.absolute() / f"tidegraph-{name}"
 
 
-async def make_root(
-    root: Path, is_missed: Callable[[Path], bool] | None = None
-) -> tuple[Path, bool]:
-    """Make a cluster's own folder. Gives its real path, and if it is new. Raises ``OSError``.
+async def make_root(root: Path, with_results: Collection[Path] = ()) -> Path:
+    """Make a cluster's own folder, and give its real path. Raises ``OSError``.
 
     It must exist before any worker joins, because only what exists can be hidden from tasks.
     """
 
-    def make() -> tuple[Path, bool]:
-        is_new = not root.exists()
-        if is_missed and is_new and is_missed(root.resolve()):
-            raise OSError(f"{root} has detached jobs' results, but is not there")
+    def make() -> Path:
+        if not root.exists() and root.resolve() in with_results:
+            raise OSError(
+                f"{root} has detached jobs' results, but is not there. If it is gone for good, "
+                f"run `tidegraph give-up {root.parent}`"
+            )
         root.parent.mkdir(parents=True, exist_ok=True)
         _make_private(root)
-        return root.resolve(), is_new
+        return root.resolve()
 
     try:
         return await asyncio.wait_for(DaemonPool(1, "tidegraph-folders").run(make), _START_SECONDS)
@@ -78,15 +78,13 @@ class Folders:
         self._cleaning: asyncio.Task[None] | None = None
         self._start = self._loop.create_task(self._remove_leftovers())
 
-    def mark_root(self, at_once: bool) -> None:
+    def mark_root(self) -> None:
         """Keep a fresh file in it, against purges of what is empty or old.
 
         It cannot safely be made again, since a running task could open the new one.
         """
 
         async def mark() -> None:
-            if not at_once:
-                await asyncio.sleep(_MARK_SECONDS)
             while True:
                 with contextlib.suppress(OSError):
                     await self._namer.run((self.root / MARKER).touch)
@@ -142,9 +140,7 @@ class Folders:
             self._begun.remove(graph)
             self._discard([graph_folder(self.root, self._epoch, graph)])
 
-    async def close(
-        self, is_last: Callable[[], bool] = bool, is_latest: Callable[[], bool] = bool
-    ) -> None:
+    async def close(self, is_last: Callable[[], bool] = bool) -> None:
         """What storage is too slow for, a successor does.
 
         The root goes only if it is empty, and no other scheduler carries on with these workers.
@@ -155,12 +151,10 @@ class Folders:
         with contextlib.suppress(OSError):
             async with asyncio.timeout(_CLOSE_SECONDS):
                 await self._start
-                with contextlib.suppress(OSError):
-                    if await self._namer.run(is_latest):  # or it is a successor's
-                        await self._namer.run((self.root / MARKER).unlink)
                 if self._cleaning is not None:
                     await self._cleaning
                 if await self._namer.run(is_last):
+                    await self._namer.run(lambda: (self.root / MARKER).unlink(missing_ok=True))
                     await self._namer.run(self.root.rmdir)
 
     def _make(self, graph: int) -> None:

@@ -39,14 +39,15 @@ from tidegraph.runtime.checkpoints.folders import Folders, make_root, root_of
 from tidegraph.runtime.scheduler import heap, standby
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.driver import Driver, Outdated, Service
-from tidegraph.runtime.scheduler.sessions.shelves import may_be_unmounted, results_lacking
-from tidegraph.runtime.scheduler.state import home, recovery, roster, stakes
-from tidegraph.runtime.scheduler.state.files import About
+from tidegraph.runtime.scheduler.sessions.shelves import results_lacking, storage_in_use
+from tidegraph.runtime.scheduler.state import former, recovery, register, roster, stakes
+from tidegraph.runtime.scheduler.state.files import About, filed_data
 from tidegraph.runtime.scheduler.state.folder import Forestalled, StateError, StateFolder
 from tidegraph.runtime.scheduler.state.ledger import Ledger
 from tidegraph.runtime.scheduler.state.marks import Marks
-from tidegraph.runtime.scheduler.state.mirror import Mirror, NoMirror, last_claim
+from tidegraph.runtime.scheduler.state.mirror import NoMirror
 from tidegraph.runtime.scheduler.state.recovery import Recovered
+from tidegraph.runtime.scheduler.state.roll_call import RollCall
 
 logger = logging.getLogger(__name__)
 
@@ -67,60 +68,41 @@ async def scheduler(
         previous, state_folder = await _take_over(config, stack)
         sock = stack.enter_context(_listen(config, previous))
         claimed = state_folder.latest() if state_folder else None
-        last = max(claimed[0] if claimed else 0, last_claim(config.state_mirror, previous))
-        cluster = _next_cluster(config, previous, sock, last)
-        claimed_at, recovered, mirror = time.monotonic(), None, NoMirror()
+        cluster = _next_cluster(config, previous, sock, claimed[0] if claimed else 0)
+        roll = RollCall(config, cluster, has_run=bool(previous and previous.epoch))
+        cluster = await roll.look()
+        roll.before_reading()
+        claimed_at, recovered, mirror = time.monotonic(), None, roll.mirror()
         if state_folder is None:
-            await home.require_named(config.cluster_file, [], About.of(cluster))
+            roll.before_starting_afresh()
         else:
-            if config.state_mirror is not None:
-                about, epoch = About.of(cluster), previous.epoch if previous else None
-                check = home.mount_check(config.cluster_file, config.state_mirror, about, epoch)
-                mirror = Mirror(config.state_mirror, cluster, check)
-                is_old = bool(claimed and previous and claimed[0] < previous.epoch)
-                root = state_folder.root
-                is_there = partial(home.is_mirror_there, check, mirror.root)
-                home.require_own_disk(config.cluster_file, root, is_old, config.standby, is_there)
-            recovered = _recover(config.cluster_file, state_folder, mirror, previous, cluster)
-            homes = [x.absolute() for x in (config.state_dir, config.state_mirror) if x]
-            if recovered is None:
-                home.require_mounted(config.cluster_file, homes, mirror.root)
-                await home.require_named(config.cluster_file, homes, About.of(cluster))
-            else:
-                is_copy = home.is_copy(config.cluster_file, state_folder.path)
-                jobs = stakes.detached_jobs(recovered.core)
-                if previous and (is_copy or not jobs):
-                    look = partial(_look_at, mirror, config.cluster_file, cluster, recovered)
-                    about, epoch = About.of(cluster), previous.epoch
-                    await home.require_mirror(
-                        config.cluster_file, homes, mirror.root, look, about, epoch, jobs
-                    )
-                lacking = results_lacking(recovered.core, state_folder.path)
-                await home.require_results(config.cluster_file, homes, mirror.root, lacking)
-            home.drop_note(config.cluster_file)
-            mirror.watch(partial(home.note_mirror, config.cluster_file, cluster.epoch))
-            home.remember(config.cluster_file, homes, mirror.root, state_folder.path)
-            if mirror.root is not None:
-                following = roster.follow(config.cluster_file, mirror.root)
-                stack.callback(asyncio.create_task(following).cancel)
+            recovered = _recover(config.cluster_file, state_folder, mirror, previous, cluster, roll)
             lease = recovered.core.settings.lease if recovered else config.settings.lease
             if lease != config.settings.lease:
                 logger.warning("the lease stays at %g s, since workers still count on it", lease)
             config = _with_settings(config, durable=True, lease=lease)
-        prepare_list(config.cluster_file)
-        copies = await home.other_copies(config.cluster_file, config.state_dir, mirror.root)
-        config = replace(config, copies=copies)
         folders, problem = None, ""
         try:
-            folders = await _checkpoint_folders(config, cluster, recovered)
+            folders = await _checkpoint_folders(config, cluster, recovered, roll)
         except OSError as error:
             problem = f"{error}; there will be none until the scheduler is restarted"
             logger.error("cannot keep checkpoints on storage: %s", problem)
             config = _with_settings(config, storage_away=True)
         if folders is not None:
-            is_latest = partial(_is_latest, config, cluster)
-            stack.push_async_callback(folders.close, partial(_is_last, config, cluster), is_latest)
+            stack.push_async_callback(folders.close, partial(_is_last, config, cluster))
             config = _with_settings(config, storage=True)
+            if mirror.root is None:
+                (mirror := roll.mirror(is_storage_made=True)).claim()
+        await roll.record(has_storage=folders is not None)
+        owners = [graph.owner for graph in recovered.ledger.graphs.values()] if recovered else []
+        prepare_list(config.cluster_file, owners)
+        if mirror.root is not None:
+            following = roster.follow(config.cluster_file, mirror.root)
+            stack.callback(asyncio.create_task(following).cancel)
+        # The default mirror is hidden with the whole of the cluster's folder on storage.
+        hidden = mirror.root and (mirror.root if config.state_mirror else mirror.root.parent)
+        copies = await former.other_copies(config.cluster_file, config.state_dir, hidden)
+        config = replace(config, copies=copies)
         config = _with_settings(config, shelves=bool(folders or state_folder))
         driver = Driver(config, cluster, sock, folders, state_folder, recovered, mirror)
         driver.checkpoint_error = problem
@@ -149,9 +131,7 @@ async def scheduler(
         await driver.hand_over()
         is_clean = state_folder and not (driver.state.lapse or driver.stopped.exception())
         if is_clean and not (stakes.detached_jobs(driver.core) or driver.state.is_superseded()):
-            home.note_idle(config.cluster_file)
-        if mirror.root and not (mirror.problem or driver.state.lapse or driver.stopped.exception()):
-            home.note_mirror(config.cluster_file, cluster.epoch, False)
+            register.note_idle(config.cluster_file)
 
 
 async def _take_over(
@@ -180,14 +160,15 @@ def _recover(
     mirror: NoMirror,
     previous: ClusterFile | None,
     cluster: ClusterFile,
+    roll: RollCall,
 ) -> Recovered | None:
-    began, marks = time.monotonic(), Marks(cluster_file, cluster, mirror.mark_file)
+    began, marks = time.monotonic(), Marks(cluster_file, cluster, mirror)
     last_epoch = marks.sign(previous.epoch, 0) if previous else None
     with recovery.keeping_it_on_error(folder.root):
         try:
             about = About.of(cluster)
             state = recovery.claim_and_recover(
-                folder, cluster.epoch, about, marks, last_epoch, mirror
+                folder, cluster.epoch, about, marks, last_epoch, mirror, roll.before_starting_afresh
             )
         except FileNotFoundError:
             folder.check()  # most likely, another standby has taken the state meanwhile
@@ -201,6 +182,9 @@ def _recover(
             f"clients of the graphs in {folder.root}. Start with {flag} until those have ended"
         )
     if state is not None:
+        lacking = results_lacking(state.core, folder.path)
+        lacking += [name for name in filed_data(state.ledger) if not (state.path / name).exists()]
+        roll.before_resuming(stakes.detached_jobs(state.core), lacking)
         logger.info(
             "resuming %d graphs and %d workers, which took %.1f s to read from %s",
             len(state.ledger.graphs),
@@ -211,17 +195,10 @@ def _recover(
     return state
 
 
-def _look_at(mirror: NoMirror, cluster_file: Path, cluster: ClusterFile, state: Recovered) -> None:
-    mirror.predecessors()
-    Marks(cluster_file, cluster, mirror.mark_file).require_mirrored(state.ledger)
-
-
 def _is_last(config: SchedulerConfig, cluster: ClusterFile) -> bool:
     """Whether this scheduler leaves nothing to resume, and has no successor yet."""
-    return config.state_dir is None and _is_latest(config, cluster)
-
-
-def _is_latest(config: SchedulerConfig, cluster: ClusterFile) -> bool:
+    if config.state_dir is not None:
+        return False
     exists = config.cluster_file.exists()
     return not exists or ClusterFile.read(config.cluster_file).epoch <= cluster.epoch
 
@@ -239,18 +216,17 @@ def _publish(path: Path, previous: ClusterFile | None, cluster: ClusterFile) -> 
 
 
 async def _checkpoint_folders(
-    config: SchedulerConfig, cluster: ClusterFile, recovered: Recovered | None
+    config: SchedulerConfig, cluster: ClusterFile, recovered: Recovered | None, roll: RollCall
 ) -> Folders | None:
     if config.checkpoint_dir is None:
         return None
-    wanted = root_of(config.checkpoint_dir, cluster.credential.key)
-    await home.require_storage(config.cluster_file, config.checkpoint_dir, wanted)
-    # If it were made anew where storage is not mounted, the results in it would pass for deleted.
-    root, is_new = await make_root(wanted, may_be_unmounted(recovered.core) if recovered else None)
-    home.remember_storage(config.cluster_file, config.checkpoint_dir, root)
+    if problem := roll.storage_problem():
+        raise OSError(problem)
+    in_use = storage_in_use(recovered.core) if recovered and not roll.is_storage_given_up() else ()
+    root = await make_root(root_of(config.checkpoint_dir, cluster.credential.key), in_use)
     ledger = recovered.ledger if recovered else Ledger(cluster.epoch)
     folders = Folders(root, ledger.origin, config.settings.checkpoint_seconds / 2, ledger.graphs)
-    folders.mark_root(at_once=not (recovered and is_new))  # or the old one may be moved back yet
+    folders.mark_root()
     return folders
 
 

@@ -88,12 +88,6 @@ def _is_mounted(place: str) -> bool:
     return any(x and f"{x[1]}-{x[2].hex()}" == proof for x, proof in zip(now, proofs, strict=False))
 
 
-def may_be_unmounted(core: SchedulerCore) -> Callable[[Path], bool]:
-    """Gives a blocking test of whether a root has results, and no proof that they are deleted."""
-    places = {g.shelf.place for g in core.graphs.values()} - {"", _WITH_STATE}
-    return lambda root: any(_folder_of(x).parent == root and not _is_mounted(x) for x in places)
-
-
 class Shelves:
     def __init__(
         self,
@@ -183,7 +177,7 @@ class Shelves:
             ways.append((self._folders.root, self._save_to_storage))
         if self._state is not None:
             ways.append((self._state.parent, partial(self._write, _WITH_STATE)))
-        if self._mirror.stands_in or (self._mirror.path and not self._mirror.problem):
+        if self._mirror.stands_in or (self._mirror.may_stand_in and not self._mirror.problem):
             ways.append((self._mirror.root, self._save_to_mirror))
         try:
             for where, way in ways:

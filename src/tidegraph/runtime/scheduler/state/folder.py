@@ -3,6 +3,7 @@
 ::
 
     lock                held by the scheduler that is running
+    in-use              see ``identities``
     epoch-<epoch>/      the state: see ``files``
     set-aside/          the last state that could not be resumed, for an operator to look at
       cluster-<name>/   one that was another cluster file's, in case that file comes back

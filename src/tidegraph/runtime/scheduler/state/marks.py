@@ -16,15 +16,16 @@ from tidegraph.net.auth.clusterfile import ClusterFile, private_folder
 from tidegraph.protocol.wire import Mark
 from tidegraph.runtime.scheduler.state.folder import overwrite
 from tidegraph.runtime.scheduler.state.ledger import Ledger
+from tidegraph.runtime.scheduler.state.mirror import NoMirror
 
 _FILE_BYTES = 128
 
 
 class Marks:
     def __init__(
-        self, cluster_file: Path, cluster: ClusterFile, mirrored: Path | None = None
+        self, cluster_file: Path, cluster: ClusterFile, mirror: NoMirror | None = None
     ) -> None:
-        self._mirrored = mirrored
+        self._mirror = mirror or NoMirror()
         self._file = private_folder(cluster_file) / "mark"
         self._key = cluster.credential.key
 
@@ -43,24 +44,15 @@ class Marks:
 
     def leave(self, mark: Mark) -> None:
         """It need not be synced: a mark that is lost or torn is only less evidence."""
-        for file in filter(None, (self._file, self._mirrored)):
-            with contextlib.suppress(OSError):
-                overwrite(file, msgspec.json.encode(mark).ljust(_FILE_BYTES))
-
-    def require_mirrored(self, ledger: Ledger) -> None:
-        """Raises ``OSError`` unless the mirror's mark can be read, and the state has its step."""
-        if self._mirrored and self.outdates(_read(self._mirrored), ledger):
-            raise OSError("it did not answer at first")
+        encoded = msgspec.json.encode(mark).ljust(_FILE_BYTES)
+        with contextlib.suppress(OSError):
+            overwrite(self._file, encoded)
+        self._mirror.leave_mark(encoded)
 
     def last_left(self) -> Mark | None:
-        marks = [_read(self._file)]
-        with contextlib.suppress(OSError):  # a mirror that fails stops nothing
-            marks.append(_read(self._mirrored) if self._mirrored else None)
-        return max(filter(None, marks), key=lambda mark: (mark.epoch, mark.steps), default=None)
-
-
-def _read(file: Path) -> Mark | None:
-    try:
-        return msgspec.json.decode(file.read_bytes(), type=Mark)
-    except (FileNotFoundError, msgspec.DecodeError):
-        return None
+        marks = []
+        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+            marks.append(msgspec.json.decode(self._file.read_bytes(), type=Mark))
+        with contextlib.suppress(OSError, msgspec.DecodeError):  # a mirror that fails stops nothing
+            marks.append(msgspec.json.decode(self._mirror.last_mark(), type=Mark))
+        return max(marks, key=lambda mark: (mark.epoch, mark.steps), default=None)

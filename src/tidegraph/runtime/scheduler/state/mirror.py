@@ -2,6 +2,7 @@
 
 ::
 
+    in-use                    see ``identities``
     mark                      as in ``marks``
     epoch-<epoch>/            the state's files, as that epoch's scheduler has them
     epoch-<epoch>-<claimer>/  the same, once a successor has taken it
@@ -32,7 +33,14 @@ from typing import Final
 from tidegraph.eventlog import frames
 from tidegraph.net.auth.clusterfile import ClusterFile, make_folders, write_private
 from tidegraph.runtime.scheduler.state import files
-from tidegraph.runtime.scheduler.state.folder import SET_ASIDE, Superseded, require_own, sync_path
+from tidegraph.runtime.scheduler.state.folder import (
+    SET_ASIDE,
+    Superseded,
+    overwrite,
+    require_own,
+    sync_path,
+)
+from tidegraph.runtime.scheduler.state.identities import Site, stamp
 from tidegraph.runtime.scheduler.state.ledger import GraphEntry, Ledger
 
 logger = logging.getLogger(__name__)
@@ -41,17 +49,21 @@ _FOLDER: Final = re.compile(r"epoch-(\d+)(?:-(\d+))?")
 _RESULTS: Final = re.compile(r"results-(\d+)")
 _BULKY: Final = re.compile(r"results-\d+|user-data-\d+-\d+")  # and never changed in place
 _CORE: Final = re.compile(r"(log|snapshot|spare)-\d+")
+_MARK: Final = "mark"
 _DRAFT: Final = "snapshot.draft"
 
 
 class NoMirror:
     """Only ``log`` and ``begin_log`` are for the event loop. The rest wait for the disk."""
 
-    problem = ""
+    may_stand_in = False
     stands_in = False
     root: Path | None = None
     path: Path | None = None  # of this scheduler's copy
-    mark_file: Path | None = None
+
+    @property
+    def problem(self) -> str:
+        return ""
 
     def claim(self) -> None:
         """From now on no predecessor changes what ``earlier`` gives."""
@@ -76,8 +88,12 @@ class NoMirror:
     def stand_down(self) -> None:
         """It is whole again after the next snapshot, and keeps what it has until then."""
 
-    def watch(self, note: Callable[[bool], None]) -> None:
-        """Say when it begins to fail, with ``False``, and before it is used again."""
+    def last_mark(self) -> bytes:
+        """Raises ``OSError`` as ``earlier`` does."""
+        return b""
+
+    def leave_mark(self, mark: bytes) -> None:
+        pass
 
     def begin_log(self, number: int) -> None:
         pass
@@ -111,15 +127,17 @@ class NoMirror:
 
 
 class Mirror(NoMirror):
+    may_stand_in = True
+
     def __init__(
-        self, root: Path, cluster: ClusterFile, require_mounted: Callable[[], None]
+        self, root: Path, cluster: ClusterFile, site: Site, makes_parent: bool = True
     ) -> None:
-        self._require_mounted = require_mounted
+        """``root`` is the real path of the cluster's own part."""
+        self._site, self._makes_parent = site, makes_parent
         self._about, self._epoch = files.About.of(cluster), cluster.epoch
-        self._root = self.root = Path(os.path.realpath(_part_of(root, cluster)))
+        self._root = self.root = root
         self._origin = cluster.epoch  # of the state that goes on
         self._path = self.path = self._root / f"epoch-{cluster.epoch}"
-        self.mark_file = self._root / "mark"
         self._pending: deque[int | bytes] = deque()  # a number begins a log
         self._file: int | None = None  # of the latest log, unless some of it is missing
         self._number = 0
@@ -127,7 +145,11 @@ class Mirror(NoMirror):
         self._failures = 0
         self._prepared: int | None = None  # how many there had been, as a whole draft was begun
         self._published = 0
-        self._note: Callable[[bool], None] = lambda _: None
+        self._problem = ""
+
+    @property
+    def problem(self) -> str:
+        return self._problem
 
     @contextlib.contextmanager
     def _trying(self, vital: bool = False) -> Iterator[None]:
@@ -137,8 +159,7 @@ class Mirror(NoMirror):
             self._failures += 1
             if not self.problem:
                 logger.error("cannot keep the state's mirror in %s: %s", self._root.parent, error)
-                self._note(False)
-            self.problem = f"cannot keep its mirror in {self._root.parent}: {error}"
+            self._problem = f"cannot keep its mirror in {self._root.parent}: {error}"
             if vital:
                 self.close()
                 self.disown()
@@ -147,10 +168,17 @@ class Mirror(NoMirror):
         if not self._path.is_dir():
             self._has.clear()
             self._require_mounted()
-            for folder in (self._root.parent, self._root):
-                make_folders(folder, 0o700)
-                require_own(folder)
+            if self._makes_parent:
+                make_folders(self._root.parent, 0o700)
+            require_own(self._root.parent)
+            make_folders(self._root, 0o700)
+            require_own(self._root)
+            stamp(self._site, self._epoch)
             make_folders(self._path, 0o700)
+
+    def _require_mounted(self) -> None:
+        if not self._site.is_mounted():
+            raise OSError(f"it was on {self._site.mount}, which is not mounted")
 
     def _ours_and_older(self) -> list[tuple[int, Path]]:
         found = _folders(self._root)
@@ -207,11 +235,6 @@ class Mirror(NoMirror):
 
     # Standing in.
 
-    def watch(self, note: Callable[[bool], None]) -> None:
-        self._note = note
-        if self.problem and not self.stands_in:
-            note(False)
-
     def take(self, copy: Path) -> None:
         copy.rename(self._path)  # which is empty, if it is there
         sync_path(self._root)
@@ -220,7 +243,7 @@ class Mirror(NoMirror):
         self.close()
         self._pending.clear()  # none of which has been synced
         self.stands_in, self._published = True, 0
-        self.problem = f"{why}, so it is only in its mirror in {self._root.parent}"
+        self._problem = f"{why}, so it is only in its mirror in {self._root.parent}"
 
     def stand_down(self) -> None:
         self.stands_in = False
@@ -258,6 +281,19 @@ class Mirror(NoMirror):
             raise Superseded(f"the scheduler of epoch {max(claims)} has taken over")
         if self.stands_in:
             self._path.stat()  # or the steps have gone to a file that has no name
+
+    def last_mark(self) -> bytes:
+        return (self._root / _MARK).read_bytes()
+
+    def leave_mark(self, mark: bytes) -> None:
+        with contextlib.suppress(OSError):
+            overwrite(self._root / _MARK, mark)
+
+    def miss_steps(self, error: OSError) -> None:
+        self._pending.clear()
+        self._prepared = None
+        with self._trying(vital=True):
+            raise error
 
     def _open_log(self, number: int) -> None:
         if self._file is not None:
@@ -309,9 +345,8 @@ class Mirror(NoMirror):
             self._declare_whole()
             self._published = number
             if self.problem and self._prepared == self._failures:
-                self._note(True)
                 logger.info("keeping the state's mirror in %s again", self._root.parent)
-                self.problem = ""
+                self._problem = ""
 
     def tidy(self, graphs: Mapping[int, GraphEntry], is_living: Callable[[int], bool]) -> None:
         with contextlib.suppress(OSError):
@@ -376,13 +411,6 @@ class Mirror(NoMirror):
             self._has.add(file.name)
 
 
-def last_claim(root: Path | None, cluster: ClusterFile | None) -> int:
-    with contextlib.suppress(OSError):
-        if root and cluster:
-            return max([claimer for _, claimer, _ in _folders(_part_of(root, cluster))], default=0)
-    return 0
-
-
 def is_results(name: str) -> bool:
     return bool(_RESULTS.fullmatch(name))
 
@@ -426,7 +454,7 @@ def link_or_copy(source: Path, target: Path) -> None:
         copy_file(source, target)
 
 
-def _part_of(root: Path, cluster: ClusterFile) -> Path:
+def part_of(root: Path, cluster: ClusterFile) -> Path:
     """Clusters may share a folder."""
     return root.absolute() / f"state-{files.About.of(cluster).cluster}"
 

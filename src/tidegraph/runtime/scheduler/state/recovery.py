@@ -52,6 +52,7 @@ class Recovered:
     ledger: Ledger
     logs: list[LogFile] = field(default_factory=list)  # since the snapshot
     is_format_2: bool = False  # its files have yet to be rewritten
+    elsewhere: dict[Path, Path] = field(default_factory=dict)  # user data that it has no room for
 
     def user_data(self) -> Iterator[UserData]:
         """Each graph's, in order. One whose file is damaged is no longer ``whole`` afterwards."""
@@ -59,7 +60,8 @@ class Recovered:
         for graph in graphs.values():
             try:
                 for number, count in graph.filed.items() if graph.whole else ():
-                    for frame in FrameReader(files.user_data_path(self.path, graph.id, number)):
+                    file = files.user_data_path(self.path, graph.id, number)
+                    for frame in FrameReader(self.elsewhere.get(file, file)):
                         count -= 1
                         yield _USER_DATA.decode(frame.payload)
                     if count:
@@ -94,6 +96,7 @@ def claim_and_recover(
     marks: Marks,
     evidence: Mark | None,
     mirror: NoMirror | None = None,
+    before_starting_afresh: Callable[[], None] = lambda: None,
 ) -> Recovered | None:
     """Gives nothing if the state is to begin afresh. Raises ``StateError`` if it is unreadable."""
     _require_readable(folder, mirror := mirror or NoMirror(), ours)
@@ -108,6 +111,8 @@ def claim_and_recover(
             copy, why_not = _load_if_current(earlier, ours, marks, evidence)
         if why_not:
             logger.error("cannot use the state's mirror in %s: %s", earlier, why_not)
+        if copy is None:
+            before_starting_afresh()
         state = _replace(folder, mirror, fault, copy)
     elif copy := _load_if_ahead(mirror, state, ours, marks):
         state = _replace(folder, mirror, "it lacks steps that the mirror has", copy)
@@ -148,21 +153,16 @@ def _change_places(folder: StateFolder, ours: About) -> None:
         shutil.rmtree(aside)
 
 
-def holds_jobs(path: Path, ours: About, known: Iterable[int] = (), in_doubt: bool = False) -> bool:
-    """Whether this is a state of ours with a detached job besides those. It changes nothing.
-
-    Gives ``in_doubt`` if its disk fails.
-    """
+def holds_jobs(path: Path, ours: About, known: Iterable[int]) -> bool:
+    """Whether this may be a state of ours with a detached job besides those."""
     try:
         if (about := files.read_about(path, ours)) is None or about.cluster != ours.cluster:
             return False
         return bool(set(stakes.detached_jobs(_read(path, about)[0].core)).difference(known))
-    except StateError:  # another release could tell
-        return True
     except (FileNotFoundError, LogError):
         return False
     except OSError:
-        return in_doubt
+        return True
 
 
 def _mend(state: Recovered, folder: StateFolder, mirror: NoMirror) -> None:
@@ -172,6 +172,10 @@ def _mend(state: Recovered, folder: StateFolder, mirror: NoMirror) -> None:
             continue
         for other in (folder.root / SET_ASIDE, *mirror.predecessors()):
             if files.is_intact(other / name, count, state.ledger):
+                size = size_of([other / name])
+                if size > Room(state.path, state.core).look() and not state.is_format_2:
+                    state.elsewhere[state.path / name] = other / name
+                    break
                 logger.warning("taking %s from its copy in %s", name, other)
                 copy_file(other / name, state.path / name)
                 sync_path(state.path)

@@ -11,7 +11,8 @@ lapse, for every graph.
 
 Rather than be disowned, or leave a graph unsaved, a state that has a mirror *moves* there: no step
 is taken until a snapshot in the mirror's folder has ended the lapse, and its own is then emptied.
-It moves back in the same way. A detached job never gives up its second copy for that.
+It moves back in the same way. A detached job never gives up its second copy for that. Beside one,
+a graph that only the mirror has room for *overflows*: a prompt snapshot files its data there.
 """
 
 import asyncio
@@ -67,6 +68,7 @@ _LOG_BYTES: Final = 256 << 20  # or is this long, and longer than a snapshot
 _SNAPSHOT_SECONDS: Final = 300.0  # or this old, since it has the data of graphs that have ended
 _LEAST_LOG_BYTES: Final = 1 << 20  # or is longer than this, and than the room that is left
 _SHORTAGE_SECONDS: Final = 30.0
+_OVERFLOW_PATIENCE: Final = 3  # so that such snapshots take a third of the time at most
 _RETRY_SECONDS: Final = 5.0
 _TRIAL_BYTES: Final = 1 << 20
 
@@ -174,7 +176,7 @@ class StateWriter(NoState):
         self._graphs = graphs
         self._wake = wake
         self._fail = fail
-        self._marks = Marks(cluster_file, cluster, mirror.mark_file)
+        self._marks = Marks(cluster_file, cluster, mirror)
         self._loop = asyncio.get_running_loop()
         self._disk = DaemonPool(1, "state-sync")  # one thread, which keeps the order
         self._slow = DaemonPool(1, "state-snapshot")  # work that must not hold up the syncs
@@ -193,7 +195,7 @@ class StateWriter(NoState):
         self._impatient: dict[Action, None] = {}
         self._spoilt: list[LogFile] | None = None  # logs for which the thread has met an error
         self._snapshot: asyncio.Task[None] | None = None
-        self._snapshot_at = self._retry_at = self._return_at = 0.0
+        self._snapshot_at = self._retry_at = self._return_at = self._overflow_at = 0.0
         self._replay_seconds = 0.0
         self._step_began = time.monotonic()
 
@@ -343,7 +345,8 @@ class StateWriter(NoState):
             self._snapshot.add_done_callback(lambda _: action())
 
     def shortage(self) -> str:
-        if count := sum(graph in self._core.graphs for graph in self._unlogged):
+        unsaved = (n for n, entry in self.ledger.graphs.items() if not entry.whole)
+        if count := sum(graph in self._core.graphs for graph in unsaved):
             return f"no room in {self._root} for {count} graphs, which a restart would fail"
         return ""
 
@@ -495,6 +498,7 @@ class StateWriter(NoState):
             or self._logs[-1].length > max(self._room.look(), _LEAST_LOG_BYTES)
             or self._room.is_tight()
             or (self.shortage() and now > self._snapshot_at + _SHORTAGE_SECONDS)
+            or (self._unlogged and now > self._overflow_at and self._may_overflow(self._unlogged))
             or (self._mirror.problem and now > self._snapshot_at + _SHORTAGE_SECONDS)
             or (self._replay_seconds and now > self._snapshot_at + _SNAPSHOT_SECONDS)
         ):
@@ -507,6 +511,7 @@ class StateWriter(NoState):
         await asyncio.wait([self._snapshot])
 
     async def _save(self) -> None:
+        began = time.monotonic()
         try:
             await self._consider_moving()
             if self._moving:
@@ -515,6 +520,7 @@ class StateWriter(NoState):
                 await self._save_here()
         finally:
             self._snapshot = None
+            self._overflow_at = began + _OVERFLOW_PATIENCE * (time.monotonic() - began)
             if self._moving:
                 self._loop.call_soon(self.tick)
 
@@ -545,6 +551,8 @@ class StateWriter(NoState):
         self._snapshot_at, self._replay_seconds = time.monotonic(), 0.0
         graphs, unfiled, spools = dict(self.ledger.graphs), {}, set[int]()
         left_out = self._room.too_large(self._sizes(), graphs, self._vital())
+        overflowing = self._may_overflow(left_out)
+        left_out -= overflowing
         # A notice that has yet to be logged must still be true when it is.
         left_out.update(note.graph for note in self._notices)
         self._unlogged.clear()
@@ -558,7 +566,8 @@ class StateWriter(NoState):
                     self._leave_unsaved(graph)
                 self._unlogged.add(n)
             elif filed < graph.messages:  # the spools may have more, which is still in the inbox
-                unfiled[files.user_data_path(state, n, number)] = data.added(filed, graph.messages)
+                place = self._mirror.path if self._mirror.path and n in overflowing else state
+                unfiled[files.user_data_path(place, n, number)] = data.added(filed, graph.messages)
                 spools.update(spool.file for spool in data.spools)
                 now_filed = graph.filed | {number: graph.messages - filed}
                 graphs[n] = msgspec.structs.replace(graph, filed=now_filed, whole=True)
@@ -578,7 +587,7 @@ class StateWriter(NoState):
                 for path in (draft, *unfiled):
                     path.unlink(missing_ok=True)
                 raise
-            self._mirror.prepare(draft, needed, unfiled)
+            self._mirror.prepare(draft, needed, [x for x in unfiled if x.parent == state])
 
         def publish() -> None:
             sync_path(state)
@@ -606,6 +615,16 @@ class StateWriter(NoState):
         await self._slow.run(lambda: files.remove_unneeded(state, number, graphs))
         await self._slow.run(lambda: self._mirror.tidy(graphs, lambda n: n in self.ledger.graphs))
         await self._slow.run(lambda: files.make_spare(state, number))
+
+    def _may_overflow(self, graphs: set[int]) -> set[int]:
+        if not (graphs and self._mirror.path and self._is_mirrored()):
+            return set()
+        sizes, room, found = self._sizes(), Room(self._mirror.path, self._core).look(), set()
+        for graph in graphs.intersection(sizes).difference(stakes.detached_jobs(self._core)):
+            if 2 * sizes[graph] < room:
+                room -= sizes[graph]
+                found.add(graph)
+        return found
 
     def _sizes(self) -> dict[int, int]:
         return {n: data.size for n in self.ledger.graphs if (data := self._graphs.get(n))}
@@ -677,7 +696,7 @@ class StateWriter(NoState):
     # Moving to the mirror, and back.
 
     def _is_mirrored(self) -> bool:
-        return self._resumable and self._mirror.path is not None and not self._mirror.problem
+        return self._resumable and self._mirror.may_stand_in and not self._mirror.problem
 
     def _moves_for_room(self, size: int) -> bool:
         """Rather than leave so much unsaved."""
