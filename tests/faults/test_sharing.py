@@ -45,7 +45,7 @@ def hung(diary, count):
 def test_a_slot_is_taken_from_hung_tasks_which_still_finish(rig, diary):
     rig.start(3)
     ada, bob = analyst(rig, "ada"), analyst(rig, "bob")
-    long = ada.submit(*hung(diary, 3))
+    long = ada.submit(*hung(diary, 3), side_effects=False)
     rig.started("hung", times=3)
     assert list(bob.submit(SMALL, list(SMALL)).result(PROMISED_SECONDS)) == list(range(10))
     rig.started("hung", times=4)
@@ -53,6 +53,22 @@ def test_a_slot_is_taken_from_hung_tasks_which_still_finish(rig, diary):
     assert list(long.result(PATIENCE)) == [True] * 3
     assert list(diary.repeats().values()) == [2]
     ada.close(), bob.close()
+
+
+@pytest.mark.slow
+def test_tasks_that_may_have_effects_keep_their_slots_and_others_are_lent_more(rig, diary):
+    rig.start(2)
+    ada, bob, cy = (analyst(rig, name) for name in ("ada", "bob", "cy"))
+    long = [ada.submit(hang_alone, diary, i, key=("hung", i)) for i in range(4)]
+    rig.started("hung", times=2)
+    later = bob.submit({"later": (diary.wait, "gate", 1)}, "later")
+    assert list(cy.submit(SMALL, list(SMALL)).result(PROMISED_SECONDS)) == list(range(10))
+    rig.started("later")
+    assert len(diary.runs("hung")) == 2
+    diary.open("gate")
+    assert [x.result(PATIENCE) for x in long] == [True] * 4 and later.result(PATIENCE) == 1
+    assert not diary.repeats()
+    ada.close(), bob.close(), cy.close()
 
 
 def test_writers_are_never_stopped_so_they_leave_a_slot(rig, diary):
@@ -140,7 +156,7 @@ def test_taking_a_slot_loses_no_value_that_an_at_most_once_task_depends_on(rig, 
         graph["once", i] = (at_most_once(diary.note), None, ("draw", i))
         graph["large", i] = (lambda *_: np.ones(100_000), ("draw", i), ("once", i))
         graph["slow", i] = (diary.wait, "gate", i, ("large", i))
-    long = ada.submit(graph, [("slow", 0), ("slow", 1)])
+    long = ada.submit(graph, [("slow", 0), ("slow", 1)], side_effects=False)
     rig.started("slow", times=2)
     assert list(bob.submit(SMALL, list(SMALL)).result(PROMISED_SECONDS)) == list(range(10))
     diary.open("gate")
@@ -158,7 +174,7 @@ def test_taking_a_slot_replays_no_step_of_a_loop_of_persists(rig, diary):
     first = [dask.delayed(time.sleep)(0.1) for _ in range(12)]  # so that the rest is assigned later
     large = [dask.delayed(lambda *_: np.ones(100_000))(x, *first) for x in kept]
     slow = [dask.delayed(diary.wait)("gate", 1, x, dask_key_name=f"slow-{x.key}") for x in large]
-    kept = ada.persist(slow, wait=False)
+    kept = ada.persist(slow, wait=False, side_effects=False)
     del large, slow
     gc.collect()  # the first step now has no handle
     rig.started(None, times=4)

@@ -67,6 +67,31 @@ def test_only_harmless_tasks_of_willing_graphs_are_started_again(rig, diary):
     unwilling.close()
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("side_effects", [True, False])
+def test_a_straggler_is_restarted_only_if_it_has_no_side_effects(rig, diary, side_effects):
+    """As on the second night of a loop that skips the days that are done."""
+    rig.start(2)
+    diary.open("done")
+    graph = {("day", n): (diary.wait, "done" if n < 39 else "new", n) for n in range(40)}
+    job = rig.client.submit(graph, list(graph), side_effects=side_effects)
+    rig.started(("day", 39), times=1 if side_effects else 2)
+    time.sleep(8 * side_effects)
+    diary.open("new")
+    assert list(job.result(PATIENCE)) == list(range(40))
+    assert diary.repeats() == ({} if side_effects else {("day", 39): 2})
+
+
+def test_every_way_of_computing_can_declare_that_it_has_no_side_effects(client, recwarn):
+    lazy = dask.delayed(abs)(-1)
+    assert client.get({"x": 1}, "x", side_effects=False) == 1
+    assert client.compute(lazy, side_effects=False) == (1,)
+    assert client.submit(lazy, side_effects=False).result() == 1
+    assert client.submit(abs, -1, side_effects=False).result() == 1
+    assert client.compute(client.persist(lazy, side_effects=False)) == (1,)
+    assert not [warning for warning in recwarn if "side_effects" in str(warning.message)]
+
+
 def test_every_way_of_computing_takes_the_option(client, recwarn):
     lazy = dask.delayed(abs)(-1)
     assert client.get({"x": 1}, "x", speculate=False) == 1

@@ -70,7 +70,7 @@ def read_request(function: Any, keywords: Mapping[str, Any], many: bool = False)
         annotations["resources"] = checked_resources(resources)
 
     # Dask has none of these, so its users may well mean them for their function.
-    ours = ["modules", "speculate"]
+    ours = ["modules", "speculate", "side_effects"]
     if not many:
         ours += ["detach", *(["keep"] if named.get("detach") else [])]
     options = {name: named.pop(name) for name in ours if name in named}

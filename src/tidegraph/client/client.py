@@ -67,8 +67,12 @@ class Client:
         timeout: how long one task may run before it is stopped and counts as having raised,
             in seconds or as text such as ``"10 minutes"``. By default there is no limit.
         speculate: whether a task may be started again elsewhere while its worker is only silent,
-            or because it is far slower than its kind. Known writers, ``at_most_once`` tasks
-            and kinds of task that return ``None`` never are. A call may say otherwise.
+            or, if it has no side effects, because it is far slower than its kind. Known writers,
+            ``at_most_once`` tasks and kinds of task that return ``None`` never are. A call may say
+            otherwise.
+        side_effects: whether your own functions may change anything outside their process. False
+            lets them be stopped and begun again on healthy workers, as array arithmetic is: when
+            they straggle, for another user's share, or after an upgrade. A call may say otherwise.
         modules: modules or packages to ship with every graph, as objects, names or paths.
         progress: whether to show a bar; by default, on a terminal or in a notebook.
         user: whose share of the cluster to use. Only an administrator's cluster file may choose.
@@ -89,6 +93,7 @@ class Client:
         retries: int = 0,
         timeout: Timeout = None,
         speculate: bool = True,
+        side_effects: bool = True,
         modules: Iterable[Module] = (),
         progress: bool | None = None,
         user: str | None = None,
@@ -101,6 +106,7 @@ class Client:
         self.retries = retries
         self.timeout = timeout
         self.speculate = speculate
+        self.side_effects = side_effects
         self.progress = progress
         self._modules = list(modules)
         self._archive = archive_modules(self._modules)
@@ -168,6 +174,7 @@ class Client:
         retries: int | None = None,
         timeout: Timeout = None,
         speculate: bool | None = None,
+        side_effects: bool | None = None,
         priority: int = 0,
         modules: Iterable[Module] = (),
         name: str | None = None,
@@ -179,12 +186,12 @@ class Client:
         a warning unless they only tune one of Dask's own schedulers.
         """
         notices.check_keywords(ignored)
-        options = self._options(retries, timeout, speculate, priority, modules, name)
+        options = self._options(retries, timeout, speculate, side_effects, priority, modules, name)
         return self._start(dsk, keys, options).result()
 
     def _start_unnoticed(self, dsk: Any, keys: Any) -> Job:
         """For a graph that the user did not ask for, and is not waiting for."""
-        options = self._options(None, None, None, 0, (), None, is_asked_for=False)
+        options = self._options(None, None, None, None, 0, (), None, is_asked_for=False)
         return self._start(dsk, keys, options)._lighten()
 
     def compute(
@@ -193,6 +200,7 @@ class Client:
         retries: int | None = None,
         timeout: Timeout = None,
         speculate: bool | None = None,
+        side_effects: bool | None = None,
         priority: int = 0,
         modules: Iterable[Module] = (),
         name: str | None = None,
@@ -207,7 +215,7 @@ class Client:
         """
         is_several = len(arguments) == 1 and type(arguments[0]) in _PLAIN
         found = _collections_in(tuple(arguments[0]) if is_several else arguments, optimize_graph)
-        options = self._options(retries, timeout, speculate, priority, modules, name)
+        options = self._options(retries, timeout, speculate, side_effects, priority, modules, name)
         values = found.restore(self._start(*found.graph(), options).result())
         if is_several:
             return list(values) if sync else ComputedList(values)
@@ -229,7 +237,8 @@ class Client:
         - ``submit(dsk, keys)`` returns a ``Job`` for what ``get`` would give. It takes ``timeout``
           and ``name``.
 
-        All take ``modules`` and ``speculate``. ``detach=True`` gives a ``Job`` that outlives this
+        All take ``modules``, ``speculate`` and ``side_effects``.
+        ``detach=True`` gives a ``Job`` that outlives this
         process, and ``Client.job`` can collect it until ``keep`` seconds after it ends, or by
         default a day. That time starts again whenever a client asks for the result.
         ``keep=math.inf`` is about thirty years.
@@ -327,9 +336,18 @@ class Client:
         function, keywords, _, annotations, given = request
         if ignored := ", ".join(sorted(annotations.keys() - HONOURED)):
             notices.warn_ignored(f"Tidegraph ignores these annotations: {ignored}")
-        speculate, modules = given.get("speculate"), given.get("modules", ())
+        speculate, side_effects = given.get("speculate"), given.get("side_effects")
+        modules = given.get("modules", ())
         options = self._options(
-            retries, None, speculate, priority, modules, None, persist=True, separate=True
+            retries,
+            None,
+            speculate,
+            side_effects,
+            priority,
+            modules,
+            None,
+            persist=True,
+            separate=True,
         )
         names = funcname(function) if names is None else names
         return self._dispatcher.start(self, function, rows, keywords, names, options, annotations)
@@ -342,6 +360,7 @@ class Client:
         *,
         timeout: Timeout = None,
         speculate: bool | None = None,
+        side_effects: bool | None = None,
         modules: Iterable[Module] = (),
         name: str | None = None,
         optimize_graph: bool = True,
@@ -354,6 +373,7 @@ class Client:
             retries,
             timeout,
             speculate,
+            side_effects,
             priority,
             modules,
             name,
@@ -371,6 +391,7 @@ class Client:
         retries: int | None = None,
         timeout: Timeout = None,
         speculate: bool | None = None,
+        side_effects: bool | None = None,
         priority: int = 0,
         modules: Iterable[Module] = (),
         name: str | None = None,
@@ -385,7 +406,9 @@ class Client:
         the graph is still running, and its errors are raised by whatever reads it.
         """
         notices.check_keywords(ignored)
-        options = self._options(retries, timeout, speculate, priority, modules, name, persist=True)
+        options = self._options(
+            retries, timeout, speculate, side_effects, priority, modules, name, persist=True
+        )
 
         def keep(dsk: Any, keys: Any) -> Any:
             sent: set[type] = set()
@@ -447,6 +470,7 @@ class Client:
         retries: int | None,
         timeout: Timeout,
         speculate: bool | None,
+        side_effects: bool | None,
         priority: int,
         modules: Iterable[Module],
         name: str | None,
@@ -456,6 +480,7 @@ class Client:
         archive = archive_modules([*self._modules, *modules]) if modules else self._archive
         seconds = seconds_allowed(self.timeout if timeout is None else timeout)
         speculate = bool(self.speculate if speculate is None else speculate)
+        kind["side_effects"] = bool(self.side_effects if side_effects is None else side_effects)
         kind["name"] = str(name or self.name)[:_LONGEST_NAME]
         rank = whole_priority(priority)
         return submission.Options(rank, retries, seconds, archive, speculate, **kind)

@@ -48,6 +48,7 @@ class Options:
     timeout: float
     archive: bytes  # of shipped modules
     speculate: bool = True
+    side_effects: bool = True
     persist: bool = False
     separate: bool = False  # a batch of futures' calls
     keep_seconds: float = 0.0  # set if it is detached
@@ -107,7 +108,7 @@ def launch(
         for blob, data in blobs.items():
             yield from upload.blob_parcels(graph, blob, data)
         for chunk in itertools.chain([first], chunks):
-            yield from upload.recipe_parcels(graph, chunk)
+            yield from upload.recipe_parcels(graph, chunk, options.side_effects)
 
     remote = None
     try:

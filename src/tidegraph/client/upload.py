@@ -53,10 +53,13 @@ def blob_parcels(graph: int, blob: int, data: bytes) -> Iterator[Parcel]:
         yield Parcel(wire.BlobPiece(graph, blob, offset, len(data), piece, names), len(piece))
 
 
-def recipe_parcels(graph: int, chunk: RecipeChunk) -> Iterator[Parcel]:
+def recipe_parcels(graph: int, chunk: RecipeChunk, side_effects: bool = True) -> Iterator[Parcel]:
+    """``side_effects`` is whether code that we do not know may have any."""
     for blob, data in chunk.blobs:
         yield from blob_parcels(graph, blob, data)
-    yield Parcel(wire.RecipeChunk(graph, chunk.tasks, chunk.lengths, chunk.data), len(chunk.data))
+    harmless = chunk.harmless or not side_effects
+    message = wire.RecipeChunk(graph, chunk.tasks, chunk.lengths, chunk.data, harmless)
+    yield Parcel(message, len(chunk.data))
 
 
 class Upload:

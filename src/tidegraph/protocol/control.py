@@ -98,6 +98,7 @@ class Assign(Record):
     needy: bool = False  # some of the graph's tasks need resources
     user: str = ""  # whose graph it is
     slots: int = 0  # that this user's runs may fill here from now on; 0 for all
+    extra: int = 0  # slots that they may have besides the worker's own
 
 
 class Replicate(Record):

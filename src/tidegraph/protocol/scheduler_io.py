@@ -86,6 +86,7 @@ class RecipesSpooled(Record):
 
     graph: int
     count: int
+    harmless: bool = False  # those that are not flagged are known, or said, to have no side effects
 
 
 class SpoolFailed(Record):

@@ -152,6 +152,7 @@ class RecipeChunk(Record):
     count: int
     lengths: bytes  # little-endian uint32 a recipe
     data: bytes
+    harmless: bool = False  # as in ``RecipesSpooled``
 
 
 class Recipes(Record):

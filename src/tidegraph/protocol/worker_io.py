@@ -182,6 +182,10 @@ class Execute(Record):
     bulky: bool = False  # its graph has large values, so it may go on for longer
 
 
+class AddSlot(Record):
+    """There is one more slot from now on, with the next number. See ``Assign.extra``."""
+
+
 class KillExecutor(Record):
     slot: int
     generation: int
@@ -279,6 +283,7 @@ class Exit(Record):
 
 WorkerInstruction = (
     Execute
+    | AddSlot
     | KillExecutor
     | ExtendLease
     | Fetch

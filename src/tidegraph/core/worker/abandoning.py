@@ -173,6 +173,7 @@ def confirm_stops(w: WorkerState) -> None:
 def drop_graph(w: WorkerState, graph: int) -> None:
     lane = w.lanes.pop(graph)
     w.turns.pop(graph, None)
+    w.extra.pop(graph, None)
     abandon(w, [run for run in w.runs.values() if run.lane is lane])
     for value in list(lane.owned.values()):
         disown(w, value)

@@ -93,6 +93,14 @@ def junior_to_stop(w: WorkerState, senior: Slot) -> Slot | None:
     )
 
 
+def guest_to_stop(w: WorkerState, host: Slot) -> Slot | None:
+    """An extra slot was lent so that no run need be stopped. So its own run goes first."""
+    for slot in () if is_hopeless(w, host) else heavy_neighbours(w, host):
+        if slot.extra and (run := first_run(slot)) and not run.flags & (AT_MOST_ONCE | SENIOR):
+            return slot
+    return None
+
+
 def must_wait(w: WorkerState, run: Run) -> bool:
     """A senior run keeps its place while it is handed back, so that its turn must come."""
     since = run.lane.senior_since.setdefault(run.task, w.now)

@@ -89,6 +89,8 @@ class WorkerCore(WorkerState):
                 running.release_held(self)
             if self.turns and now < self.lease_until:
                 running.start_runs(self)
+                if self.extra:
+                    running.fill_extra_slots(self)
         if self.deferred or self.oversized or self.held or self.starved_at != NEVER:
             running.watch_starvation(self)
         if self.status == Status.DRAINING:
@@ -133,7 +135,7 @@ class WorkerCore(WorkerState):
         """
         return (
             self.now < self.report_by < NEVER
-            and len(self.runs) > max(self.low_water, len(self.slots))
+            and len(self.runs) > max(self.low_water, self.settings.slots)
             and all(type(report) in _UNHURRIED for report in self.reports)
             and not any(slot.free for slot in self.slots)
         )

@@ -288,7 +288,7 @@ def on_memory_sampled(w: WorkerState, sample: MemorySampled) -> None:
         w.stalled = sample.stalled
         if w.throttled_since == NEVER or w.status == Status.ACTIVE:
             _set_status(w, Status.PAUSED if w.stalled else Status.ACTIVE)
-    for slot, size, generation in zip(w.slots, sample.executors, sample.generations, strict=True):
+    for slot, size, generation in zip(w.slots, sample.executors, sample.generations, strict=False):
         if generation == slot.generation:
             slot.memory = size
 
@@ -305,8 +305,8 @@ def _police_executors(w: WorkerState) -> None:
         if run.flags & (SENIOR | AT_MOST_ONCE) and not crowding.is_hopeless(w, largest):
             _make_way(w, largest, run)
         else:
-            _kill_for_memory(w, largest)
-    elif largest.free:  # it was measured only after its last batch, and may never get another
+            _kill_for_memory(w, crowding.guest_to_stop(w, largest) or largest)
+    elif largest.unused:  # it was measured only after its last batch, and may never get another
         inspect_if_swollen(w, largest)
 
 

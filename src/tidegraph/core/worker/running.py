@@ -59,7 +59,7 @@ from tidegraph.protocol.names import (
     SIDE_EFFECTS,
     SPLIT,
 )
-from tidegraph.protocol.worker_io import Execute, Executed, ExecutorDied, Overran, Upload
+from tidegraph.protocol.worker_io import AddSlot, Execute, Executed, ExecutorDied, Overran, Upload
 
 TRIVIAL_BYTES: Final = 4096  # a run that needs no more than this does not queue for memory
 STARVED_AFTER: Final = 0.5
@@ -77,6 +77,10 @@ def on_assign(w: WorkerState, assign: Assign) -> None:
         w.allotted[assign.user] = assign.slots
     elif w.allotted:
         w.allotted.pop(assign.user, None)
+    if assign.extra:
+        w.extra[assign.graph] = assign.extra
+    elif w.extra:
+        w.extra.pop(assign.graph, None)
     lane.bulky = lane.bulky or INNER in assign.flags
     refused = Returned(assign.graph, [], [])
     limit = w.settings.memory_limit
@@ -215,33 +219,57 @@ def start_runs(w: WorkerState) -> None:
         if usable <= 0 or (lane.needy and _resources_are_being_freed(w)):
             waiting[lane.graph] = lane
             continue
-        batch = _take_batch(w, lane, usable)
+        if _start_batch(w, lane, free[-1], usable):
+            free.pop()
         if lane.ready:
             w.turns[lane.graph] = lane
-        if not batch:
-            continue
-        first = next(iter(batch.values()))
-        if first.flags & SENIOR and crowding.must_wait(w, first):
-            w.held[first.name] = first
-            continue
-        slot = free.pop()
-        if first.flags & AT_MOST_ONCE:
-            # Asking only now, with a slot held, keeps short the time in which a death would
-            # fail the graph over a task that never started.
-            first.state = TO_ASKING[first.state]
-            slot.reserved = first
-            w.reports.append(MayStart(lane.graph, [first.task], [first.name]))
-        else:
-            _execute(w, slot, batch)
     if waiting:
         w.turns = waiting | w.turns
 
 
+def fill_extra_slots(w: WorkerState) -> None:
+    """Start what has found no free slot, if its user has been lent some."""
+    for graph, lent in w.extra.items():
+        lane = w.lanes[graph]
+        while lane.ready and not (lane.needy and _resources_are_being_freed(w)):
+            extra = w.slots[w.settings.slots :]
+            usable = min(lent - _filled(extra, lane.user), _slots_left(w, lane.user))
+            if usable <= 0:
+                break
+            if (slot := next((slot for slot in extra if slot.unused), None)) is None:
+                w.slots.append(slot := Slot(len(w.slots), extra=True))
+                w.instructions.append(AddSlot())
+            w.counters["batches in extra slots"] += _start_batch(w, lane, slot, usable)
+
+
+def _start_batch(w: WorkerState, lane: Lane, slot: Slot, usable: int) -> bool:
+    """Gives whether the slot was taken. It is one of ``usable`` that the lane could have."""
+    batch = _take_batch(w, lane, usable)
+    if not batch:
+        return False
+    first = next(iter(batch.values()))
+    if first.flags & SENIOR and crowding.must_wait(w, first):
+        w.held[first.name] = first
+        return False
+    if first.flags & AT_MOST_ONCE:
+        # Asking only now, with a slot held, keeps short the time in which a death would
+        # fail the graph over a task that never started.
+        first.state = TO_ASKING[first.state]
+        slot.reserved = first
+        w.reports.append(MayStart(lane.graph, [first.task], [first.name]))
+    else:
+        _execute(w, slot, batch)
+    return True
+
+
+def _filled(slots: list[Slot], user: str) -> int:
+    runs = [slot.reserved or crowding.first_run(slot) for slot in slots]
+    return sum([run is not None and run.lane.user == user for run in runs])
+
+
 def _slots_left(w: WorkerState, user: str) -> int:
     """Of those that the user's cap allows them here."""
-    runs = [slot.reserved or crowding.first_run(slot) for slot in w.slots]
-    taken = sum([run is not None and run.lane.user == user for run in runs])
-    return w.allotted.get(user, len(w.slots)) - taken
+    return w.allotted.get(user, len(w.slots) + 1) - _filled(w.slots, user)
 
 
 def _resources_are_being_freed(w: WorkerState) -> bool:
@@ -295,7 +323,7 @@ def _add_readers(
 
 
 def _execute(w: WorkerState, slot: Slot, batch: dict[int, Run]) -> None:
-    assert slot.free and w.now < w.lease_until
+    assert slot.unused and w.now < w.lease_until
     slot.batch, slot.since = batch, w.now
     slot.make_way_at = NEVER
     runs = batch.values()

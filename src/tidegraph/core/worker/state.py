@@ -208,8 +208,9 @@ class Lane:
 
 
 class Slot:
-    def __init__(self, index: int) -> None:
+    def __init__(self, index: int, extra: bool = False) -> None:
         self.index = index
+        self.extra = extra  # it is only for users who have been lent one
         self.generation = 0
         self.batch: dict[int, Run] = {}  # sent to the executor and not yet reported
         self.since = 0.0  # when the first of them had its turn
@@ -226,8 +227,12 @@ class Slot:
         self.inspect_at = NEVER  # a swollen executor rests until then, to show if it leaked
 
     @property
-    def free(self) -> bool:
+    def unused(self) -> bool:
         return not (self.batch or self.reserved or self.dying or self.inspect_at != NEVER)
+
+    @property
+    def free(self) -> bool:
+        return not (self.batch or self.extra) and self.unused
 
 
 class Link:
@@ -280,6 +285,7 @@ class WorkerState:
         self.turns: dict[int, Lane] = {}  # lanes that may have a ready run, next turn first
         self.slots = [Slot(index) for index in range(settings.slots)]
         self.allotted: dict[str, int] = {}  # by user, as in ``Assign``
+        self.extra: dict[int, int] = {}  # by graph, likewise
         self.report_by = NEVER  # when the reports that are being held back must go
         self.low_water = 0  # they go once no more runs than this are left
         self.stopping: list[tuple[int, int]] = []  # (graph, ticket) of unanswered cancellations

@@ -38,6 +38,7 @@ class RecipeChunk(NamedTuple):
     lengths: bytes  # int32 a recipe
     blobs: list[tuple[int, bytes]]  # by id; a blob can be of any size
     preamble: bytes | None  # in the first chunk only; at most about 64 kB
+    harmless: bool  # so far, the graph has only ``known_code``
 
 
 def write_recipes(
@@ -55,7 +56,8 @@ def write_recipes(
             new_blobs.append((blobs.names_blob_id(named), names))
             named += len(block)
         lengths = array("i", map(len, recipes)).tobytes()
-        yield RecipeChunk(first, len(recipes), b"".join(recipes), lengths, new_blobs, preamble)
+        data, harmless = b"".join(recipes), writer.pool.code.harmless
+        yield RecipeChunk(first, len(recipes), data, lengths, new_blobs, preamble, harmless)
         first += len(recipes)
         size = min(2 * size, _MAX_CHUNK)
 

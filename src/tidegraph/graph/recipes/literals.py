@@ -13,7 +13,7 @@ from typing import Any, Final, NamedTuple
 
 from xxhash import xxh3_128
 
-from tidegraph.graph.recipes import blobs, draws, entangled
+from tidegraph.graph.recipes import blobs, draws, entangled, known_code
 from tidegraph.graph.recipes import instructions as op
 from tidegraph.graph.recipes.interpreter import has_state, load_copy, load_shared
 from tidegraph.values import nans, randomness, sharing
@@ -38,6 +38,7 @@ _CODE: Final = frozenset({types.FunctionType, types.BuiltinFunctionType, type})
 class LiteralPool:
     def __init__(self) -> None:
         self.pending_bytes = 0
+        self.code = known_code.Survey()
         self.importable: dict[int, object] = {}  # by id: what cloudpickle has left to pickle
         self._references: dict[int, int] = {}  # by id
         self._met: dict[int, object] = {}  # by id, which holding the object keeps from reuse
@@ -319,6 +320,7 @@ class _Pickler(ValuePickler):
         return draws.name_of(source)
 
     def reducer_override(self, obj: Any) -> Any:
+        self._pool.code.meet(obj)
         if isinstance(obj, _DEFINITIONS):
             if not self._whole and entangled.travels_by_value(obj):
                 return load_shared, (self._pool.share(obj),)

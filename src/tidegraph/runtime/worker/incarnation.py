@@ -114,7 +114,7 @@ class Incarnation:
             config.spill_dir,
         )
         self._preloaded = self._executors.server.libraries
-        workspace = limit // 4 // config.slots
+        self._workspace = workspace = limit // 4 // config.slots
         try:
             self._slots = [
                 Slot(index, store, self._executors, self.post, workspace, self._growing)
@@ -324,6 +324,12 @@ class Incarnation:
         if slot.client != client and sampled > self._limit // 32 // len(self._slots):
             self._sample = None  # or the core could blame this client for the last one's memory
             self._sample_memory()
+
+    def _add_slot(self, _: io.AddSlot) -> None:
+        parts = self._store, self._executors, self.post, self._workspace, self._growing
+        self._slots.append(slot := Slot(len(self._slots), *parts, extra=True))
+        slot.extend_lease(self._core.core.lease_until)
+        self._sample = None
 
     def _kill(self, kill: io.KillExecutor) -> None:
         self._slots[kill.slot].kill(kill.generation)
@@ -631,6 +637,7 @@ _NOTED: Final = frozenset(
 
 _PERFORM: Final[dict[type, Callable[[Incarnation, Any], None]]] = {
     io.Execute: Incarnation._execute,
+    io.AddSlot: Incarnation._add_slot,
     io.KillExecutor: Incarnation._kill,
     io.ExtendLease: Incarnation._extend_lease,
     io.Fetch: Incarnation._fetch,

@@ -101,10 +101,12 @@ class Slot:
         post: Callable[[WorkerStimulus], None],
         workspace: int = 0,
         growing: Callable[[int, int, int, float], None] = lambda *_: None,
+        extra: bool = False,
     ) -> None:
         """``workspace`` is how many bytes of inner values an executor may hold.
 
         ``growing`` is told this slot, a run whose memory grows, its bytes, and how many a second.
+        Raises ``OSError`` if no executor starts, except that an ``extra`` slot tries again.
         """
         self._growing = growing
         self._watching = False
@@ -121,7 +123,8 @@ class Slot:
         self._false_starts = 0
         self._starting = 0.0  # seconds for which batches have waited for an executor's confinement
         self._ending = 0.0  # and since one was killed before that was done
-        self._executor: Executor | None = pool.take(NO_CLIENT, self)  # None while it restarts
+        self._executor: Executor | None = None  # as it is while it restarts
+        self._executor = self._take(NO_CLIENT) if extra else pool.take(NO_CLIENT, self)
 
     @property
     def client(self) -> int:

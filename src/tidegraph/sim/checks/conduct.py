@@ -37,6 +37,7 @@ class Conduct:
         self._users: dict[int, str] = {}  # by run
         self._asking: set[int] = set()  # runs that hold a slot while they wait for a grant
         self._allotted: dict[str, int] = {}  # slots, by user
+        self._extra: dict[int, int] = {}  # slots, by graph
         self._longest_hold = 0.0
         self.report_by = NEVER  # for the reports that are being held back, by the worker's clock
         self._killed: list[int] = []  # slots, in this step
@@ -68,6 +69,7 @@ class Conduct:
             inputs = iter(order.inputs)
             self._longest_hold = max(self._longest_hold, order.hold)
             self._allotted[order.user] = order.slots
+            self._extra[order.graph] = order.extra
             for name, flags in enumerate(order.flags, order.first):
                 self._users[name] = order.user
                 self.inputs[name] = list(islice(inputs, order.input_counts[name - order.first]))
@@ -150,6 +152,7 @@ class Conduct:
             self._batches[instruction.slot] = names
             if names[0] not in self._once:
                 self._judge_allotment(names[0], instruction.slot)
+                self._judge_extra_slot(instruction)
         elif type(instruction) is io.Fetch:
             peer = instruction.peer.worker
             needless = instruction.relay and peer not in self._failed_peers
@@ -193,6 +196,13 @@ class Conduct:
             theirs = [name for name in runs if self._users[name] == user]
             check(len(theirs) < slots, "more slots than the cap allows are filled for", user)
 
+    def _judge_extra_slot(self, order: io.Execute) -> None:
+        own, user = self._worker.machine.slots, self._users[order.assignments[0]]
+        if order.slot >= own:
+            batches = [x.batch for x in self._worker.executors[own:] if x.batch]
+            theirs = [x for x in batches if self._users[x.order.assignments[0]] == user]
+            check(len(theirs) < self._extra[order.graph], "a slot that was not lent:", order)
+
     def _unfinished(self, slot: int) -> list[int]:
         return [name for name in self._batches.get(slot, ()) if name not in self._executed]
 
@@ -202,6 +212,8 @@ class Conduct:
 
     def _may_make_way(self, slot: int) -> bool:
         favoured = self._seniors & self._beside(slot)
+        if slot >= self._worker.machine.slots:
+            favoured = self._beside(slot)
         return bool(favoured) and self._once.isdisjoint(self._unfinished(slot))
 
     def _is_crowded(self, executor: Executor) -> bool:

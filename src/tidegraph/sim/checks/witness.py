@@ -461,6 +461,7 @@ class Witness:
         history, task, _ = self.runs[order.assignment]
         plan = history.job.plan
         check(task not in plan.writes | plan.at_most_once, "a side effect is cut off:", order)
+        check(plan.harmless, "a run that may have had an effect is cut off:", order)
         users = {self.user(other) for other in self.histories.values() if not other.job.removed}
         straggler = self._may_speculate(order.assignment) and task not in history.preempted
         check(straggler or len(users) > 1, "a run is preempted for nobody:", order)
@@ -494,6 +495,8 @@ class Witness:
         check(assign.user == self.user(history), "a graph is given as another user's:", assign)
         capped = self._scheduler.world.conditions.slot_cap
         check(capped or not assign.slots, "slots are kept from a user with no cap:", assign)
+        users = {self.user(other) for other in self.histories.values()} if assign.extra else ()
+        check(len(users) != 1, "an extra slot for a user who is alone:", assign)
         history.directories.update(((worker, d.barrier), d) for d in assign.directories)
         check(plan.exchanges.keys().isdisjoint(assign.tasks), "a barrier is assigned:", assign)
         parts = iter(assign.parts)

@@ -165,7 +165,7 @@ class Client(ClientNode):
                 places = plan.layout.places[tasks].tobytes()
                 self.up.send([jobs.Structure(graph, *columns, edges[some].tobytes(), places)])
         for piece in range(pieces):
-            spooled = RecipesSpooled(graph, _piece(len(counts), piece, pieces).stop)
+            spooled = RecipesSpooled(graph, _piece(len(counts), piece, pieces).stop, plan.harmless)
             self.after(
                 subscription.upload_seconds * (piece + 1) / pieces, self._send_recipes, spooled
             )

@@ -51,6 +51,14 @@ def _working(world: World) -> list[Worker]:
     return [w for w in world.living_workers() if not (w.frozen or w.up.holds or w.down.holds)]
 
 
+def _idle(worker: Worker) -> list[float]:
+    """Since when its own slots have idled, less one for each extra slot that is using a processor."""
+    own, extra = worker.executors[: worker.machine.slots], worker.executors[worker.machine.slots :]
+    idle = [x for x in own if x.batch is None][sum([x.batch is not None for x in extra]) :]
+    since = max([x.idle_since for x in extra], default=-NEVER)
+    return [max(x.idle_since, since) for x in idle]
+
+
 def await_calm(world: World, last_fault: float) -> None:
     calm = _Calm(world, last_fault)
     while not calm.has_come() and not _cut_off(world):
@@ -118,14 +126,14 @@ def _slots_idle_for_memory(world: World) -> int:
         return 0
     if not any(_may_hold_roots(world, g) for g in world.scheduler.core.graphs.values()):
         workers = [worker for worker in workers if worker.is_saving_memory()]
-    return sum(executor.batch is None for worker in workers for executor in worker.executors)
+    return sum([len(_idle(worker)) for worker in workers])
 
 
 def _slots_kept_from_writes(world: World) -> int:
     """How many slots idle only because a runnable task with side effects may not have them."""
     workers = [worker for worker in _working(world) if not worker.draining]
     running = {run for w in workers for e in w.executors if (run := e.running())}
-    idle = sum(executor.batch is None for worker in workers for executor in worker.executors)
+    idle = sum([len(_idle(worker)) for worker in workers])
     for g in world.scheduler.core.graphs.values() if idle and running else ():
         job = world.scheduler.jobs[g.id]
         if fragile := job.plan.writes | job.plan.at_most_once:
@@ -157,10 +165,10 @@ def _check_no_slot_idles(
     """
     workers = _working(world)
     idle = [
-        (max(executor.idle_since, worker.saved_at), worker)
+        (max(since, worker.saved_at), worker)
         for worker in workers
-        for executor in worker.executors
-        if executor.batch is None and not worker.draining
+        for since in _idle(worker)
+        if not worker.draining
         if not world.scheduler.witness.may_be_isolated(worker.id)
     ]
     if not idle:
@@ -292,7 +300,7 @@ def _leftovers(world: World) -> list[str]:
     for worker in workers:
         w = worker.core
         found += [f"{worker.name}.{name}" for name in tables.split() if getattr(w, name)]
-        if not all(slot.free and slot.kill_at == NEVER for slot in w.slots):
+        if not all(slot.unused and slot.kill_at == NEVER for slot in w.slots):
             found.append(f"{worker.name}.slots")
         if not {*w.peers, *w.links} <= s.workers.keys():
             found.append(f"{worker.name}.peers")

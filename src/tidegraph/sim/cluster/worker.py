@@ -219,6 +219,10 @@ class Worker(JudgedWorker):
             return True
         return bool(self.core.pinned) and needed > STAGING_SHARE * self.memory_limit
 
+    def _add_slot(self, _: io.AddSlot) -> None:
+        self.executors.append(Executor(self, len(self.executors)))
+        self.generations_seen.append(0)
+
     def _kill_executor(self, kill: io.KillExecutor) -> None:
         self.after(self.world.turn(), self._signal, self.executors[kill.slot], kill.generation)
 
@@ -328,6 +332,7 @@ class Worker(JudgedWorker):
 
 _PERFORM: Final[dict[type, Callable[[Worker, Any], None]]] = {
     io.Execute: lambda worker, order: worker.executors[order.slot].execute(order),
+    io.AddSlot: Worker._add_slot,
     io.KillExecutor: Worker._kill_executor,
     io.ExtendLease: Worker._extend_lease,
     io.Fetch: Worker._fetch,

@@ -265,6 +265,7 @@ class Workload:
             times = (1, 1, 1, 2, 2, _FOREVER)
             plan.crashes = {task: rng.choice(times) for task in sorted(self._some(tasks, 4))}
         plan.speculate, plan.versions = rng.random() < 0.8, dict(self._versions())
+        plan.harmless = Random(hash(rng.getstate()[1])).random() < 0.6
         if "timeouts" in features:
             plan.retries = max(plan.retries, rng.choice((0, 2)))
             plan.timeouts = {task: plan.seconds[task] + 0.5 for task in sorted(self._some(tasks))}

@@ -44,7 +44,7 @@ class Client(Machine):
             self.world.at(self.world.now + 1e-3, self._upload)
         else:
             tasks = len(self._fleet.graphs[self._graph].started)
-            self._scheduler.send(RecipesSpooled(self._graph, tasks))
+            self._scheduler.send(RecipesSpooled(self._graph, tasks, harmless=True))
 
     def _receive(self, messages: list[Any]) -> None:
         for message in messages if self.alive else ():

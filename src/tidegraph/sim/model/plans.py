@@ -44,6 +44,7 @@ class Plan:
     persist: bool = False
     keep_seconds: float = 0.0
     speculate: bool = True
+    harmless: bool = True  # no task has side effects, other than those listed above
     versions: dict[str, str] = field(default_factory=dict)  # its client's
     malformed: bool = False  # its client must be expelled
     trespassing: bool = False  # it imports from another user's graph, or one not persisted

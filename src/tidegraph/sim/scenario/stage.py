@@ -83,8 +83,11 @@ class Stage:
     ) -> None:
         """The tasks follow, indented. Recipes arrive in so many ``pieces``, ``over`` some time."""
         sketch = self._sketches[name] = Sketch(name, self._body, self._sketches)
-        check(set(traits) <= {"persist", "no-speculation"}, "unknown traits:", traits)
+        check(
+            set(traits) <= {"persist", "no-speculation", "unknown-code"}, "unknown traits:", traits
+        )
         sketch.plan.speculate = "no-speculation" not in traits
+        sketch.plan.harmless = "unknown-code" not in traits
         sketch.plan.persist = "persist" in traits
         client = self._clients[name] = self.world.add_client(user)
         client.submit(sketch.plan, int(pieces), _seconds(over))

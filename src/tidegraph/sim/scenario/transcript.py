@@ -92,6 +92,8 @@ class Transcript:
                 deed = f"spills {self._names(s, names)}"
             case worker_io.Load(_, names):
                 deed = f"loads {self._names(s, names)}"
+            case worker_io.AddSlot():
+                deed = "opens an extra slot"
             case worker_io.KillExecutor():
                 deed = "kills its executor"
             case _:

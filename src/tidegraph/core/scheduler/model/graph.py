@@ -27,7 +27,7 @@ from tidegraph.core.scheduler.model.parties import NEVER, Load, Share, User
 from tidegraph.core.scheduler.model.plan import Crew, Cuts, Profile, Queues
 from tidegraph.protocol.control import Directory
 from tidegraph.protocol.jobs import GraphFailed, Submit
-from tidegraph.protocol.names import OUTPUT, SPLIT
+from tidegraph.protocol.names import OUTPUT, SIDE_EFFECTS, SPLIT
 
 BYTES_PER_TASK: Final = 84
 BYTES_PER_EDGE: Final = 8
@@ -201,6 +201,7 @@ class Graph:
         self.closed = False
         self.failure: GraphFailed | None = None
         self.spooled = 0  # tasks below this have recipes
+        self.harmless = True  # none of those has side effects, unless it is flagged
         self.announce = True  # tell the client when no output is left
         self.reported = False  # that has happened at least once
         self.collecting = False  # the client has been told, and has not asked again
@@ -318,6 +319,10 @@ class Graph:
 
     def imported_inputs(self, task: int) -> "list[tuple[Graph, int]]":
         return [self.lending.imports[x] for x in self.imports_read_by(task)]
+
+    def may_be_stopped(self, task: int) -> bool:
+        """Whether a run is known to leave nothing behind, however far it has come."""
+        return self.harmless and not self.flags[task] & SIDE_EFFECTS
 
     def timeout(self, task: int) -> float:
         return self.attempts.timeouts.get(task, self.submit.timeout)

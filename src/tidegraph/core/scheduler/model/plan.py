@@ -142,6 +142,8 @@ class Pool:
     loaded: dict[int, Worker] = field(default_factory=dict)
     vacating: dict[int, float] = field(default_factory=dict)  # a slot is being freed, until then
     lent: dict[int, tuple[User, float]] = field(default_factory=dict)  # for whom, and until when
+    # By worker and user: the runs beside which they have extra slots. See ``policy.guests``.
+    guests: dict[tuple[int, str], list[int]] = field(default_factory=dict)
     reserved: dict[int, tuple[int, int]] = field(default_factory=dict)  # for a graph's need
     blockers: dict[int, set[int]] = field(default_factory=dict)  # runs older than each of those
     overload: int | None = None  # bytes beyond half of all memory, when second copies were given up

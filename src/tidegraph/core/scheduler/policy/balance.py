@@ -14,6 +14,7 @@ from tidegraph.core.scheduler.policy import (
     blocks,
     crews,
     environments,
+    fairness,
     limits,
     moving,
     newcomers,
@@ -94,7 +95,20 @@ def dispatch(s: Cluster) -> None:
             s.touched[w.id] = w
         elif s.runnable and (w.id in pool.idle or w.id in pool.roomy):
             _serve(s, w, sharing=False)
+    if pool.guests:
+        _serve_guests(s)
     _serve_in_turn(s, pool.roomy, sharing=False)
+
+
+def _serve_guests(s: Cluster) -> None:
+    for worker, user in s.pool.guests:
+        graphs = [g for g in s.runnable.values() if g.user.name == user and not g.halted]
+        for g in sorted(graphs, key=lambda g: fairness.rank(g, 0.0, 0.0)):
+            w = s.accepting.get(worker)
+            if w and s.budget > 0 and w.environment == g.queues.environment:
+                most = limits.most_guest_runs(s, w, g)
+                if most and blocks.fill(s, w, g, most, most, stealing=True):
+                    _classify(s, w)
 
 
 def _serve_in_turn(s: Cluster, workers: dict[int, Worker], sharing: bool) -> None:

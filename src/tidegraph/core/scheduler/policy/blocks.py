@@ -21,6 +21,7 @@ from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, READY, W
 from tidegraph.core.scheduler.policy import (
     affinity,
     fairness,
+    guests,
     limits,
     moving,
     reserving,
@@ -41,6 +42,9 @@ class Block:
         self._unmet: dict[int, int] = {}  # by reader: inputs that neither exist nor are coming
         self._ahead = self._micros = self._overruns = self._inputs = 0
         load = self.load = windows.load_of(s, w, g.user) if w.capped else w.load
+        self._extra = guests.slots(s, w, g.user) if s.pool.guests else 0
+        if self._extra:
+            load = self.load = guests.load(s, w, g.user)
         window = windows.window(s, w)
         self._always = min(2 * w.slots - load.runs, most)
         self._empty_slots, self._cap = w.slots - load.runs + load.ahead, most
@@ -245,7 +249,8 @@ class Block:
         if self._inputs >= tuning.BLOCK_INPUTS:  # or block after block would follow at once
             self.tasks[next(reversed(self.tasks))] += self._inputs
             self._micros += self._inputs
-        commands.assign(s, self.w, g, self.tasks, hold, limits.allotment(s, self.w, g.user))
+        slots = limits.allotment(s, self.w, g.user)
+        commands.assign(s, self.w, g, self.tasks, hold, slots, self._extra)
         g.queues.served.add(self.w.id)
         if not g.profile.typical and len(s.runnable) > 1:
             s.pool.untimed[g.id] = None

@@ -1,10 +1,12 @@
 """Ending runs early: for a user who has no slot, and for workers that are slow or silent.
 
-A task that is known or likely to have side effects is left alone.
+On a healthy worker, only a run that is known to have no side effects is ended. Beside any other,
+the user is lent an extra slot: see ``guests``.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable
+from itertools import filterfalse
 
 import numpy as np
 
@@ -13,7 +15,7 @@ from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, READY, ROOT
-from tidegraph.core.scheduler.policy import limits, newcomers, resources, stretches, suiting
+from tidegraph.core.scheduler.policy import guests, limits, newcomers, resources, stretches, suiting
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import (
     BALANCE_SECONDS,
@@ -44,17 +46,21 @@ def preempt(s: Cluster) -> None:
         g.queues.deserted = set()  # what could not be superseded then may be now
     running = s.running()
     slots = Counter(g.user for _, g, _ in running)
-    stoppable = [
+    runs = [
         (w, g, run)
         for w, g, run in running
-        if w.id in s.accepting and w.id not in pool.vacating
-        if not (g.flags[run.task] & SIDE_EFFECTS or g.failure)
+        if w.id in s.accepting and w.id not in pool.vacating and not g.failure
     ]
     if waiting := _find_waiting(s, slots, running):
-        _free_slots(s, waiting, slots, stoppable)
-    _even_shares(s, slots, stoppable)
+        _free_slots(s, waiting, slots, runs)
+    _even_shares(s, slots, runs)
     if pool.idle and all(map(suiting.has_only_particular, waiting)):
+        stoppable = filter(_is_stoppable, runs)
         _restart_stragglers(s, [run for run in stoppable if run[0].id not in pool.vacating])
+
+
+def _is_stoppable(run: _Run) -> bool:
+    return run[1].may_be_stopped(run[2].task)
 
 
 def _is_gathering(s: Cluster, user: User, worker: int) -> bool:
@@ -75,6 +81,7 @@ def _find_waiting(s: Cluster, slots: Counter[User], running: list[_Run]) -> list
         if (g.id in s.runnable or any(load.runs for load in g.loads.values())) and not g.halted
         if _may_use_a_slot(s, g)
     )
+    guests.dismiss(s, {run.assignment for _, _, run in running}, wanting)
     for worker, (user, until) in list(s.pool.lent.items()):
         unused = worker in s.pool.idle and worker not in user.runs
         if unused or until <= s.now or user not in wanting or worker not in s.accepting:
@@ -107,13 +114,16 @@ def _may_use_a_slot(s: Cluster, g: Graph) -> bool:
 
 
 def _would_help(s: Cluster, needy: Graph, victim: _Run) -> bool:
-    """Whether ending this run brings one of the graph's tasks nearer to running."""
+    """Whether this run's slot, or one beside it, would bring the graph nearer to running."""
     w, g, run = victim
     if w.environment != needy.queues.environment or w.id in s.pool.vacating:
         return False
+    if not (_is_stoppable(victim) or guests.has_room(s, w, needy.user)):
+        return False
     if not suiting.has_only_particular(needy):
         return True
-    held = g.submit.needs[g.needs[run.task]] if run.task in g.needs else {}
+    freed = run.task in g.needs and _is_stoppable(victim)
+    held = g.submit.needs[g.needs[run.task]] if freed else {}
     for task in suiting.particular(needy):
         if suiting.could_run(w, needy, task):
             need = needy.submit.needs[needy.needs[task]] if task in needy.needs else {}
@@ -129,6 +139,7 @@ def _free_slots(s: Cluster, waiting: list[Graph], slots: Counter[User], runs: li
     users = dict.fromkeys([*slots, *(g.user for g in waiting)])  # a set's order would sway the sum
     weights = sum([user.weight for user in users])
     runs.sort(key=lambda run: run[2].seconds)
+    lasting, runs = list(filterfalse(_is_stoppable, runs)), list(filter(_is_stoppable, runs))
     helped, tried = set[User](), set[tuple[User, object]]()
     for needy in waiting:
         kind = needy.user, (needy.queues.environment, bool(needy.attempts.interrupted))
@@ -162,9 +173,18 @@ def _free_slots(s: Cluster, waiting: list[Graph], slots: Counter[User], runs: li
                 spare = [x for x in spare if x[1].user in rich]
                 spare.sort(key=lambda run: run[1].user.weight)
             victim = next((run for run in spare if _would_help(s, needy, run)), None)
-        if victim is not None:
+        if victim := victim or _choose_host(s, needy, lasting):
             helped.add(needy.user)
             _take(s, needy.user, slots, victim)
+
+
+def _choose_host(s: Cluster, needy: Graph, runs: list[_Run]) -> _Run | None:
+    """The oldest of these runs on the least crowded worker, unless a loan is yet to be used."""
+    oldest = {run[0].id: run for run in runs}.values()
+    useful = [run for run in oldest if _would_help(s, needy, run)]
+    if any(guests.slots(s, w, needy.user) for w, _, _ in useful):
+        return None
+    return min(useful, key=lambda run: (guests.crowding(s, run[0]), run[0].memory), default=None)
 
 
 def _is_held_by_limit(s: Cluster, g: Graph) -> bool:
@@ -183,8 +203,11 @@ def _has_unstoppable_ready(s: Cluster, g: Graph) -> bool:
 
 def _take(s: Cluster, user: User, slots: Counter[User], victim: _Run) -> None:
     w, g, run = victim
-    s.counters["preemptions"] += 1
     slots[g.user] -= 1
+    if not _is_stoppable(victim):
+        guests.admit(s, w, user, run.assignment)
+        return
+    s.counters["preemptions"] += 1
     s.pool.lent[w.id] = user, s.now + LOAN_SECONDS
     _vacate(s, w, g, run)
 
@@ -201,6 +224,8 @@ def _even_shares(s: Cluster, slots: Counter[User], runs: list[_Run]) -> None:
     weights = sum([user.weight for user in dict.fromkeys([*slots, *wanting])])
     machine = max([w.slots for w in s.accepting.values()], default=0)
     long = sorted([x for x in runs if x[2].seconds > STARVED_SECONDS], key=lambda x: x[2].seconds)
+    hosts = guests.hosts(s)
+    shared = Counter(g.user for _, g, run in long if run.assignment in hosts)
     for user in s.users.values():
         due = min(s.slots * user.weight / (weights or 1), user.slot_cap or s.slots)
         # A brief run has ended by the time that we hear of it.
@@ -216,8 +241,8 @@ def _even_shares(s: Cluster, slots: Counter[User], runs: list[_Run]) -> None:
             lacking = min(lacking, limits.unstoppable_allowed(s, user))
         for victim in long:
             _, g, run = victim
-            over = slots[g.user] - 1 >= max(1.0, s.slots * g.user.weight / weights)
-            once = run.task not in g.attempts.interrupted
+            over = slots[g.user] - shared[g.user] - 1 >= max(1.0, s.slots * g.user.weight / weights)
+            once = run.task not in g.attempts.interrupted and run.assignment not in hosts
             if lacking and over and once and _would_help(s, wanting[user], victim):
                 lacking -= 1
                 _take(s, user, slots, victim)

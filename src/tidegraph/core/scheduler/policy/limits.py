@@ -8,7 +8,7 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER, User, Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE
-from tidegraph.core.scheduler.policy import cuts, generations, guards, resources, suiting
+from tidegraph.core.scheduler.policy import cuts, generations, guards, guests, resources, suiting
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import (
     PATIENT_TICKS,
@@ -28,7 +28,19 @@ _MOST_COPY_PAUSE: Final = 60.0
 def most_runs(s: Cluster, w: Worker, g: Graph) -> int:
     """How many more runs of this graph a worker may be given."""
     user = g.user
-    most = _beside_loans(s, w, user) if s.pool.lent or user.share.waiting else 1 << 30
+    loans = s.pool.lent or s.pool.guests or user.share.waiting
+    most = _beside_loans(s, w, user) if loans else 1 << 30
+    return _within_cap(s, w, g, most)
+
+
+def most_guest_runs(s: Cluster, w: Worker, g: Graph) -> int:
+    """The same, for the extra slots that its user has there."""
+    spare = 2 * guests.slots(s, w, g.user) - g.user.runs.get(w.id, 0)
+    return _within_cap(s, w, g, 1 << 30 if _is_flowing(s, g) else max(0, spare))
+
+
+def _within_cap(s: Cluster, w: Worker, g: Graph, most: int) -> int:
+    user = g.user
     if not 0 < user.slot_cap < s.slots:
         return most
     slots = _usable(w, user)
@@ -62,13 +74,14 @@ def allotment(s: Cluster, w: Worker, user: User) -> int:
     if not 0 < user.slot_cap < s.slots:
         return 0
     slots = _usable(w, user)
-    return slots if slots < w.slots else 0
+    return min(slots, w.slots) if slots < w.slots or guests.slots(s, w, user) else 0
 
 
 def _beside_loans(s: Cluster, w: Worker, user: User) -> int:
     """A slot that is freed for a user must last them for more than their first few tasks."""
     lent = s.pool.lent
-    if user.share.waiting or any(user is borrower for borrower, _ in lent.values()):
+    is_guest = any(name == user.name for _, name in s.pool.guests)
+    if user.share.waiting or is_guest or any(user is borrower for borrower, _ in lent.values()):
         # It is owed a slot, and not a place behind another long task.
         stalled = w.id not in s.pool.idle and s.now > w.progress_at + s.tick_seconds
         return 0 if stalled else 1 << 30

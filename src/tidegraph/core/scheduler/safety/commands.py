@@ -197,7 +197,7 @@ def restore(s: Cluster, g: Graph, target: Worker, tasks: Ints) -> None:
 
 def preempt(s: Cluster, w: Worker, g: Graph, run: Running) -> None:
     """Have a run killed. It is handed back once its process has exited, with the worker's queue."""
-    assert not g.flags[run.task] & SIDE_EFFECTS
+    assert g.may_be_stopped(run.task)
     g.attempts.interrupted.add(run.task)
     finishing.bill(g, int(1e6 * min(max(0.0, run.seconds), s.now - g.submitted_at)))
     s.stirred[g.id] = g

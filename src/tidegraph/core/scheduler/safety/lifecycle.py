@@ -246,6 +246,7 @@ def on_start(s: Cluster, g: Graph, _: Start) -> None:
 
 def on_recipes_spooled(s: Cluster, g: Graph, spooled: RecipesSpooled) -> None:
     g.heard_at = s.now
+    g.harmless &= spooled.harmless
     g.spooled = max(g.spooled, min(spooled.count, g.submit.tasks))
     if g.running:
         s.unblocked[g.id] = g

@@ -57,12 +57,12 @@ def has_sources(s: Cluster, g: Graph, task: int) -> bool:
 
 
 def assign(
-    s: Cluster, w: Worker, g: Graph, block: dict[int, int], hold: float, slots: int = 0
+    s: Cluster, w: Worker, g: Graph, block: dict[int, int], hold: float, slots: int, extra: int
 ) -> None:
     """Give a worker these tasks, in this order, each with an estimate of its duration.
 
     Every input must be made, with a source, or be on its way on the same worker. The user's runs
-    may then fill only so many of its ``slots``, unless that is 0.
+    may then fill only so many of its ``slots``, unless that is 0, and may have ``extra`` ones.
     """
     assert w.id in s.accepting and not g.halted and max(block) < g.spooled
     bulk = len(block) >= s.settings.bulk and not g.repairs.pending
@@ -72,6 +72,7 @@ def assign(
     s.introduce(w, g)
     message = Assign(g.id, s.last_assignment + 1, list(block), [], [], [], [], [], [], hold)
     message.needy, message.user, message.slots = bool(g.needs), g.user.name, slots
+    message.extra = extra
     if slots or g.user.allotted:
         _allot(w, g.user, slots)
     s.last_assignment += len(block)

@@ -221,7 +221,7 @@ class ClientSession(Party):
         data.add(message)
         self._context.inbox.note(message)
         if isinstance(message, RecipeChunk):
-            self._context.inbox.post(RecipesSpooled(data.id, len(data.recipes)))
+            self._context.inbox.post(RecipesSpooled(data.id, len(data.recipes), message.harmless))
         elif isinstance(message, BlobPiece) and message.key_names:
             self._context.save_names(data.id, message.blob, message.data)
         disk, link = self._context.disk, self.stream.link

@@ -1,0 +1,63 @@
+"""Which code is known to change nothing outside its process. All other code is presumed to.
+
+A graph of only such code is *harmless*: apart from the tasks that are flagged as writes, its runs
+may be stopped and begun again at will. The pickler shows us every function and class in a graph, so
+a function of the user's is found however deep it lies in a library's objects.
+"""
+
+import re
+import types
+from typing import Final
+
+_ARITHMETIC: Final = re.compile(
+    r"(numpy|_?operator|math|_?functools|(cy)?toolz|tlz|flox|numbagg|bottleneck"
+    r"|copyreg|cloudpickle|pkgutil"  # these only rebuild what has been judged already
+    r"|scipy\.(special|linalg|fft|ndimage|signal|stats|interpolate)"
+    r"|dask\.(array|_expr|_task_spec|core|utils|blockwise|layers|optimization)"
+    r"|xarray\.(core|computation|compat|coding|namedarray)|pandas\.(_libs|core\.indexes)"
+    r"|tidegraph\.(values|graph\.(dask|exchange|rewrites|writes|recipes\.interpreter)))(\.|$)"
+)
+# Their objects are data, or say where data is to be read. Their functions may do anything.
+_DATA: Final = re.compile(
+    r"(builtins|collections|datetime|pathlib|abc|enum|typing|_cython_\w+"
+    r"|cftime|pandas|xarray|zarr|numcodecs|fsspec|s3fs|netCDF4|dask\.highlevelgraph)(\.|$)"
+)
+# What those modules have that writes, or that reaches other code by its name.
+_EXCEPTIONS: Final = re.compile(
+    r"to_?(?!numpy|duck)[a-z_0-9]+|save.*|dump|.*memmap|load|write.*|store|methodcaller|attrgetter"
+    r"|tmp.*|.*file.*|import_.*|DataSource|loads|[dr]ecode"
+)
+_FUNCTIONS: Final = re.compile(
+    r"builtins\.(abs|all|any|divmod|len|max|min|pow|round|sorted|sum)"
+    r"|xarray\.backends\.\w+\._finalize_store"
+)
+
+
+def is_known(code: object) -> bool:
+    """Of a function or a class. Any other callable object is judged by its class."""
+    if not isinstance(name := getattr(code, "__name__", None), str):
+        return is_known(type(code))
+    module = str(getattr(code, "__module__", None) or type(code).__module__)
+    if isinstance(code, types.FunctionType):  # a wrapper takes the module of what it wraps
+        module = str(code.__globals__.get("__name__"))
+    if _EXCEPTIONS.fullmatch(name):
+        return False
+    if _ARITHMETIC.match(module):
+        return True
+    return bool(
+        _DATA.match(module) if isinstance(code, type) else _FUNCTIONS.fullmatch(f"{module}.{name}")
+    )
+
+
+class Survey:
+    """Of one graph, as it is pickled."""
+
+    def __init__(self) -> None:
+        self.harmless = True
+        self._known: dict[int, object] = {}  # by id
+
+    def meet(self, value: object) -> None:
+        for code in (type(value), value) if callable(value) else (type(value),):
+            if self.harmless and id(code) not in self._known:
+                self._known[id(code)] = code
+                self.harmless = is_known(code)
