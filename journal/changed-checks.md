@@ -1125,3 +1125,15 @@ Not yet judged by anybody else.
 | `test_storage_is_looked_at_before_it_counts_as_away` | The same, through `RollCall` | `home.py` is gone |
 | `former_state_is_open_to_tasks.py` let a task see `lock` | And `in-use` | The identity file has a drawn name and two numbers, and nothing of any job |
 | `test_a_restart_uncovers_neither_checkpoints_nor_the_administrators_file[True]` removed the folder with `rmdir` | With `rmtree` | It is no longer left empty, which was J68 |
+## Unknown code is presumed to have side effects
+
+| Old check | New check | Why |
+|---|---|---|
+| Three tests in `tests/faults/test_sharing.py` had a user's own function killed for another user | The same three, with `side_effects=False`. `test_tasks_that_may_have_effects_keep_their_slots_and_others_are_lent_more` demands the same 30 s for the newcomer, and no repeat | Such a kill left half-written files |
+| `test_a_graph_survives_a_rolling_upgrade_and_never_runs_on_both_kinds` began tasks again that write a diary | The same, with `side_effects=False`. Two more demand that an undeclared graph ends on its last old worker with no repeat, or fails if that is killed | N47 |
+| `test_a_graph_that_moves_to_other_libraries_begins_again_unless_it_has_had_effects` let a graph with effects go on with other libraries | `test_a_graph_begins_again_with_other_libraries_or_else_its_last_worker_waits` demands the same answers and starts, and its twin a clear failure | K10 |
+| The simulator called any slot without a batch idle | Extra slots do not count, and each that is busy stands for one of the worker's own. It now also refuses a kill of unknown code, a slot that was not lent, and a graph that changes libraries | Extra slots are new |
+
+## The architecture page has no list of every module
+
+`test_the_map_is_complete` demanded that list. It now demands every package, and a second test that every module says what it is for.

@@ -2,27 +2,41 @@
 
 import contextlib
 import functools
+import re
 import sys
+from pathlib import Path
+from typing import Final
 
 VERSION = "0.2.0"
 
 PYTHON = "Python {}.{}".format(*sys.version_info)
 """Functions travel as bytecode, which only processes that agree on this can run."""
 
-_LIBRARIES = ("tidegraph", "cloudpickle", "dask", "numpy", "pandas", "xarray", "zarr")
+_INSTALLERS: Final = frozenset({"pip", "setuptools", "wheel", "uv"})
+_TOP_LEVEL: Final = re.compile(r"^(\w+)(?:/[^,]*)?\.(?:py|[\w.-]*so),", re.MULTILINE)
 
 
 @functools.cache
 def library_versions() -> dict[str, str]:
-    """Those that a client and its workers should share, because pickles depend on them."""
-    import importlib.metadata
+    """Python's, and that of every installed library, by each name that it is imported as."""
     import platform
 
-    versions = {"python": platform.python_version()}
-    for name in _LIBRARIES:
-        with contextlib.suppress(importlib.metadata.PackageNotFoundError):
-            versions[name] = importlib.metadata.version(name)
+    versions = {"python": platform.python_version(), "tidegraph": VERSION}
+    for folder in filter(None, sys.path):
+        # By the folders' names, since ``importlib.metadata`` would take a third of a second.
+        for info in sorted(Path(folder).glob("*-*.*-info")):
+            name, version, *_ = info.stem.split("-")
+            for module in () if name in _INSTALLERS else _modules_of(info) or [name.lower()]:
+                versions.setdefault(module, version)
     return versions
+
+
+def _modules_of(info: Path) -> list[str]:
+    with contextlib.suppress(OSError, ValueError):
+        return (info / "top_level.txt").read_text().split()
+    with contextlib.suppress(OSError, ValueError):
+        return sorted(set(_TOP_LEVEL.findall((info / "RECORD").read_text())))
+    return []
 
 
 def environment_of(versions: dict[str, str]) -> dict[str, str]:

@@ -197,10 +197,7 @@ def test_a_delayed_future_is_not_taken_for_a_delayed_of_its_name(client):
         expect(both == (1, 2), f"they gave {both}")
 
 
-@pytest.mark.parametrize(
-    "is_installed",
-    [False, pytest.param(True, marks=open_bug("K10: workers import this module by themselves"))],
-)
+@pytest.mark.parametrize("is_installed", [False, True])
 def test_a_graph_runs_one_version_of_a_module(rig, tmp_path, monkeypatch, is_installed):
     (module := tmp_path / "code" / "edited_meanwhile.py").parent.mkdir()
     module.write_text("VERSION = 'old'")
@@ -228,10 +225,7 @@ def test_a_graph_runs_one_version_of_a_module(rig, tmp_path, monkeypatch, is_ins
 
 
 @pytest.mark.filterwarnings("ignore:a worker differs")
-@pytest.mark.parametrize(
-    "effects",
-    [False, pytest.param(True, marks=open_bug("K10: a graph that has written cannot begin again"))],
-)
+@pytest.mark.parametrize("effects", [False, True])
 def test_a_graph_runs_one_version_of_a_library(rig, tmp_path, effects):
     def version(*earlier):
         return *earlier, __import__("importlib.metadata").metadata.version("dask")

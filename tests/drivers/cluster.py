@@ -177,6 +177,7 @@ class Cluster:
         patch.setattr(standby, "identify", nobody_answers)
         patch.setattr(worker_process, "listen", net.listen)
         patch.setattr(worker_process, "library_versions", dict)
+        patch.setattr(connection, "library_versions", dict)
         patch.setattr(incarnation, "private_bytes", lambda _: 0)
         patch.setattr(incarnation, "ExecutorPool", VirtualPool)
         patch.setattr(incarnation, "Slot", functools.partial(VirtualSlot, self.witness))

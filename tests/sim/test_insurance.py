@@ -2,10 +2,11 @@
 
 import pytest
 
-from tests.bugs.marks import expect, open_bug
+from tests.bugs.marks import expect
 from tidegraph.core.scheduler.policy import cuts
 from tidegraph.core.scheduler.policy.replication import _buddy
 from tidegraph.protocol import scheduler_io as io
+from tidegraph.protocol.jobs import Ending
 from tidegraph.sim.cluster.world import World
 from tidegraph.sim.model.environment import Conditions
 from tidegraph.sim.model.nodes import Machine
@@ -105,17 +106,35 @@ def test_a_copy_goes_to_a_prompt_worker_if_there_is_one():
     assert {_buddy(core, holder, LARGE, LARGE, n, 1) for n in range(6)} == {prompt}
 
 
-@pytest.mark.parametrize("effects", [{}, {"writes": {5}}, {"at_most_once": {9}}])
-def test_a_graph_that_moves_to_other_libraries_begins_again_unless_it_has_had_effects(effects):
+EFFECTS = [{}, {"writes": {5}}, {"at_most_once": {9}}, {"harmless": False}]
+
+
+def upgrading(effects):
     world = cluster(0, storage=True)
     old = world.add_worker(Machine("old", "old", versions=(("dask", "1"),)))
-    job = world.add_client().submit(chain(50, retries=1, **effects))
+    job = world.add_client().submit(chain(100, retries=1, **effects))
     world.run_for(3.0)
-    new = world.add_worker(Machine("new", "new", versions=(("dask", "2"),)))
-    world.scheduler.post(io.DrainOrdered(old.id, 30.0))
-    world.run_for(30.0)
-    assert job.outcome == "answered" and new.alive
+    world.add_worker(Machine("new", "new", versions=(("dask", "2"),)))
+    world.run_for(2.5)
+    return world, old, job
+
+
+@pytest.mark.parametrize("ordered", [False, True])
+@pytest.mark.parametrize("effects", EFFECTS)
+def test_a_graph_begins_again_with_other_libraries_or_else_its_last_worker_waits(effects, ordered):
+    world, old, job = upgrading(effects)
+    world.scheduler.post(io.DrainOrdered(old.id, 30.0)) if ordered else old.drain(30.0)
+    world.run_for(15.0)
+    assert job.outcome == "answered" and not old.alive
     assert job.starts[:25] == [1 if effects else 2] * 25
+
+
+@pytest.mark.parametrize("effects", EFFECTS[1:])
+def test_a_graph_that_may_have_had_effects_fails_when_only_other_libraries_are_left(effects):
+    world, old, job = upgrading(effects)
+    old.drain(1.5)
+    world.run_for(30.0)
+    assert job.failure.ending == Ending.OTHER_LIBRARIES and max(job.starts) == 1
 
 
 def drained_persist():
@@ -174,9 +193,7 @@ def test_a_saved_value_is_restored_only_where_it_fits():
     assert job.outcome == "answered" and job.starts[0] == 1
 
 
-@pytest.mark.parametrize(
-    "delay", [0.0, pytest.param(3.0, marks=open_bug("J51: it has gone before the first reader"))]
-)
+@pytest.mark.parametrize("delay", [0.0, 3.0])
 def test_one_death_does_not_fail_a_persist_that_is_read_early(delay):
     """A random value leads to a quick output, and by way of another value to a slow one."""
     world = cluster(3)
@@ -192,3 +209,21 @@ def test_one_death_does_not_fail_a_persist_that_is_read_early(delay):
     busy.kill()
     world.run_for(60.0)
     expect(source.outcome == "persisted", source.outcome)
+
+
+@pytest.mark.parametrize("victim", range(3))
+@pytest.mark.parametrize("behind", ["too large to copy", "an exchange"])
+def test_a_reader_waits_for_the_whole_persist_if_what_it_shares_has_no_copies(behind, victim):
+    world = cluster(3)
+    client = world.add_client()
+    size = 2 << 30 if behind == "too large to copy" else LARGE
+    inputs = [[], [], [0, 1], [0, 1]] if size > LARGE else [[], [0], [1], [1]]
+    plan = Plan("source", inputs, [0.5, 0.5, 0.001, 60.0], [size, size, LARGE, LARGE], [0, 1, 2, 3])
+    plan.random, plan.persist, plan.exchanges = {0}, True, {} if size > LARGE else {1: {2: 0, 3: 1}}
+    source = client.submit(plan)
+    reader = Plan("reader", [[], [0]], [0.0, 0.001], [8, 8], [0, 1], imports={0: (plan, 2)})
+    reading = client.submit(reader)
+    world.run_for(30.0)
+    world.living_workers()[victim].kill()
+    world.run_for(150.0)
+    assert (source.outcome, reading.outcome) == ("persisted", "answered")

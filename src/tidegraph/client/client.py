@@ -38,6 +38,7 @@ from tidegraph.graph.dask.adapter import HONOURED
 from tidegraph.graph.dask.collections import Arguments
 from tidegraph.graph.dask.scan import Unfinished
 from tidegraph.graph.recipes import frozen
+from tidegraph.graph.recipes.known_code import libraries_named
 from tidegraph.graph.recipes.sources import Editions
 from tidegraph.graph.writes import interrupts, reads
 from tidegraph.graph.writes.file_writes import FileWrites
@@ -348,6 +349,7 @@ class Client:
             None,
             persist=True,
             separate=True,
+            libraries=frozenset(libraries_named(function)),
         )
         names = funcname(function) if names is None else names
         return self._dispatcher.start(self, function, rows, keywords, names, options, annotations)
@@ -407,7 +409,15 @@ class Client:
         """
         notices.check_keywords(ignored)
         options = self._options(
-            retries, timeout, speculate, side_effects, priority, modules, name, persist=True
+            retries,
+            timeout,
+            speculate,
+            side_effects,
+            priority,
+            modules,
+            name,
+            persist=True,
+            awaited=bool(wait),
         )
 
         def keep(dsk: Any, keys: Any) -> Any:

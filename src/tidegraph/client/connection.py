@@ -35,6 +35,7 @@ from tidegraph.protocol.wire import (
     StatusReport,
     Welcome,
 )
+from tidegraph.version import library_versions
 
 logger = logging.getLogger(__name__)
 
@@ -207,7 +208,7 @@ class Connection:
         self.ended("the client was closed")
 
     def hello(self) -> ClientHello:
-        return ClientHello(self._user)
+        return ClientHello(self._user, library_versions())
 
     def joined(self, welcome: Welcome) -> None:
         self._session = Session(self._dialer, welcome)

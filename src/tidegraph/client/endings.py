@@ -69,6 +69,12 @@ def explain(
             reason = "needs resources that only workers with other libraries have"
             advice = "give those workers the same libraries, or submit the steps separately"
             return TaskError(key, f"{reason} than those for the rest of its graph; {advice}")
+        case Ending.OTHER_LIBRARIES:
+            return ClusterError(
+                f"job {job} cannot go on: the workers that are left have other libraries than "
+                f"those that began it. It is not begun again, since {key!r} has run, and may have "
+                "had an effect or been read. Submit it again"
+            )
         case Ending.UNFETCHABLE:
             reason = f"worker {failed.amount} cannot take in the inputs of {key!r}"
             return ClusterError(f"{reason}, and no other could run it; see that worker's limits")

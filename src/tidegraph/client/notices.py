@@ -4,9 +4,6 @@ This happens in the thread that waits for a graph, where the user's own filters 
 apply, and where a blocked terminal holds up nobody else.
 """
 
-import functools
-import importlib.metadata
-import platform
 import sys
 import warnings
 from collections import deque
@@ -15,6 +12,7 @@ from typing import Any, Final, TypeVar
 
 from tidegraph.protocol.resources import format_resources
 from tidegraph.protocol.wire import Printed
+from tidegraph.version import library_versions
 
 _T = TypeVar("_T")
 
@@ -89,7 +87,8 @@ def check_versions(reports: deque[dict[str, str]]) -> None:
         differences = [
             f"{name} is {ours} here but {theirs} there"
             for name, theirs in sorted(versions.items())
-            if (ours := _version(name)) not in (None, theirs)
+            if name == "python" or name in sys.modules
+            if (ours := library_versions().get(name)) not in (None, theirs)
         ]
         if differences:
             message = f"a worker differs from this client: {'; '.join(differences)}"
@@ -102,16 +101,6 @@ def _drain(queue: deque[_T]) -> Iterator[_T]:
             yield queue.popleft()
         except IndexError:  # another waiting thread took it
             return
-
-
-@functools.cache
-def _version(name: str) -> str | None:
-    if name == "python":
-        return platform.python_version()
-    try:
-        return importlib.metadata.version(name)
-    except importlib.metadata.PackageNotFoundError:
-        return None
 
 
 def _category(name: str) -> type[Warning]:

@@ -49,7 +49,9 @@ class Options:
     archive: bytes  # of shipped modules
     speculate: bool = True
     side_effects: bool = True
+    libraries: frozenset[str] = frozenset()  # named by code that has been pickled already
     persist: bool = False
+    awaited: bool = False
     separate: bool = False  # a batch of futures' calls
     keep_seconds: float = 0.0  # set if it is detached
     name: str = ""
@@ -103,7 +105,7 @@ def launch(
         described = replace(described, fences=claims.for_executors())
 
     def parcels(graph: int) -> Iterator[upload.Parcel]:
-        yield upload.preamble_parcel(graph, described, first)
+        yield upload.preamble_parcel(graph, replace(described, submitted=time.time_ns()), first)
         yield from upload.structure_parcels(graph, compiled)
         for blob, data in blobs.items():
             yield from upload.blob_parcels(graph, blob, data)
@@ -131,10 +133,11 @@ def launch(
                 retries=options.retries,
                 timeout=options.timeout,
                 persist=options.persist,
+                awaited=options.awaited,
                 separate=options.separate,
                 keep_seconds=options.keep_seconds,
                 speculate=options.speculate,
-                environment=environment_of(library_versions()),
+                environment=_versions_of(first.libraries | options.libraries),
             )
             submit.tentative = True
             connection.post(remote.open, submit, _description(remote.graph, compiled, options))
@@ -184,6 +187,13 @@ def attach(connection: Connection, job: str | int) -> tuple[RemoteGraph, Plan]:
         return remote
 
     return connection.call(follow, Patience()), plan
+
+
+def _versions_of(libraries: frozenset[str]) -> dict[str, str]:
+    installed = library_versions()
+    return environment_of(
+        {x: installed[x] for x in ("python", *sorted(libraries)) if x in installed}
+    )
 
 
 def _description(graph: int, compiled: CompiledGraph, options: Options) -> Description:

@@ -23,6 +23,7 @@ class Ping(Record):
 
     sent: float
     heard: float
+    needed: bool = False  # if asked to leave, tell us, and work on for a while or until a ``Drain``
 
 
 class Peers(Record):
@@ -192,6 +193,7 @@ class Pong(Record):
     unreached: list[int] = []  # peers for which it has turned to the relay since then
     fetched: dict[int, tuple[int, int]] = {}  # by peer: bytes and microseconds of large fetches
     gathering: list[int] = []  # graphs with a run whose inputs are arriving, or have just arrived
+    notice: float = 0.0  # seconds until it must have gone, if it is putting off a drain
 
 
 class TaskReport(Record):

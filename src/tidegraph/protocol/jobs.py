@@ -49,7 +49,7 @@ class Submit(Record):
     timeout: float = 0.0  # seconds that a task may run for; 0 for no limit
     task_timeouts: list[tuple[int, float]] = []  # (task, seconds), overriding ``timeout``
     speculate: bool = True  # whether a task may be run again while its worker is only silent
-    environment: dict[str, str] = {}  # the client's versions of "python" and of libraries
+    environment: dict[str, str] = {}  # the client's versions of "python" and of what it names
     width: int = 0  # tasks in a typical level of the plan; 0 if there is no plan
     peak: int = 0  # the most values that a serial run in this order would hold
     exchanges: list[Exchange] = []
@@ -58,6 +58,7 @@ class Submit(Record):
     needy: bytes = b""  # int32 pairs: a task that is no import, and an index into ``needs``
     in_order: bool = False  # its tasks' order shows priorities, so roots start lowest first
     tentative: bool = False  # nothing is assigned before a ``Start``
+    awaited: bool = False  # with ``persist``: nothing need read it before it is complete
 
 
 class Structure(Record):
@@ -149,6 +150,7 @@ class Ending(enum.IntEnum):
     SPLIT_RESOURCES = 15  # only workers with other libraries have what ``task`` needs
     UNFETCHABLE = 16  # the workers that suit ``task``, such as ``amount``, cannot take its inputs
     RESULTS_DAMAGED = 17  # an earlier release saved them, so they cannot be made again
+    OTHER_LIBRARIES = 18  # only workers with those are left, and ``task`` may not be repeated
 
 
 class GraphFailed(Record):

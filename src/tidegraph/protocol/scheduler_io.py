@@ -61,6 +61,7 @@ class ClientJoined(Record):
     slots: int = 0  # the most that this user may fill, or 0 for no cap
     memory: int = 0  # likewise, the most bytes that their graphs may hold
     analyst: bool = False  # as opposed to an administrator
+    environment: dict[str, str] = {}  # as in ``WorkerJoined``
 
 
 class UserChanged(Record):

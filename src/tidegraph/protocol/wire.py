@@ -47,6 +47,7 @@ class WorkerHello(Record):
 
 class ClientHello(Record):
     user: str  # believed only from an administrator; an analyst is named by the credential
+    versions: dict[str, str] = {}  # of "python" and of libraries
 
 
 Hello = WorkerHello | ClientHello

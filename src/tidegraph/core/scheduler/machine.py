@@ -323,9 +323,9 @@ def _on_stopped(s: Cluster, w: Worker, report: control.Stopped) -> None:
 
 
 def _on_drain_ordered(s: Cluster, w: Worker, order: io.DrainOrdered) -> None:
-    w.grace = order.grace
-    s.outbox(w.id).append(control.Drain(order.grace))
-    membership.on_status_changed(s, w, control.StatusChanged(control.Status.DRAINING))
+    w.noticed, w.grace = True, order.grace
+    if w.status == control.Status.DRAINING or not w.needed:
+        membership.drain(s, w)
 
 
 # These may be recorded before the ``Finished`` reports that they follow, and so break up no batch.

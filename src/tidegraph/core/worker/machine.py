@@ -18,6 +18,9 @@ from tidegraph.protocol.worker_io import WorkerInstruction, WorkerStimulus
 Event = WorkerStimulus | SchedulerMessage
 
 _UNHURRIED: Final = (control.Finished, control.Copied)
+_WORKING_NOTICE: Final = (
+    2 / 3
+)  # of its grace, for a worker that is needed; the rest is to hand over
 
 
 class WorkerCore(WorkerState):
@@ -68,6 +71,8 @@ class WorkerCore(WorkerState):
 
     def _act(self) -> None:
         now = self.now
+        if now >= self.drain_at:
+            _begin_drain(self)
         for slot in self.slots:
             if slot.kill_at <= now:
                 self.counters["executors killed to cancel"] += 1
@@ -143,6 +148,7 @@ class WorkerCore(WorkerState):
     def _next_deadline(self) -> float:
         deadlines = [self.exit_at, self.spill_retry_at, self.throttled_since + memory.PAUSE_AFTER]
         deadlines += (self.starved_at, self.report_by, self.pleading_since + memory.PLEA_SECONDS)
+        deadlines.append(self.drain_at)
         for slot in self.slots:
             deadlines += (slot.kill_at, slot.inspect_at, slot.make_way_at)
         for link in self.backlogged.values():
@@ -156,7 +162,9 @@ def _on_ping(w: WorkerState, ping: control.Ping) -> None:
     w.reports.append(pong)
     until = ping.heard + w.settings.lease
     if until > w.lease_until:
-        w.lease_until = until
+        w.lease_until, w.needed = until, ping.needed
+        if w.drain_at != NEVER:
+            pong.notice = w.exit_at - w.now
         pong.gathering = running.gathering(w)
         if w.settings.durable:
             rejoining.settle(w, ping)
@@ -198,6 +206,14 @@ def _on_executed(w: WorkerState, news: worker_io.Executed) -> None:
 
 def _on_drain(w: WorkerState, drain: control.Drain | worker_io.DrainRequested) -> None:
     w.exit_at = min(w.exit_at, w.now + drain.grace)
+    if w.needed and type(drain) is worker_io.DrainRequested:
+        w.drain_at = min(w.drain_at, w.now + _WORKING_NOTICE * drain.grace)
+    else:
+        _begin_drain(w)
+
+
+def _begin_drain(w: WorkerState) -> None:
+    w.drain_at = NEVER
     if w.status != Status.DRAINING:
         memory.stand_down(w, Status.DRAINING)
 

@@ -273,6 +273,8 @@ class WorkerState:
         self.lease_until = -NEVER
         self.last_assignment = 0
         self.last_operation = 0
+        self.needed = False  # as in ``Ping``
+        self.drain_at = NEVER  # while that puts a drain off
         self.exit_at = NEVER
         self.exited = False
         self.wake_at = NEVER

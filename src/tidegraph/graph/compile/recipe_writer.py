@@ -39,6 +39,7 @@ class RecipeChunk(NamedTuple):
     blobs: list[tuple[int, bytes]]  # by id; a blob can be of any size
     preamble: bytes | None  # in the first chunk only; at most about 64 kB
     harmless: bool  # so far, the graph has only ``known_code``
+    libraries: frozenset[str]  # that it has named so far
 
 
 def write_recipes(
@@ -56,8 +57,9 @@ def write_recipes(
             new_blobs.append((blobs.names_blob_id(named), names))
             named += len(block)
         lengths = array("i", map(len, recipes)).tobytes()
-        data, harmless = b"".join(recipes), writer.pool.code.harmless
-        yield RecipeChunk(first, len(recipes), data, lengths, new_blobs, preamble, harmless)
+        data, code = b"".join(recipes), writer.pool.code
+        found = code.harmless, frozenset(code.libraries)
+        yield RecipeChunk(first, len(recipes), data, lengths, new_blobs, preamble, *found)
         first += len(recipes)
         size = min(2 * size, _MAX_CHUNK)
 

@@ -49,15 +49,33 @@ def is_known(code: object) -> bool:
     )
 
 
+def libraries_named(code: object) -> set[str]:
+    """The top-level modules that a function, a class or a module plainly needs."""
+    named = [code]
+    if isinstance(code, types.FunctionType):
+        named += map(code.__globals__.get, code.__code__.co_names)
+    modules = (
+        x.__name__ if isinstance(x, types.ModuleType) else x.__module__
+        for x in named
+        if issubclass(
+            type(x), types.ModuleType | types.FunctionType | types.BuiltinFunctionType | type
+        )
+    )
+    return {str(name).partition(".")[0] for name in modules}
+
+
 class Survey:
     """Of one graph, as it is pickled."""
 
     def __init__(self) -> None:
         self.harmless = True
-        self._known: dict[int, object] = {}  # by id
+        self.libraries: set[str] = set()
+        self._met: dict[int, object] = {}  # by id
 
     def meet(self, value: object) -> None:
-        for code in (type(value), value) if callable(value) else (type(value),):
-            if self.harmless and id(code) not in self._known:
-                self._known[id(code)] = code
-                self.harmless = is_known(code)
+        is_code = callable(value) or type(value) is types.ModuleType
+        for code in (type(value), value) if is_code else (type(value),):
+            if id(code) not in self._met:
+                self._met[id(code)] = code
+                self.libraries |= libraries_named(code)
+                self.harmless = self.harmless and (not callable(code) or is_known(code))

@@ -20,6 +20,7 @@ from tidegraph.runtime import confinement
 from tidegraph.runtime.confinement.shelter import Shelter
 from tidegraph.runtime.executor import libraries
 from tidegraph.runtime.executor import main as executor
+from tidegraph.runtime.executor.edits import edits
 from tidegraph.runtime.executor.messages import Descriptors, Start
 
 SET_PARENT_DEATH_SIGNAL: Final = 1
@@ -36,6 +37,7 @@ def preload(names: frozenset[str], policy: confinement.Policy | None = None) -> 
             vars(tempfile)["tempdir"] = None
     if names and len(os.listdir("/proc/self/task")) > 1:  # one might hold a lock as we fork
         os._exit(1)
+    edits.look()
     gc.freeze()  # or each executor's first collection would copy every page that they share
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)
 

@@ -260,6 +260,7 @@ class ModuleSwitcher:
             environment,
             settings=b"",
             fences=None,
+            submitted=0,
             classes=(),
             heirs=(),
             cleared=reloads(environment.cleared),

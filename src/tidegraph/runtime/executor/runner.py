@@ -26,6 +26,7 @@ from tidegraph.runtime.executor.begun import BegunFiles
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.current import CurrentTask
 from tidegraph.runtime.executor.early_reads import EarlyRead, EarlyReads
+from tidegraph.runtime.executor.edits import edits
 from tidegraph.runtime.executor.file_uses import Finish, Use
 from tidegraph.runtime.executor.handed import Handed
 from tidegraph.runtime.executor.journal import (
@@ -106,6 +107,7 @@ class Runner:
         self._graph = self._no_graph = _Graph(0, b"")
         self._task = self._assignment = 0
         self._recipe = b""
+        self._outdated = edits.outdated()  # in the fork server, so no other executor would do
         self._drawn: tuple[int, set[int]] = 0, set()  # a run, and the names that it has claimed
         self._late = False  # as in ``Batch``
         self._origins = origins.current = origins.Origins()
@@ -150,6 +152,8 @@ class Runner:
                 else:
                     channel.send(Raised(failure))
             elif type(message) is OpenGraph:
+                if self._assignment and not self._outdated and edits.outdated():
+                    return  # before its batch has begun, so no task is blamed
                 self._graphs[message.graph] = _Graph(message.graph, message.preamble)
             elif type(message) is CloseGraph:
                 self.read_ahead.forget()
@@ -230,6 +234,8 @@ class Runner:
                 stage = _RUNNING
                 result = call(recipe, inputs)
                 del inputs
+                if len(sys.modules) != edits.count:
+                    edits.look(self._graph.environment)
                 if randomness.opened or streams.watched:
                     streams.settle()
                 if (took := clock() - began) > BRIEF_SECONDS:
@@ -320,6 +326,8 @@ class Runner:
         if graph.opened is None or follows_others or (fences and fences.has_remote):
             listings.forget()  # another process may have written since
             cached_copies.is_behind = True
+        if self._outdated:
+            raise ImportError(f"{self._outdated} has changed since this worker started: restart it")
         if graph.opened is None:
             preamble, environment = unpack_preamble(graph.preamble)
             name = graph.id

@@ -51,6 +51,9 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
                 dict(w.machine.versions)["python"] for w in able if witness.is_answering(w.id)
             }
             return plan.versions["python"] not in pythons
+        case Ending.OTHER_LIBRARIES:
+            lent = not job.lent.isdisjoint(history.assignments[task])
+            return history.versions is None and (lent or history.may_have_had_effect(task))
         case Ending.OVER_CAP:
             witness = scheduler.witness
             user = witness.user(witness.histories[job.graph])

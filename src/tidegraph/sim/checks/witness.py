@@ -106,10 +106,14 @@ class History:
 
     def may_begin_again(self) -> bool:
         """It has not been announced, and none of its finished tasks is there for its effects."""
+        return not (self.announced or any(map(self.may_have_had_effect, self.fingerprints)))
+
+    def may_have_had_effect(self, task: int) -> bool:
         plan = self.job.plan
-        done = self.fingerprints.keys() - plan.imports.keys()
-        silent = any(plan.sizes[task] == NONE_SIZE for task in done)
-        return not (self.announced or silent or done & (plan.writes | plan.at_most_once))
+        known = plan.sizes[task] == NONE_SIZE or task in plan.writes or task in plan.at_most_once
+        return (
+            task in self.fingerprints and task not in plan.imports and (known or not plan.harmless)
+        )
 
     def is_needed(self, task: int) -> bool:
         job = self.job
@@ -438,6 +442,8 @@ class Witness:
             missed = [self._unanswered[x] for x in order.workers if x not in self.unlinked]
             quiet = all(count >= _FEWEST_UNANSWERED for count in missed)
             check(quiet, "a worker that answers is said to be silent:", order)
+        elif type(order) is control.Drain:
+            self.note_status(worker, control.Status.DRAINING)
         elif type(order) is control.Preempt:
             self._judge_preemption(order)
         elif type(order) is control.Grant:
@@ -530,6 +536,12 @@ class Witness:
         python = dict(machine.versions).get("python")
         check(plan.versions.get("python", python) == python, "the wrong Python for", plan)
         check(history.versions in (None, machine.versions), "two environments are mixed in", plan)
+        if history.former not in (None, machine.versions) and not history.called_done:
+            check(
+                history.may_begin_again() or history.changed,
+                "it goes on with other libraries:",
+                plan,
+            )
         if history.former not in (None, machine.versions) and history.may_begin_again():
             history.moved = max(self.runs)
             if history.completed_at == NEVER:

@@ -52,7 +52,7 @@ def _working(world: World) -> list[Worker]:
 
 
 def _idle(worker: Worker) -> list[float]:
-    """Since when its own slots have idled, less one for each extra slot that is using a processor."""
+    """Since when its own slots have idled, less one for each extra slot that is busy."""
     own, extra = worker.executors[: worker.machine.slots], worker.executors[worker.machine.slots :]
     idle = [x for x in own if x.batch is None][sum([x.batch is not None for x in extra]) :]
     since = max([x.idle_since for x in extra], default=-NEVER)
@@ -269,6 +269,7 @@ def _runnable(world: World, g: Graph, plan: Plan) -> list[int]:
         if task in g.lending.links:
             source, output = g.lending.imports[task]
             held_up = source.lending.doubted or output in source.copies.awaited
+            held_up = held_up or (source.lending.withheld and not source.reported)
             return source.running and source.state[output] == DONE and not held_up
         return g.state[task] == DONE
 

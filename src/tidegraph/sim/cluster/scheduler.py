@@ -177,7 +177,7 @@ class Scheduler(JudgedScheduler):
                 self.witness.unlinked.discard(worker)
             case io.LinkChanged(worker, False):
                 self.witness.unlinked.add(worker)
-            case io.DrainOrdered(worker):
+            case io.DrainOrdered(worker) if not self.core.workers[worker].needed:
                 self.witness.note_status(worker, control.Status.DRAINING)
             case io.ClientJoined(client):
                 self.sessions.add(client)

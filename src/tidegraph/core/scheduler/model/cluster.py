@@ -45,6 +45,7 @@ class Cluster:
         self.counters: Counter[str] = Counter()
 
         self.workers: dict[int, Worker] = {}
+        self.environments: list[dict[str, str]] = []  # of workers: versions, by library
         # By incarnation. Entry 0 stands for values that need no worker.
         self.responsive = bytearray(b"\x01")
         self.leaving = bytearray(1)  # dead or draining: values must move off it

@@ -137,6 +137,7 @@ class Lending:
     sealed: set[int] = field(default_factory=set)  # outputs that were read, or reported done
     # Those that were then rolled back: its fingerprint, and the changed value that it came from.
     doubted: dict[int, tuple[int, int]] = field(default_factory=dict)
+    withheld: bool = False  # no further output is lent for now; see ``policy.guards``
     retired: bool = False  # no further graph will import from it
     pruned: bool = False  # it was closed, and some output will never be made
     released: set[int] = field(default_factory=set)  # outputs that are not kept, for now
@@ -192,6 +193,7 @@ class Graph:
         self.submit = submit
         self.user = user
         self.client = client  # 0 once it has gone
+        self.installed: dict[str, str] = {}  # the versions that its client has
         self.footprint = submit.tasks * BYTES_PER_TASK + submit.edges * BYTES_PER_EDGE
         self.submitted_at = 0.0
         self.heard_at = 0.0  # when it was admitted, or more of it last arrived

@@ -31,12 +31,14 @@ class Worker:
     peer: Peer
     slots: int
     memory_limit: int
-    environment: tuple[tuple[str, str], ...]  # the versions of Python and of libraries
+    environment: int  # its place in ``Cluster.environments``
     heard: float  # its clock, at its last sign of life
     progress_at: float  # when it last finished a run, or was given one while it had none
     resources: dict[str, float] = field(default_factory=dict)
     status: Status = Status.ACTIVE
     grace: float = 0.0  # of a drain that was ordered
+    needed: bool = False  # for its libraries, so a drain may wait: see ``policy.environments``
+    noticed: bool = False  # a drain is waiting
     drain_ticket: int = 0  # packs up to this were written before its drain
     linked: bool = True
     isolated: bool = False  # from its peers, so it is given nothing; see ``policy.links``
@@ -103,5 +105,6 @@ class User:
 class Client:
     id: int
     user: User
+    environment: dict[str, str] = field(default_factory=dict)
     last_graph: int = 0
     failures: dict[int, GraphFailed] = field(default_factory=dict)  # that it may not have heard of

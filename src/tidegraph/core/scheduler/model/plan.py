@@ -5,8 +5,6 @@ from dataclasses import dataclass, field
 
 from tidegraph.core.scheduler.model.parties import NEVER, Share, User, Worker
 
-Environment = tuple[tuple[str, str], ...]
-
 
 @dataclass(eq=False)
 class Profile:
@@ -41,10 +39,10 @@ class Queues:
     served: set[int] = field(default_factory=set)  # workers that have been given some
     deserted: set[int] = field(default_factory=set)  # silent workers whose runs were taken back
     emptied: set[int] = field(default_factory=set)  # isolated workers whose values were given up
-    environment: Environment | None = None  # of the workers that may run them
+    environments: tuple[int, ...] = ()  # of the workers that may run them, once it has chosen
     unsuited_ticks: int = 0
     split_ticks: int = 0  # in which a task could run only in another
-    last_environment: Environment | None = None  # that it has had
+    versions: dict[str, str] | None = None  # of every library that it may have used
 
     retained: dict[int, None] = field(default_factory=dict)  # barriers; see ``policy.retention``
 
@@ -110,10 +108,11 @@ class Cuts:
     store_again_at: float = 0.0  # after storage has refused them, unless it is retired
     stored: bool = False  # its outputs were sent to storage, and no later round has replaced them
     looping: bool = False
-    guarding: bool = False  # it has had an importer; see ``policy.guards``
+    guarding: bool = False  # see ``policy.guards``
     guarded: dict[int, int] = field(default_factory=dict)  # the bytes of each, once it is made
     guarded_bytes: int = 0
-    sources_guarded: bool = False
+    uncopied: set[int] = field(default_factory=set)  # those of them that may have one copy
+    unguarded: bool = False  # some shared value has been left out
     superseded: bool = False  # and it has packs, which go once it is retired
 
 
@@ -150,7 +149,8 @@ class Pool:
     copy_at: float = NEVER  # when those are to be tried again, whatever the load
     copied_at: float = -NEVER
     copy_pause: float = 0.0
-    rings: dict[Environment, list[int]] = field(default_factory=dict)  # a worker for each slot
+    environments: list[int] = field(default_factory=list)  # of the workers that accept work
+    rings: dict[tuple[int, ...], list[int]] = field(default_factory=dict)  # see ``affinity.ring``
     members: list[Worker] = field(default_factory=list)  # those that accept work, in that order
     equipped: list[Worker] = field(default_factory=list)  # those of them that have resources
     positions: dict[int, int] = field(default_factory=dict)  # of each in that list

@@ -33,20 +33,20 @@ def make_rings(s: Cluster) -> None:
     pool.hosts = array("i", [0]) * (len(s.leaving) + 1)
     for w in pool.members:
         pool.hosts[w.id] = numbers[w.peer.host]
-    pool.rings = {}
-    for w in pool.members:
-        pool.rings.setdefault(w.environment, []).extend([w.id] * w.slots)
+    pool.environments, pool.rings = list(dict.fromkeys(w.environment for w in pool.members)), {}
 
 
-def ring(s: Cluster, g: Graph) -> list[int]:
-    """The worker of each slot that may run this graph's tasks."""
-    environment = g.queues.environment
-    return [] if environment is None else s.pool.rings.get(environment, [])
+def ring(s: Cluster, environments: tuple[int, ...]) -> list[int]:
+    """The worker of each slot that has one of these."""
+    if environments not in s.pool.rings:
+        workers = (w for w in s.pool.members if w.environment in environments)
+        s.pool.rings[environments] = [w.id for w in workers for _ in range(w.slots)]
+    return s.pool.rings[environments]
 
 
 def planned(s: Cluster, g: Graph, task: int) -> int:
     """A graph that is narrower than the ring has a part of it, and another graph another."""
-    slots = ring(s, g)
+    slots = ring(s, g.queues.environments)
     if not (slots and g.submit.width > 0):
         return NO_WORKER
     start = g.id * 40_503 if g.submit.width < len(slots) else 0
@@ -136,7 +136,7 @@ def queue_fresh(s: Cluster, g: Graph) -> None:
             queues.oversized.append(task)
             continue
         w = s.accepting.get(home(s, g, task)) if g.state[task] == READY else None
-        if w is None or w.environment != queues.environment:
+        if w is None or w.environment not in queues.environments:
             heappush(queues.shared, task)
         else:
             heappush(queues.homes.setdefault(w.id, []), task)

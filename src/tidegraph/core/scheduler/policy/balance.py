@@ -105,14 +105,14 @@ def _serve_guests(s: Cluster) -> None:
         graphs = [g for g in s.runnable.values() if g.user.name == user and not g.halted]
         for g in sorted(graphs, key=lambda g: fairness.rank(g, 0.0, 0.0)):
             w = s.accepting.get(worker)
-            if w and s.budget > 0 and w.environment == g.queues.environment:
+            if w and s.budget > 0 and w.environment in g.queues.environments:
                 most = limits.most_guest_runs(s, w, g)
                 if most and blocks.fill(s, w, g, most, most, stealing=True):
                     _classify(s, w)
 
 
 def _serve_in_turn(s: Cluster, workers: dict[int, Worker], sharing: bool) -> None:
-    for environment in s.pool.rings:
+    for environment in s.pool.environments:
         while s.runnable and s.budget > 0:
             w = next((w for w in workers.values() if w.environment == environment), None)
             if w is None:
@@ -145,9 +145,9 @@ def _serve(s: Cluster, w: Worker, sharing: bool) -> bool:
         if g.id not in s.runnable:
             continue
         queues = g.queues
-        if queues.environment is None:
+        if not queues.environments:
             environments.bind(s, g)
-        if not g.halted and w.environment == queues.environment:
+        if not g.halted and w.environment in queues.environments:
             seeds = _fair_part(s, w, g) if sharing else queues.count + stretches.roots_left(g)
             wanted = seeds or w.id in queues.following
             if g.barriers and not newcomers.is_veteran(s, g, w) and _veterans_suffice(s, g):

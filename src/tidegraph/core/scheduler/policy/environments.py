@@ -1,41 +1,73 @@
-"""Keeping each graph on workers of one environment: the same Python, and the same libraries.
+"""Keeping each graph to one version of Python, and of every library.
 
-So workers can be upgraded a few at a time. A graph stays with the old ones for as long as any is
-left. Only then does it move, to the most similar workers that have its Python. It begins
-again there, since other libraries may give other answers, unless it has had side effects.
+Nobody can tell what a task will import. So a graph takes the workers that are most like its client,
+and any others that have the libraries which it names, and no other version of anything.
+
+Workers can thus be upgraded a few at a time. A graph stays with the old ones for as long as any is
+left. Only then does it begin again on the others, or fail if that could repeat an effect. So the
+last old worker's drain waits for such a graph.
 """
 
 from collections import Counter
 
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.plan import Environment
-from tidegraph.core.scheduler.policy import resources, suiting
+from tidegraph.core.scheduler.policy import affinity, resources, suiting
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import PATIENT_TICKS
+from tidegraph.protocol.control import Status
 from tidegraph.protocol.jobs import Ending
 
 
 def bind(s: Cluster, g: Graph) -> None:
     """Among those with the client's Python: one with the resources, and most like its own."""
-    wanted, rings = g.submit.environment, s.pool.rings
-    python = wanted.get("python")
-    needs = g.submit.needs
+    queues, python = g.queues, g.submit.environment.get("python")
+    suitable = [
+        x for x in s.pool.environments if python in (None, s.environments[x].get("python", python))
+    ]
+    if len(suitable) > 1:
+        suitable.sort(key=lambda environment: _rank(s, g, environment))
+    if not suitable:
+        queues.environments = ()
+    elif suitable[0] not in queues.environments:
+        before, versions = queues.versions, s.environments[suitable[0]]
+        queues.environments, queues.versions = (suitable[0],), versions
+        if before and not _conflicts(before, versions):
+            queues.versions = before | versions
+        elif before and not commands.is_confirmed(g):
+            commands.begin_again(s, g)
+        _widen(s, g, suitable)
+
+
+def _rank(s: Cluster, g: Graph, environment: int) -> tuple[int, ...]:
+    needs, versions = g.submit.needs, s.environments[environment]
     if g.submit.separate:  # its calls have nothing to do with each other
         needs = [needs[index] for index in g.queues.needy] or needs
+    offers = [w.resources for w in s.pool.equipped if w.environment == environment]
+    return (
+        -sum([any(resources.covers(x, need) for x in offers) for need in needs]),
+        _conflicts(g.queues.versions or {}, versions) > 0,
+        all(w.noticed for w in s.pool.members if w.environment == environment),
+        len(g.submit.environment.items() - versions.items()),
+        _conflicts(g.installed, versions),
+        -len(affinity.ring(s, (environment,))),
+    )
 
-    def rank(environment: Environment) -> tuple[int, bool, int, int]:
-        offers = [w.resources for w in s.pool.equipped if w.environment == environment]
-        met = sum([any(resources.covers(x, need) for x in offers) for need in needs])
-        moving = environment != g.queues.environment
-        return -met, moving, len(wanted.items() - environment), -len(rings[environment])
 
-    suitable = [x for x in rings if python is None or dict(x).get("python", python) == python]
-    g.queues.environment = min(suitable, key=rank, default=None)
-    if g.queues.environment is not None:
-        before, g.queues.last_environment = g.queues.last_environment, g.queues.environment
-        if before not in (None, g.queues.environment) and not (g.submit.separate or g.reported):
-            commands.begin_again(s, g)
+def _conflicts(ours: dict[str, str], theirs: dict[str, str]) -> int:
+    return sum([name in theirs for name, _ in ours.items() - theirs.items()])
+
+
+def _widen(s: Cluster, g: Graph, environments: list[int]) -> None:
+    queues = g.queues
+    for environment in environments:
+        if queues.environments and environment not in queues.environments:
+            ours, theirs = queues.versions or {}, s.environments[environment]
+            named = g.submit.environment.keys() & s.environments[queues.environments[0]].keys()
+            if named <= theirs.keys() and not _conflicts(ours, theirs):
+                queues.environments += (environment,)
+                queues.versions = ours | theirs
+                s.unblocked[g.id] = g
 
 
 def _end_if_split(s: Cluster, g: Graph) -> None:
@@ -51,6 +83,7 @@ def _end_if_split(s: Cluster, g: Graph) -> None:
 
 def reconsider(s: Cluster, g: Graph) -> None:
     queues = g.queues
+    _widen(s, g, s.pool.environments)
     if queues.needy:
         s.unblocked[g.id] = g
         if not any(load.runs for load in g.loads.values()) and resources.unmet(s, g):
@@ -58,13 +91,34 @@ def reconsider(s: Cluster, g: Graph) -> None:
             _end_if_split(s, g)
         else:
             queues.split_ticks = 0
-    if queues.environment in s.pool.rings or not (g.tally.outputs_left and s.accepting):
+    is_served = any(x in queues.environments for x in s.pool.environments)
+    if is_served or not (g.tally.outputs_left and s.accepting):
         queues.unsuited_ticks = 0
-    elif not any(w.environment == queues.environment for w in s.workers.values()):
+    elif not any(w.environment in queues.environments for w in s.workers.values()):
         bind(s, g)
         s.unblocked[g.id] = g
-        queues.unsuited_ticks += queues.environment is None
+        queues.unsuited_ticks += not queues.environments
         if queues.unsuited_ticks >= PATIENT_TICKS // 2:
-            pythons = Counter(dict(w.environment)["python"] for w in s.accepting.values())
+            pythons = Counter(s.environments[w.environment]["python"] for w in s.accepting.values())
             digits = "".join(filter(str.isdecimal, pythons.most_common(1)[0][0]))
             s.fail(g, Ending.WRONG_PYTHON, amount=int(digits[:4] or 0))
+
+
+def pace_drains(s: Cluster) -> None:
+    """Once a tick. Those of a graph's last workers wait, if it could not move to the others."""
+    if len(s.environments) < 2:
+        return
+    working = [w for w in s.workers.values() if w.status != Status.DRAINING]
+    staying = {w.environment for w in working if not w.noticed}
+    bound = [
+        g.queues.environments
+        for g in s.graphs.values()
+        if g.tally.outputs_left and not (commands.is_confirmed(g) or g.failure)
+        if any(_conflicts(g.queues.versions or {}, s.environments[x]) for x in staying)
+        if commands.unrepeatable(g) >= 0
+    ]
+    for w in working:
+        own = [environments for environments in bound if w.environment in environments]
+        commands.set_needed(w, bool(own))
+        if w.noticed and not any(map(staying.isdisjoint, own)):
+            commands.drain(s, w)

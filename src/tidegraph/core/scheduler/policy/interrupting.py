@@ -116,7 +116,7 @@ def _may_use_a_slot(s: Cluster, g: Graph) -> bool:
 def _would_help(s: Cluster, needy: Graph, victim: _Run) -> bool:
     """Whether this run's slot, or one beside it, would bring the graph nearer to running."""
     w, g, run = victim
-    if w.environment != needy.queues.environment or w.id in s.pool.vacating:
+    if w.environment not in needy.queues.environments or w.id in s.pool.vacating:
         return False
     if not (_is_stoppable(victim) or guests.has_room(s, w, needy.user)):
         return False
@@ -142,7 +142,7 @@ def _free_slots(s: Cluster, waiting: list[Graph], slots: Counter[User], runs: li
     lasting, runs = list(filterfalse(_is_stoppable, runs)), list(filter(_is_stoppable, runs))
     helped, tried = set[User](), set[tuple[User, object]]()
     for needy in waiting:
-        kind = needy.user, (needy.queues.environment, bool(needy.attempts.interrupted))
+        kind = needy.user, (needy.queues.environments, bool(needy.attempts.interrupted))
         plain = not (suiting.has_only_particular(needy) or needy.any_flags & SIDE_EFFECTS)
         if needy.user in helped or (plain and kind in tried):
             continue

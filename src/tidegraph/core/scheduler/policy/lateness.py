@@ -38,7 +38,8 @@ def reconsider(s: Cluster) -> None:
 def _backlog(s: Cluster, prompt: list[Worker]) -> float:
     """Seconds that these workers need for the tasks that could run now."""
     graphs = s.runnable.values()
-    if not {g.queues.environment for g in graphs} <= {None, *(w.environment for w in prompt)}:
+    offered = {w.environment for w in prompt}
+    if any(g.queues.environments and offered.isdisjoint(g.queues.environments) for g in graphs):
         return NEVER
     if any(suiting.lacks_worker(g, prompt) for g in graphs):
         return NEVER

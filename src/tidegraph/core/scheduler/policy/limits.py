@@ -126,7 +126,7 @@ def enforce(s: Cluster) -> None:
         held[g.user] += g.tally.held_bytes
         for task in [*g.queues.oversized, *(heap[0] for heap in g.queues.needy.values())]:
             size = g.attempts.needs_memory.get(task, 0)
-            suited = [w for w in s.workers.values() if w.environment == g.queues.environment]
+            suited = [w for w in s.workers.values() if w.environment in g.queues.environments]
             if task in g.needs:
                 need = g.submit.needs[g.needs[task]]
                 suited = [w for w in suited if resources.covers(w.resources, need)]
@@ -243,8 +243,8 @@ def _end_those_with_only_full_workers(s: Cluster, held: Counter[User], judging: 
         if full and judging and g.tally.outputs_left and not g.halted:
             tasks = [x for x in suiting.particular(g) if _suits_any(full, g, x)]
             stuck = any(not _suits_any(others, g, task) for task in tasks)
-            environment = g.queues.environment
-            stuck |= environment in {w.environment for w in full} - {w.environment for w in others}
+            own = [w for w in s.workers.values() if w.environment in g.queues.environments]
+            stuck |= {w.status for w in own} == {Status.FULL}
         g.queues.full_ticks = g.queues.full_ticks + 1 if stuck else 0
         if g.queues.full_ticks >= PATIENT_TICKS and commands.may_be_ended(g):
             commands.end_for_room(s, g, Ending.NO_SPACE, g.tally.held_bytes or max(1, held.total()))

@@ -65,7 +65,7 @@ def doubtful_stall(s: Cluster, w: Worker) -> float:
 def tasks_to_steal(s: Cluster, w: Worker, g: Graph, victim: int, heap: list[int]) -> int:
     """How many of a victim's ready tasks would start sooner here, inputs and all. Take them."""
     other, half = s.accepting.get(victim), (len(heap) + 1) // 2
-    if other is None or other.environment != w.environment:
+    if other is None or other.environment not in g.queues.environments:
         return half
     if victim in s.touched and windows.has_room(s, other):
         return 0  # its own turn comes in this step

@@ -52,7 +52,7 @@ def covers(resources: dict[str, float], need: dict[str, float]) -> bool:
 
 def unmet(s: Cluster, g: Graph) -> list[dict[str, float]]:
     """The needs of ready tasks that none of the graph's workers could meet."""
-    workers = [w for w in s.workers.values() if w.environment == g.queues.environment]
+    workers = [w for w in s.workers.values() if w.environment in g.queues.environments]
     waiting = [x for x, heap in g.queues.needy.items() if any(g.state[y] == READY for y in heap)]
     needs = [g.submit.needs[index] for index in waiting]
     return [need for need in needs if not any(covers(w.resources, need) for w in workers)]

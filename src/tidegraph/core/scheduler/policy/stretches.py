@@ -80,7 +80,7 @@ def _set_aside(g: Graph, stretch: range) -> None:
 def _deal(s: Cluster, w: Worker, g: Graph, available: int) -> None:
     """Its part in a full crew: of the roots, or of the tasks, so that long branches are spread."""
     start, roots, peak = g.queues.dealt, g.roots, g.submit.peak
-    share = w.slots / max(w.slots, len(affinity.ring(s, g)) * g.crew.share)
+    share = w.slots / max(w.slots, len(affinity.ring(s, g.queues.environments)) * g.crew.share)
     count = share * len(roots)
     if peak > tuning.STREAMING_PEAK:
         count = min(count, max(tuning.FAMILY, share * peak))

@@ -14,7 +14,7 @@ from tidegraph.core.scheduler.policy import resources
 
 def could_run(w: Worker, g: Graph, task: int) -> bool:
     """If it had nothing else to do."""
-    if w.environment != g.queues.environment:
+    if w.environment not in g.queues.environments:
         return False
     equipped = task not in g.needs or resources.covers(w.resources, g.submit.needs[g.needs[task]])
     return equipped and g.attempts.needs_memory.get(task, 0) <= w.memory_limit

@@ -49,6 +49,7 @@ def observe_worker(s: Cluster, w: Worker, pong: Pong) -> None:
 def choose(s: Cluster, ticking: bool) -> None:
     if ticking:
         links.reconsider(s)
+        environments.pace_drains(s)
     if s.pool.roster != s.roster:
         s.pool.roster = s.roster
         affinity.make_rings(s)
@@ -79,8 +80,8 @@ def _take_news(s: Cluster, g: Graph) -> None:
         affinity.queue_fresh(s, g)
     if g.copies.exposed:
         replication.place_exposed(s, g)
-    guards.on_news(s, g)
     if g.submit.persist:
+        guards.on_news(s, g)
         generations.reconsider(s, g)
     if g.queues.retained and not g.tally.outputs_left:
         retention.trim(s, g)
@@ -104,5 +105,7 @@ def _tick(s: Cluster) -> None:
             cuts.tick(s, g)
             if g.cuts.storing or g.cuts.superseded:
                 generations.reconsider(s, g)
+            if g.cuts.guarding:
+                guards.reconsider(s, g)
             if g.queues.retained:
                 retention.trim(s, g)

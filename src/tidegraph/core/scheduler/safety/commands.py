@@ -22,7 +22,7 @@ from tidegraph.core.scheduler.safety import (
 )
 from tidegraph.core.scheduler.safety.copies import pin, unpin
 from tidegraph.core.scheduler.safety.doubling import copy_again, lacking_copies, make_room
-from tidegraph.core.scheduler.safety.imports import end_holds
+from tidegraph.core.scheduler.safety.imports import end_holds, withhold
 from tidegraph.core.scheduler.safety.keeping import (
     end_for_room,
     is_confirmed,
@@ -30,6 +30,7 @@ from tidegraph.core.scheduler.safety.keeping import (
     may_be_ended,
     may_write_off,
 )
+from tidegraph.core.scheduler.safety.membership import drain
 from tidegraph.core.scheduler.safety.moves import TO_UNCHECKED
 from tidegraph.core.scheduler.safety.orders import (
     assign,
@@ -38,7 +39,7 @@ from tidegraph.core.scheduler.safety.orders import (
     may_be_followed,
 )
 from tidegraph.core.scheduler.safety.reports import on_too_big
-from tidegraph.core.scheduler.safety.rollback import begin_again
+from tidegraph.core.scheduler.safety.rollback import begin_again, unrepeatable
 from tidegraph.core.scheduler.safety.shelving import free_workers
 from tidegraph.core.scheduler.safety.storage import await_larger_worker, delete_packs
 from tidegraph.protocol.control import Cancel, PeersSilent, Preempt, Retract, Running, TryLink
@@ -50,6 +51,7 @@ __all__ = [
     "begin_again",
     "copy_again",
     "delete_packs",
+    "drain",
     "end_for_room",
     "end_holds",
     "free_workers",
@@ -65,6 +67,8 @@ __all__ = [
     "on_too_big",
     "pin",
     "unpin",
+    "unrepeatable",
+    "withhold",
 ]
 
 
@@ -129,6 +133,11 @@ def isolate(s: Cluster, w: Worker, isolated: bool) -> None:
     membership.set_isolated(s, w, isolated)
     if isolated and w.load.runs:
         retract(s, w, whole=True)
+
+
+def set_needed(w: Worker, needed: bool) -> None:
+    """Whether a drain of this worker is to wait until policy lets it begin."""
+    w.needed = needed
 
 
 def keep(g: Graph, tasks: Ints) -> None:

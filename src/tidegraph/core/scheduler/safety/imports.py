@@ -35,8 +35,16 @@ def importable(source: Graph, task: int) -> bool:
         and bool(source.flags[task] & OUTPUT)
         and task not in source.lending.dropped
         and task not in source.copies.awaited
+        and (not source.lending.withheld or task in source.lending.sealed)
         and not (source.repairs.fenced or source.lending.doubted or source.failure)
     )
+
+
+def withhold(s: Cluster, source: Graph, withheld: bool) -> None:
+    """Have importers wait for the outputs that none has read yet, or stop that."""
+    if source.lending.withheld and not withheld:
+        wake_watchers(s, source, list(source.lending.watchers))
+    source.lending.withheld = withheld
 
 
 def wake_watchers(s: Cluster, source: Graph, outputs: list[int]) -> None:

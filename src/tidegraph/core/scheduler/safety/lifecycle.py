@@ -60,7 +60,7 @@ def on_client_joined(s: Cluster, joined: ClientJoined) -> None:
     user = s.users.setdefault(joined.user, User(joined.user))
     user.weight, user.slot_cap, user.memory_cap = joined.weight, joined.slots, joined.memory
     user.analyst = joined.analyst
-    s.clients[joined.client] = Client(joined.client, user)
+    s.clients[joined.client] = Client(joined.client, user, joined.environment)
     s.must_sync = True
 
 
@@ -101,7 +101,7 @@ def on_submit(s: Cluster, client: Client, submit: Submit) -> None:
     require(all(0 <= seconds <= LONGEST_TIMEOUT for seconds in timeouts), "an absurd timeout")
     client.last_graph = submit.graph
     g = s.graphs[submit.graph] = Graph(submit, client.user, client.id, s.state_column())
-    g.submitted_at = s.now
+    g.submitted_at, g.installed = s.now, client.environment
     g.copies.doubled = submit.persist and bool(s.settings.checkpoint_seconds)
     s.counters["graphs submitted"] += 1
     for listed in submit.imports:
@@ -233,6 +233,8 @@ def _start(s: Cluster, g: Graph) -> None:
     g.running = s.must_sync = True
     g.tally.outputs_left = len(g.outputs)
     s.unblocked[g.id] = g
+    if g.submit.persist:
+        s.stirred[g.id] = g
     imports.wake_watchers(s, g, list(g.lending.watchers))
     if g.closed:
         pruning.begin(s, g)

@@ -10,7 +10,7 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.safety import repair, rollback
 from tidegraph.core.scheduler.tuning import SILENT_TICKS, TICKS_PER_LEASE
-from tidegraph.protocol.control import Grant, PeersGone, Ping, Pong, Status, StatusChanged
+from tidegraph.protocol.control import Drain, Grant, PeersGone, Ping, Pong, Status, StatusChanged
 from tidegraph.protocol.scheduler_io import Dismiss, LinkChanged, Probe, WorkerJoined
 from tidegraph.protocol.views import DeathView
 
@@ -19,7 +19,9 @@ DEATHS_REMEMBERED: Final = 256
 
 
 def on_joined(s: Cluster, joined: WorkerJoined) -> None:
-    peer, environment = joined.peer, tuple(sorted(joined.environment.items()))
+    if joined.environment not in s.environments:
+        s.environments.append(joined.environment)
+    peer, environment = joined.peer, s.environments.index(joined.environment)
     w = Worker(
         peer.worker, peer, joined.slots, joined.memory_limit, environment, joined.sent, s.now
     )
@@ -65,6 +67,8 @@ def on_pong(s: Cluster, w: Worker, pong: Pong) -> None:
     w.heard = max(w.heard, pong.sent)
     w.memory, w.spilled, w.running = pong.memory, pong.spilled, pong.running
     w.gathering = pong.gathering
+    if pong.notice > 0:
+        w.noticed, w.grace = True, pong.notice
     age = s.now - pong.ping_sent
     # By then the next ping is on its way, so a worker that has caught up shows it at once.
     was_late = bool(w.lag)
@@ -99,6 +103,11 @@ def on_status_changed(s: Cluster, w: Worker, change: StatusChanged) -> None:
         s.counters["drains"] += 1
         _evacuate(s, w)
     _reassess(s, w)
+
+
+def drain(s: Cluster, w: Worker) -> None:
+    s.outbox(w.id).append(Drain(w.grace))
+    on_status_changed(s, w, StatusChanged(Status.DRAINING))
 
 
 def _evacuate(s: Cluster, w: Worker) -> None:
@@ -162,7 +171,7 @@ def tick(s: Cluster) -> None:
         if w.silent_ticks > TICKS_PER_LEASE + 1:
             dismiss(s, w, "its lease expired")
             continue
-        s.outbox(w.id).append(Ping(s.now, w.heard))
+        s.outbox(w.id).append(Ping(s.now, w.heard, w.needed))
         if w.silent_ticks > SILENT_TICKS:
             _reassess(s, w)
         if not w.linked:

@@ -48,22 +48,22 @@ def _count_lack_of_room(s: Cluster, w: Worker, g: Graph, tasks: list[int]) -> No
     """A worker that has no room for a task's inputs is active again once it has handed it back."""
     for task in tasks:
         g.attempts.no_room[task] = count = g.attempts.no_room.get(task, 0) + 1
-        if count >= PATIENT_TICKS and keeping.may_be_ended(g) and not _has_room(s, w, g, task):
+        if count >= PATIENT_TICKS and keeping.may_be_ended(g) and not _has_room(s, g, task):
             inputs = [g.size[x] for x in g.inputs_of(task)]
             inputs += [source.size[x] for source, x in g.imported_inputs(task)]
             s.fail(g, Ending.NO_SPACE, task if g.submit.separate else -1, amount=sum(inputs) or 1)
 
 
-def _has_room(s: Cluster, w: Worker, g: Graph, task: int) -> bool:
+def _has_room(s: Cluster, g: Graph, task: int) -> bool:
     """Whether some worker that suits it may: it has not been full since this graph came."""
     size = g.attempts.needs_memory.get(task, 0)
-    able = [x for x in _suited(s, w, g, task) if size <= x.memory_limit and not s.leaving[x.id]]
+    able = [x for x in _suited(s, g, task) if size <= x.memory_limit and not s.leaving[x.id]]
     return any(x.status != Status.FULL and x.full_at < g.submitted_at for x in able)
 
 
-def _suited(s: Cluster, like: Worker, g: Graph, task: int) -> list[Worker]:
+def _suited(s: Cluster, g: Graph, task: int) -> list[Worker]:
     need = g.submit.needs[g.needs[task]] if task in g.needs else {}
-    alike = [x for x in s.workers.values() if x.environment == like.environment]
+    alike = [x for x in s.workers.values() if x.environment in g.queues.environments]
     return [x for x in alike if all(x.resources.get(k, 0) >= n for k, n in need.items())]
 
 
@@ -89,7 +89,7 @@ def on_unreachable(s: Cluster, w: Worker, report: Unreachable) -> None:
 def _count_own_fault(s: Cluster, w: Worker, g: Graph, task: int) -> None:
     """This reader cannot take in the task's inputs, and their holders are not to blame."""
     g.attempts.bounces[task, w.id] = strikes = g.attempts.bounces.get((task, w.id), 0) + 1
-    able = [x.id for x in _suited(s, w, g, task) if not s.leaving[x.id]]
+    able = [x.id for x in _suited(s, g, task) if not s.leaving[x.id]]
     tried = (g.attempts.bounces.get((task, x), 0) >= MAX_STRIKES for x in able)
     if strikes >= PRECIOUS_STRIKES and all(tried) and g.failure is None:
         s.fail(g, Ending.UNFETCHABLE, task, amount=w.id)
@@ -166,7 +166,7 @@ def _largest_worker(s: Cluster) -> int:
 
 def _send_to_the_largest(s: Cluster, w: Worker, g: Graph, task: int) -> None:
     """So that a task is blamed only for what no worker that suits it could give."""
-    if (most := max([0, *(x.memory_limit for x in _suited(s, w, g, task))])) > w.memory_limit:
+    if (most := max([0, *(x.memory_limit for x in _suited(s, g, task))])) > w.memory_limit:
         g.attempts.needs_memory[task] = most
         g.attempts.outgrown.add(task)
 

@@ -35,21 +35,32 @@ def on_changed_value(s: Cluster, g: Graph, task: int) -> None:
         s.repairing[g.id] = g
 
 
-def begin_again(s: Cluster, g: Graph) -> None:
-    """Give up whatever a graph has made, except what cannot be replaced, as if it had been lost.
+def unrepeatable(g: Graph) -> int:
+    """A finished task that may have had an effect, or whose value has been lent. Otherwise -1."""
+    flags = view(g.flags)
+    finished = (view(g.fingerprint) != 0) & (flags & BARRIER == 0)
+    finished[columns.ints(g.lending.imports)] = False
+    if g.harmless:
+        lasting = (view(g.state) == DONE) & (view(g.size) == NONE_SIZE)
+        lasting[columns.ints(g.lending.sealed)] = True
+        finished &= lasting | (flags & SIDE_EFFECTS != 0)
+    return int(finished.argmax()) if finished.any() else -1
 
-    Not once it has changed the world. It would repeat that, or read what it has written since.
+
+def begin_again(s: Cluster, g: Graph) -> None:
+    """Give up whatever a graph has made, as if it had been lost.
+
+    It fails if it may have changed the world. It would repeat that, or read what it has written.
     """
+    if (task := unrepeatable(g)) >= 0:
+        s.fail(g, Ending.OTHER_LIBRARIES, task)
+        return
     state, flags = view(g.state), view(g.flags)
     fixed = np.zeros(len(state), bool)
     fixed[columns.ints(g.lending.imports)] = True
-    silent = (state == DONE) & (view(g.size) == NONE_SIZE) & (flags & BARRIER == 0) & ~fixed
-    if silent.any() or ((flags & SIDE_EFFECTS != 0) & (view(g.fingerprint) != 0)).any():
-        return
     s.counters["graphs begun again"] += 1
     for _, _, names in g.copies.saving.values():
         names[:] = [0] * len(names)
-    fixed[columns.ints(g.lending.sealed)] = True
     for task in ((state == RESTORING) & ~fixed).nonzero()[0].tolist():
         repair.unsave(s, g, task)
         repair.activate(s, g, task)

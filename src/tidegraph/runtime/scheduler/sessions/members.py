@@ -161,9 +161,8 @@ class Members:
         entry = ClientEntry(next(self._client_ids), token, principal, user.name)
         self._context.inbox.note(entry)
         analyst = principal.role is Role.ANALYST
-        self._context.inbox.post(
-            ClientJoined(entry.id, user.name, user.weight, user.slots, user.memory, analyst)
-        )
+        terms = user.name, user.weight, user.slots, user.memory, analyst
+        self._context.inbox.post(ClientJoined(entry.id, *terms, environment_of(hello.versions)))
         return self._client_session(entry)
 
     def _client_session(self, entry: ClientEntry) -> ClientSession:

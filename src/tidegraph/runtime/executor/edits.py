@@ -1,0 +1,75 @@
+"""Keep a graph from running two versions of a module that is edited or upgraded under a worker.
+
+Executors import at different times. So one that has an old version makes way for another before it
+takes up a new graph, and a task fails if it imports what has changed since its graph was submitted.
+The analyst's own modules are spared both if they were shipped, or are kept in an edition.
+"""
+
+import os
+import site
+import sys
+import sysconfig
+from collections.abc import Iterator
+from pathlib import Path
+from types import ModuleType
+from typing import Final
+
+from tidegraph.graph.recipes.environment import Environment
+from tidegraph.graph.recipes.sources import Version, version_of
+
+_SITES: Final = tuple(f"{x}/" for x in (*site.getsitepackages(), site.getusersitepackages()))
+_FIXED: Final = f"{sysconfig.get_path('stdlib')}/", f"{Path(__file__).parents[2]}/"
+
+
+class Edits:
+    """What one process has imported. An executor inherits the fork server's."""
+
+    def __init__(self) -> None:
+        self.count = 0  # of ``sys.modules``, at the last look
+        self._searched = tuple(f"{os.path.abspath(folder)}/" for folder in sys.path)
+        self._names: set[str] = set()
+        self._files: dict[str, dict[str, Version]] = {}  # by folder of libraries, or "" for none
+        self._sites = {folder: version_of(folder) for folder in _SITES}
+
+    def look(self, environment: Environment | None = None) -> None:
+        """Note what has been imported since. Raises if some of it is newer than this graph."""
+        watched, late = self._searched, []
+        if environment and not os.access(environment.edition, os.W_OK):
+            watched += tuple(f"{folder}/" for folder in environment.paths)
+        for file in self._new_files():
+            folder = next(filter(file.startswith, _SITES), "")
+            if folder or (file.startswith(watched) and not file.startswith(_FIXED)):
+                version = version_of(file)
+                if file.startswith(self._searched):  # see ``modules`` for the others
+                    version = self._files.setdefault(folder, {}).setdefault(file, version)
+                if environment and version and version[0] > environment.submitted > 0:
+                    late.append((file, folder))
+        for file, folder in late:
+            # Linking a library's file into another environment counts as a change to it.
+            if environment and max(version_of(folder or file)[:1]) > environment.submitted:
+                self.count, self._names = 0, set()  # so that the next task is refused too
+                raise ImportError(
+                    f"{file} has changed since this job was submitted, so its tasks could run two "
+                    "versions. Submit it again, or ship the module with modules="
+                )
+
+    def outdated(self) -> str:
+        """A file that has changed since this process imported it, if there is one."""
+        for folder, files in self._files.items():
+            listing = version_of(folder)
+            if not folder or listing != self._sites[folder]:  # as it is by any installer
+                for file, version in files.items():
+                    if version_of(file)[bool(folder) :] != version[bool(folder) :]:
+                        return file
+                self._sites[folder] = listing
+        return ""
+
+    def _new_files(self) -> Iterator[str]:
+        modules = sys.modules.copy()
+        new, self._names, self.count = modules.keys() - self._names, set(modules), len(modules)
+        for module in map(modules.__getitem__, new):
+            if type(module) is ModuleType and type(file := vars(module).get("__file__")) is str:
+                yield file
+
+
+edits: Final = Edits()
