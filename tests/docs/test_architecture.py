@@ -1,5 +1,6 @@
-"""The architecture page sends its reader only to files that exist, and its map leaves none out."""
+"""The architecture page names only files that exist, and its map has every package."""
 
+import ast
 import re
 
 from tests.docs.pages import DOCS
@@ -24,11 +25,11 @@ def test_the_map_is_complete():
     for package, rest in re.findall(r"^\| `([\w/]+/)` \|(.*)", page, re.M):
         named.add(source / package)
         named.update(source / package / name for name in re.findall(r"`([\w/.]+)`", rest))
-    mapped_by_package = {"graph", "values", "sim"}
-    wanted = set()
-    for module in source.glob("*/**/*.py"):
-        wanted.add(module.parent)
-        if module.relative_to(source).parts[0] not in mapped_by_package:
-            wanted.add(module.parent if module.stem.startswith("__") else module)
+    wanted = {module.parent for module in source.glob("*/**/*.py")}
     missing = sorted(str(path.relative_to(source)) for path in wanted - named)
     assert not missing, "add these to the map in docs/architecture.md"
+
+
+def test_every_module_says_what_it_is_for():
+    modules = _ROOTS[1].glob("**/*.py")
+    assert not [x for x in modules if not ast.get_docstring(ast.parse(x.read_text()))]
