@@ -194,6 +194,7 @@ class Pong(Record):
     fetched: dict[int, tuple[int, int]] = {}  # by peer: bytes and microseconds of large fetches
     gathering: list[int] = []  # graphs with a run whose inputs are arriving, or have just arrived
     notice: float = 0.0  # seconds until it must have gone, if it is putting off a drain
+    disk: int = -1  # as in ``MemorySampled``
 
 
 class TaskReport(Record):

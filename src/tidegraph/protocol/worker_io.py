@@ -131,6 +131,7 @@ class MemorySampled(Record):
     executors: list[int]
     generations: list[int]
     stalled: bool = False  # new executors hang as they start
+    disk: int = -1  # bytes that are free for spilling, or -1 if that is not known
 
 
 class DrainRequested(Record):

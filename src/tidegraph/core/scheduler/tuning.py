@@ -150,6 +150,17 @@ BUDDIES: Final = 6
 LINEAGE_DEPTH: Final = 16
 """A value that lies further than this from any that is safe is not cheap to remake."""
 
+# Room.
+
+ROOM_MEMORY_SHARE: Final = 0.4
+"""Of the workers' memory, for graphs' values. Spilling starts at 0.6, which includes executors."""
+ROOM_DISK_SHARE: Final = 0.7
+"""The same of their spill disks. Values are never spread quite evenly."""
+SLIGHT_ROOM_SHARE: Final = 0.01
+"""Of all that room. A graph that needs no more never waits for it."""
+ROOM_SECONDS: Final = 0.1
+"""Between looks at what graphs need. Loading fills only a few hundredths of memory meanwhile."""
+
 # Sharing.
 
 HEAD_START_MICROS: Final = 200_000

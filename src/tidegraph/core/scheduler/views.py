@@ -139,6 +139,8 @@ def explain(s: Cluster, graph: int, task: int) -> TaskView | None:
             reason = "its graph is rolling back a value that changed when it was recomputed"
         elif g.collecting:
             reason = "its graph's outputs were announced, and the client has not asked again"
+        elif g.deferred:
+            reason = "its graph waits until the workers have room for what it is going to hold"
         elif g.tentative:
             reason = "its client has yet to confirm the submission"
         elif task >= g.spooled:
@@ -242,6 +244,8 @@ class GraphWatch:
 def _graph_view(s: Cluster, g: Graph) -> GraphView:
     if not g.running:
         state = "arriving" if g.admitted else "queued"
+    elif g.deferred:
+        state = "queued"
     elif g.repairs.fenced:
         state = "rolling back"
     elif g.lending.pruned and not g.tally.outputs_left:

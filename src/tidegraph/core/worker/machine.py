@@ -158,7 +158,7 @@ class WorkerCore(WorkerState):
 
 def _on_ping(w: WorkerState, ping: control.Ping) -> None:
     runs = running.in_progress(w)
-    pong = control.Pong(ping.sent, w.now, w.memory_in_use(), w.spilled, runs)
+    pong = control.Pong(ping.sent, w.now, w.memory_in_use(), w.spilled, runs, disk=w.disk)
     w.reports.append(pong)
     until = ping.heard + w.settings.lease
     if until > w.lease_until:

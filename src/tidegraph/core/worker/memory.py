@@ -283,7 +283,7 @@ def _lose_spilled(w: WorkerState, values: list[Value]) -> None:
 
 
 def on_memory_sampled(w: WorkerState, sample: MemorySampled) -> None:
-    w.overhead = sample.overhead
+    w.overhead, w.disk = sample.overhead, sample.disk
     if sample.stalled != w.stalled:
         w.stalled = sample.stalled
         if w.throttled_since == NEVER or w.status == Status.ACTIVE:

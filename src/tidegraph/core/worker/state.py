@@ -309,6 +309,7 @@ class WorkerState:
         self.incoming = 0  # bytes wanted, being fetched or being loaded
         self.pinned = 0
         self.spilled = 0
+        self.disk = -1  # as in ``MemorySampled``
         self.overhead = 0
         self.spillable: dict[int, Value] = {}  # in memory and unpinned, least recently used first
         self.surplus: dict[int, Value] = {}

@@ -580,7 +580,11 @@ class Incarnation:
         overhead += self._executors.shrink_to(int(_IDLE_EXECUTORS_SHARE * free), room)
         generations = [slot.generation for slot in self._slots]
         sample = io.MemorySampled(
-            overhead, executors, generations, any(x.stalled for x in self._slots)
+            overhead,
+            executors,
+            generations,
+            any(x.stalled for x in self._slots),
+            self._store.free_disk,
         )
         if differs(sample, self._sample, self._limit):
             self._sample = sample

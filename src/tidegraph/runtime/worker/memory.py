@@ -63,5 +63,7 @@ def differs(new: MemorySampled, old: MemorySampled | None, memory_limit: int) ->
     """Whether a sample is worth a step and a line in the event log."""
     if old is None or new.generations != old.generations or new.stalled != old.stalled:
         return True
+    if abs(new.disk - old.disk) > max(new.disk, old.disk) // 16:
+        return True
     pairs = zip([new.overhead, *new.executors], [old.overhead, *old.executors], strict=True)
     return sum(abs(now - then) for now, then in pairs) > min(memory_limit // 100, 32 << 20)

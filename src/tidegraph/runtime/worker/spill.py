@@ -7,6 +7,7 @@ memory, one for each block, so that any block can be checked without reading the
 
 import contextlib
 import os
+import shutil
 import tempfile
 import time
 import weakref
@@ -98,6 +99,12 @@ class SpillWriter:
         self._folder = folder
         self._dispose = dispose
         self._newest: Callable[[], _File | None] = lambda: None
+        self.free = -1  # bytes, as last measured
+
+    def measure(self) -> None:
+        folder = (self._folder or Path(tempfile.gettempdir())).absolute()
+        with contextlib.suppress(OSError):
+            self.free = shutil.disk_usage(next(filter(Path.exists, (folder, *folder.parents)))).free
 
     def write(self, values: dict[int, Stored], is_held: Callable[[int], bool]) -> dict[int, Place]:
         """Write all of them, or raise ``OSError``. One that is no longer held is given up."""

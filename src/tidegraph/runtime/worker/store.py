@@ -40,6 +40,7 @@ _READ_PATIENCE: Final = 10.0
 _HOPELESS_LEASES: Final = 3  # a worker that stood still would have lost everything after one
 _USUAL_LEASE: Final = 15.0
 _REMINDER_SECONDS: Final = 1.0
+_MEASURE_SECONDS: Final = 0.5
 _HUNG: Final = OSError("it has stopped answering")
 
 _Read = tuple[int, Place, int, memoryview]  # a value, its place, an offset, and room to fill
@@ -95,6 +96,7 @@ class Store:
         self._readers = Threads[set[int]](2, "tidegraph-load", _READ_PATIENCE)
         self._put_off: dict[int, list[int]] = {}  # spills that wait for the disk to answer a read
         self._ticked_at = self._reminded_at = self._stalled_for = 0.0
+        self._measured_at = 0.0
         self._closed = False
         self._spill_failing = False
 
@@ -102,6 +104,15 @@ class Store:
     def has_spilled(self) -> bool:
         """Whether any value is on disk now."""
         return bool(self._disk)
+
+    @property
+    def free_disk(self) -> int:
+        """As in ``MemorySampled``."""
+        return self._files.free
+
+    def _measure(self, _: Callable[[], None]) -> dict[int, Place]:
+        self._files.measure()
+        return {}
 
     def limit_spares(self, room: int) -> None:
         """Keep freed segments for reuse only as far as there is room, or else just a few.
@@ -129,6 +140,9 @@ class Store:
         self._writer.tick(elapsed)
         if self._writer.stalled:
             self._writer.cancel()
+        elif now >= self._measured_at + _MEASURE_SECONDS:
+            self._measured_at = now
+            self._writer.start([], self._measure)
         if self._readers.stalled:
             self._bear_stall(now, elapsed)
         else:

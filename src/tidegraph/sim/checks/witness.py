@@ -766,6 +766,12 @@ class Witness:
                 sound = drains and self.is_answering(worker) and not self.accused[worker]
                 check(not sound, "a drain gives up the only reachable copy:", name)
 
+    def _may_make_way(self, history: History) -> bool:
+        statuses = {self.statuses.get(x, control.Status.ACTIVE) for x in self._scheduler.ledgers}
+        is_full = control.Status.FULL in statuses and control.Status.ACTIVE not in statuses
+        others = (h for h in self.histories.values() if h is not history and not h.job.removed)
+        return is_full and history.job.plan.harmless and any(others)
+
     def _judge_releases(self) -> None:
         """The last copy of a value that is still needed may go only if it is spoilt or suspect."""
         released, self._released = self._released, {}
@@ -776,9 +782,8 @@ class Witness:
             self._judge_hand_over(name, workers)
             remote = all(self._is_suspect(x) or self.may_be_isolated(x) for x in workers)
             if (
-                remote
+                ((remote and self._may_speculate(name)) or self._may_make_way(history))
                 and not self.holders(name)
-                and self._may_speculate(name)
                 and history.may_lose_values()
             ):
                 self._written_off.add(name)

@@ -46,6 +46,9 @@ class Worker(JudgedWorker):
         self._outages = 0
         self._uploads: list[tuple[float, Uploaded]] = []  # to send again after a restart
 
+        self.store.capacity = machine.disk
+        if machine.disk >= 0:
+            self.sample_soon()
         scheduler.workers[self.id] = self
         peer = control.Peer(self.id, machine.name, machine.host)
         versions = dict(machine.versions)
@@ -129,7 +132,13 @@ class Worker(JudgedWorker):
         self._sampling = False
         sizes = [executor.memory() for executor in self.executors]
         generations = [executor.generation for executor in self.executors]
-        self.post(io.MemorySampled(self.memory_limit // 50, sizes, generations))
+        self.post(
+            io.MemorySampled(
+                self.memory_limit // 50, sizes, generations, disk=self.store.free_disk()
+            )
+        )
+        if self.store.capacity >= 0:
+            self.sample_soon()
 
     def is_stale(self, stimulus: Any) -> bool:
         kind = type(stimulus)

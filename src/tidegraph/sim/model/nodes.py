@@ -41,6 +41,7 @@ class Machine:
     memory_limit: int = 16 << 30
     clock_offset: float = 0.0
     versions: tuple[tuple[str, str], ...] = ()  # of Python and of libraries
+    disk: int = -1  # bytes for spilling, or -1 for no limit
 
 
 class SchedulerNode(Driver):

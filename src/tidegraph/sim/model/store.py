@@ -18,9 +18,14 @@ class Store:
         self.disk: dict[int, Datum | None] = {}  # None if the file is damaged
         self.writing: dict[int, list[int]] = {}  # by spill, until the core has heard of its end
         self.full = False
+        self.capacity = -1  # as in ``Machine``
         self.slowness = 0.0  # seconds added to each use of the disk
         self._worker = worker
         self._begin = begin  # told the name of each operation on the disk
+
+    def free_disk(self) -> int:
+        used = sum([value.size for value in self.disk.values() if value])
+        return -1 if self.capacity < 0 else max(0, self.capacity - used)
 
     def is_empty(self) -> bool:
         return not (self.recipes or self.memory or self.disk)
@@ -48,9 +53,12 @@ class Store:
         self._worker.after(self._seconds(values), self._spilled, spill.spill, values)
 
     def _spilled(self, spill: int, values: dict[int, Datum]) -> None:
-        if not self.full:
+        size = sum([value.size for value in values.values()])
+        fits = not (self.full or 0 <= self.free_disk() < size)
+        self._worker.world.disk_filled |= not fits
+        if fits:
             self.disk.update({name: v for name, v in values.items() if name in self.memory})
-        self._worker.post(io.Spilled(spill, not self.full))
+        self._worker.post(io.Spilled(spill, fits))
 
     def load(self, load: io.Load) -> None:
         check(all(name in self.disk for name in load.values), "not on disk to load:", load)

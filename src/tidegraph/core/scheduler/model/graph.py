@@ -24,7 +24,7 @@ import numpy as np
 
 from tidegraph.core.scheduler.model.columns import Ints, Mask, StateColumn, ints, view
 from tidegraph.core.scheduler.model.parties import NEVER, Load, Share, User
-from tidegraph.core.scheduler.model.plan import Crew, Cuts, Profile, Queues
+from tidegraph.core.scheduler.model.plan import Crew, Cuts, Profile, Queues, Room
 from tidegraph.protocol.control import Directory
 from tidegraph.protocol.jobs import GraphFailed, Submit
 from tidegraph.protocol.names import OUTPUT, SIDE_EFFECTS, SPLIT
@@ -200,6 +200,7 @@ class Graph:
         self.admitted = False
         self.running = False  # the structure is whole and checked
         self.tentative = submit.tentative  # its client may yet say that it was refused
+        self.deferred = False  # it waits for room on the workers
         self.closed = False
         self.failure: GraphFailed | None = None
         self.spooled = 0  # tasks below this have recipes
@@ -249,6 +250,7 @@ class Graph:
         self.profile = Profile(zeros.copy(), zeros.copy(), zeros.copy(), zeros.copy())
         self.queues = Queues()
         self.crew = Crew()
+        self.room = Room()
         self.cuts = Cuts()
         self.share = Share()
 
@@ -337,4 +339,10 @@ class Graph:
         lost since could repeat a write behind its back, so that waits until the client asks.
         """
         awaits_client = self.collecting or self.unattended or self.tentative
-        return awaits_client or self.repairs.fenced or self.pruning or bool(self.failure)
+        return (
+            awaits_client
+            or self.deferred
+            or self.repairs.fenced
+            or self.pruning
+            or bool(self.failure)
+        )

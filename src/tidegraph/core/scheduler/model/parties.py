@@ -55,6 +55,7 @@ class Worker:
     lag: float = 0.0  # how late that answer was, if it was too late
     memory: int = 0
     spilled: int = 0
+    disk: int = -1
     running: list[Running] = field(default_factory=list)
     gathering: list[int] = field(default_factory=list)  # graphs; see ``Pong``
 

@@ -66,6 +66,18 @@ class Crew:
 
 
 @dataclass(eq=False)
+class Room:
+    """What a graph needs of the workers' memory and disks. See ``policy.room``."""
+
+    peak: int = 0  # bytes, as last forecast
+    forecast_at: float = -NEVER
+    measured: int = 0  # groups, then
+    unforeseeable: bool = False  # it has had to make way, so it goes on only by itself
+    admitted: bool = False
+    changed_at: float = -NEVER  # when it last began or ceased to wait
+
+
+@dataclass(eq=False)
 class Cut:
     """Values from which all that a graph had yet to do could be made, when the cut was taken."""
 
@@ -169,6 +181,7 @@ class Pool:
     longest_booking: dict[int, float] = field(default_factory=dict)  # of one theft, on each
     shared_at: float = -NEVER  # when graphs' shares were worked out; see ``policy.crews``
     balance_at: float = NEVER
+    room_at: float = 0.0  # when to look at that again; see ``policy.room``
     speculate_at: float = 0.0
     # By worker, a number for its machine. 0 if it is not accepting, as in the last place.
     hosts: "array[int]" = field(default_factory=lambda: array("i", [0]))

@@ -8,7 +8,15 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER, User, Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE
-from tidegraph.core.scheduler.policy import cuts, generations, guards, guests, resources, suiting
+from tidegraph.core.scheduler.policy import (
+    cuts,
+    generations,
+    guards,
+    guests,
+    resources,
+    room,
+    suiting,
+)
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import (
     PATIENT_TICKS,
@@ -274,6 +282,8 @@ def _relieve_full_cluster(s: Cluster, held: Counter[User]) -> None:
     graphs = list(filter(commands.may_be_ended, s.graphs.values()))
     if any(g.tally.outputs_left for g in graphs):
         s.pool.full_ticks = 0
+        if room.make_way(s, graphs):
+            return
         largest = max(graphs, key=lambda g: (held[g.user] / g.user.weight, g.tally.held_bytes))
         amount = largest.tally.held_bytes or max(1, held.total())
         commands.end_for_room(s, largest, Ending.NO_SPACE, amount)

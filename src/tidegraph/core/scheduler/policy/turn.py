@@ -24,6 +24,7 @@ from tidegraph.core.scheduler.policy import (
     replication,
     reserving,
     retention,
+    room,
     windows,
 )
 from tidegraph.core.scheduler.safety import commands
@@ -60,6 +61,8 @@ def choose(s: Cluster, ticking: bool) -> None:
         _tick(s)
     if commands.take_filled(s):
         limits.relieve_at_once(s)
+    if s.now >= s.pool.room_at:
+        room.reconsider(s)
     while s.unblocked:
         balance.offer(s, s.unblocked.popitem()[1])
     for g in list(s.stirred.values()):

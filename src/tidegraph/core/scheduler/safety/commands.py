@@ -135,6 +135,13 @@ def isolate(s: Cluster, w: Worker, isolated: bool) -> None:
         retract(s, w, whole=True)
 
 
+def defer(s: Cluster, g: Graph, deferred: bool) -> None:
+    """Assign none of a graph's tasks for now. Or undo that."""
+    s.counters["waits for room"] += deferred
+    g.deferred = deferred
+    s.unblocked[g.id] = g
+
+
 def set_needed(w: Worker, needed: bool) -> None:
     """Whether a drain of this worker is to wait until policy lets it begin."""
     w.needed = needed
@@ -258,3 +265,12 @@ def give_up_copies(s: Cluster, g: Graph, tasks: list[int]) -> None:
             assert silent or s.workers[g.holder[task]].isolated
             s.counters["silent outputs given up" if silent else "isolated values given up"] += 1
             reports.remove_copy(s, g, task, g.holder[task])
+
+
+def give_up_values(s: Cluster, g: Graph) -> None:
+    """Free the room that a graph takes. What it still needs is made again."""
+    assert g.harmless and may_write_off(g)
+    s.counters["graphs that made way"] += 1
+    for task in ((view(g.state) == DONE) & (view(g.holder) != NO_WORKER)).nonzero()[0].tolist():
+        if g.state[task] == DONE:
+            repair.do_without(s, g, task)

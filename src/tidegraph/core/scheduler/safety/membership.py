@@ -66,7 +66,7 @@ def on_pong(s: Cluster, w: Worker, pong: Pong) -> None:
     silence, w.silent_ticks = w.silent_ticks, 0
     w.heard = max(w.heard, pong.sent)
     w.memory, w.spilled, w.running = pong.memory, pong.spilled, pong.running
-    w.gathering = pong.gathering
+    w.gathering, w.disk = pong.gathering, pong.disk
     if pong.notice > 0:
         w.noticed, w.grace = True, pong.notice
     age = s.now - pong.ping_sent

@@ -140,7 +140,7 @@ class Causes:
             return f"workers ran short of memory, and {written}{waiting}"
         if cause == SHARE:
             if self._whole[SHARE] > self._idle[SHARE] / max(slots, 1):
-                return "it waited for a worker to join, or for the scheduler to have room for it"
+                return "it waited for a worker to join, or for the cluster to have room for it"
             if 2 * self._unequipped > self._idle[SHARE]:
                 return "its tasks asked for resources, and too few workers had them free"
             if self._cap:

@@ -1,0 +1,86 @@
+"""Jobs that each fit, and together overfill the workers' memory and disks, take turns."""
+
+import pytest
+
+from tidegraph.core.scheduler import views
+from tidegraph.protocol.jobs import Ending
+from tidegraph.sim.cluster.world import World
+from tidegraph.sim.model.environment import Conditions
+from tidegraph.sim.model.nodes import Machine
+from tidegraph.sim.model.plans import Plan
+
+MB = 1 << 20
+
+
+def cluster(disk=400 * MB):
+    world = World(Conditions(audit_stride=200))
+    for n in range(4):
+        world.add_worker(Machine(f"w{n}", f"host{n}", memory_limit=1000 * MB, disk=disk))
+    world.run_for(2.0)
+    return world
+
+
+def two_passes(name, chunks=40, **options):
+    """Each load is read by its part of a mean, and again once the mean is known."""
+    inputs = [x for n in range(chunks) for x in ([], [2 * n])]
+    inputs.append(list(range(1, 2 * chunks, 2)))
+    inputs += [[2 * n, 2 * chunks] for n in range(chunks)]
+    groups = [0, 1] * chunks + [2] + [3] * chunks
+    sizes = [8 if group else 16 * MB for group in groups]
+    return Plan(name, inputs, [0.05] * len(inputs), sizes, groups, **options)
+
+
+def exchange(name, chunks=40, **options):
+    inputs = [[]] * chunks + [list(range(chunks))] + [[chunks]] * chunks
+    groups = [0] * chunks + [1] + [2] * chunks
+    sizes = [8 if group else 16 * MB for group in groups]
+    parts = {chunks: {chunks + 1 + n: n for n in range(chunks)}}
+    return Plan(name, inputs, [0.05] * len(inputs), sizes, groups, exchanges=parts, **options)
+
+
+def finish(world, plans):
+    began, jobs = world.now, [world.add_client(plan.name).submit(plan) for plan in plans]
+    while not all(job.outcome for job in jobs) and world.now < began + 600:
+        world.run_for(0.1)
+    return jobs, world.now - began
+
+
+@pytest.mark.parametrize("kind", [two_passes, exchange])
+def test_twenty_jobs_take_little_longer_than_three_at_a_time(kind):
+    jobs, seconds = finish(cluster(), [kind(f"u{n}", harmless=False) for n in range(21)])
+    assert {job.outcome for job in jobs} == {"answered"}
+    assert max(max(job.starts) for job in jobs) == 1
+    assert seconds < 1.3 * 7 * finish(cluster(), [kind(f"u{n}") for n in range(3)])[1]
+
+
+def test_a_small_job_does_not_wait_in_line_and_those_that_do_say_so():
+    world = cluster()
+    large = [world.add_client(f"u{n}").submit(two_passes(f"u{n}")) for n in range(20)]
+    world.run_for(5.0)
+    core = world.scheduler.core
+    (*_, last) = (x for x in views.status(core).graphs if x.state == "queued")
+    assert "have room" in views.explain(core, last.graph, last.tasks - 1).reason
+    (small,), seconds = finish(world, [two_passes("small", chunks=1)])
+    assert small.outcome == "answered" and seconds < 1 and not all(job.outcome for job in large)
+
+
+def test_nothing_waits_where_the_disks_are_large():
+    world = cluster(disk=100_000 * MB)
+    finish(world, [two_passes(f"u{n}") for n in range(10)])
+    assert not world.scheduler.core.counters["waits for room"]
+
+
+def test_only_a_job_that_cannot_fit_alone_fails():
+    plans = [two_passes("a"), two_passes("vast", 500), two_passes("b"), two_passes("c")]
+    (first, vast, *others), _ = finish(cluster(), plans)
+    assert vast.failure.ending == Ending.NO_SPACE
+    assert {job.outcome for job in (first, *others)} == {"answered"}
+
+
+def test_a_job_makes_way_if_the_disks_fail_after_it_was_admitted():
+    world = cluster(disk=100_000 * MB)
+    for worker in world.living_workers():
+        worker.store.full = True
+    jobs, _ = finish(world, [two_passes(f"u{n}", 100) for n in range(4)])
+    assert {job.outcome for job in jobs} == {"answered"}
+    assert world.scheduler.core.counters["graphs that made way"]
