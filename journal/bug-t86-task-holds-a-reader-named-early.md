@@ -15,3 +15,6 @@
 **Cost.** None.
 
 **What that caused.** Another tester's decorator copied a diverted function's keyword defaults, was taken for it, and was dropped. The code must now be the diversion's too (`decorator_of_an_early_alias_is_dropped.py`).
+
+**Closed since:** see [hooks](hooks-only-when-needed.md). Both tests must now pass.
+A task still cannot return `dask.dataframe.read_csv` itself, but nor can plain `cloudpickle` copy it.

@@ -170,7 +170,9 @@ def run(script, arguments, logs, seconds):
         process = subprocess.Popen(
             [*own_network(script.name), sys.executable, script, *arguments],
             cwd=folder,
-            env=os.environ | {"PATH": PATH, "PYTHONDONTWRITEBYTECODE": "1", "BUG_LOGS": str(logs)},
+            env=os.environ
+            | {"PATH": PATH, "PYTHONDONTWRITEBYTECODE": "1", "BUG_LOGS": str(logs)}
+            | {"TIDEGRAPH_READ_ONLY": str(HERE)},
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,

@@ -40,8 +40,9 @@ def lab(tmp_path_factory, outside):
 
 @contextlib.contextmanager
 def refused():
-    with pytest.raises(TaskError, match="--data"):
+    with pytest.raises(TaskError) as raised:
         yield
+    assert "--data" in str(raised.value)
 
 
 def test_declared_folders_can_be_used(lab, outside):

@@ -8,7 +8,7 @@ import types
 
 import pytest
 
-from tests.bugs.marks import BugShows, expect, open_bug
+from tests.bugs.marks import BugShows, expect
 from tidegraph.graph.recipes.library_hooks import Hooks
 
 
@@ -60,13 +60,11 @@ def diverted(hooked):
     return original
 
 
-@open_bug("T86: its code takes any arguments")
 def test_a_diverted_function_lists_its_arguments(diverted):
     assert list(inspect.signature(diverted).parameters) == ["path"]
     expect(inspect.getfullargspec(diverted).args == ["path"], "it lists none")
 
 
-@open_bug("T86: its wrapper has its name")
 def test_a_diverted_function_can_be_pickled_plainly(diverted):
     try:
         pickle.dumps(diverted)

@@ -1,7 +1,7 @@
 """Where Dask would lose ``at_most_once``: see ``kept_marks``.
 
 A graph may be built before any client is open, so these act once ``tidegraph`` is imported,
-which Dask does through ``tidegraph_dask_plugin``. That must not import Dask.
+which ``tidegraph_dask_plugin`` does at the first mark. That must not import Dask.
 """
 
 from typing import Any, Final
@@ -38,4 +38,4 @@ _BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
     ),
     "dask.dataframe.dask_expr._rolling": {"Rolling.apply": _applying},
 }
-hooks: Final = Hooks(_BY_MODULE)
+hooks: Final = Hooks(_BY_MODULE, diverts=True)

@@ -24,7 +24,6 @@ import enum
 import functools
 import io
 import marshal
-import operator
 import pickle
 import struct
 import sys
@@ -65,7 +64,6 @@ ATOMS: Final = SCALARS | {str, bytes}
 
 _PREFIX: Final = struct.Struct("<BI")
 _SHORT: Final = 64
-_WRAPPER: Final = "_tidegraph_wrapper"  # of a function that ``library_hooks`` has diverted
 
 Piece = bytes | memoryview
 
@@ -158,9 +156,6 @@ class ValuePickler(cloudpickle.Pickler):  # type: ignore[misc]
             return causes.attach(obj, reduced, encode, decode)
         if reduced is not NotImplemented:
             return reduced
-        is_diverted = type(obj) is types.FunctionType and _WRAPPER in obj.__code__.co_varnames
-        if is_diverted and _WRAPPER in (given := obj.__kwdefaults__ or {}):
-            return operator.getitem, ((given[_WRAPPER],), 0)  # which has its name now
         reduce = definitions.REDUCERS.get(id(type(obj)))
         if reduce and (reduced := reduce(obj)) is not NotImplemented:
             return reduced

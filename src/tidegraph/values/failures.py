@@ -36,7 +36,11 @@ class _Failure(msgspec.Struct, array_like=True):
 
 
 def encode_failure(
-    error: BaseException, stage: Stage = Stage.RUNNING, position: int = -1, trail: bytes = b""
+    error: BaseException,
+    stage: Stage = Stage.RUNNING,
+    position: int = -1,
+    trail: bytes = b"",
+    advice: str = "",
 ) -> bytes:
     """Never raises. With ``DECODING_INPUT``, ``position`` is the input's place in the list.
 
@@ -47,6 +51,8 @@ def encode_failure(
     except Exception:
         message = "<its message cannot be printed>"
     summary = f"{type(error).__name__}: {message}" if message else type(error).__name__
+    if advice not in summary:
+        summary += f"\n{advice}"
     text, pickled = summary, b""
     with contextlib.suppress(Exception):
         text = "".join(traceback.format_exception(error))

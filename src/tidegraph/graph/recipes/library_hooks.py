@@ -6,7 +6,7 @@ import inspect
 import sys
 from collections.abc import Callable
 from importlib.machinery import ModuleSpec
-from types import FunctionType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any, Final
 
 Hook = Callable[..., Any]
@@ -15,10 +15,7 @@ Hook = Callable[..., Any]
 _SUSPENDING: Final = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 _DIVERSION: Final = """
 def make({cells}):
-    def diverted(*args, _tidegraph_wrapper, **kwargs):
-        return _tidegraph_wrapper(*args, **kwargs)
-        ({cells})  # not reached, since one may be empty
-    return diverted
+    return lambda *args, **kwargs: ....__call__(*args, **kwargs) if True else ({cells})
 """
 
 
@@ -43,28 +40,48 @@ def _copy(function: Any) -> Any:
     return copy
 
 
-def _divert(function: Any, wrapper: Any) -> None:
-    """Give it code that only calls the wrapper. That must have as many cells as it has."""
-    cells = "".join(f"cell{number}, " for number in range(len(function.__closure__ or ())))
+def _diverting(code: CodeType, wrapper: Any) -> CodeType:
+    """Code that only calls the wrapper, with the cells, name and place of the code it replaces.
+
+    The wrapper takes the place of the constant ``...``, where no decorator will copy it from.
+    """
     made: dict[str, Any] = {}
-    exec(_DIVERSION.format(cells=cells), made)
-    function.__kwdefaults__ = {**(function.__kwdefaults__ or {}), "_tidegraph_wrapper": wrapper}
-    function.__code__ = made["make"](*function.__closure__ or ()).__code__
-    function.__wrapped__ = wrapper  # for its signature
+    exec(_DIVERSION.format(cells="".join(f"cell{n}, " for n in range(len(code.co_freevars)))), made)
+    new: CodeType = made["make"](*code.co_freevars).__code__
+    place = {x: getattr(code, x) for x in ("co_name", "co_filename", "co_firstlineno")}
+    return new.replace(co_consts=tuple(wrapper if x is ... else x for x in new.co_consts), **place)
+
+
+class _Diversion:
+    """Leads a function to its wrapper, whoever holds it, and can put it back as it was."""
+
+    def __init__(self, function: Any, wrapper: Any, module_name: str, name: str) -> None:
+        self._function = function
+        self._new: dict[str, object] = {
+            "__dict__": vars(function) | {"__signature__": inspect.signature(function)},
+            "__code__": _diverting(function.__code__, wrapper),
+        }
+        if "<locals>" in function.__qualname__:  # or a pickle would hold all of these hooks
+            self._new |= {"__module__": module_name, "__qualname__": name}
+        self._old = {attribute: getattr(function, attribute) for attribute in self._new}
+
+    def apply(self, wanted: bool) -> None:
+        for attribute, value in (self._new if wanted else self._old).items():
+            setattr(self._function, attribute, value)
 
 
 class Hooks:
-    """Once installed they stay, since callers keep references. They act only while ``active``."""
+    """They act only while ``active``. Wrappers stay after that, since callers keep references."""
 
     def __init__(
         self, hooks: dict[str, dict[str, Hook]], everywhere: bool = True, diverts: bool = False
     ) -> None:
         """With ``everywhere``, every module is searched for the originals.
 
-        With ``diverts``, a module's own function leads to its wrapper too, whoever holds it.
+        With ``diverts``, a function keeps its place and leads to its wrapper, whoever holds it.
         """
         self._everywhere, self._diverts = everywhere, diverts
-        self._bodies: dict[Any, Any] = {}  # what each diverted function was
+        self._diversions: dict[Any, _Diversion] = {}  # by function
         self.active = False
         self._hooks = hooks  # by module, and then by a name such as ``Class.method``
         self._wrapped: dict[tuple[str, str], tuple[Any, Any]] = {}  # each one's owner and original
@@ -73,6 +90,8 @@ class Hooks:
     def activate(self, wanted: bool) -> None:
         """It looks every time, since an attempt may have been interrupted, or have come early."""
         self.active = wanted
+        for diversion in list(self._diversions.values()):
+            diversion.apply(wanted)
         if wanted:
             if self not in sys.meta_path:
                 sys.meta_path.insert(0, self)
@@ -83,7 +102,7 @@ class Hooks:
     @classmethod
     def withdraw_all(cls) -> None:
         for hooks in [finder for finder in sys.meta_path if isinstance(finder, cls)]:
-            hooks.active = False
+            hooks.activate(False)
             sys.meta_path.remove(hooks)
 
     def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
@@ -117,11 +136,12 @@ class Hooks:
             self._wrapped[module_name, name] = owner, original
             if isinstance(original, type):
                 wrapper = hook(original)
-            elif self._diverts and not holder and _can_divert(original):
-                body = self._bodies.setdefault(original, _copy(original))
-                _divert(original, wrapper := self._wrap(body, hook))
-                if "<locals>" in wrapper.__qualname__:  # or a pickle would hold all of these hooks
-                    wrapper.__module__, wrapper.__qualname__ = module_name, name
+            elif self._diverts and _can_divert(_namespace(owner).get(attribute)):
+                if original not in self._diversions:
+                    wrapper = self._wrap(_copy(original), hook)
+                    diversion = _Diversion(original, wrapper, module_name, name)
+                    self._diversions.setdefault(original, diversion).apply(self.active)
+                continue
             else:
                 wrapper = self._wrap(original, hook)
             # Whoever has said ``from library import function`` has the original.

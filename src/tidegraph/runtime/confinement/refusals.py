@@ -54,8 +54,9 @@ def install(policy: Policy) -> None:
         globber.scandir = staticmethod(scandir)
 
 
-def explain(error: BaseException) -> None:
+def advice_on(error: BaseException) -> str:
     """By its text, since libraries that are written in C often keep no ``errno``."""
     with contextlib.suppress(Exception):
         if _advice and any(refusal in str(error) for refusal in _REFUSALS):
-            error.add_note(_advice)
+            return _advice
+    return ""

@@ -309,8 +309,8 @@ class Runner:
         if isinstance(error, OSError) and (unseen := self._switcher.unseen):
             with contextlib.suppress(Exception):
                 error.add_note(f"This worker cannot see {unseen}, where relative paths start.")
-        refusals.explain(error)
-        return encode_failure(error, stage, position, opened[0].take_trail() if opened else b"")
+        trail = opened[0].take_trail() if opened else b""
+        return encode_failure(error, stage, position, trail, refusals.advice_on(error))
 
     def _enter(self, graph: _Graph, follows_others: bool) -> Interpreter:
         if graph is not self._graph:
