@@ -1,12 +1,14 @@
 """An object of a subclass of a built-in type is not converted again when it is copied."""
 
 import collections
+import copyreg
 import errno
 import threading
 from typing import ClassVar
 
 import numpy as np
 import pytest
+from tblib import pickling_support
 
 from tests.bugs.marks import expect, open_bug
 from tidegraph.values import decode, encode
@@ -146,6 +148,11 @@ def test_a_copy_is_as_the_original_is(value):
     copy = decode(bytes(encode(decode(bytes(encode(value))))))
     assert type(copy) is type(value)
     expect(look(copy) == look(value), "they differ")
+
+
+def test_so_is_an_error_that_was_given_to_tblib(monkeypatch):
+    monkeypatch.setitem(copyreg.dispatch_table, AbsentError, pickling_support.pickle_exception)
+    assert look(decode(bytes(encode(AbsentError("file"))))) == look(AbsentError("file"))
 
 
 def test_what_only_a_constructor_can_give_is_kept():

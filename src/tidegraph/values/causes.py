@@ -41,8 +41,8 @@ def attach(error: BaseException, reduced: Any, encode: Any, decode: Any) -> Any:
     cause, context = error.__cause__, error.__context__
     if (cause is None and context is None) or id(error) in _outer.get():
         return reduced
-    if type(error) in copyreg.dispatch_table:  # as tblib puts it, which sends them too
-        return reduced
+    if reduced is NotImplemented and type(error) in copyreg.dispatch_table:
+        return reduced  # to tblib, which sends them too
     if type(reduced := error.__reduce_ex__(5) if reduced is NotImplemented else reduced) is str:
         return reduced
     token = _outer.set((*_outer.get(), id(error)))

@@ -226,7 +226,8 @@ def _reduce_converting(obj: Any, native: Any, trial: Trial) -> Any:
         return NotImplemented
     is_error = native.__module__ == "builtins" and issubclass(native, BaseException)
     base = collections.Counter if issubclass(kind, collections.Counter) else native
-    if not would_repeat(kind, _REPEATED.get(BaseException if is_error else base, ())):
+    methods = _REPEATED.get(BaseException if is_error else base, ())
+    if not would_repeat(kind, methods, despite_tblib=is_error and obj.__traceback__ is None):
         return NotImplemented
     if kind.__dictoffset__ and vars(obj) is obj:
         return NotImplemented  # which only its constructor can make so
@@ -286,15 +287,18 @@ def _written(kind: type) -> list[type]:
     return [x for x in kinds if not (x is collections.Counter or _is_generated(x))]
 
 
-def would_repeat(kind: type, methods: tuple[str, ...]) -> bool:
+def would_repeat(kind: type, methods: tuple[str, ...], *, despite_tblib: bool = False) -> bool:
     """Whether the analyst wrote one of these methods, and nobody said how to pickle the class."""
     written = _written(kind)
     is_own = any(name in vars(x) and is_analysts(x) for x in written for name in methods)
-    return is_own and _is_untold(kind, written)
+    return is_own and _is_untold(kind, written, despite_tblib)
 
 
-def _is_untold(kind: type, written: list[type]) -> bool:
-    return all(_HOOKS.isdisjoint(vars(x)) for x in written) and kind not in copyreg.dispatch_table
+def _is_untold(kind: type, written: list[type], despite_tblib: bool = False) -> bool:
+    """Importing parts of Dask gives every class of exception to tblib, for their tracebacks."""
+    reducer = copyreg.dispatch_table.get(kind)
+    is_free = reducer is None or (despite_tblib and "tblib" in getattr(reducer, "__module__", ""))
+    return is_free and all(_HOOKS.isdisjoint(vars(x)) for x in written)
 
 
 def _is_generated(kind: type) -> bool:
