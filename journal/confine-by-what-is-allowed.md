@@ -9,7 +9,7 @@
 | A new root with only the allowed folders in it | Not built. An undeclared store would be missing, and Zarr reads what is missing as fill values. A refusal is `EACCES`, which it passes on |
 | Landlock alone | It does not govern `chmod` or sockets. It is what machines without namespaces get. The price of the mounts is that `rename` between two data folders fails as between disks |
 | Only the working folder and `$TMPDIR` by default | Every lab would need a new flag. Usual mounts are allowed too, so a Python that is installed in one is data |
-| Hide nothing, and refuse secrets inside data | The README's commands put credentials in the working folder. So covers, other names, late hiding and `shelter.py` all stay, and **the code did not halve**, as had been hoped |
+| Hide nothing, and refuse secrets inside data | The README's commands put credentials in the working folder. So covers, other names, late hiding and `shelter.py` all stay, and the code, which was meant to halve, **grew from 1,367 lines to 1,457** |
 | Do without `shelter.py`, leaving a helper behind to cover storage when it wakes | Written, and dropped unrun: a task that waits on the same storage can win the race |
 | End Python's search by making an empty `python3X.zip` in its own prefix | That changes somebody's installation. One that is there is honoured |
 | Cover `--hide` with an empty folder of mode 0 | Root's tasks read it as empty. They get `/proc/1/fdinfo`, which the kernel refuses them |

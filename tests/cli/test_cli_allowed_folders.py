@@ -140,3 +140,13 @@ def test_a_running_task_cannot_make_or_open_a_checkpoint_folder_that_was_removed
         (root / "pack").write_text("another's")
         (signs / "go1").touch()
         assert job.result(60) == []
+
+
+def test_data_beside_the_checkpoints_does_not_read_as_empty(shell):
+    skip_unless_confinable()
+    (packs := shell.folder / "packs").mkdir()
+    (packs / "input.nc").touch()
+    shell.start("up", "--workers=1", f"--checkpoint-dir={packs}")
+    shell.await_workers(1)
+    with connect(shell.cluster_file) as client, refused():
+        call(client, glob.glob, f"{packs}/*.nc")

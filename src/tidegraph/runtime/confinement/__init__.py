@@ -107,10 +107,10 @@ class Policy(msgspec.Struct, frozen=True):
         return {path: path in self.withheld for path in paths}
 
 
-def confine(policy: Policy) -> None:
+def confine(policy: Policy) -> Policy:
     """Apply the policy to this process, or raise ``OSError``."""
     if not (policy.mounts or policy.landlock or policy.filter_calls):
-        return
+        return policy
     if len(os.listdir("/proc/self/task")) > 1:
         raise OSError("a process that already has threads cannot be confined")
     policy = policy.with_storage(policy.storage)
@@ -131,6 +131,7 @@ def confine(policy: Policy) -> None:
         privileges.filter_calls()
     if policy.cache and not policy.can_write(os.getenv("XDG_CACHE_HOME", "")):
         os.environ["XDG_CACHE_HOME"] = policy.cache
+    return policy
 
 
 def apart(policy: Policy, work: Callable[[], None]) -> None:
@@ -183,7 +184,7 @@ def probe() -> tuple[Policy, list[str]]:
     return Policy(not no_mounts, version, not no_filter), gaps
 
 
-def _failure_of(attempt: Callable[[], None]) -> str:
+def _failure_of(attempt: Callable[[], object]) -> str:
     """Why it fails in a child process, or nothing if it works."""
     reader, writer = os.pipe()
     if (child := os.fork()) == 0:

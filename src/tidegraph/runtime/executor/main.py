@@ -42,8 +42,7 @@ def run(start: Start, descriptors: Descriptors, shelter: Shelter) -> NoReturn:
         shelter.enter()
         _enter_folder(start.folder)
         # Here it has one thread, only its own descriptors, and nothing of any client's.
-        confine(start.policy)
-        refusals.install(start.policy)
+        refusals.install(confine(start.policy))
         _serve(start, descriptors)
     except BaseException:
         os.write(2, traceback.format_exc().encode())
