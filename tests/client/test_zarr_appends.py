@@ -16,6 +16,7 @@ import zarr
 from tests.support.s3 import Bucket, s3_server
 from tests.support.waiting import eventually
 from tidegraph import Client, GraphError, LocalCluster
+from tidegraph.client.turns import SessionTurns
 
 pytestmark = pytest.mark.filterwarnings("ignore:Consolidated")
 cloudpickle.register_pickle_by_value(sys.modules[__name__])
@@ -137,6 +138,15 @@ def test_a_failed_lazy_append_stops_others_until_it_is_made_again(store):
     store.append(days(4, 10), compute=False).compute()
     store.append(days(10, 12))
     assert store.holds(12)
+
+
+def test_a_lazy_append_that_is_interrupted_before_its_turn_is_written_over(local, monkeypatch):
+    lazy = local.append(days(4, 8), compute=False)
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(SessionTurns, "take", lambda *_: signal.raise_signal(signal.SIGINT))
+        lazy.compute()
+    local.append(days(4, 8))
+    assert local.holds(8)
 
 
 @pytest.mark.parametrize("way", ["region", "resize"])

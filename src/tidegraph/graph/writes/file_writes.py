@@ -38,7 +38,7 @@ class FileWrites:
         self._must_end = False
         # What the plan took for granted, which an earlier graph may since have made untrue.
         self.premises: list[Callable[[], bool]] = []
-        self.on_beginning: list[Callable[[], None]] = []  # before any task can run
+        self.on_attempt: list[Callable[[], None]] = []  # before any task runs, or if no turn comes
         self.on_launch: list[Callable[[], None]] = []
         self.remote: list[tuple[Any, str]] = []  # paths, each with its file system
         self.writers = defaultdict[str, list[Hashable]](list)  # keys, by the folder that they write
@@ -60,10 +60,19 @@ class FileWrites:
     def take_turn(self, scheduler: Scheduler) -> bool:
         """Wait for other graphs that write the same, and say whether the plan still holds."""
         try:
-            self.claims.take(scheduler)
+            self._take(scheduler)
             return all(premise() for premise in self.premises)
         except BaseException:
             self.give_up()
+            raise
+
+    def _take(self, scheduler: Scheduler) -> None:
+        try:
+            self.claims.take(scheduler)
+        except BaseException:
+            for action in self.on_attempt:
+                with contextlib.suppress(Exception):
+                    action()
             raise
 
     def give_up(self) -> None:
@@ -103,7 +112,7 @@ class FileWrites:
     def _begin(self) -> None:
         self._must_end = True
         skeletons.reserve(set(self.targets), self)
-        for action in self.on_beginning:
+        for action in self.on_attempt:
             action()
         for folder in self.folders:
             skeletons.open_folder(folder)
@@ -140,7 +149,7 @@ class FileWrites:
         self._forget_remote()
         self.claims.let_go()
         self.targets, self.handles, self.premises = {}, [], []
-        self.on_beginning, self.on_launch = [], []
+        self.on_attempt, self.on_launch = [], []
 
     def _forget_remote(self) -> None:
         """What this process knows of remote files is from before the workers wrote them."""

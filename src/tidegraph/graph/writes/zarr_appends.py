@@ -101,7 +101,7 @@ def defer() -> Any:
 
 
 def begin(handles: list[Any]) -> None:
-    """A graph that stores to these has its turn."""
+    """A graph that stores to these has its turn, or has failed to get it."""
     found = [_deferred[id(handle)] for handle in handles if id(handle) in _deferred]
     for group, record in {id(pair[1]): pair for pair in found}.values():
         _save(group, record)
@@ -133,7 +133,7 @@ def _prepare(append: _Append, store: Any, variables: dict[Any, Any]) -> None:
     length = next(iter(along.values())).sizes[dimension]
     record = _Record(str(dimension), length, stretches, _labels(along.get(dimension), length))
     for earlier in _records(group, arrays):
-        if earlier.growth(arrays) <= {0}:  # it changed nothing, or has been cut off by hand
+        if max(earlier.growth(arrays), default=0) <= 0:  # it changed nothing, or has been cut off
             _remove(earlier.place(group))
         elif (
             (earlier.dimension, earlier.stretches.keys()) == (record.dimension, stretches.keys())
