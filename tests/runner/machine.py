@@ -59,7 +59,8 @@ class Machine:
         first = next((job for job in ready if not job.own_cores), None)
         shared = [core for core in self._cores if core not in self._aside]
         if first in fitting and shared and _has_slack(shared, running, busy):
-            return Placed(first, shared if first.fills_slack else _least_used(shared, running), 0)
+            cores = shared if first.fills_slack else _least_used(shared, running, busy)
+            return Placed(first, cores, 0)
         return None
 
     def _wanted_aside(self, waiting: Sequence[Job]) -> int:
@@ -73,8 +74,9 @@ def _has_slack(shared: list[int], running: Sequence[Placed], busy: Sequence[floa
     return len(loads) < ALWAYS_JOBS or (sum(loads) < FULL * len(shared) and not crowded)
 
 
-def _least_used(shared: list[int], running: Sequence[Placed]) -> list[int]:
+def _least_used(shared: list[int], running: Sequence[Placed], busy: Sequence[float]) -> list[int]:
     def load(core: int) -> float:
-        return sum(each.load / len(each.cores) for each in running if core in each.cores)
+        expected = sum(each.load / len(each.cores) for each in running if core in each.cores)
+        return expected + busy[core]
 
     return sorted(sorted(shared, key=load)[:WIDTH])
