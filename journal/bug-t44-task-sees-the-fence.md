@@ -12,7 +12,11 @@
 
 **A limit.** A program that runs beside the folder's writes sees the fence, which they need. What it lists has no one serial answer either.
 
-**Not done.** The fence also stays if the client makes one of the graph's writes, a task computes a Zarr target, or the program's task is fused with a write. Compiled code and listings by descriptor still see it.
+Nor can a listing by compiled code be seen coming.
+
+**In the client.** The graph's files are put in order after the client's last write, and no longer after its last task. So a later task that raises leaves the new file, as it does serially.
+
+**Not done.** A program that runs in the client between two of the client's writes still sees the fence.
 
 **Test.** In `tests/client/test_changed_targets.py`: `test_a_folder_that_a_task_renames_keeps_no_fence`. `test_a_task_lists_no_fence_of_its_graph_and_may_remove_the_folder` is there too, and `test_a_program_that_a_task_runs_lists_no_fence` with the two after it. The tester's script is `tests/bugs/client/later_task_sees_the_fence.py`.
 

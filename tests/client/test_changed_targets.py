@@ -21,6 +21,7 @@ import rasterio
 import rioxarray
 import xarray as xr
 import zarr
+from dask._task_spec import Task, convert_legacy_graph
 
 from tests.bugs.marks import expect, open_bug
 from tests.faults.rig import PATIENCE
@@ -300,6 +301,31 @@ def test_programs_between_a_graphs_writes_see_what_they_would_serially(client, t
     assert [*both(tmp_path / "ours")] == [
         [x for x in xs if b".tidegraph-" not in x] for xs in serial
     ]
+
+
+@pytest.mark.parametrize("kind", ["in the client", "computed", "fused"])
+def test_a_program_sees_no_fence_after_an_unusual_write(client, tmp_path, kind):
+    def listed(_):
+        return subprocess.check_output(["find", tmp_path], text=True)
+
+    path = tmp_path / "out"
+    if kind == "fused":
+        rows = dd.from_pandas(pd.DataFrame({"n": [1]}))
+        (write,) = rows.to_csv([str(path)], compute=False)
+        graph = dict(write.dask)
+        graph["listed"] = Task("listed", listed, convert_legacy_graph(graph)[write.key])
+        found = client.get(graph, "listed")
+    else:
+        if kind == "computed":
+            arrays = [zarr.create_array(path / name, shape=2, dtype=float) for name in "ab"]
+            targets = [arrays[0], dask.delayed(zarr.open_array)(path / "b")]
+            write = da.store([da.ones(2), da.ones(2) + 1], targets, compute=False)
+        else:
+            days(20, 9).to_netcdf(path)
+            os.link(path, tmp_path / "other name")
+            write = days(20, 1).to_netcdf(path, compute=False)
+        found = dask.delayed(listed)(write).compute()
+    assert str(path) in found and ".tidegraph-" not in found
 
 
 def test_a_program_leaves_the_fence_of_writes_that_are_yet_to_come(client, tmp_path):

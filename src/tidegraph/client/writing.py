@@ -1,14 +1,11 @@
 """A job that writes files, and so has work to do in the client once its graph has ended."""
 
 import contextlib
-import os
 import threading
-import time
 from typing import Any
 
 from tidegraph.client.job import Job
 from tidegraph.errors import ClusterError, GraphLost, JobCancelled
-from tidegraph.graph.writes import addresses, durability, file_targets
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.protocol.jobs import Ending
 
@@ -95,11 +92,4 @@ class WritingJob(Job):
             self._error = GraphLost(f"job {self.id} lost its turn to write: nothing was written")
         self._files.claims.venture()
         with self._files.claims.enclosing():  # a task here may read what the graph has written
-            began = time.time()
             self._assemble()
-        for target, path in self._files.handles:
-            file_targets.sync_open(target, path)
-        if self._files.claims.has_zarr:
-            arrays = list(filter(addresses.is_local, self._files.claims.addresses))
-            durability.sync_trees(arrays, began)
-            durability.sync_prepared(filter(os.path.isdir, arrays))

@@ -13,6 +13,7 @@ class Following(NamedTuple):
 
     tasks: tuple[int, int]
     fences: tuple[int, int]  # in ``Fences.followed``
+    is_fused: bool  # with the last of those writes
 
 
 class Fences(NamedTuple):
@@ -30,6 +31,8 @@ _fences: Fences | None = None  # the running graph's
 _await_lease: Callable[[], None] | None = None
 _is_late = False
 _running_task: Callable[[], int] = int
+_writer = -1  # the latest task to have put a file in place
+_lifter = -1  # or to have started a program after that
 
 
 def switch(
@@ -39,7 +42,8 @@ def switch(
     running_task: Callable[[], int],
 ) -> None:
     """An executor is about to run tasks of the graph with these fences."""
-    global _fences, _await_lease, _is_late, _running_task
+    global _fences, _await_lease, _is_late, _running_task, _writer, _lifter
+    _writer = _lifter = -1
     _fences, _await_lease, _is_late, _running_task = fences, await_lease, is_late, running_task
 
 
@@ -62,10 +66,23 @@ def await_lease() -> None:
         _await_lease()
 
 
-def followed() -> list[str]:
-    """The fences whose writes all come before the running task."""
-    spans = (x.fences for x in current().following if running_task() in range(*x.tasks))
-    return [fence for span in spans for fence in current().followed[slice(*span)]]
+def note_written() -> None:
+    global _writer
+    _writer = running_task()
+
+
+def take_served() -> list[str]:
+    """The fences whose writes are all behind the running task, which is to remove them."""
+    global _lifter
+    _lifter = _writer
+    return _followed()
+
+
+def _followed() -> list[str]:
+    task, fences = running_task(), current()
+    own = (x for x in fences.following if task in range(*x.tasks))
+    spans = (x.fences for x in own if task == _lifter or not x.is_fused)
+    return [fence for span in spans for fence in fences.followed[slice(*span)]]
 
 
 def refuse_if_silent(caution: Caution) -> None:
@@ -86,5 +103,5 @@ def fence_over(path: str) -> str | None:
         if (path := parent) in _fences.by_folder:
             fence = _fences.by_folder[path]
             is_gone = _fences.following and not os.path.isdir(fence)
-            return None if is_gone and fence in followed() else fence
+            return None if is_gone and fence in _followed() else fence
     return None

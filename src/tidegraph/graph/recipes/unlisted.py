@@ -46,12 +46,15 @@ def install() -> None:
     for original, wrapper in ((listdir, names), (scandir, entries), (rmdir, remove)):
         for module in (os, sys.modules[os.name]):  # a pickle names the second
             setattr(module, original.__name__, wrapper)
-    starters = {"subprocess": ["Popen.__init__"], "os": ["system", "posix_spawn", "posix_spawnp"]}
+    starters = {
+        "subprocess": ["Popen.__init__"],
+        "os": ["system", "posix_spawn", "posix_spawnp", "fwalk"],
+    }
     Hooks({name: dict.fromkeys(own, _start) for name, own in starters.items()}).activate(True)
 
 
 def _start(original: Any, *args: Any, **named: Any) -> Any:
-    for fence in fencing.followed():
+    for fence in fencing.take_served():
         with contextlib.suppress(OSError):  # another follower may be at it too
             os.rename(fence, f"{fence}-discarded")
         shutil.rmtree(f"{fence}-discarded", ignore_errors=True)

@@ -6,8 +6,9 @@ graph that fails has not touched them.
 """
 
 import threading
+import time
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Iterable, Mapping
+from collections.abc import Callable, Hashable, Iterable, Mapping
 from typing import Any
 
 from tidegraph.errors import GraphError, JobCancelled, task_error
@@ -26,7 +27,9 @@ class ClientTasks:
         seeds: Iterable[Hashable],
         wanted: list[Hashable],
         stopping: threading.Event,
+        conclude: Callable[[float], None],
     ) -> None:
+        """``conclude`` is called after the last of the ``seeds``, with the time of the start."""
         scan = Scan(graph)
         order_tasks(scan, scan.find(wanted))  # to refuse cycles and missing keys
         nodes = convert_legacy_graph(graph)
@@ -36,6 +39,7 @@ class ClientTasks:
             for read in nodes[key].dependencies:
                 readers[read].append(key)
         here, pending = set(), [key for key in seeds if key in order]
+        self._seeds, self._conclude = set(pending), conclude
         while pending:
             if (key := pending.pop()) not in here:
                 here.add(key)
@@ -60,6 +64,7 @@ class ClientTasks:
         values = self._literals | dict(zip(self._fetched, inputs, strict=True))
         uses = Counter(self._wanted)
         uses.update(read for task in self._tasks.values() for read in task.dependencies)
+        seeds, began = set(self._seeds), time.time()
         for key, task in self._tasks.items():
             if self._stopping.is_set():
                 raise JobCancelled("the job was cancelled while its target was being written")
@@ -67,6 +72,10 @@ class ClientTasks:
                 values[key] = task({read: values[read] for read in task.dependencies})
             except Exception as error:
                 raise task_error(key, f"raised {type(error).__name__}: {error}", error) from error
+            if key in seeds:
+                seeds.remove(key)
+                if not seeds:
+                    self._conclude(began)
             for read in task.dependencies:
                 uses[read] -= 1
                 if not uses[read]:

@@ -20,7 +20,7 @@ from fsspec import AbstractFileSystem
 from fsspec.core import OpenFile
 
 from tidegraph.graph.dask.calls import class_names
-from tidegraph.graph.recipes.fencing import await_lease, fence_over, is_late
+from tidegraph.graph.recipes.fencing import await_lease, fence_over, is_late, note_written
 from tidegraph.graph.writes import durability, fences, in_place, staging, uploads
 
 _BLOCK: Final = 1 << 20
@@ -93,6 +93,7 @@ def write_now(route: Route, function: Any, /, *args: Any, **named: Any) -> Any:
         result = _call_diverted(open_local, open_remote, function, args, named)
         for step in steps:
             step()
+        note_written()
         return result if route.returns else None
 
 

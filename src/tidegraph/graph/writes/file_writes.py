@@ -41,19 +41,24 @@ class FileWrites:
         self.on_attempt: list[Callable[[], None]] = []  # before any task runs, or if no turn comes
         self.on_launch: list[Callable[[], None]] = []
         self.remote: list[tuple[Any, str]] = []  # paths, each with its file system
-        self.writers = defaultdict[str, list[Hashable]](list)  # keys, by the folder that they write
+        # Tasks' keys, by the folder that they write. That is blank if it may be any.
+        self.writers = defaultdict[str, list[Hashable]](list)
+        self.own_folders: set[str] = set()  # that the client writes
 
     def find_followers(self, task_of: Callable[[Hashable], int], edges: Edges) -> None:
-        """Unless the client has to write too, or a target is unknown. Culled tasks are negative."""
-        if self.client_tasks is not None or self.claims.has_unknown:
-            return
+        """A task that has been culled is negative."""
         fences = {os.path.realpath(os.path.dirname(fence)): fence for fence in self.claims.fences}
+
+        def fences_for(folder: str) -> list[str]:
+            homes = (real := os.path.realpath(folder)), *addresses.above(real)
+            return [fences[x] for x in homes if x in fences][:1] if folder else [*fences.values()]
+
         writers = defaultdict[str, list[int]](list)
         for folder, keys in self.writers.items():
-            homes = (real := os.path.realpath(folder)), *addresses.above(real)
-            if fence := next(filter(None, map(fences.get, homes)), None):
+            for fence in fences_for(folder):
                 writers[fence] += [task for task in map(task_of, keys) if task >= 0]
-        by_fence = {fence: sorted(tasks) for fence, tasks in writers.items() if tasks}
+        own = {fence for folder in self.own_folders for fence in fences_for(folder)}
+        by_fence = {x: sorted(tasks) for x, tasks in writers.items() if tasks and x not in own}
         if following := followers.find(list(by_fence.values()), edges):
             self.claims.followed = tuple(by_fence), following
 
@@ -123,7 +128,19 @@ class FileWrites:
 
     def ousted(self) -> set[str]:
         """The folders in which another writer has had a turn, as when this process was paused."""
-        return {os.path.dirname(x) for x in self.claims.fences if not os.path.exists(x)}
+        lasting = set(self.claims.fences).difference(self.claims.followed[0])
+        return {os.path.dirname(x) for x in lasting if not os.path.exists(x)}
+
+    def conclude(self, began: float) -> None:
+        """The client has made the last of its writes, and later tasks are to see only those."""
+        for target, path in self.handles:
+            file_targets.sync_open(target, path)
+        if self.claims.has_zarr:
+            arrays = list(filter(addresses.is_local, self.claims.addresses))
+            durability.sync_trees(arrays, began)
+            durability.sync_prepared(filter(os.path.isdir, arrays))
+        self.end(succeeded=True)
+        self.withdrawn, self.in_place = [], []
 
     def end(self, *, succeeded: bool) -> None:
         for folder in self.folders:

@@ -21,7 +21,7 @@ Span = tuple[int, int]  # its first number, and the one after its last
 def find(writers: list[list[int]], edges: Edges) -> tuple[Following, ...]:
     """From the tasks that write through each fence."""
     fan_out = edges.fan_out()
-    if not any(fan_out[tasks].any() for tasks in writers):
+    if not any(len(tasks) == 1 or fan_out[tasks].any() for tasks in writers):
         return ()
     # A writer's rank is its place in all those lists together.
     behind = defaultdict[int, list[Span]](list)
@@ -31,17 +31,19 @@ def find(writers: list[list[int]], edges: Edges) -> tuple[Following, ...]:
     bounds = [0, *itertools.accumulate(map(len, writers))]
     readers = Edges.from_counts(fan_out, edges.readers()[edges.inputs.argsort()])
     edges.forget_readers()
-    followers, pending = defaultdict[Span, list[Span]](list), sorted(own)
+    followers, pending = defaultdict[tuple[Span, bool], list[Span]](list), sorted(own)
     while pending:
-        ranks = _joined(behind.pop(task := heapq.heappop(pending), ()))
-        for start, stop in ranks:
-            if (first := bisect_left(bounds, start)) < (end := bisect_right(bounds, stop) - 1):
-                followers[first, end].append((task, task + 1))
+        before = _joined(behind.pop(task := heapq.heappop(pending), ()))
+        after = _joined(before + own[task]) if task in own else before
+        for ranks, is_fused in ((before, False), (after * (task in own), True)):
+            for start, stop in ranks:
+                if (first := bisect_left(bounds, start)) < (end := bisect_right(bounds, stop) - 1):
+                    followers[(first, end), is_fused].append((task, task + 1))
         for reader in readers.of(task):
             if reader not in behind and reader not in own:
                 heapq.heappush(pending, reader)
-            behind[reader] += ranks + own.get(task, [])
-    found = [Following(tasks, x) for x, spans in followers.items() for tasks in _joined(spans)]
+            behind[reader] += after
+    found = [Following(tasks, *x) for x, spans in followers.items() for tasks in _joined(spans)]
     return tuple(found) if len(found) <= _MOST else ()
 
 

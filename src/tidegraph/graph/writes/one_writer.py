@@ -58,7 +58,10 @@ def plan(
     planner = _Planner(scan, calls)
     source = source.replacing(planner.replacements).marking_once(planner.commits)
     if planner.for_client:
-        tasks = ClientTasks(source.graph, planner.for_client, wanted, planner.writes.stopping)
+        writes = planner.writes
+        tasks = ClientTasks(
+            source.graph, planner.for_client, wanted, writes.stopping, writes.conclude
+        )
         planner.writes.client_tasks = tasks
         source = source._replace(graph={**source.graph, **tasks.inputs})
         wanted = list(tasks.inputs)
@@ -160,6 +163,7 @@ class _Planner:
         target = uses[0].known["out"]
         zarr_arrays.claim_cached(target, self.writes.claims)
         if path is not None:
+            self.writes.own_folders.add(os.path.dirname(path))
             self.writes.claims.add(*os.path.split(path))
         folder = None
         if path is not None and os.access(os.path.dirname(path), os.W_OK):

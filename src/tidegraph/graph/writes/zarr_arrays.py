@@ -156,7 +156,7 @@ def plan_stores(
         _claim(array.handles, [] if identity in in_turn else array.box(), claims)
     by_arrays = [(array.handles, array.stores) for array in arrays.values()]
     for own, calls in by_arrays + [(held[id(x.arguments.get("out"))], [x]) for x in hidden]:
-        for folder in set(filter(None, map(local_folder, own))):
+        for folder in set(filter(None, map(local_folder, own))) if own else [""]:
             duties.writers[folder] += [call.key for call in calls]
     for own in held.values():
         _claim(own, [], claims)
