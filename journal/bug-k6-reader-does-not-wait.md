@@ -47,6 +47,8 @@ An independent tester's graphs read old rows through a link called `latest`, and
 
 **A limit.** The script's own `open`, its listings and other programs do not wait. `submit` is asynchronous by request, and looking at its folder meanwhile is right code, which would hang if the write awaited anything from the script. Nothing tells that from a mistaken read, and another program's reads cannot be seen at all. `netCDF4.Dataset` in the client does not wait either. That could be done, but only by replacing a class that the user holds.
 
+**What it broke.** A script can no longer watch its own write by indexing the array, as T9's did. Zarr's asynchronous interface does not wait, since that would stop its loop.
+
 **Right programs that are refused.** A task that works out the path of a finished file of an unfinished graph, or of another region of its array, or that polls for it. On remote storage, which has no fence, that holds even once the write has ended, if it had not when the task was submitted.
 
 **Test.** `tests/client/test_early_reads.py`.

@@ -1079,6 +1079,7 @@ These were changed with the rules for unfinished files. They await an independen
 | Old check | New check | Why |
 |---|---|---|
 | `test_a_task_that_works_out_its_path_reads_what_an_earlier_graph_writes` (expected to fail) | `test_a_task_that_works_out_its_path_is_refused` | K6 ends in an error that names the path. The new one demands exactly that, for eleven readers, and the new value afterwards |
+| `update_in_place_is_still_applied_twice.py` timed its kill by indexing the array | It looks through Zarr's asynchronous array | Indexing now waits for the write (K6), so the kill came too late. The workload and the verdict are the same |
 | `test_a_file_that_was_opened_too_early_is_not_taken_for_the_new_one` | `test_a_file_that_is_opened_during_its_write_is_the_new_one` | The opening now waits, so it gives the serial answer and not a refusal |
 | `test_the_previous_file_stays_at_its_path_until_a_lazy_save_is_computed` (expected to fail) | `test_another_program_fills_a_lazy_saves_skeleton_and_not_the_previous_file` | K4 is [a limit](bug-k4-files-written-in-place.md). The old one demanded what no serial run does |
 | `test_another_program_reads_no_half_written_file` (expected to fail) | `test_a_dead_machine_leaves_a_copy_of_what_it_was_writing_in_place` | The same. The new one is **weaker**: it demands an intact copy and a client's refusal |

@@ -15,6 +15,7 @@ import numpy as np
 import kit
 from kit.writers import Cluster, main
 import zarr
+from zarr.core.sync import sync
 
 SIZE = 20_000
 Z = None
@@ -26,6 +27,11 @@ def read_global(at):
 
 def read(at, source):
     return source[at[0] : at[-1] + 1]
+
+
+def so_far(stop):
+    """Indexing the array would wait for the write."""
+    return sync(Z.async_array.getitem(slice(stop)))
 
 
 def check(folder):
@@ -42,9 +48,9 @@ def check(folder):
         x = da.from_array(Z, SIZE, getitem=lambda array, index: array[index])
     with Cluster(folder, 1) as cluster, cluster.client() as client:
         job = client.submit(da.store(x + 1, Z, lock=False, compute=False))
-        kit.until(lambda: (Z[:200] != 10).any())
+        kit.until(lambda: (so_far(200) != 10).any())
         cluster.kill(cluster.workers[0])
-        if (Z[:] == 11).all():
+        if (so_far(SIZE) == 11).all():
             raise kit.HarnessError("the kill came too late")
         cluster.add_worker()
         try:
