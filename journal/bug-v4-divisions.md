@@ -1,4 +1,4 @@
-# V4: `set_index` divides rows otherwise than a serial run
+# V4: `set_index` divides rows otherwise than a serial run (refused where it cannot be matched)
 
 **Found by:** An independent tester.
 
@@ -18,7 +18,7 @@
 
 The rule for text replaced an earlier fix, which made a frame again in the client. That served only small frames from `from_pandas` with no function of the user's, and an independent tester found that a merge with a persisted table escaped it too. It also caused [H33](bug-h33-loop-of-persists-is-replayed.md) and [N48](bug-n48-frame-keeps-its-inputs.md). The new rule was compared with serial runs on 11 sources and 28 operations: files, `from_map`, nulls, nested types, shuffles in stages, merges and repartitions.
 
-**Still open.** The rows are all there and in order, but partitions may end elsewhere:
+**What that left.** The rows are all there and in order, but partitions may end elsewhere:
 
 - After a cast of a slice between Arrow's `string` and `large_string`. Of 25 operations on 8 types, it alone gave another digest. Arrow fills the new offsets with a zero for each earlier row of the whole, and counts from the whole's first byte, so only a copy as large as the whole gives the same.
 - After exchanges of over 10,000 pieces in all. The serial name is a digest of Dask's own tasks for them. For a permutation of 400 chunks, building those and the frame took the client 34 s and 316,000 tasks, against 1.5 s and 1,601, and that grows with the square of the chunks.
@@ -31,3 +31,11 @@ The rule for text replaced an earlier fix, which made a frame again in the clien
 **Test.** `test_set_index_chooses_the_serial_divisions`, whose open forms are expected to fail, `tests/values/test_arrow_tokens.py`, and `tests/bugs/client/text_merged_with_persisted_numbers_divides_otherwise.py`. The fuzzer sorts merged frames.
 
 **Cost.** A merge sends its frames' indexes again: in the test of that, 40 MB for 32 MB of columns, and 52 MB above 32 partitions. A shuffle's piece has a byte more for each column, and its output is copied once more. `set_index` of a persisted frame or array reads it once more, and so does dropping one while a persisted frame that was made from it lives. A persisted shuffle of text pickles its pieces, and above 32 partitions sends them once for each stage. With 3 million rows on two workers, one run each, that took 0.85 s for 0.66 at 16 partitions, 1.9 for 2.0 at 100, and 6.4 for 5.9 at 400. See also [H29](bug-h29-persisting-a-part-digests-the-whole.md). The first `set_index` of a frame from a persisted bag takes the workers 23 µs for each record, and one after an exchange, or a `persist` of such a frame, takes the client up to 2.4 s for each array. One after such assignments repeats Dask's work for them, which took 5 s for 30 columns, and the frame then keeps those tasks.
+
+**How it ended.** The names above still cannot be learnt, but each of those frames can be recognised. It carries a *doubt*, through later `persist`s too. A seeded `sample` or `random_split` raises if a sort behind it chose divisions for such a frame, and says to draw first or to give `divisions=` (`graph/dask/unknown_divisions.py`). A frame that is in order already, or has one partition, is not refused. `test_set_index_chooses_the_serial_divisions_or_seeded_draws_raise` demands the error for 12 forms, and the serial divisions with no error for all the others.
+
+This refuses some right programs: those whose divisions happen to agree, as when the doubt is about a column that is not sorted by. Dask 2025.4's own `persist` was not looked at again.
+
+**A limit.** A function that is mapped over such partitions, `partitions[i]` and `reset_index` see where they end. Most such uses do not depend on that, and nothing shows which do, so refusing them would refuse ordinary programs. Serially too, the ends move with any change to the frame's name.
+
+The rule costs one walk of the expression for each seeded draw and each `persist`, a look at each task of an array or bag that becomes a frame, and 256 bytes hashed for each chunk of text in a result.

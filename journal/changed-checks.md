@@ -1138,3 +1138,11 @@ Not yet judged by anybody else.
 ## The architecture page has no list of every module
 
 `test_the_map_is_complete` demanded that list. It now demands every package, and a second test that every module says what it is for.
+
+## Divisions and caches
+
+Not yet judged by anybody else.
+
+| Old check | New check | Why |
+|---|---|---|
+| `test_set_index_chooses_the_serial_divisions`, nine forms expected to fail | `..._or_seeded_draws_raise`: those and three more must raise, and the rest must match and not raise | V4 ends in an error. Their divisions still differ, which is **a limit** |

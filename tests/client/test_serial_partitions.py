@@ -20,13 +20,13 @@ import xarray as xr
 from dask._expr import Expr
 from dask.graph_manipulation import bind
 
-from tests.bugs.marks import expect, open_bug
 from tests.rewrites.comparing import exchanging
 from tests.support.waiting import eventually
+from tidegraph import GraphError
 
-CAST = open_bug("V4: Arrow's cast of a slice shows where the slice began")
-FUSED = open_bug("V4: a frame is named after tasks that are not Dask's own")
-COMPUTED = open_bug("V4: text that was computed lies otherwise in memory")
+UNKNOWN = {"narrow", "bag and frame", "rows", "assigned, persisted", "large exchange", "computed"}
+UNKNOWN |= {"frame's array", "frame's bag", "optimized, persisted", "frame's delayeds"}
+UNKNOWN |= {"frame's persisted array", "doubt persisted twice"}
 SCRAMBLED = np.random.default_rng(0).permutation(4000)
 
 
@@ -148,9 +148,7 @@ def own(partition):
         pytest.param(
             lambda: texts().astype({"name": "large_binary[pyarrow]"}).persist(), id="cast"
         ),
-        pytest.param(
-            lambda: texts().astype({"name": "binary[pyarrow]"}).persist(), id="narrow", marks=CAST
-        ),
+        pytest.param(lambda: texts().astype({"name": "binary[pyarrow]"}).persist(), id="narrow"),
         pytest.param(lambda: widened(frame("t").persist()).persist(), id="many paths"),
         pytest.param(lambda: column(numbers().persist()), id="array"),
         pytest.param(lambda: column(numbers().persist()[1000:] * 2), id="part of an array"),
@@ -158,9 +156,7 @@ def own(partition):
         pytest.param(lambda: grid().persist().to_dask_dataframe(), id="xarray"),
         pytest.param(lambda: records().persist().to_dataframe(), id="bag"),
         pytest.param(lambda: records().persist().map(dict).to_dataframe(), id="mapped bag"),
-        pytest.param(
-            lambda: records().persist().to_dataframe().persist(), id="bag and frame", marks=FUSED
-        ),
+        pytest.param(lambda: records().persist().to_dataframe().persist(), id="bag and frame"),
         pytest.param(
             lambda: records().persist().pluck("t").map(float).to_dataframe(columns=["t"]),
             id="bag's column",
@@ -172,9 +168,7 @@ def own(partition):
             lambda: records().persist().to_dataframe(optimize_graph=False), id="bag as it is"
         ),
         pytest.param(
-            lambda: db.from_sequence(map(Row, SCRAMBLED), 1000).persist().to_dataframe(),
-            id="rows",
-            marks=FUSED,
+            lambda: db.from_sequence(map(Row, SCRAMBLED), 1000).persist().to_dataframe(), id="rows"
         ),
         pytest.param(lambda: grouped(records(), "tasks"), id="grouped bag"),
         pytest.param(lambda: grouped(records().persist(), "disk"), id="grouped as on disk"),
@@ -191,36 +185,56 @@ def own(partition):
         pytest.param(lambda: assigned(numbers().persist()), id="many assigned"),
         pytest.param(lambda: assigned(crossed(numbers(20))).persist(), id="exchanges, persisted"),
         pytest.param(lambda: frame("u").assign(t=numbers().persist()).persist(), id="one assigned"),
+        pytest.param(lambda: assigned(numbers().persist()).persist(), id="assigned, persisted"),
+        pytest.param(lambda: column(scrambled_widely()), id="large exchange"),
+        pytest.param(lambda: column(frame("t").persist().t.to_dask_array()), id="frame's array"),
         pytest.param(
-            lambda: assigned(numbers().persist()).persist(), id="assigned, persisted", marks=FUSED
-        ),
-        pytest.param(lambda: column(scrambled_widely()), id="large exchange", marks=FUSED),
-        pytest.param(
-            lambda: column(frame("t").persist().t.to_dask_array()), id="frame's array", marks=FUSED
-        ),
-        pytest.param(
-            lambda: frame("t").persist().to_bag(format="dict").to_dataframe(),
-            id="frame's bag",
-            marks=FUSED,
+            lambda: frame("t").persist().to_bag(format="dict").to_dataframe(), id="frame's bag"
         ),
         pytest.param(
-            lambda: dask.optimize(frame("t").persist() + 1)[0].persist(),
-            id="optimized, persisted",
-            marks=FUSED,
+            lambda: dask.optimize(frame("t").persist() + 1)[0].persist(), id="optimized, persisted"
         ),
         pytest.param(lambda: dask.optimize(frame("t").persist() + 1)[0], id="optimized"),
+        pytest.param(lambda: dd.from_pandas(texts().head(999), 4), id="computed"),
         pytest.param(
-            lambda: dd.from_pandas(texts().head(999), 4),
-            id="computed",
-            marks=COMPUTED,
+            lambda: dd.from_delayed(frame("t").persist().to_delayed()), id="frame's delayeds"
+        ),
+        pytest.param(
+            lambda: column(frame("t").persist().t.to_dask_array().persist()),
+            id="frame's persisted array",
+        ),
+        pytest.param(
+            lambda: (records().persist().to_dataframe().persist() + 1).persist(),
+            id="doubt persisted twice",
         ),
     ],
 )
-def test_set_index_chooses_the_serial_divisions(client, build):
+def test_set_index_chooses_the_serial_divisions_or_seeded_draws_raise(client, build, request):
     with exchanging(False):
         serial = build().set_index("t").divisions
     sys.modules["dask.dataframe.dask_expr._shuffle"].divisions_lru.clear()
-    expect(build().set_index("t").divisions == serial, "they differ")
+    ours = (df := build()).set_index("t")
+    if request.node.callspec.id not in UNKNOWN:
+        assert ours.sample(frac=0.1, random_state=0).divisions == serial
+        return
+    with pytest.raises(GraphError, match="give set_index its divisions="):
+        ours.sample(frac=0.1, random_state=0)
+    with pytest.raises(GraphError, match="a seeded draw may pick other rows"):
+        df.sort_values("t").t.random_split([0.5, 0.5], 0)
+    assert len(ours.sample(frac=1.0)) == len(df)
+    assert df.set_index("t", divisions=serial).sample(frac=0.1, random_state=0).divisions == serial
+
+
+def test_a_frame_that_is_in_order_already_needs_no_serial_name(client):
+    def draw():
+        bag = db.from_sequence([{"t": t, "u": -t} for t in range(400)], npartitions=4).persist()
+        return (
+            bag.to_dataframe().persist().set_index("t").sample(frac=0.1, random_state=0).compute()
+        )
+
+    with exchanging(False):
+        serial = draw()
+    assert draw().equals(serial)
 
 
 def test_so_it_does_after_persists_that_did_not_wait(client):

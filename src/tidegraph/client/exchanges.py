@@ -130,6 +130,15 @@ def _calculate_divisions(original: Any, frame: Any, column: Any, *others: Any, *
     return original(frame, column, *others, **named)
 
 
+def _draw_rows(original: Any, frame: Any, *arguments: Any, **keywords: Any) -> Any:
+    given = inspect.signature(original).bind(frame, *arguments, **keywords).arguments
+    if given.get("random_state") is not None and installed_is_known():
+        from tidegraph.graph.dask.unknown_divisions import require_serial_partitions
+
+        require_serial_partitions(frame.expr)
+    return original(frame, *arguments, **keywords)
+
+
 def _from_dask_array(
     original: Any, x: Any, columns: Any = None, index: Any = None, meta: Any = None
 ) -> Any:
@@ -217,6 +226,8 @@ _BY_MODULE: Final[dict[str, dict[str, Hook]]] = {
     "dask.dataframe.dask_expr._util": {"get_specified_shuffle": _specified_method},
     "dask.dataframe.dask_expr._collection": {
         "FrameBase.shuffle": _shuffle_frame,
+        "FrameBase.sample": _draw_rows,
+        "FrameBase.random_split": _draw_rows,
         "from_graph": _from_graph,
     },
     "dask.dataframe.io.io": {"from_dask_array": _from_dask_array},

@@ -25,7 +25,7 @@ from tidegraph.graph.recipes import blobs
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.views import GraphView
 from tidegraph.protocol.wire import AskProgress
-from tidegraph.values import decode
+from tidegraph.values import computed_text, decode
 
 _BAR_DELAY: Final = 0.5  # quicker graphs get no bar
 _COPY_SECONDS: Final = 10.0
@@ -302,6 +302,7 @@ class Job:
             except Exception as error:
                 reason = f"returned a value that the client cannot unpickle: {error!r}"
                 raise task_error(self._key(task), reason, error) from error
+            computed_text.note(values[-1])
         return values
 
     def _key(self, task: int) -> Hashable:

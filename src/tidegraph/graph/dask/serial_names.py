@@ -6,7 +6,7 @@ where they are, once, and as if they had never travelled (see ``arrow_tokens``).
 A frame's keys are named after any persisted frame that it read, which is therefore digested
 before it is freed. A frame that is made from persisted arrays is named after their chunks too,
 and likewise for bags. One that is made from an exchange is named after the tasks that Dask would
-have had in its place.
+have had in its place. What cannot be named so carries a *doubt*: see ``unknown_divisions``.
 """
 
 # mypy: allow-untyped-calls
@@ -27,20 +27,24 @@ from dask._task_spec import DataNode, Task, convert_legacy_task
 from dask.core import flatten
 from dask.highlevelgraph import HighLevelGraph, MaterializedLayer
 from dask.tokenize import tokenize
-from dask.utils import key_split
+from dask.utils import is_namedtuple_instance, key_split
 
 from tidegraph.errors import ClusterError, SchedulerUnavailable, TaskError
 from tidegraph.graph.dask.persisted import Persisted
-from tidegraph.values import arrow_tokens
+from tidegraph.values import arrow_tokens, computed_text
 
 _frames: Final["weakref.WeakKeyDictionary[Any, dict[str, _Frame]]"] = weakref.WeakKeyDictionary()
 """By the owner of their handles, and then by name."""
+
+_jobs_of_frames: Final = weakref.WeakSet[Any]()
+"""Whatever reads one of these is named after a frame's handles."""
 
 wants_token: Final = ContextVar("wants_token", default=False)
 """True while ``from_graph`` is to raise ``Named``, so that Dask keeps no such expression."""
 
 _MOST_PIECES: Final = 10_000  # of exchanges, for each of which Dask would make a task
 _NOTES: Final = frozenset({"_serial_name", "_serial_token"})
+_NO_TOKEN: Final = "?"
 _recipes: Final = itertools.count()
 
 
@@ -101,6 +105,7 @@ class _Frame:
         self.keys, self.prefix = list(source.operand("keys")), source.operand("name_prefix")
         self.heirs = weakref.WeakSet[_Frame]()  # whose keys wait for this one's name
         self.origin: _Origin | None = None  # what its own keys wait for
+        self.doubt = ""
         # The frame without its data, and the data without keeping the frame.
         blank = {"layer": dict.fromkeys(self.keys), "name_prefix": uuid.uuid4().hex}
         self.stand_in = source.substitute_parameters(blank)
@@ -215,6 +220,12 @@ class _Recipe:
 
     def has_small_exchanges(self) -> bool:
         return 0 < sum(x.pieces for x in self._exchanges().values()) <= _MOST_PIECES
+
+    def doubt(self, made_from: Any) -> str:
+        if sum(x.pieces for x in self._exchanges().values()) > _MOST_PIECES:
+            return f"came from an exchange of over {_MOST_PIECES:,} pieces"
+        of_index = "" if self._index is None else doubt_about(self._index.expr)
+        return of_index or _doubt_about_tasks(made_from.dask)
 
     def _exchanges(self) -> dict[str, Any]:
         tasks = {name: getattr(layer, "mapping", None) for name, layer in self._layers.items()}
@@ -363,6 +374,7 @@ def note_made_from(
     for source in expression.find_operations(_from_graph()):
         if not (noted := vars(source)).keys().isdisjoint(_NOTES):
             continue
+        noted["_doubt"] = recipe.doubt(made_from)
         if not any(_kept_layers(made_from).values()):
             if not (recipe.has_small_exchanges() or _has_other_tasks(index)):
                 continue
@@ -442,7 +454,9 @@ def note_persisted(given: Any, optimized: Any, persisted: Any) -> None:
     """``optimized`` is what Dask would have made of ``given``. All three are expressions."""
     if not isinstance(persisted, _from_graph()) or optimized.npartitions != persisted.npartitions:
         return
+    _jobs_of_frames.update(handle.key.owner.job for handle in _handles(persisted)[:1])
     for _, frame in _persisted_in(persisted):
+        frame.doubt = doubt_about(given) or _doubt_once_persisted(given)
         frame.keys, frame.prefix = optimized.__dask_keys__(), key_split(given._name)
         sources = _persisted_in(optimized)
         for source, other in sources:
@@ -466,6 +480,60 @@ def note_persisted(given: Any, optimized: Any, persisted: Any) -> None:
         later = _in_background()
         if leaves > len(sources):
             later(weakref.WeakSet([frame]))  # so that it can let go of its other inputs sooner
+
+
+def doubt_about(expression: Any, may_read: bool = False) -> str:
+    """Why its serial name cannot be learnt, if it cannot. That may take a look at a bag."""
+    for step in expression.walk():
+        doubt, kind = vars(step).get("_doubt", ""), type(step).__name__
+        if kind == "FromPandas" and computed_text.is_in(step.operand("frame")._data):
+            doubt = "came from text that was computed on the cluster"
+        elif kind == "DelayedsExpr":
+            doubt = max(_doubt_about_tasks(each.dask) for each in step.operands)
+        elif may_read and getattr(vars(step).get("_serial_recipe"), "is_bag", False):
+            items = getattr(vars(step)["_serial_token"], "__self__", None)
+            if items and items.token() and _NO_TOKEN in items._digests:
+                doubt = "came from a persisted bag of named tuples"
+        if doubt:
+            return str(doubt)
+    return max((frame.doubt for _, frame in _persisted_in(expression)), default="")
+
+
+def _doubt_about_tasks(graph: Any) -> str:
+    layers = graph.layers.values() if isinstance(graph, HighLevelGraph) else [graph]
+    plain = (x for layer in layers if type(x := getattr(layer, "mapping", layer)) is dict)
+    handles = (x for tasks in plain for task in tasks.values() for x in _handles_in(task))
+    jobs = list(met := {handle.key.owner.job for handle in handles})
+    for job in jobs:  # which grows
+        if job in _jobs_of_frames:
+            return "came from a persisted frame by way of another kind of collection"
+        jobs += (more := set(job._sources) - met)
+        met |= more
+    return ""
+
+
+def _handles_in(task: Any) -> list[Any]:
+    value = task.value if type(task) is DataNode else task
+    return [value] if type(value) is Persisted else []
+
+
+def _doubt_once_persisted(expression: Any) -> str:
+    for step in expression.walk():
+        if "_serial_token" in vars(step) and not vars(step).get("_is_local"):
+            return "was made from persisted data of another kind, and then persisted itself"
+        if type(step).__name__ == "AsType":
+            widths = zip(_offset_bits(step.frame._meta), _offset_bits(step._meta), strict=True)
+            if any({before, after} == {32, 64} for before, after in widths):
+                return "was persisted after a cast between Arrow's short and long strings"
+    return ""
+
+
+def _offset_bits(meta: Any) -> list[int]:
+    """For each column that is Arrow's text, and otherwise 0."""
+    columns = [column for _, column in meta.items()] if meta.ndim == 2 else [meta] * meta.ndim
+    kinds = (getattr(getattr(x.array, "_pa_array", None), "type", "") for x in columns)
+    bits = {"string": 32, "binary": 32, "large_string": 64, "large_binary": 64}
+    return [bits.get(str(kind), 0) for kind in kinds]
 
 
 def _replaced(step: Any, by_name: dict[str, Any], unfuse: bool = False) -> Any:
@@ -520,6 +588,8 @@ def digest_of(partition: Any) -> str:
 
 
 def _token_of_items(partition: Any) -> str:
+    if isinstance(partition, list) and any(map(is_namedtuple_instance, partition)):
+        return _NO_TOKEN  # Dask takes them for tasks, and builds each again
     return tokenize(convert_legacy_task(None, partition, ()))
 
 
