@@ -1,4 +1,4 @@
-# T56: workers read old copies through fsspec's caches (partly open)
+# T56: workers read old copies through fsspec's caches (refused where it cannot be matched)
 
 **Found by:** An independent tester.
 
@@ -20,10 +20,26 @@ We first tried having an executor compare each copy with its file's size, ETag a
 
 The list is not saved. After a restart, or more than 10,000 writes that it has not heard of, an executor fetches all its temporary copies again, and workers repeat their last 256 reports for the client's sake.
 
-**Still open.** A folder with a name on a worker's own disk outlives its client. It cannot hear of a program that does not talk to the cluster, and the only other way to know is the comparison that failed above. It goes by clocks too. And a report is lost to the client and to such folders if the scheduler dies before passing it on, and its worker does not repeat it.
+**What that left.** A folder with a name on a worker's own disk outlives its client. It cannot hear of a program that does not talk to the cluster, and the only other way to know is the comparison that failed above. It goes by clocks too. And a report is lost to the client and to such folders if the scheduler dies before passing it on, and its worker does not repeat it.
 
 The reverse shows too. If a file is changed behind a temporary cache, a serial run goes on reading its copy, and an executor that has none fetches the new file. `test_a_task_reads_the_copy_that_its_clients_temporary_cache_has` is expected to fail. Only local archives are mended ([T80](bug-t80-layered-archives.md)).
 
 **Test.** `tests/bugs/writers/executors_cache_keeps_what_it_wrote.py`. In `tests/faults/test_remote_writers.py`: `test_a_cache_has_no_old_copy_after_a_tasks_own_write` and the four after it, of which `test_a_cache_on_a_workers_own_disk_hears_of_another_programs_write` is expected to fail.
 
 **Cost.** A new message, `CacheWrites`. A round trip to the scheduler for each file that a task writes through a cache, and for each batch of tasks with inputs that uses one. Such a task waits while the scheduler is away.
+
+**How it ended.** Both halves now raise, and say to call `pop_from_cache` or `clear_cache`, which travel.
+
+- **Every fetch is reported**, with a digest of what came and the last write that was known. The first for each client counts, and a process that is given other contents removes its copy and raises.
+- **A task notes the file's tag, time and size** in an extended attribute of a copy in a named folder (`recipes/cache_versions.py`). A hidden folder of notes came first, but programs that list their cache saw it. Each executor compares that with the file once. The three failures above are avoided: Zarr's request is made on its own loop, no copy of blocks is removed, and writes that are heard of still drop copies. After such a write the comparison also drops a copy that a fast clock made look newer.
+- A folder that a client has used is the one that a serial run would read, so its old copies are kept, as they are serially.
+
+Fetching again in place of raising was weighed. It is right on a worker's own disk, but on shared storage it gives new contents where a serial run gives old ones, and a task cannot tell which it has.
+
+Right programs that are now refused: one whose tasks alone use a shared named cache, and mean to go on reading a copy of a file that has changed; and one that makes a new cache with the same options to see a change.
+
+**Limits.** Fetches are remembered up to 10,000 and until a restart. A copy from an earlier release has no note, and nor has one on a disk without extended attributes. Caches with `check_files` or their own `expiry_time` report no fetches, since they renew copies by themselves. Temporary caches of blocks are not compared.
+
+It costs a digest and a round trip to the scheduler for each file that a task fetches. In a named folder it also costs one request for the file's details at each fetch, and at each executor's first use. That was not timed.
+
+The tests are the four from `test_an_old_copy_on_a_workers_own_disk_is_refused_until_cleared`.

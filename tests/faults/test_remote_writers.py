@@ -2,9 +2,10 @@
 
 import io
 import os
+import shutil
 import signal
-import subprocess
 import sys
+import time
 import uuid
 from pathlib import Path
 
@@ -20,14 +21,14 @@ import pytest
 import xarray as xr
 import zarr
 
-from tests.bugs.marks import expect, open_bug
+from tests.bugs.marks import expect
 from tests.faults.rig import AMPLE, BRIEF, PATIENCE
 from tests.faults.test_turns import elsewhere
 from tests.faults.test_two_writers import SIZE, filled, frame, paused, slowly, wake
 from tests.faults.test_writers import PARTS, ROWS, SCHEMA, Sources, _count_down, fused
 from tests.support.s3 import Bucket, s3_server
 from tests.support.waiting import eventually
-from tidegraph import Client, GraphLost, LocalCluster, TaskError
+from tidegraph import Client, GraphError, GraphLost, LocalCluster, TaskError
 
 pytestmark = pytest.mark.slow
 
@@ -461,28 +462,86 @@ def test_a_restart_does_not_hide_a_write_through_a_cache(rig, bucket):
     assert at("y", "rb") == use("rb") == b"2"
 
 
-@open_bug("T56: another program tells the workers nothing")
-def test_a_cache_on_a_workers_own_disk_hears_of_another_programs_write(client, bucket, tmp_path):
+@pytest.mark.parametrize("kind", ["simplecache", "filecache", "blockcache", "zarr"])
+def test_an_old_copy_on_a_workers_own_disk_is_refused_until_cleared(rig, bucket, tmp_path, kind):
     def read():
-        with fsspec.open(url, s3=storage, simplecache={"cache_storage": f"{tmp_path}/far"}) as file:
+        if is_zarr:  # which reads from within an event loop
+            return int(zarr.open_array(url, mode="r", storage_options=options)[0])
+        with fsspec.open(url, **options) as file:
+            return int(file.read())
+
+    def write(day):
+        if is_zarr:
+            array = zarr.open_array(f"{bucket.url}/a", mode="a", shape=1, **bucket.options)
+            array[0] = day
+        else:
+            bucket.files().pipe(f"{bucket.name}/a", b"%d" % day)
+
+    kind = "simplecache" if (is_zarr := kind == "zarr") else kind
+    url, folder = f"{kind}::{bucket.url}/a", tmp_path / "far"
+    options = {"s3": bucket.options["storage_options"], kind: {"cache_storage": str(folder)}}
+    rig.start(1)
+    write(1)
+    assert [rig.connect().submit(read).result(PATIENCE) for _ in range(2)] == [1, 1]
+    write(2)
+    with pytest.raises(GraphError, match="has changed since an earlier task"):
+        rig.client.submit(read).result(PATIENCE)
+    folder.rename(tmp_path / "out of the client's reach")
+    fsspec.url_to_fs(url, **options)[0].clear_cache()
+    shutil.rmtree(folder, ignore_errors=True)
+    (tmp_path / "out of the client's reach").rename(folder)
+    assert rig.client.submit(read).result(PATIENCE) == 2
+
+
+def test_a_named_cache_that_the_client_uses_too_keeps_its_copies(rig, tmp_path):
+    def read(name):
+        with fsspec.open(f"simplecache::{tmp_path / name}", simplecache=named) as file:
             return file.read()
 
+    named = {"cache_storage": str(tmp_path / "cache")}
+    rig.start(1)
+    for content in (b"old", b"newer"):
+        for name in "ab":
+            (tmp_path / name).write_bytes(content)
+        assert read("a") == rig.connect().submit(read, "b").result(PATIENCE) == b"old"
+
+
+def test_a_clock_that_is_ahead_hides_no_write_through_a_cache(
+    client, bucket, tmp_path, monkeypatch
+):
+    def use(place, *data):
+        options = {"s3": storage, "simplecache": {"cache_storage": f"{tmp_path}/{place}"}}
+        with fsspec.open(url, "wb" if data else "rb", **options) as file:
+            return file.write(*data) if data else file.read()
+
     url, storage = f"simplecache::{bucket.url}/a", bucket.options["storage_options"]
-    near = {"s3": storage, "simplecache": {"cache_storage": f"{tmp_path}/near"}}
+    monkeypatch.setattr(os, "utime", lambda x, real=os.utime: real(x, (0, time.time() - 1000)))
     for day in (b"1", b"2"):
-        code = f"import fsspec\nwith fsspec.open({url!r}, 'wb', **{near}) as f: f.write({day})"
-        subprocess.run([sys.executable, "-c", code], check=True)
-        expect(client.submit(read).result(PATIENCE) == day, "it read the old copy")
+        use("near", day)
+        assert client.submit(use, "far").result(PATIENCE) == day
 
 
-@open_bug("T56: a temporary cache is each process's own")
-def test_a_task_reads_the_copy_that_its_clients_temporary_cache_has(client, tmp_path):
+@pytest.mark.parametrize(("first", "second"), [("client", "x"), ("x", "y"), ("x", "client")])
+def test_no_two_processes_read_two_versions_through_a_temporary_cache(rig, tmp_path, first, second):
+    def read(where):
+        if where == "client":
+            return cache.cat(str(path))
+        reading = rig.client.submit(lambda own: own.cat(str(path)), cache, resources={where: 1})
+        return reading.result(PATIENCE)
+
+    rig.start(0, AMPLE)
+    for resource in "xy":
+        rig.add_worker(f"--resources={resource}=1")
     cache = fsspec.filesystem("simplecache", target_protocol="file", skip_instance_cache=True)
     (path := tmp_path / "a").write_bytes(b"old")
-    assert cache.cat(str(path)) == b"old"
+    assert read(first) == b"old"
     path.write_bytes(b"new")
-    found = client.submit(lambda own: own.cat(str(path)), cache).result(PATIENCE)
-    expect(found == cache.cat(str(path)), "the task and its client read different files")
+    for _ in range(2):
+        with pytest.raises(GraphError, match="has changed since another process"):
+            read(second)
+    assert read(first) == b"old"
+    cache.clear_cache()
+    assert read(first) == read(second) == b"new"
 
 
 def test_a_write_through_a_cache_spares_other_copies_and_its_own(rig, bucket, tmp_path):

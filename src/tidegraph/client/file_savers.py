@@ -22,7 +22,7 @@ from fsspec.utils import stringify_path
 
 from tidegraph.client.holding import holding, is_scheduler
 from tidegraph.errors import GraphError
-from tidegraph.graph.recipes import cached_copies, listings
+from tidegraph.graph.recipes import cache_downloads, listings
 from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.graph.writes import (
     abandoned,
@@ -64,7 +64,7 @@ def protect_files(wanted: bool) -> None:
     if wanted:
         sources.note_open()
         icechunk_files.install()
-        cached_copies.install()
+        cache_downloads.install()
 
 
 @interrupts.contextmanager

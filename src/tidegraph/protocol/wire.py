@@ -213,6 +213,8 @@ class CacheWrites(Record):
     is_whole: bool = True  # or else others have been forgotten
     client: int = 0  # a worker fills in these two
     request: int = 0  # or it wants no answer
+    # Of files that were fetched: the last write that was known, and a digest of what came.
+    fetched: dict[int, tuple[float, int]] = {}
 
 
 class Uploaded(Record):

@@ -1,7 +1,7 @@
 """Let a copy appear whole, or not at all, in one of fsspec's caches that has a named folder.
 
 fsspec fetches a file straight to its name there, and trusts whatever has that name. Several
-executors share the folder, and any of them may be killed.
+executors share the folder, and any of them may be killed. ``cached_copies`` is shown what comes.
 """
 
 import contextlib
@@ -11,16 +11,19 @@ import types
 from collections.abc import Iterator
 from typing import IO, Any, Final
 
+from tidegraph.graph.recipes import cached_copies
 from tidegraph.graph.recipes.library_hooks import Hooks
 
 
 def install() -> None:
+    """For good, since a cache is often read after its client has closed."""
+    cached_copies.install()
     _hooks.activate(True)
 
 
 @contextlib.contextmanager
 def _drafts(copies: str | list[str]) -> Iterator[Any]:
-    wanted = [copies] if isinstance(copies, str) else copies
+    wanted = _listed(copies)
     drafts = [os.path.join(os.path.dirname(x), f".part-{secrets.token_hex(8)}") for x in wanted]
     try:
         yield drafts[0] if isinstance(copies, str) else drafts
@@ -36,21 +39,38 @@ def _drafts(copies: str | list[str]) -> Iterator[Any]:
                 os.unlink(draft)
 
 
+@contextlib.contextmanager
+def _fetching_to(cache: Any, paths: Any, copies: Any, infos: list[dict[str, Any]]) -> Iterator[Any]:
+    with (
+        _drafts(copies)
+        if cached_copies.is_named(cache)
+        else contextlib.nullcontext(copies) as drafts
+    ):
+        yield drafts
+    cached_copies.fetched(cache, _listed(paths), _listed(copies), infos)
+
+
+def _listed(paths: str | list[str]) -> list[str]:
+    return [paths] if isinstance(paths, str) else paths
+
+
 class _Source:
     """The file system behind a cache."""
 
-    def __init__(self, file_system: Any) -> None:
-        self._own = file_system
+    def __init__(self, cache: Any) -> None:
+        self._cache, self._own = cache, cache.fs
 
     def __getattr__(self, name: str) -> Any:
-        found = getattr(self._own, name)
+        cache, found = self._cache, getattr(self._own, name)
 
         def fetch(paths: Any, copies: Any, **named: Any) -> Any:
-            with _drafts(copies) as drafts:
+            infos = cached_copies.infos_of(cache, _listed(paths))
+            with _fetching_to(cache, paths, copies, infos) as drafts:
                 return found(paths, drafts, **named)
 
         async def fetch_later(paths: Any, copies: Any, **named: Any) -> Any:
-            with _drafts(copies) as drafts:
+            infos = await cached_copies.infos_later(cache, _listed(paths))
+            with _fetching_to(cache, paths, copies, infos) as drafts:
                 return await found(paths, drafts, **named)
 
         if name in ("get", "get_file"):
@@ -62,7 +82,7 @@ class _Cache:
     """The same in all but its source."""
 
     def __init__(self, cache: Any) -> None:
-        vars(self).update(_own=cache, fs=_Source(cache.fs))
+        vars(self).update(_own=cache, fs=_Source(cache))
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._own, name)
@@ -71,12 +91,14 @@ class _Cache:
         setattr(self._own, name, value)
 
 
-def _is_named(cache: Any) -> bool:
-    return bool(cache.storage_options.get("cache_storage", "TMP") != "TMP")
-
-
 def _fetching(original: Any, cache: Any, *args: Any, **named: Any) -> Any:
-    return original(_Cache(cache) if _is_named(cache) else cache, *args, **named)
+    return original(_Cache(cache), *args, **named)
+
+
+async def _fetching_later(original: Any, cache: Any, *args: Any, **named: Any) -> Any:
+    paths = args[0] if args else named.get("path", named.get("paths", []))
+    await cached_copies.check_later(cache, _listed(paths))
+    return await _fetching(original, cache, *args, **named)
 
 
 def _open_many(original: Any, cache: Any, open_files: Any, **named: Any) -> Any:
@@ -91,12 +113,17 @@ def _open_draft(copy: str, mode: str) -> Iterator[IO[Any]]:
         yield file
 
 
-def _fetch_one(original: Any, cache: Any, *args: Any, **named: Any) -> Any:
+def _fetch_one(original: Any, cache: Any, path: str, *args: Any, **named: Any) -> Any:
     """It writes the copy itself if it has to decompress it."""
-    if _is_named(cache) and cache.compression:
-        names = original.__globals__ | {"open": _open_draft}
-        original = types.FunctionType(original.__code__, names, None, None, original.__closure__)
-    return _fetching(original, cache, *args, **named)
+    if not cache.compression:
+        return _fetching(original, cache, path, *args, **named)
+    names, infos = (
+        original.__globals__ | {"open": _open_draft},
+        cached_copies.infos_of(cache, [path]),
+    )
+    original = types.FunctionType(original.__code__, names, None, None, original.__closure__)
+    original(cache, path, *args, **named)
+    cached_copies.fetched(cache, [path], [cached_copies.copy_of(cache, path)], infos)
 
 
 _hooks: Final = Hooks(
@@ -105,8 +132,8 @@ _hooks: Final = Hooks(
             "WholeFileCacheFileSystem._get_cached_file_before_open": _fetch_one,
             "WholeFileCacheFileSystem.open_many": _open_many,
             "WholeFileCacheFileSystem.cat": _fetching,
-            "WholeFileCacheFileSystem._cat_file": _fetching,
-            "WholeFileCacheFileSystem._cat_ranges": _fetching,
+            "WholeFileCacheFileSystem._cat_file": _fetching_later,
+            "WholeFileCacheFileSystem._cat_ranges": _fetching_later,
             "SimpleCacheFileSystem._get_cached_file_before_open": _fetch_one,
             "SimpleCacheFileSystem.cat_ranges": _fetching,
         }

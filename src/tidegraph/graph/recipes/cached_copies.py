@@ -5,9 +5,15 @@ scheduler. It tells the client, and an executor asks before it uses a cache afte
 
 A copy goes only as it is looked up, and so is fetched again at once. An eviction counts as a write.
 A cache of blocks would read zeros if its copy went, so a new temporary one stands in for it.
+
+A file may also change behind the caches, where a serial run would go on reading its one copy. So
+each fetch is reported too, and raises if another process was given other contents. And an executor
+raises rather than read an old copy that an earlier one left: see ``cache_versions``.
 """
 
+import asyncio
 import contextlib
+import hashlib
 import os
 import sys
 import threading
@@ -18,9 +24,10 @@ from contextvars import ContextVar
 from pathlib import Path
 from typing import Any, Final
 
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64, xxh3_64_intdigest
 
-from tidegraph.graph.recipes import cache_downloads
+from tidegraph.errors import GraphError
+from tidegraph.graph.recipes import cache_versions
 from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.protocol.wire import CacheWrites
 from tidegraph.protocol.write_log import WriteLog
@@ -44,6 +51,9 @@ _era = 0  # grows when this process may have missed some writes
 _news = 0  # how many writes it has heard of
 _written: Final[dict[int, tuple[int, float]]] = {}  # by name: which of those, and when
 _checked: Final[dict[tuple[str, int], tuple[int, int]]] = {}  # by folder and name: era and news
+_own_writes: Final[dict[int, float]] = {}  # by name
+_first: Final[dict[int, tuple[float, int]]] = {}  # the first fetch of each, as far as we have heard
+_compared: Final[dict[str, int]] = {}  # by copy: the news as of which it was its file's
 _stand_ins: Final[dict[tuple[Any, ...], Any]] = {}  # by folder, news and source
 _writing: Final = weakref.WeakValueDictionary[str, Any]()  # files being written, by their copies
 _asking = threading.RLock()
@@ -52,9 +62,7 @@ _opening: Final = ContextVar("opening", default=0)  # the id of a cache
 
 
 def install() -> None:
-    """For good, since a cache is often read after its client has closed."""
     _hooks.activate(True)
-    cache_downloads.install()
 
 
 def own_since(count: int) -> CacheWrites:
@@ -68,6 +76,12 @@ def hear(writes: CacheWrites, *, trusting: bool) -> None:
     with _changing:
         if is_full := len(_written) > _MOST_KNOWN:
             _written.clear()
+        for table in (_own_writes, _first, _compared):
+            if len(table) > _MOST_KNOWN:
+                table.clear()
+        _first.update(writes.fetched)
+        if writes.written:
+            own.fetched.clear()  # a later client would be told of those, but not of these writes
         if is_full or not (writes.is_whole or trusting):
             _era += 1
             _checked.clear()
@@ -76,11 +90,11 @@ def hear(writes: CacheWrites, *, trusting: bool) -> None:
             _written[name] = _news, when
 
 
-def _ask(written: dict[int, float]) -> None:
+def _ask(written: dict[int, float], fetches: dict[int, tuple[float, int]] | None = None) -> None:
     global _count, is_behind
     with _asking:
-        if (ask := exchange) is not None and (written or is_behind):
-            answer = ask(CacheWrites(written, _count))
+        if (ask := exchange) is not None and (written or fetches or is_behind):
+            answer = ask(CacheWrites(written, _count, fetched=fetches or {}))
             hear(answer, trusting=not _count)
             _count, is_behind = answer.count, False
 
@@ -95,8 +109,8 @@ def _name_of_all(cache: Any) -> int:
     return xxh3_64_intdigest(ascii((type(cache).__name__, storage, cache.target_protocol)).encode())
 
 
-def _is_temporary(cache: Any) -> bool:
-    return bool(cache.storage_options.get("cache_storage", "TMP") == "TMP")
+def is_named(cache: Any) -> bool:
+    return bool(cache.storage_options.get("cache_storage", "TMP") != "TMP")
 
 
 def _report(name: int, folder: str, when: float) -> None:
@@ -104,6 +118,7 @@ def _report(name: int, folder: str, when: float) -> None:
     if exchange is not None:
         _ask({name: when})
     with _changing:
+        _own_writes[name] = when
         if exchange is None:
             own.add(CacheWrites({name: when}))
         if _news or _era:
@@ -120,7 +135,7 @@ def _latest(cache: Any, name: int) -> tuple[int, float]:
     return max(one[0], other[0]), max(one[1], other[1])
 
 
-def _copy_of(cache: Any, path: str) -> str:
+def copy_of(cache: Any, path: str) -> str:
     return os.path.join(cache.storage[-1], str(cache._mapper(cache._strip_protocol(path))))
 
 
@@ -138,17 +153,117 @@ def _drop_if_old(cache: Any, path: str) -> None:
     news, when = _latest(cache, name := _name(cache, path))
     with _changing, contextlib.suppress(OSError):
         if _checked.get((folder := cache.storage[-1], name), (0, 0)) < (_era, news):
-            if _is_unsent(cache, copy := _copy_of(cache, path)):
+            if _is_unsent(cache, copy := copy_of(cache, path)):
                 return
             _checked[folder, name] = _era, news
-            if _is_temporary(cache) or os.stat(copy).st_mtime < when:
+            if not is_named(cache) or os.stat(copy).st_mtime < when:
                 os.unlink(copy)
 
 
+def infos_of(cache: Any, paths: list[str]) -> list[dict[str, Any]]:
+    """Of the files themselves, for ``cache_versions``. One that cannot be had is empty."""
+    if exchange is None or not is_named(cache) or _is_in_loop():
+        return [{} for _ in paths]
+    if cache.fs.async_impl and not cache.fs.asynchronous:
+        return list(sys.modules["fsspec.asyn"].sync(cache.fs.loop, infos_later, cache, paths))
+    infos: list[dict[str, Any]] = [{} for _ in paths]
+    for path, info in zip(paths, infos, strict=True):
+        with contextlib.suppress(Exception):
+            info.update(cache.fs.info(path))
+    return infos
+
+
+async def infos_later(cache: Any, paths: list[str]) -> list[dict[str, Any]]:
+    if exchange is None or not is_named(cache):
+        return [{} for _ in paths]
+    found = await asyncio.gather(*map(cache.fs._info, paths), return_exceptions=True)
+    return [info if isinstance(info, dict) else {} for info in found]
+
+
+def _is_in_loop() -> bool:
+    return asyncio._get_running_loop() is not None
+
+
+def fetched(cache: Any, paths: list[str], copies: list[str], infos: list[dict[str, Any]]) -> None:
+    """Raises ``GraphError``, and removes the copy, if another process has another."""
+    fetches, places, of_all = {}, {}, _name_of_all(cache)
+    is_renewed = cache.check_files or cache.storage_options.get("expiry_time")
+    for path, copy, info in zip(paths, copies, infos, strict=True):
+        if info:
+            cache_versions.note(copy, info)
+        _compared[copy], when = _latest(cache, name := _name(cache, path))
+        if os.path.isfile(copy) and not is_renewed:
+            with open(copy, "rb") as file:
+                digest = int(hashlib.file_digest(file, xxh3_64).hexdigest(), 16)
+            when = max(when, _own_writes.get(name, 0.0), _own_writes.get(of_all, 0.0))
+            fetches[name ^ of_all], places[name ^ of_all] = (when, digest), (path, copy)
+    _ask({}, fetches)
+    with _changing:
+        firsts = {key: _first.get(key, fetch) for key, fetch in fetches.items()}
+        changed = [places[k] for k, x in fetches.items() if x != firsts[k] and x[0] == firsts[k][0]]
+        if exchange is None and not changed:
+            own.add(CacheWrites({}, fetched=fetches))
+    for _, copy in changed:
+        Path(copy).unlink(missing_ok=True)
+    if changed:
+        raise _has_changed(changed[0][0], "another process of this client")
+
+
+def _has_changed(path: str, who: str) -> GraphError:
+    """No ``OSError``, which a reader of chunks may take for one that is absent."""
+    return GraphError(
+        f"{path} has changed since {who} copied it into its fsspec cache, so tasks could read both "
+        "versions. Call the cache's pop_from_cache or clear_cache in your script, and run it again"
+    )
+
+
+def _unchecked(cache: Any, path: str) -> dict[str, str]:
+    """The version of a copy that has yet to be compared with its file."""
+    if not is_named(cache):
+        return {}
+    if exchange is None:
+        cache_versions.mark_shared(cache.storage[-1])
+        return {}
+    news, copy = _latest(cache, _name(cache, path))[0], copy_of(cache, path)
+    if cache.check_files or (cache.expiry and not _is_listed(cache, path)):  # it is fetched again
+        return {}
+    if _compared.get(copy) == news or (not news and cache_versions.is_shared(cache.storage[-1])):
+        return {}
+    return cache_versions.noted(copy, is_filled_later=not hasattr(type(cache), "commit_many"))
+
+
+def _is_listed(cache: Any, path: str) -> bool:
+    return bool(cache._metadata.check_file(cache._strip_protocol(path), cache))
+
+
+def _compare(cache: Any, path: str, version: dict[str, str], info: dict[str, Any]) -> None:
+    """After news of a write, this drops what a clock that is ahead has made look newer."""
+    news, copy = _latest(cache, _name(cache, path))[0], copy_of(cache, path)
+    if cache_versions.differs(version, info) and not _is_unsent(cache, copy):
+        if not news:
+            raise _has_changed(path, "an earlier task on this worker")
+        Path(copy).unlink(missing_ok=True)
+    _compared[copy] = news
+
+
+def _check(cache: Any, path: str) -> None:
+    _drop_if_old(cache, path)
+    is_first_look = _opening.get() != id(cache)
+    if is_first_look and (version := _unchecked(cache, path)) and not _is_in_loop():
+        _compare(cache, path, version, *infos_of(cache, [cache._strip_protocol(path)]))
+
+
+async def check_later(cache: Any, paths: list[str]) -> None:
+    """``_check`` cannot ask for a file's version from within the event loop."""
+    for path in paths:
+        if version := _unchecked(cache, path):
+            _compare(cache, path, version, *await infos_later(cache, [cache._strip_protocol(path)]))
+
+
 def _evicted_at(cache: Any, path: str) -> int:
-    if not _is_temporary(cache):
+    if is_named(cache):
         with contextlib.suppress(OSError):
-            return os.stat(_copy_of(cache, path) + _EVICTED).st_mtime_ns
+            return os.stat(copy_of(cache, path) + _EVICTED).st_mtime_ns
     return 0
 
 
@@ -167,17 +282,23 @@ def _open_blocks(
             path, cache = cache._strip_protocol(path), _stand_ins[key]
             if len(_stand_ins) > _MOST_STAND_INS:
                 del _stand_ins[next(iter(_stand_ins))]
+    elif "r" in mode and is_named(cache) and not (cache.check_files or _is_listed(cache, path)):
+        (info,) = infos_of(cache, [cache._strip_protocol(path)])
+        file = original(cache, path, mode, *args, **named)
+        if info:
+            cache_versions.note(copy_of(cache, path), info)
+        return file
     return original(cache, path, mode, *args, **named)
 
 
 def _look_up(original: Any, cache: Any, path: str) -> Any:
-    _drop_if_old(cache, path)
+    _check(cache, path)
     return original(cache, path)
 
 
 def _open(original: Any, cache: Any, path: str, *args: Any, **named: Any) -> Any:
     """It looks twice, and counts on finding the copy the second time."""
-    _drop_if_old(cache, path)
+    _check(cache, path)
     token = _opening.set(id(cache))
     try:
         return original(cache, path, *args, **named)
@@ -195,6 +316,8 @@ def _sent(file: Any) -> None:
     with contextlib.suppress(OSError):  # so that this copy does not pass for older than the write
         os.utime(file.fn)
         when = os.stat(file.fn).st_mtime
+    if hasattr(type(file.fs), "commit_many") and (info := infos_of(file.fs, [file.path])[0]):
+        cache_versions.note(file.fn, info)
     _report(_name(file.fs, file.path), os.path.dirname(file.fn), when)
 
 
@@ -225,8 +348,8 @@ def _emptied(cache: Any, name: int, when: float) -> None:
 
 def _evict(original: Any, cache: Any, path: str) -> Any:
     """fsspec overlooks a copy that another process has made, and a named folder outlasts news."""
-    copy = _copy_of(cache, path)
-    is_there = not _is_temporary(cache) and (os.path.exists(copy) or _evicted_at(cache, path))
+    copy = copy_of(cache, path)
+    is_there = is_named(cache) and (os.path.exists(copy) or _evicted_at(cache, path))
     result = original(cache, path)
     with _changing, contextlib.suppress(OSError):
         if is_there and not hasattr(type(cache), "commit_many"):

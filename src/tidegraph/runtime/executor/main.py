@@ -11,7 +11,7 @@ import traceback
 from typing import Final, NoReturn
 
 from tidegraph.graph import once
-from tidegraph.graph.recipes import cached_copies
+from tidegraph.graph.recipes import cache_downloads
 from tidegraph.net.spawn import NOWHERE
 from tidegraph.runtime.confinement import confine, refusals
 from tidegraph.runtime.confinement.shelter import Shelter
@@ -87,7 +87,7 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
     once.forbid()
     unsent.stand_for_the_script()
     heirs.watch()
-    cached_copies.install()
+    cache_downloads.install()
     kernels.share(runner.kernel)
     runner.absent_arrays.install()
     runner.read_ahead.install()

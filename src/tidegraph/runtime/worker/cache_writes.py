@@ -5,6 +5,8 @@ from collections import deque
 from collections.abc import Callable
 from typing import Final
 
+from msgspec.structs import replace
+
 from tidegraph.protocol.wire import CacheWrites
 
 _MOST_KEPT: Final = 256
@@ -22,7 +24,7 @@ class CacheNews:
         self._recent: deque[CacheWrites] = deque(maxlen=_MOST_KEPT)
 
     def ask(self, client: int, writes: CacheWrites, waiter: Waiter) -> None:
-        own = CacheWrites(writes.written, writes.count, True, client, next(self._requests))
+        own = replace(writes, is_whole=True, client=client, request=next(self._requests))
         self._asked[own.request] = own, waiter
         self._send(own)
 

@@ -5,6 +5,8 @@ from collections import OrderedDict
 from collections.abc import Callable
 from typing import Final
 
+from msgspec.structs import replace
+
 from tidegraph.protocol.wire import CacheWrites
 from tidegraph.protocol.write_log import WriteLog
 
@@ -28,8 +30,9 @@ class CacheLogs:
     def add_from_worker(self, writes: CacheWrites) -> CacheWrites | None:
         """Gives the answer, which leaves out the asker's own."""
         log = self.of(writes.client)
-        news = log.since(writes.count) if writes.request else None
+        news = log.since(writes.count, with_fetches=False) if writes.request else None
         log.add(writes)
         if listener := self.listeners.get(writes.client):
             listener()
-        return news and CacheWrites(news.written, log.count, news.is_whole, 0, writes.request)
+        first = {name: log.fetched[name][1] for name in writes.fetched if name in log.fetched}
+        return news and replace(news, count=log.count, request=writes.request, fetched=first)

@@ -149,7 +149,7 @@ class ClientSession(Party):
         return data is not None and not self.principal.may_read(data.owner.id)
 
     def _add_writes(self, writes: CacheWrites) -> None:
-        if len(writes.written) > MOST_WRITES:
+        if max(len(writes.written), len(writes.fetched)) > MOST_WRITES:
             raise ProtocolError("too many writes in one message")
         self._tell_writes()
         (log := self._context.cache_logs.of(self.id)).add(writes)
@@ -158,7 +158,7 @@ class ClientSession(Party):
     def _tell_writes(self) -> None:
         log = self._context.cache_logs.get(self.id)
         if log is not None and log.count != self._writes_told:
-            if (news := log.since(self._writes_told)).written:
+            if (news := log.since(self._writes_told)).written or news.fetched:
                 self.send([news])
             self._writes_told = log.count
 
