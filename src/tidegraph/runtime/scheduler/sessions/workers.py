@@ -149,13 +149,13 @@ class WorkerSession(Party):
                     joined = message
                 elif kind in _FOR_CORE:
                     cost += _tasks_in(message)
-                    self._has_drained |= kind is Goodbye
                     joined = None
                 else:
                     self._handle(message)
                     continue
                 reports.append(message)
                 cost += MESSAGE_COST
+                self._has_drained |= kind is Goodbye
             if cost >= _JOINED_COST:
                 inbox.post(FromWorker(self.id, reports), cost)
                 reports, joined, cost = [], None, 0
