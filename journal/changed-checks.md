@@ -1148,3 +1148,7 @@ Not yet judged by anybody else.
 | `test_set_index_chooses_the_serial_divisions`, nine forms expected to fail | `..._or_seeded_draws_raise`: those and three more must raise, and the rest must match and not raise | V4 ends in an error. Their divisions still differ, which is **a limit** |
 | `test_a_cache_on_a_workers_own_disk_hears_of_another_programs_write`, expected to fail | `test_an_old_copy_on_a_workers_own_disk_is_refused_until_cleared`, for a later client | T56 ends in an error. The old one demanded new contents from one process's own copy, which no serial run gives |
 | `test_a_task_reads_the_copy_that_its_clients_temporary_cache_has`, expected to fail | `test_no_two_processes_read_two_versions_through_a_temporary_cache` | It demands exactly that error, and the new contents after `clear_cache` |
+## A client that is cut off is waited for
+
+`test_a_client_that_waits_for_a_restart_learns_that_it_was_the_one_cut_off` demanded that the scheduler give it up after a lease. It now sets
+`--client-wait` to that lease, and asserts the same. `tests/faults/test_absent_clients.py` covers the default.

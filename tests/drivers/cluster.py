@@ -25,6 +25,7 @@ from tidegraph.client import connection
 from tidegraph.client.session import Session
 from tidegraph.core.scheduler import views
 from tidegraph.eventlog import LoggedCore, LogSettings
+from tidegraph.net import processes
 from tidegraph.net.auth import clusterfile
 from tidegraph.net.stream import dialer
 from tidegraph.net.transfer import fetcher as transfer
@@ -160,6 +161,8 @@ class Cluster:
 
     def _replace_the_outside(self, patch, seed):
         net = self.net
+        patch.setattr(processes, "own_name", lambda: current.get().name)
+        patch.setattr(processes, "has_ended", lambda x: all(x != p.name for p in self.clients))
 
         async def nobody_answers(*_, **__):
             raise ConnectionRefusedError

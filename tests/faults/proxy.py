@@ -32,6 +32,18 @@ class Proxy:
         self.resetting = True
         self._loop.call_soon_threadsafe(self._abort_all)
 
+    def hang_up(self) -> None:
+        """Like ``cut``, but each end sees an orderly close, even if it has just sent something."""
+
+        def close_all() -> None:
+            for writer in self._writers:
+                with contextlib.suppress(OSError):
+                    writer.write_eof()
+            self._abort_all()
+
+        self.resetting = True
+        self._loop.call_soon_threadsafe(close_all)
+
     def heal(self) -> None:
         self.resetting = False
         self.up.heal()

@@ -142,7 +142,7 @@ def test_a_client_that_cannot_reach_the_scheduler_is_told_so(rig, start):
 
 
 def test_a_client_that_waits_for_a_restart_learns_that_it_was_the_one_cut_off(rig, start):
-    if not (network := start(LEASE)):
+    if not (network := start(LEASE, f"--client-wait={LEASE}")):
         return
     work = Stencil(rig)
     work.reach(4)

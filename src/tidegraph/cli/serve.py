@@ -75,6 +75,12 @@ _scheduler = settings(
         help="How long a worker may be silent before it is given up.",
     ),
     setting(
+        "--client-wait",
+        type=seconds,
+        default="3600",
+        help="How long the jobs and data of a client that is cut off or asleep are kept.",
+    ),
+    setting(
         "--memory-budget",
         type=size,
         default="12GiB",
@@ -252,6 +258,7 @@ def _scheduler_config(options: dict[str, Any]) -> "SchedulerConfig":
         listen=options["listen"],
         advertise=options["advertise"] or "",
         tls=options["tls"],
+        client_wait=options["client_wait"],
         settings=SchedulerSettings(
             lease=options["lease"],
             memory_budget=options["memory_budget"],

@@ -42,7 +42,6 @@ from tidegraph.graph.recipes.known_code import libraries_named
 from tidegraph.graph.recipes.sources import Editions
 from tidegraph.graph.writes import interrupts, reads
 from tidegraph.graph.writes.file_writes import FileWrites
-from tidegraph.net.stream.dialer import OUTAGE_TIMEOUT
 from tidegraph.protocol.names import LONGEST_TIMEOUT, SMALL_GRAPH
 from tidegraph.protocol.wire import AskProgress, StatusReport
 from tidegraph.values import classes
@@ -82,7 +81,8 @@ class Client:
             even if nothing refers to it.
         local: ``n_workers`` and other arguments for a ``LocalCluster`` of its own.
         outage_timeout: for how many seconds graphs wait for a scheduler that is away, if it keeps
-            its state, before they fail with ``GraphLost``.
+            its state, before they fail with ``GraphLost``. By default it is 600, after up to the
+            scheduler's ``--client-wait`` in which its machine cannot be reached.
     """
 
     asynchronous = False  # Dask asks, when it is given ``scheduler=client``
@@ -100,7 +100,7 @@ class Client:
         user: str | None = None,
         name: str | None = None,
         default: bool | None = None,
-        outage_timeout: float = OUTAGE_TIMEOUT,
+        outage_timeout: float | None = None,
         **local: Any,
     ) -> None:
         self.name = name or _script_name()
@@ -124,7 +124,7 @@ class Client:
             raise ValueError(_NO_ADDRESSES)
         self.cluster = cluster if isinstance(cluster, LocalCluster) else None
         path = cluster.cluster_file if isinstance(cluster, LocalCluster) else cluster
-        self._connection = Connection(os.path.expanduser(path), user, float(outage_timeout))
+        self._connection = Connection(os.path.expanduser(path), user, outage_timeout)
         if self.cluster is not None:  # whose folder goes even if this process is killed
             self._connection.editions = Editions(os.path.dirname(path))
         self._writing: set[WritingJob] = set()

@@ -20,6 +20,7 @@ import uvloop
 from tidegraph.client.session import Session
 from tidegraph.errors import ClusterError, SchedulerUnavailable
 from tidegraph.graph.recipes.sources import Editions
+from tidegraph.net import processes
 from tidegraph.net.auth.clusterfile import ClusterFile
 from tidegraph.net.auth.credentials import http_token
 from tidegraph.net.failures import ClusterFileError, Rejected
@@ -78,10 +79,11 @@ class Connection:
         self,
         cluster_file: str | os.PathLike[str],
         user: str | None = None,
-        outage_timeout: float = OUTAGE_TIMEOUT,
+        outage_timeout: float | None = None,
     ) -> None:
         self.waiting = False  # for a scheduler to resume the session
-        self.outage_timeout = outage_timeout
+        self.outage_timeout = float(OUTAGE_TIMEOUT if outage_timeout is None else outage_timeout)
+        self._limit = None if outage_timeout is None else self.outage_timeout  # for a cut too
         self.cluster_file = os.path.realpath(cluster_file)
         self.numbering = threading.Lock()  # graphs must be posted in the order of their numbers
         self.editions = Editions(None)
@@ -200,7 +202,7 @@ class Connection:
             runner.run(self._serve())
 
     async def _serve(self) -> None:
-        self._dialer = client_dialer(self.cluster_file, self, self.outage_timeout)
+        self._dialer = client_dialer(self.cluster_file, self, self._limit)
         await self._stop.wait()
         for remote in list(self._session.graphs.values()) if self._session else []:
             remote.abandon()
@@ -208,7 +210,7 @@ class Connection:
         self.ended("the client was closed")
 
     def hello(self) -> ClientHello:
-        return ClientHello(self._user, library_versions())
+        return ClientHello(self._user, library_versions(), processes.own_name())
 
     def joined(self, welcome: Welcome) -> None:
         self._session = Session(self._dialer, welcome)
@@ -245,8 +247,9 @@ class Connection:
         if session and session.graphs and welcome and welcome.state_dir and not self.waiting:
             self.waiting = True
             logger.warning(
-                "Tidegraph's scheduler is away; waiting up to %g s for it to come back (%s).",
+                "Tidegraph's scheduler is away; waiting up to %g s for it to come back%s (%s).",
                 self.outage_timeout,
+                ", or longer if it is only out of reach" if self._limit is None else "",
                 error,
             )
 

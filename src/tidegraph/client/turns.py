@@ -4,19 +4,17 @@ import asyncio
 import contextlib
 import logging
 import math
-import os
 import socket
 import threading
 import time
 from typing import Any, Final
-
-import psutil
 
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.session import Session
 from tidegraph.errors import ClusterError, GraphLost, SchedulerUnavailable
 from tidegraph.graph.recipes.fencing import refuse_if_silent
 from tidegraph.graph.writes.claims import LOST
+from tidegraph.net import processes
 from tidegraph.protocol.targets import Targets
 from tidegraph.protocol.turns import Caution, Exposure, Risk, Writer
 from tidegraph.protocol.wire import (
@@ -86,16 +84,18 @@ class SessionTurns:
     def require(self, name: str, *, is_fenced: bool) -> None:
         """Raise if it has been lost. This seldom has to ask.
 
-        With no scheduler to say, a call goes on, unless it was paused and no fence can tell.
-        One that is writing where there is no fence waits, since it may only be cut off.
+        With no scheduler to say, a call goes on, unless no fence can tell and it was paused or is
+        writing. Then it waits, since it may only be cut off.
         """
         if (now := _now()) < self._heard[name] + _SURE * self.lease:
             return
+        was_paused = now > self._ticked + _SURE * self.lease or self._woke > self._heard[name]
         try:
-            patience = Patience(math.inf) if name in self._ventured else Patience()
+            waits = name in self._ventured or (was_paused and not is_fenced)
+            patience = Patience(math.inf) if waits else Patience()
             is_held = self._ask(AskTurnHeld, name, patience=patience).is_held
         except SchedulerUnavailable:
-            was_paused = now > self._ticked + _SURE * self.lease or self._woke > self._heard[name]
+            was_paused |= self._woke > self._heard[name]
             is_held, now = is_fenced or not (was_paused or name in self._ventured), _now()
         if not is_held:
             raise GraphLost(LOST)
@@ -163,24 +163,11 @@ class SessionTurns:
 
 
 def _caller(turn: str) -> Writer:
-    return Writer(f"call-{turn[-12:]}", socket.gethostname(), f"{_pid_space()} {os.getpid()}")
-
-
-def _pid_space() -> str:
-    """The same for processes that can see each other, or empty if that cannot be told."""
-    with contextlib.suppress(OSError), open("/proc/sys/kernel/random/boot_id") as boot:
-        return f"{boot.read().strip()}-{os.stat('/proc/self/ns/pid').st_ino}"
-    return ""
+    return Writer(f"call-{turn[-12:]}", socket.gethostname(), processes.own_name())
 
 
 def _is_over(writer: Writer) -> bool:
-    space, _, pid = writer.place.partition(" ")
-    if writer in _returned or not (space == _pid_space() != "" and pid.isdecimal()):
-        return writer in _returned
-    try:
-        return bool(psutil.Process(int(pid)).status() == psutil.STATUS_ZOMBIE)
-    except psutil.Error:
-        return not psutil.pid_exists(int(pid))
+    return writer in _returned or bool(processes.has_ended(writer.place))
 
 
 def _now() -> float:

@@ -1,10 +1,12 @@
 """Addresses, listening sockets and socket options."""
 
+import asyncio
 import contextlib
 import errno
 import ipaddress
 import resource
 import socket
+import struct
 import sys
 from collections.abc import Iterable
 from typing import Protocol
@@ -76,6 +78,21 @@ def tune(sock: SocketOptions) -> None:
     for name, value in (("TCP_KEEPIDLE", 15), ("TCP_KEEPINTVL", 5), ("TCP_KEEPCNT", 5)):
         if hasattr(socket, name):
             sock.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+
+
+def reset_on_close(transport: asyncio.BaseTransport, wanted: bool) -> None:
+    """Have the kernel reset the connection when it is closed, as by the death of this process."""
+    if not transport.is_closing() and (sock := transport.get_extra_info("socket")) is not None:
+        with contextlib.suppress(OSError):
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", wanted, 0))
+
+
+def ends_in_reset(transport: asyncio.BaseTransport) -> bool:
+    """The event loop takes a reset that comes together with data for an orderly end."""
+    with contextlib.suppress(OSError):
+        if (sock := transport.get_extra_info("socket")) is not None:
+            return bool(sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == errno.ECONNRESET)
+    return False
 
 
 def is_retransmitting(sock: SocketOptions) -> bool:

@@ -48,6 +48,7 @@ class WorkerHello(Record):
 class ClientHello(Record):
     user: str  # believed only from an administrator; an analyst is named by the credential
     versions: dict[str, str] = {}  # of "python" and of libraries
+    process: str = ""  # as ``net.processes`` names it
 
 
 Hello = WorkerHello | ClientHello
@@ -77,6 +78,7 @@ class Welcome(Record):
     heard: int = 0  # for a client whose session has done so: as in ``Synced``
     storage_setting: str = ""  # the ``checkpoint_dir`` that was asked for, even if it failed
     former_storage: list[str] = []  # others that have jobs' results, and copies of the state
+    client_wait: float = 0.0  # seconds for which a client that is cut off keeps its session
 
 
 class Synced(Record):

@@ -246,7 +246,8 @@ class Batch(RemoteGraph):
         request = next(self._requests)
         answer: asyncio.Future[Found] = asyncio.get_running_loop().create_future()
         self._asked[request] = answer
-        while not answer.done():
-            self.session.send(Find(self.graph, request, tasks, fetched))
-            await asyncio.wait([answer], timeout=_ASK_AGAIN_SECONDS)
+        self.session.send(find := Find(self.graph, request, tasks, fetched))
+        while not (await asyncio.wait([answer], timeout=_ASK_AGAIN_SECONDS))[0]:
+            if self.session.dialer.connected:
+                self.session.send(find)
         return answer.result()

@@ -20,6 +20,7 @@ CLOSE: Final = 3  # once what was written has left
 ABORT: Final = 4
 LOST: Final = 5
 ECHO: Final = 6  # a sign of life, which is about no connection
+RESET: Final = 7  # it is lost, by a reset from the other end
 
 WINDOW: Final = 256 << 10
 """Once a connection has brought this many bytes, it is not read again until it has credit.

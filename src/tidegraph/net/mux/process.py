@@ -19,7 +19,19 @@ import uvloop
 from tidegraph.net.acceptor import Turnstiles
 from tidegraph.net.auth import handshake
 from tidegraph.net.auth.tls import Certificate, listening_context
-from tidegraph.net.mux.channel import ABORT, CLOSE, CREDIT, DATA, ECHO, LOST, OPEN, WINDOW, Channel
+from tidegraph.net.mux.channel import (
+    ABORT,
+    CLOSE,
+    CREDIT,
+    DATA,
+    ECHO,
+    LOST,
+    OPEN,
+    RESET,
+    WINDOW,
+    Channel,
+)
+from tidegraph.net.sockets import ends_in_reset
 
 _SPACING: Final = 0.002  # each write wakes the scheduler, so a trickle is left to gather
 _FAREWELL_SECONDS: Final = 0.05
@@ -31,6 +43,7 @@ class _Connection(asyncio.Protocol):
     def __init__(self, number: int, channel: Channel, lines: dict[int, "_Connection"]) -> None:
         self._number, self._channel, self._lines = number, channel, lines
         self._unpaid = 0
+        self._was_reset = False
         self.transport: asyncio.Transport | None = None  # until TLS has been agreed
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -49,9 +62,13 @@ class _Connection(asyncio.Protocol):
         if self._unpaid < WINDOW and self.transport and not self.transport.is_closing():
             self.transport.resume_reading()
 
+    def eof_received(self) -> None:
+        self._was_reset = self.transport is not None and ends_in_reset(self.transport)
+
     def connection_lost(self, exc: Exception | None) -> None:
+        self._was_reset |= isinstance(exc, ConnectionResetError)
         if self._lines.pop(self._number, None) is not None:
-            self._channel.put(LOST, self._number)
+            self._channel.put(RESET if self._was_reset else LOST, self._number)
 
 
 class _Multiplexer:

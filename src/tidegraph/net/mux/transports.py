@@ -18,7 +18,18 @@ from typing import Final
 import msgspec
 
 from tidegraph.net.auth.tls import Certificate
-from tidegraph.net.mux.channel import ABORT, CLOSE, CREDIT, DATA, ECHO, LOST, OPEN, WINDOW, Channel
+from tidegraph.net.mux.channel import (
+    ABORT,
+    CLOSE,
+    CREDIT,
+    DATA,
+    ECHO,
+    LOST,
+    OPEN,
+    RESET,
+    WINDOW,
+    Channel,
+)
 from tidegraph.net.spawn import python_command
 
 logger = logging.getLogger(__name__)
@@ -82,10 +93,10 @@ class MuxTransport(asyncio.Transport):
         self._put(ABORT, self._number)
         self.lost()
 
-    def lost(self) -> None:
+    def lost(self, error: OSError | None = None) -> None:
         self._closing = True
         if self._process.transports.pop(self._number, None) is not None:
-            asyncio.get_running_loop().call_soon(self._protocol.connection_lost, None)
+            asyncio.get_running_loop().call_soon(self._protocol.connection_lost, error)
 
 
 class _Process:
@@ -132,8 +143,8 @@ class _Process:
         self.silent_ticks, self.starting_until = 0, 0.0
         if (transport := self.transports.get(number)) is None:
             return
-        if kind == LOST:
-            transport.lost()
+        if kind in (LOST, RESET):
+            transport.lost(ConnectionResetError() if kind == RESET else None)
             return
         try:
             transport.arrived(data)

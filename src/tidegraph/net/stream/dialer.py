@@ -25,8 +25,14 @@ import msgspec
 from tidegraph.net.auth import handshake
 from tidegraph.net.auth.clusterfile import ClusterFile
 from tidegraph.net.connections import dial
-from tidegraph.net.failures import HandshakeError, HandshakeTimeout, ProtocolError, Rejected
-from tidegraph.net.sockets import is_retransmitting
+from tidegraph.net.failures import (
+    ClusterFileError,
+    HandshakeError,
+    HandshakeTimeout,
+    ProtocolError,
+    Rejected,
+)
+from tidegraph.net.sockets import is_retransmitting, reset_on_close
 from tidegraph.net.stream.frames import Link, Payload
 from tidegraph.net.stream.reliable import (
     Beat,
@@ -39,6 +45,7 @@ from tidegraph.net.stream.reliable import (
 )
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.wire import (
+    ClientHello,
     Hello,
     Mark,
     SchedulerToClient,
@@ -61,6 +68,12 @@ _FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 0.5
 _REFUSED_SECONDS = 3.0
 
 _M = TypeVar("_M")
+
+_forsaken: Final[dict[bytes, tuple[str, bytes]]] = {}
+"""Sessions that this process's clients left unheard, by token, with their cluster files and keys.
+
+The scheduler would wait for them, so the next link that is made with those credentials tells it.
+"""
 
 
 class Handler(Protocol[_M]):
@@ -98,6 +111,7 @@ class Dialer(Generic[_M]):
         incoming: Any,
         *,
         outage_timeout: float | None,
+        outlasts_cuts: bool = False,
     ) -> None:
         self.cluster: ClusterFile | None = None  # as read for the latest successful attempt
         self.welcome: Welcome | None = None  # None between sessions
@@ -105,7 +119,7 @@ class Dialer(Generic[_M]):
         self._path = os.path.abspath(cluster_file)
         self._handler = handler
         self._decoder: msgspec.msgpack.Decoder[list[_M]] = msgspec.msgpack.Decoder(list[incoming])
-        self._outage_timeout = outage_timeout
+        self._outage_timeout, self._outlasts_cuts = outage_timeout, outlasts_cuts
         self._newest: tuple[bytes, int] = b"", 0  # our key, and the latest epoch that took it
         self._found = 0  # the latest epoch for which an attempt was given up
         self._token = secrets.token_bytes(16)
@@ -203,7 +217,7 @@ class Dialer(Generic[_M]):
     async def _connect(self) -> None:
         """Return when there is a link that has been heard from, new or old."""
         attempts, pause = 0, _FIRST_PAUSE
-        began = contact = self._loop.time()
+        lost = began = contact = self._loop.time()
         while not self._link_answers() and not (self._closing and self.welcome is None):
             timeout = handshake.TIMEOUT
             if self.welcome is not None and attempts < _HASTY_ATTEMPTS:
@@ -217,6 +231,8 @@ class Dialer(Generic[_M]):
                     return
                 if self._scheduler_may_be_frozen(error):
                     contact = self._loop.time()
+                if self._may_be_awaited(error, lost):
+                    began = self._loop.time()
                 self._consider_giving_up(error, began, contact)
                 self._handler.dial_failed(error)
                 await asyncio.sleep(pause * random.uniform(0.5, 1.0))
@@ -236,6 +252,13 @@ class Dialer(Generic[_M]):
         sock = link.transport.get_extra_info("socket")  # its queue of connections may be full
         return sock is not None and not is_retransmitting(sock)
 
+    def _may_be_awaited(self, error: OSError, since: float) -> bool:
+        """Whether we may be the one who is cut off, from a scheduler that keeps our session."""
+        is_answer = isinstance(error, ConnectionError | ClusterFileError)
+        if self.welcome is None or (is_answer and not isinstance(error, TimeoutError)):
+            return False
+        return self._outlasts_cuts and self._loop.time() < since + self.welcome.client_wait
+
     def _consider_giving_up(self, error: OSError, began: float, contact: float) -> None:
         if self.welcome is None or self._outage_timeout is None:
             return
@@ -245,7 +268,12 @@ class Dialer(Generic[_M]):
         elif isinstance(error, ConnectionRefusedError | Rejected):
             patience = min(patience, _REFUSED_SECONDS)
         if absent >= patience:
+            self._forsake()
             self._end(f"the scheduler is gone: {error}")
+
+    def _forsake(self) -> None:
+        if self.welcome and self.cluster and self._outage_timeout is not None:
+            _forsaken[self._token] = self._path, self.cluster.credential.key
 
     @contextlib.asynccontextmanager
     async def _until_moved_from(self, cluster: ClusterFile, timeout: float) -> AsyncIterator[None]:
@@ -306,7 +334,8 @@ class Dialer(Generic[_M]):
     async def _open(self, link: Link, cluster: ClusterFile, timeout: float) -> None:
         """Ask to begin or resume the session. Frames may follow the reply in the same read."""
         outcome: asyncio.Future[OSError | None] = self._loop.create_future()
-        token = self._token
+        token, own = self._token, (self._path, cluster.credential.key)
+        forsaken = [former for former, whose in _forsaken.copy().items() if whose == own]
 
         def settle(error: OSError | None) -> None:
             if not outcome.done():
@@ -325,6 +354,8 @@ class Dialer(Generic[_M]):
                 self._stream.resume(link, ack)
                 link.on_frames, link.on_lost = self._on_frames, self._on_lost
                 self.cluster = cluster
+                for former in forsaken:
+                    _forsaken.pop(former, None)
                 settle(None)
                 self._welcomed(reply)
             elif isinstance(reply, End):
@@ -337,7 +368,9 @@ class Dialer(Generic[_M]):
         link.on_frames = on_reply
         link.on_lost = lambda _: settle(HandshakeError("the connection closed before a welcome"))
         epoch = self.welcome.epoch if self.welcome else 0
-        request = Open(token, epoch, self._handler.hello(), self.mark)
+        request = Open(token, epoch, self._handler.hello(), self.mark, forsaken)
+        if isinstance(request.hello, ClientHello):
+            reset_on_close(link.transport, True)  # by which the scheduler tells a death from a cut
         send_signal(link, request, self._stream.received)
         timer = self._loop.call_later(timeout, settle, HandshakeTimeout("no welcome"))
         try:
@@ -388,7 +421,10 @@ class Dialer(Generic[_M]):
             self._handler.link_changed(False)
 
     def _hang_up(self, reason: str) -> None:
+        if self._stream.link is None or self._stream.backlog:
+            self._forsake()
         if (link := self._stream.link) is not None:
+            reset_on_close(link.transport, False)
             self._stream.signal(End(reason))
             self._stream.link = None
             link.close(linger=1.0)
@@ -429,11 +465,18 @@ def worker_dialer(
 def client_dialer(
     cluster_file: str | os.PathLike[str],
     handler: Handler[SchedulerToClient],
-    outage_timeout: float = OUTAGE_TIMEOUT,
+    outage_timeout: float | None = None,
 ) -> Dialer[SchedulerToClient]:
     """Start dialing as a client, which gives up a session once the scheduler is clearly gone.
 
     That is after 3 s of refused connections, or a lease with no answer from its machine. If it
-    keeps its state, a successor is awaited for ``outage_timeout`` seconds instead.
+    keeps its state, a successor is awaited for ``outage_timeout`` seconds instead. By default that
+    is ``OUTAGE_TIMEOUT``, not counting silence for as long as the scheduler would wait for us.
     """
-    return Dialer(cluster_file, handler, SchedulerToClient, outage_timeout=outage_timeout)
+    return Dialer(
+        cluster_file,
+        handler,
+        SchedulerToClient,
+        outage_timeout=OUTAGE_TIMEOUT if outage_timeout is None else outage_timeout,
+        outlasts_cuts=outage_timeout is None,
+    )

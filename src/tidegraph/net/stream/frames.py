@@ -15,6 +15,7 @@ from xxhash import xxh3_64_intdigest
 
 from tidegraph.net.failures import ProtocolError
 from tidegraph.net.reassembly import Reassembler
+from tidegraph.net.sockets import ends_in_reset
 
 logger = logging.getLogger(__name__)
 
@@ -65,6 +66,7 @@ class Link(Reassembler):
         self.on_lost = on_lost
         self.open = False
         self.heard = False  # set by any arrival; whoever watches for silence clears it
+        self.was_reset = False  # by the other end
         self._holds = 0
 
     @property
@@ -104,7 +106,11 @@ class Link(Reassembler):
         self.transport = cast(asyncio.Transport, transport)
         self.open = True
 
+    def eof_received(self) -> None:
+        self.was_reset = ends_in_reset(self.transport)
+
     def connection_lost(self, exc: Exception | None) -> None:
+        self.was_reset |= isinstance(exc, ConnectionResetError)
         self._parts.clear()
         if self.open:
             self.open = False

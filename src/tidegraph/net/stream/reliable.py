@@ -36,6 +36,7 @@ class Open(Record):
     epoch: int  # 0 until it has been welcomed
     hello: Hello
     mark: Mark | None = None  # the last that it was given
+    forsaken: list[bytes] = []  # tokens of sessions that its process left, perhaps unheard
 
 
 class Beat(Record):

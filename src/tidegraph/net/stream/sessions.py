@@ -33,6 +33,7 @@ class Session(abc.ABC):
         self.over = False
         self.on_end: Callable[[str], None] = lambda reason: None
         self.restored = False  # it began in an earlier epoch
+        self.was_reset = False  # its last link, by the other end
         self.wants_room = False  # set it to hear of the next acknowledgement
 
     @abc.abstractmethod
@@ -102,7 +103,7 @@ class Session(abc.ABC):
                 raise ProtocolError(f"{type(signal).__name__} in the middle of a session")
 
     def _on_lost(self, link: Link) -> None:
-        self.stream.link = None
+        self.stream.link, self.was_reset = None, link.was_reset
         self.link_changed(False)
 
 
@@ -158,6 +159,9 @@ class Sessions:
                 link.close(_LINGER)
 
     def _open(self, link: Link, principal: Principal, request: Open, ack: int) -> None:
+        for token in () if self._closed else request.forsaken:
+            if (former := self._live.get(token)) and former.principal == principal:
+                former.end("it left while it was cut off")
         token = request.token
         session = self._live.get(token)
         knows_more = self.witnessed(request.mark)

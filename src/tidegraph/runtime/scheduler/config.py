@@ -22,6 +22,7 @@ class SchedulerConfig:
     state_dir: Path | None = None  # without one, no graph survives a restart
     state_mirror: Path | None = None  # for a second copy of that, on other storage
     copies: Sequence[str] = ()  # set at the start: the real paths of mirrors and former states
+    client_wait: float = 3600.0  # seconds, for one that may be cut off or asleep
     standby: bool = False  # wait for the scheduler that has the state, rather than refuse to start
     direct_connections: int = 64  # with more workers than this, new ones go to the multiplexer
 

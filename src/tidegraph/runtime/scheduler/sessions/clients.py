@@ -51,7 +51,7 @@ from tidegraph.protocol.wire import (
 )
 from tidegraph.protocol.write_log import MOST_WRITES
 from tidegraph.runtime.scheduler.inbox import MESSAGE_COST
-from tidegraph.runtime.scheduler.sessions import queries
+from tidegraph.runtime.scheduler.sessions import absence, queries
 from tidegraph.runtime.scheduler.sessions.context import Context
 from tidegraph.runtime.scheduler.sessions.outbox import WINDOW, Delivery, Party
 from tidegraph.runtime.scheduler.state.ledger import GraphEntry, Heard
@@ -74,13 +74,15 @@ class ClientSession(Party):
         context: Context,
         principal: Principal,
         welcome: Welcome,
+        process: str,
         remove: Callable[[int], None],
     ) -> None:
         super().__init__(context.outbox, principal, welcome)
         self._context = context
         self._remove = remove
         self.user = welcome.user
-        self.absent = 0.0  # seconds without a link, not counting the scheduler's own stalls
+        self._process = process
+        self._absent = 0.0  # seconds without a link, not counting the scheduler's own stalls
         known = context.core.clients.get(self.id)
         self._last_graph = max(graph_id(self.id, 0), known.last_graph if known else 0)
         self._heard = welcome.heard
@@ -253,8 +255,23 @@ class ClientSession(Party):
                 self._delivery_of(data)  # so that it hears what the tasks print
         self._context.inbox.post(ClientRejoined(self.id, graphs))
 
+    def tick(self, seconds: float) -> None:
+        if self.stream.link is not None:
+            return
+        before, self._absent = self._absent, self._absent + seconds
+        about = self._absent, self.welcome, self._process
+        if reason := absence.reason_to_end(*about, was_reset=self.was_reset):
+            self.end(reason)
+        elif before <= self.welcome.lease < self._absent:
+            logger.info(
+                "client %d of %s is cut off or asleep, and is waited for",
+                self.id,
+                self.user,
+                extra={"client": self.id, "user": self.user},
+            )
+
     def link_changed(self, up: bool) -> None:
-        self.absent = 0.0
+        self._absent = 0.0
         self.room_made()
 
     def ended(self, reason: str) -> None:

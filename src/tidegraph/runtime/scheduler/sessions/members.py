@@ -105,10 +105,7 @@ class Members:
         """Time passes only in ticks, so a stall of the scheduler's counts against nobody."""
         self._reread_users()
         for client in list(self.clients.values()):
-            if client.stream.link is None:
-                client.absent += seconds
-                if client.absent > client.welcome.lease:
-                    client.end("its connection broke, and it did not come back in time")
+            client.tick(seconds)
 
     def _add_worker(self, principal: Principal, token: bytes, hello: WorkerHello) -> WorkerSession:
         check_worker(principal, hello)
@@ -158,7 +155,8 @@ class Members:
             user = self._users[principal]
         else:
             raise Rejected("the credentials have been revoked")
-        entry = ClientEntry(next(self._client_ids), token, principal, user.name)
+        process = hello.process[:_LONGEST_USER]
+        entry = ClientEntry(next(self._client_ids), token, principal, user.name, process=process)
         self._context.inbox.note(entry)
         analyst = principal.role is Role.ANALYST
         terms = user.name, user.weight, user.slots, user.memory, analyst
@@ -167,7 +165,9 @@ class Members:
 
     def _client_session(self, entry: ClientEntry) -> ClientSession:
         welcome = self._welcome(entry.id, entry.user, entry.heard)
-        client = ClientSession(self._context, entry.principal, welcome, self._remove_client)
+        client = ClientSession(
+            self._context, entry.principal, welcome, entry.process, self._remove_client
+        )
         self.clients[client.id] = client
         if self._versions:
             client.send([WorkerVersions(dict(versions)) for versions in self._versions])
@@ -198,7 +198,7 @@ class Members:
             {*map(str, self._context.shelves.inherited), *self._config.copies} - {packs}
         )
         first = epoch, number, lease, logs, user, *private, packs, preloaded
-        return Welcome(*first, origin, state, heard, setting, former)
+        return Welcome(*first, origin, state, heard, setting, former, self._config.client_wait)
 
     def _reread_users(self, restored: bool = False) -> None:
         cluster_file = self._config.cluster_file

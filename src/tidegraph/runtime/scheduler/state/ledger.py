@@ -39,6 +39,7 @@ class ClientEntry(_Entry):
     principal: Principal
     user: str
     heard: int = 0
+    process: str = ""
 
 
 class GraphEntry(_Entry):
