@@ -161,8 +161,8 @@ class Cluster:
 
     def _replace_the_outside(self, patch, seed):
         net = self.net
-        patch.setattr(processes, "own_name", lambda: current.get().name)
-        patch.setattr(processes, "has_ended", lambda x: all(x != p.name for p in self.clients))
+        patch.setattr(processes, "own_name", lambda: current.get().host)
+        patch.setattr(processes, "has_ended", lambda x: all(x != p.host for p in self.clients))
 
         async def nobody_answers(*_, **__):
             raise ConnectionRefusedError
