@@ -9,12 +9,14 @@ import operator
 import statistics
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from multiprocessing.synchronize import Event
 from pathlib import Path
 
 import click
+import psutil
 
 from benchmarks.support import options
 from benchmarks.support.census import census
@@ -22,17 +24,18 @@ from benchmarks.support.clusters import add_user
 from benchmarks.support.crowd import DOUBLE, Crowd, Order, connect, loopback
 from benchmarks.support.fleets import census_port, dask_options, fleet_command, join, recording
 from benchmarks.support.monitor import monitor
-from benchmarks.support.processes import SPAWN, Child
+from benchmarks.support.processes import SPAWN, Child, process_tree
 from benchmarks.support.references import seconds_in_tasks
 from benchmarks.support.report import Row
 from benchmarks.support.trials import deadline, require_right
 from benchmarks.workloads.sharing import JOBS, Shape
-from tidegraph import LocalCluster
+from tidegraph import Client, LocalCluster
 
 _KINDS = ("anomaly", "reduction", "overlap", "rechunk")  # by rank, so a sixth is rechunked
 _SMALL_EVERY = 3  # of the users, one in this many has the small chunks
 _SAMPLE_BYTES = 800e6  # of each job, for the floor
 _PAUSE_SECONDS = 0.5  # between small graphs
+_HEADLINES = ("slots", "floor", "median_wait", "small_waits", "cpu_seconds", "seconds")
 
 
 def deal(users: int, total: int, chunks: list[int], shape: Shape) -> list[Order]:
@@ -93,7 +96,34 @@ def _small_graphs(engine: str, where: str, tls: str | None, row: Row) -> Iterato
         row |= analyst.receive()
 
 
+def _processor_seconds(cluster: LocalCluster) -> Counter[str]:
+    """So far, by role. An executor that has ended counts among its worker's children."""
+    roles = dict.fromkeys(cluster.worker_pids, "workers")
+    roles |= {process.pid: "scheduler" for process in process_tree(cluster.scheduler_pid)}
+    used: Counter[str] = Counter()
+    for process in process_tree(psutil.Process(cluster.scheduler_pid).ppid()):
+        with suppress(psutil.NoSuchProcess):
+            times = process.cpu_times()
+            used.update({roles.get(process.pid, "executors"): sum(times[:2])})
+            used.update(executors=sum(times[2:4]), all=sum(times[:4]), kernel=sum(times[1:4:2]))
+    return used
+
+
+@contextmanager
+def _processor_time(cluster: LocalCluster, row: Row) -> Iterator[None]:
+    before = _processor_seconds(cluster)
+    yield
+    used = _processor_seconds(cluster) - before
+    row["cpu_seconds"] = {role: round(seconds, 1) for role, seconds in sorted(used.items())}
+
+
+def _slots_of(cluster_file: str) -> int:
+    with Client(cluster_file, progress=False) as client:
+        return sum(worker.slots for worker in client.status().cluster.workers)
+
+
 @fleet_command
+@options.one("--slots", click.IntRange(1), "1", "Of each worker, if started here or by Dask.")
 @options.one("--users", click.IntRange(1), "60", "Each has a process and credentials.")
 @options.one("--total", options.size, "150GB", "Size of all the users' data together.")
 @options.many("--chunks", options.size, "32MB,4MB", "The usual size of chunk, and the small one.")
@@ -110,6 +140,7 @@ def fleet_shared_night(
     cluster_file: str | None,
     timeout: float,
     seed: int,
+    slots: int,
     users: int,
     total: int,
     chunks: list[int],
@@ -130,16 +161,19 @@ def fleet_shared_night(
     known["bytes"] = sum(job.total_bytes for job in jobs)
     known["rechunked_bytes"] = sum(job.total_bytes for job in jobs if job.workload == "rechunk")
     with ExitStack() as stack:
+        local = None
         if not (where := dask or cluster_file):
-            where = str(stack.enter_context(LocalCluster(workers, share_memory=False)).cluster_file)
+            local = stack.enter_context(LocalCluster(workers, slots=slots, share_memory=False))
+            where = str(local.cluster_file)
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         with deadline(timeout):
             stack.enter_context(join(where, dask, tls, workers, known))
+            known["slots"] = workers * slots if dask else _slots_of(where)
             *files, by_hand = [
                 dask or add_user(where, folder, f"analyst-{n}") for n in range(users + 1)
             ]
             crowd = Crowd(stack, known["engine"], files, tls, seed)
-            crowd.rehearse(["anomaly"], workers)
+            crowd.rehearse(["anomaly"], known["slots"])
         for _ in range(repeats):
             with recording(record, notes, **known) as row:
                 with ExitStack() as watching, deadline(timeout):
@@ -151,8 +185,11 @@ def fleet_shared_night(
                     if begin_at:
                         row["seconds_late"] = max(0, time.time() - begin_at)
                         time.sleep(max(0, begin_at - time.time()))
+                    if local:
+                        watching.enter_context(_processor_time(local, row))
                     start.set()
                     crowd.run(row)
                 row["moved_bytes"] = row["sent_bytes"] - users * 2 * rows**2 * DOUBLE
                 if floor:
-                    row["floor"] = _work(jobs) / workers
+                    row["floor"] = _work(jobs) / known["slots"]
+            click.echo({key: row[key] for key in _HEADLINES if key in row})

@@ -24,7 +24,7 @@ def fleet_command(function: Callable[..., None]) -> click.Command:
     for option in (
         click.option("--record", type=Path, required=True, help="The file to append to."),
         click.option("--note", "notes", multiple=True, metavar="KEY=VALUE", help="To record too."),
-        options.one("--workers", int, "800", "Wait for this many, of one slot each."),
+        options.one("--workers", int, "800", "Wait for this many."),
         options.cluster_file,
         options.timeout(),
         options.seed,

@@ -126,9 +126,10 @@ def test_the_shared_night_has_the_mix_that_its_gates_are_for() -> None:
 
 @pytest.mark.slow
 def test_a_small_shared_night(tmp_path: Path) -> None:
-    sizes = "--workers=2 --users=4 --total=8MB --chunks=100kB,20kB --rows=20 --floor"
+    sizes = "--workers=2 --slots=2 --users=4 --total=8MB --chunks=100kB,20kB --rows=20 --floor"
     arguments = [*sizes.split(), f"--record={tmp_path / 'runs'}"]
     assert CliRunner().invoke(fleet_shared_night, arguments).exit_code == 0
     row = json.loads((tmp_path / "runs").read_text())
     assert row["correct"] and row["floor"] > 0 and len(row["analyses"]) == 4
     assert row["small_waits"]["n"] >= 1
+    assert row["slots"] == 4 and row["cpu_seconds"]["all"] >= row["cpu_seconds"]["executors"] > 0
