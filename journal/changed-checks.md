@@ -1152,3 +1152,9 @@ Not yet judged by anybody else.
 
 `test_a_client_that_waits_for_a_restart_learns_that_it_was_the_one_cut_off` demanded that the scheduler give it up after a lease. It now sets
 `--client-wait` to that lease, and asserts the same. `tests/faults/test_absent_clients.py` covers the default.
+
+## Sealed transfers
+
+| Old check | New check | Why |
+|---|---|---|
+| `test_idle_connections_are_kept_only_while_their_buffers_fit` and `test_a_closed_connections_buffers_do_not_wait_for_the_collector` | `test_idle_connections_keep_no_tls_buffers_even_without_the_collector` | A transfer's connection leaves TLS after its handshake. It must now keep no TLS buffers even while it is open, so none is closed for their sake |

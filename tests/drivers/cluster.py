@@ -186,6 +186,8 @@ class Cluster:
         patch.setattr(incarnation, "Slot", functools.partial(VirtualSlot, self.witness))
         patch.setattr(connection, "uvloop", SimpleNamespace(new_event_loop=lambda: net))
         patch.setattr(connection, "threading", _THREADLESS)
+        for end in ("fetcher", "server"):  # as when every porter is out
+            patch.setattr(f"tidegraph.net.transfer.{end}.lend", lambda *_: None)
         run_spools_on(net, patch)
         if self.state_dir:
             self.state_disk = StateDisk(net, patch, self.witness.synced)

@@ -298,6 +298,12 @@ class _Transport(asyncio.Transport):
         self._reading = True
         self._sock.notify()
 
+    def set_write_buffer_limits(self, high):
+        """What is written goes straight to the network."""
+
+    def get_write_buffer_size(self):
+        return 0
+
     def write(self, data):
         if self._closing:
             raise RuntimeError("the transport is closed")  # as uvloop does

@@ -177,7 +177,7 @@ class Holder:
         self.peer = Peer(self.worker, f"127.0.0.1:{sock.getsockname()[1]}", "here")
         door = self.cluster.worker_door(lambda: Identity(self.epoch, self.worker))
         self._listener = Listener(sock, door, self._serve)
-        self._fetchers = []
+        self._fetchers, self.servers = [], []
 
     def __enter__(self):
         return self
@@ -192,6 +192,9 @@ class Holder:
         self._fetchers.append(Fetcher(self.cluster.worker_ticket(), epoch, landing, **options))
         return self._fetchers[-1]
 
+    async def source(self, value, _):
+        return self.store.source(value)
+
     async def spill(self, values):
         self.news.clear()
         self.store.spill(1, values)
@@ -200,4 +203,5 @@ class Holder:
 
     def _serve(self, _):
         self.connections += 1
-        return TransferServer(self)
+        self.servers.append(TransferServer(self))
+        return self.servers[-1]

@@ -192,40 +192,26 @@ async def test_the_pool_is_bounded_and_survives_cancellation():
         assert contents(await fetches[-1]) == values
 
 
-@pytest.mark.parametrize(
-    ("tls", "size", "kept"), [(True, PIECE_BYTES, 2), (True, 100, 10), (False, PIECE_BYTES, 10)]
-)
 @on_loop
-async def test_idle_connections_are_kept_only_while_their_buffers_fit(tls, size, kept):
-    with ExitStack() as stack:
-        first = stack.enter_context(Holder(tls=tls))
-        holders = [stack.enter_context(Holder(cluster=first.cluster)) for _ in range(10)]
-        fetcher = first.fetcher(PRIVATE, share_memory=False, idle_bytes=5 << 20)
-        for holder in holders:
-            holder.worker = 1 + holders.index(holder)
-            holder.peer = Peer(holder.worker, holder.peer.address, "here")
-            values = fill(holder, [size])
-            assert contents(await fetcher.fetch(holder.peer, [1], 30)) == values
-        assert [x for x in holders if fetcher.is_connected(x.peer)] == holders[-kept:]
-
-
-@on_loop
-async def test_a_closed_connections_buffers_do_not_wait_for_the_collector():
+async def test_idle_connections_keep_no_tls_buffers_even_without_the_collector():
     def buffers():
         return sum(type(x) is ssl.MemoryBIO for x in gc.get_objects())
 
-    with Holder(tls=True) as holder:
-        fill(holder, [PIECE_BYTES])
-        fetcher = holder.fetcher(PRIVATE, share_memory=False, idle_bytes=0)
+    with ExitStack() as stack:
+        first = stack.enter_context(Holder(tls=True))
+        holders = [stack.enter_context(Holder(cluster=first.cluster)) for _ in range(20)]
+        fetcher = first.fetcher(PRIVATE, share_memory=False)
         gc.collect()
         gc.disable()
-        try:
-            before = buffers()
-            for _ in range(20):
-                await fetcher.fetch(holder.peer, [1], 30)
-            await until(lambda: buffers() <= before + 4)  # the last one may be remembered
-        finally:
-            gc.enable()
+        stack.callback(gc.enable)
+        before = buffers()
+        for holder in holders:
+            holder.worker = 1 + holders.index(holder)
+            holder.peer = Peer(holder.worker, holder.peer.address, "here")
+            values = fill(holder, [PIECE_BYTES])
+            assert contents(await fetcher.fetch(holder.peer, [1], 30)) == values
+        await until(lambda: buffers() <= before + 4)  # the last one may be remembered
+        assert all(fetcher.is_connected(x.peer) for x in holders)
 
 
 @on_loop

@@ -89,6 +89,12 @@ class Acceptor:
         while self._strangers:
             self._drop_oldest()
 
+    def watch_over(self, sock: socket.socket) -> None:
+        """End this connection if the other machine vanishes."""
+        self._admitted.add(sock)
+        if self._sweep is None:
+            self._sweep = self._loop.call_later(_SWEEP_SECONDS, self._hang_up_on_the_vanished)
+
     def _watch(self) -> None:
         if self._sock.fileno() >= 0:
             self._loop.add_reader(self._sock.fileno(), self._accept)
@@ -130,9 +136,7 @@ class Acceptor:
             async with asyncio.timeout(self._timeout):
                 await self._wait_in_line(sock)
                 await self._admit(sock)
-            self._admitted.add(sock)
-            if self._sweep is None:
-                self._sweep = self._loop.call_later(_SWEEP_SECONDS, self._hang_up_on_the_vanished)
+            self.watch_over(sock)
         except OSError as error:
             level = logging.INFO if isinstance(error, Rejected) else logging.DEBUG
             logger.log(level, "refused a connection from %s: %r", origin, error)

@@ -35,6 +35,17 @@ async def dial(
     Every failure is an ``OSError``. ``protocol`` may raise one too, to turn down the identity.
     The connection and the handshake get ``timeout`` seconds each, unless told otherwise.
     """
+    return (await dial_layers(address, ticket, protocol, timeout, connect_timeout))[0]
+
+
+async def dial_layers(
+    address: str,
+    ticket: Ticket,
+    protocol: Callable[[Identity], _P],
+    timeout: float,
+    connect_timeout: float | None = None,
+) -> tuple[_P, asyncio.Transport, asyncio.Transport]:
+    """Like ``dial``, but it also gives the protocol's transport, and the one beneath any TLS."""
     loop = asyncio.get_running_loop()
     greeter = _Greeter()
     try:
@@ -54,7 +65,7 @@ async def dial(
                 secure = await loop.start_tls(plain, greeter, ticket.tls, server_hostname=name)
                 transport = cast(asyncio.Transport, secure)
             identity = await greeter.drive(transport, handshake.knock(ticket, route=route))
-        return greeter.hand_over(transport, lambda: protocol(identity))
+        return greeter.hand_over(transport, lambda: protocol(identity)), transport, plain
     except BaseException as error:
         plain.abort()
         if isinstance(error, TimeoutError):

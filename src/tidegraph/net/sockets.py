@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import ipaddress
+import os
 import resource
 import socket
 import struct
@@ -93,6 +94,15 @@ def ends_in_reset(transport: asyncio.BaseTransport) -> bool:
         if (sock := transport.get_extra_info("socket")) is not None:
             return bool(sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == errno.ECONNRESET)
     return False
+
+
+def duplicate(transport: asyncio.BaseTransport) -> socket.socket:
+    """Another descriptor for a transport's socket. The connection lasts while either is open."""
+    if (theirs := transport.get_extra_info("socket")) is None:
+        raise ConnectionResetError("the connection has closed")
+    sock = socket.socket(fileno=os.dup(theirs.fileno()))
+    sock.setblocking(False)
+    return sock
 
 
 def is_retransmitting(sock: SocketOptions) -> bool:

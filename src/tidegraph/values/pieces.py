@@ -111,9 +111,20 @@ class Layout:
     starts: Ints  # within each blob
     bounds: Ints  # within the bundle; one more than there are ranges
 
+    @classmethod
+    def of_head(cls, head: bytes) -> "Layout":
+        nothing = np.empty(0, np.int64)
+        return cls(head, nothing, nothing, np.array([len(head)]))
+
     @property
     def size(self) -> int:
         return int(self.bounds[-1])
+
+    def begin(self, start: int, room: memoryview) -> list[tuple[int, int, int, int]]:
+        """Write the head's share of a stretch of the bundle, and give its ``ranges``."""
+        head = self.head[start : start + len(room)]
+        room[: len(head)] = head
+        return self.ranges(start, start + len(room))
 
     def ranges(self, start: int, stop: int) -> list[tuple[int, int, int, int]]:
         """For a stretch of the bundle: a split, where to read it, and the range of the stretch."""
@@ -131,6 +142,7 @@ class Catalog:
         self._splits = np.frombuffer(splits, "<i8")
         self._places = np.frombuffer(places, "<i4").astype(np.int64)
         sound = [index for index in indexes if index is not None]
+        self._latest: tuple[int, int, Layout] | None = None
         self._spoilt = len(sound) < len(indexes)
         if self._spoilt:
             return
@@ -144,10 +156,13 @@ class Catalog:
         self._offsets = before[:-1] + heads[owners]
 
     def layout(self, first: int, stop: int) -> Layout:
+        if self._latest is None or self._latest[:2] != (first, stop):
+            self._latest = first, stop, self._lay_out(first, stop)
+        return self._latest[2]
+
+    def _lay_out(self, first: int, stop: int) -> Layout:
         if self._spoilt:
-            nothing = np.empty(0, np.int64)
-            head = refusal(NOT_PIECES)
-            return Layout(head, nothing, nothing, np.array([len(head)]))
+            return Layout.of_head(refusal(NOT_PIECES))
         bases = np.arange(len(self._places)) << _PART_BITS
         low = self._stops.searchsorted(bases + first, "right")
         taken = self._firsts.searchsorted(bases + stop) - low

@@ -13,6 +13,7 @@ through the scheduler, for a holder that cannot be reached.
 from __future__ import annotations
 
 import asyncio
+import functools
 import os
 import resource
 from collections import deque
@@ -33,8 +34,9 @@ from tidegraph.net.transfer.frames import (
     Request,
     Shared,
     TransferError,
-    frame,
 )
+from tidegraph.net.transfer.porters import HEAVY, Loan, Porter, lend
+from tidegraph.net.transfer.sealing import dial_sealed
 from tidegraph.protocol.control import Peer, Slice
 from tidegraph.values.segments import machine_id, prefault, read_segment
 
@@ -46,8 +48,6 @@ TICK: Final = 0.25
 _NO_HURRY: Final = 3600.0
 _SMALLEST_POOL: Final = 256
 _LARGEST_POOL: Final = 1024
-# TLS buffers never shrink. The two ends keep three times the longest reply, up to this much.
-_MOST_BUFFERED: Final = 2 << 20
 
 _decode_small: Final = msgspec.msgpack.Decoder(dict[int, bytes]).decode
 _decode_shared: Final = msgspec.msgpack.Decoder(Shared).decode
@@ -101,12 +101,19 @@ class Arrivals(Generic[V]):
         self._partial: tuple[int, V, memoryview] | None = None
         self._filled = 0
 
+    def begin(self, value: int, size: int) -> None:
+        """Only the event loop may call this. A porter may then bring the pieces."""
+        try:
+            self._partial, self._filled = (value, *self._landing.allocate(value, size)), 0
+        except (OSError, MemoryError) as error:
+            raise NoRoomError(f"there is no memory for {size:,} bytes: {error}") from None
+
     def room_for(self, value: int, size: int, offset: int, length: int) -> memoryview:
         if offset == 0:
-            try:
-                self._partial, self._filled = (value, *self._landing.allocate(value, size)), 0
-            except (OSError, MemoryError) as error:
-                raise NoRoomError(f"there is no memory for {size:,} bytes: {error}") from None
+            self.begin(value, size)
+        return self.next_room(value, size, offset, length)
+
+    def next_room(self, value: int, size: int, offset: int, length: int) -> memoryview:
         if self._partial is None or length == 0 or offset + length > size:
             raise TransferError("a piece does not fit its value")
         if (value, size, offset) != (self._partial[0], len(self._partial[2]), self._filled):
@@ -147,11 +154,7 @@ class _Fetch(Generic[V]):
 
 
 class Fetcher(Generic[V]):
-    """Fetches over a bounded pool of connections. Use it from one event loop, for one epoch.
-
-    Idle ones are closed once their buffers come to ``idle_bytes``. That counts the holders' ends
-    too, which stand for what the holders' own fetchers keep here.
-    """
+    """Fetches over a bounded pool of connections. Use it from one event loop, for one epoch."""
 
     def __init__(
         self,
@@ -161,7 +164,6 @@ class Fetcher(Generic[V]):
         *,
         share_memory: bool = True,
         connections: int | None = None,
-        idle_bytes: int = 256 << 20,
     ) -> None:
         self.bytes_received = 0
         self.bytes_shared = 0
@@ -170,10 +172,9 @@ class Fetcher(Generic[V]):
         self.machine = machine_id() if share_memory and sharing_enabled() else ""
         self._ticket = ticket
         self._limit = connections or _pool_size()
-        self._idle_room = idle_bytes
         self._loop = asyncio.get_running_loop()
         self._busy: set[_Connection[V]] = set()
-        self._idle: dict[_Connection[V], int] = {}  # their buffers; least recently used first
+        self._idle: dict[_Connection[V], None] = {}  # least recently used first
         self._idle_to: dict[int, list[_Connection[V]]] = {}
         self._queue: deque[_Fetch[V]] = deque()
         self._timer: asyncio.TimerHandle | None = None
@@ -223,7 +224,7 @@ class Fetcher(Generic[V]):
         oldest.hang_up()
 
     def _take_idle(self, connection: _Connection[V]) -> None:
-        self._idle_room += self._idle.pop(connection)
+        del self._idle[connection]
         others = self._idle_to[connection.peer.worker]
         others.remove(connection)
         if not others:
@@ -231,13 +232,9 @@ class Fetcher(Generic[V]):
 
     def connection_freed(self, connection: _Connection[V]) -> None:
         self._busy.remove(connection)
-        buffered = min(3 * connection.longest_reply, _MOST_BUFFERED) if self._ticket.tls else 0
-        self._idle[connection] = buffered
-        self._idle_room -= buffered
+        self._idle[connection] = None
         self._idle_to.setdefault(connection.peer.worker, []).append(connection)
         self._start_queued()
-        while self._idle_room < 0:
-            self._close_oldest()
 
     def connection_ended(self, connection: _Connection[V]) -> None:
         self._busy.discard(connection)
@@ -255,19 +252,23 @@ class _Connection(FrameReader, Generic[V]):
     def __init__(self, fetcher: Fetcher[V], peer: Peer, ticket: Ticket) -> None:
         super().__init__()
         self.peer = peer
-        self.longest_reply = self._replied = 0
         self._fetcher = fetcher
         self._fetch: _Fetch[V] | None = None
         self._transport: asyncio.Transport | None = None
+        self._loan: Loan[Header | None] | None = None
         self._ended = False
         # Each request names its epoch and incarnation, and ticks decide when to give up.
-        self._dialing = asyncio.create_task(
-            dial(peer.address, ticket, lambda _: self, timeout=_NO_HURRY)
-        )
+        self._dialing = asyncio.create_task(self._dial(ticket))
         self._dialing.add_done_callback(self._dialed)
 
+    async def _dial(self, ticket: Ticket) -> None:
+        if ticket.tls is None:
+            await dial(self.peer.address, ticket, lambda _: self, timeout=_NO_HURRY)
+        else:
+            await dial_sealed(self.peer.address, ticket, self, _NO_HURRY)
+
     def begin(self, fetch: _Fetch[V]) -> None:
-        self._fetch, self._replied = fetch, 0
+        self._fetch = fetch
         fetch.future.add_done_callback(self._abandoned)
         if self._transport is not None:
             self._ask(fetch)
@@ -280,6 +281,8 @@ class _Connection(FrameReader, Generic[V]):
 
     def hang_up(self) -> None:
         self._ended = True
+        if self._loan is not None:
+            self._loan.break_off()
         if self._transport is None:
             self._dialing.cancel()
         else:
@@ -304,23 +307,69 @@ class _Connection(FrameReader, Generic[V]):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.fail(TransferError(f"{self.peer.address} closed the connection"))
-        self._transport = None  # or its TLS buffers would be in a cycle, and wait for a collection
+        self._transport = None
 
     def buffer_updated(self, nbytes: int) -> None:
-        self._replied += nbytes
-        self.longest_reply = max(self.longest_reply, self._replied)
-        if self._fetch is not None:
-            self._fetch.silence = -TICK
+        self._progressed()
         super().buffer_updated(nbytes)
 
-    def room_for(self, head: Header) -> memoryview:
-        if self._fetch is None or (
-            head.kind == Kind.PIECE and head.value not in self._fetch.wanted
-        ):
+    def _progressed(self) -> None:
+        if (fetch := self._fetch) is not None:
+            fetch.silence = -TICK
+
+    def _arrivals_for(self, head: Header) -> Arrivals[V]:
+        fetch = self._fetch
+        if fetch is None or (head.kind == Kind.PIECE and head.value not in fetch.wanted):
             raise TransferError("the holder sent what was not asked for")
+        return fetch.arrivals
+
+    def room_for(self, head: Header) -> memoryview:
+        arrivals = self._arrivals_for(head)
         if head.kind == Kind.PIECE:
-            return self._fetch.arrivals.room_for(head.value, head.size, head.offset, head.length)
+            return arrivals.room_for(head.value, head.size, head.offset, head.length)
         return super().room_for(head)
+
+    def diverts(self, head: Header, begun: memoryview) -> bool:
+        if head.kind != Kind.PIECE or head.size - head.offset < HEAVY or self._transport is None:
+            return False
+        arrivals = self._arrivals_for(head)
+        if head.offset == 0:
+            arrivals.begin(head.value, head.size)
+        work = functools.partial(self._bring, arrivals, head, bytes(begun))
+        self._loan = lend(self._transport, work)
+        if self._loan is not None:
+            self._loan.returned.add_done_callback(functools.partial(self.guarded, self._brought))
+        return self._loan is not None
+
+    def _bring(
+        self, arrivals: Arrivals[V], head: Header, begun: bytes, porter: Porter
+    ) -> Header | None:
+        """Read the rest of a value. If its holder gives it up, gives the header that came next."""
+        wrapping, value = self.wrapping, head.value
+        while head.kind == Kind.WAIT or (head.kind, head.value) == (Kind.PIECE, value):
+            if head.kind == Kind.PIECE:
+                length = head.length
+                room = arrivals.next_room(value, head.size, head.offset, length)
+                wire = porter.wire[: length + wrapping.tag_bytes] if wrapping.tag_bytes else room
+                wire[: len(begun)] = begun
+                porter.receive(wire[len(begun) :], self._progressed)
+                wrapping.open_payload(head, wire, room)
+                arrivals.filled(length)
+                self._fetcher.bytes_received += length
+                if head.offset + length == head.size:
+                    return None
+            elif head.length:
+                break
+            wire = porter.receive(porter.wire[: wrapping.header_bytes], self._progressed)
+            head, begun = self.read_header(wire), b""
+        return head
+
+    def _brought(self, returned: asyncio.Future[Header | None]) -> None:
+        self._loan = None
+        if not returned.cancelled() and (head := returned.result()) is not None:
+            self.begin_frame(head, memoryview(b""))
+        if self._transport is not None and self._loan is None and not self._ended:
+            self._transport.resume_reading()
 
     def frame_received(self, head: Header, payload: memoryview) -> None:
         fetch, kind = self._fetch, head.kind
@@ -348,7 +397,7 @@ class _Connection(FrameReader, Generic[V]):
         request = Request(self._fetcher.epoch, self.peer.worker, values, machine, fetch.bundle)
         # A connection that is closing reports itself lost next, which fails the fetch.
         if not self._transport.is_closing():
-            self._transport.write(frame(Kind.REQUEST, request))
+            self._transport.write(self.wrapped(Kind.REQUEST, request))
 
     def _adopt(self, fetch: _Fetch[V], shared: Shared) -> None:
         for value, fd, size, inode in shared.segments:
@@ -376,7 +425,7 @@ class _Connection(FrameReader, Generic[V]):
         if self._fetch is not None and self._fetch.future is future:
             self.fail(TransferError("the fetch was cancelled"))
 
-    def _dialed(self, dialing: asyncio.Future[_Connection[V]]) -> None:
+    def _dialed(self, dialing: asyncio.Future[None]) -> None:
         if not dialing.cancelled() and (error := dialing.exception()) is not None:
             reason = f"cannot reach {self.peer.address}: {error}"
             self.fail(TransferError(reason, timed_out=isinstance(error, TimeoutError)))

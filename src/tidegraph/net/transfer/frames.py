@@ -9,6 +9,7 @@ A connection carries one ``REQUEST`` at a time. The reply is any number of these
 
 A value that the reply does not complete is one that the holder does not have. Each header and
 each payload has a checksum, so damage is found before a length is believed or a byte is used.
+On an encrypted connection they are sealed instead: see ``sealing``.
 """
 
 import enum
@@ -16,7 +17,8 @@ import struct
 import zlib
 from abc import ABC, abstractmethod
 from asyncio import BaseTransport, BufferedProtocol, Transport
-from typing import Final, NamedTuple, cast
+from collections.abc import Callable
+from typing import Any, Final, NamedTuple, Protocol, cast
 
 import msgspec
 from xxhash import xxh3_64_intdigest
@@ -28,8 +30,8 @@ MOST_PAYLOAD: Final = 4 * PIECE_BYTES
 MOST_VALUES: Final = 100_000
 """In one request, which must fit in a frame."""
 
-_FIELDS: Final = struct.Struct("<BQQQIQ")
-_HEADER_BYTES: Final = _FIELDS.size + 4
+FIELDS: Final = struct.Struct("<BQQQIQ")
+_NO_PLACE: Final = 0, 0, 0
 _STAGING_BYTES: Final = 16 << 10
 
 
@@ -41,6 +43,7 @@ class Kind(enum.IntEnum):
     WAIT = 5
     END = 6
     WRONG_HOLDER = 7  # instead of a reply: another epoch or incarnation has this address now
+    SECRET = 8  # the only frame that TLS carries
 
 
 class Header(NamedTuple):
@@ -80,7 +83,7 @@ class NoRoomError(TransferError):
 def header(
     kind: Kind, payload: bytes | memoryview = b"", value: int = 0, size: int = 0, offset: int = 0
 ) -> bytes:
-    fields = _FIELDS.pack(kind, value, size, offset, len(payload), xxh3_64_intdigest(payload))
+    fields = FIELDS.pack(kind, value, size, offset, len(payload), xxh3_64_intdigest(payload))
     return fields + zlib.crc32(fields).to_bytes(4, "little")
 
 
@@ -89,13 +92,59 @@ def frame(kind: Kind, message: object) -> bytes:
     return header(kind, payload) + payload
 
 
+class Wrapping(Protocol):
+    """What protects a connection's frames. They must travel in the order of these calls."""
+
+    header_bytes: int
+    tag_bytes: int  # added to a payload; with none, a payload travels as it is
+
+    def wrap(
+        self,
+        kind: Kind,
+        payload: bytes | memoryview,
+        place: tuple[int, int, int],
+        spare: memoryview | None = None,
+    ) -> tuple[bytes, bytes | memoryview]:
+        """What to send, perhaps in ``spare``. A piece's ``place`` is its value, size and offset."""
+
+    def open_header(self, wire: memoryview) -> memoryview:
+        """Gives its fields. Like the next, it raises ``TransferError`` for damage."""
+
+    def open_payload(self, head: Header, wire: memoryview, room: memoryview) -> None: ...
+
+
+class Checksummed:
+    header_bytes = FIELDS.size + 4
+    tag_bytes = 0
+
+    def wrap(
+        self,
+        kind: Kind,
+        payload: bytes | memoryview,
+        place: tuple[int, int, int],
+        spare: memoryview | None = None,
+    ) -> tuple[bytes, bytes | memoryview]:
+        return header(kind, payload, *place), payload
+
+    def open_header(self, wire: memoryview) -> memoryview:
+        fields, check = wire[: FIELDS.size], wire[FIELDS.size :]
+        if zlib.crc32(fields) != int.from_bytes(check, "little"):
+            raise TransferError("a frame's header is corrupt")
+        return fields
+
+    def open_payload(self, head: Header, wire: memoryview, room: memoryview) -> None:
+        if xxh3_64_intdigest(room) != head.checksum:
+            raise TransferError("a frame's payload is corrupt")
+
+
 class FrameReader(BufferedProtocol, ABC):
-    """Reads frames, receiving long payloads straight into the room that ``room_for`` gives."""
+    """Reads frames. Long payloads are received, or decrypted, into the room from ``room_for``."""
 
     def __init__(self) -> None:
+        self.wrapping: Wrapping = Checksummed()
         self._staging = memoryview(bytearray(_STAGING_BYTES))
         self._staged = 0
-        self._arriving: tuple[Header, memoryview] | None = None
+        self._arriving: tuple[Header, memoryview, memoryview] | None = None  # as sent, and its room
         self._arrived = 0
         self._broken = False
 
@@ -107,8 +156,23 @@ class FrameReader(BufferedProtocol, ABC):
         stream.resume_reading()
         return stream
 
+    def wrapped(self, kind: Kind, message: object = None) -> bytes:
+        """A frame, which must be sent before any that is wrapped later."""
+        payload = b"" if message is None else msgspec.msgpack.encode(message)
+        return b"".join(self.wrapping.wrap(kind, payload, _NO_PLACE))
+
+    def read_header(self, wire: memoryview) -> Header:
+        head = Header._make(FIELDS.unpack(self.wrapping.open_header(wire)))
+        if head.length > (PIECE_BYTES if head.kind == Kind.PIECE else MOST_PAYLOAD):
+            raise TransferError("a frame is too long")
+        return head
+
     def room_for(self, head: Header) -> memoryview:
         return memoryview(bytearray(head.length))
+
+    def diverts(self, head: Header, begun: memoryview) -> bool:
+        """Whether the rest of this frame will be read elsewhere, before anything more is here."""
+        return False
 
     @abstractmethod
     def frame_received(self, head: Header, payload: memoryview) -> None:
@@ -124,47 +188,52 @@ class FrameReader(BufferedProtocol, ABC):
         return self._staging[self._staged :]
 
     def buffer_updated(self, nbytes: int) -> None:
+        self.guarded(self._advance, nbytes)
+
+    def guarded(self, step: Callable[[Any], object], argument: object) -> None:
+        """Take a step in reading, and fail if it does."""
         if self._broken:
             return
         try:
-            if self._arriving is None:
-                self._staged += nbytes
-                self._unstage()
-                return
-            self._arrived += nbytes
-            head, room = self._arriving
-            if self._arrived == head.length:
-                self._arriving = None
-                self._deliver(head, room)
+            step(argument)
         except (OSError, MemoryError, OverflowError, msgspec.DecodeError) as error:
             self._broken, self._arriving, self._staged = True, None, 0
             kind = NoRoomError if isinstance(error, NoRoomError) else TransferError
             self.fail(kind(str(error) or type(error).__name__))
 
+    def begin_frame(self, head: Header, staged: memoryview) -> int:
+        """Gives how many of the bytes that follow its header were this frame's."""
+        length = head.length and head.length + self.wrapping.tag_bytes
+        begun = staged[:length]
+        if len(begun) == length or not self.diverts(head, begun):
+            room = self.room_for(head)
+            wire = room if length == head.length else memoryview(bytearray(length))
+            wire[: len(begun)] = begun
+            if len(begun) == length:
+                self._deliver(head, wire, room)
+            else:
+                self._arriving, self._arrived = (head, wire, room), len(begun)
+        return len(begun)
+
+    def _advance(self, count: int) -> None:
+        if (arriving := self._arriving) is None:
+            self._staged += count
+            self._unstage()
+            return
+        self._arrived += count
+        if self._arrived == len(arriving[1]):
+            self._arriving = None
+            self._deliver(*arriving)
+
     def _unstage(self) -> None:
         staging, start = self._staging, 0
-        while self._staged - start >= _HEADER_BYTES:
-            fields = staging[start : start + _FIELDS.size]
-            check = staging[start + _FIELDS.size : start + _HEADER_BYTES]
-            if zlib.crc32(fields) != int.from_bytes(check, "little"):
-                raise TransferError("a frame's header is corrupt")
-            head = Header._make(_FIELDS.unpack(fields))
-            if head.length > MOST_PAYLOAD:
-                raise TransferError("a frame is too long")
-            start += _HEADER_BYTES
-            room = self.room_for(head)
-            present = min(head.length, self._staged - start)
-            room[:present] = staging[start : start + present]
-            start += present
-            if present == head.length:
-                self._deliver(head, room)
-            else:
-                self._arriving, self._arrived = (head, room), present
+        while (end := start + self.wrapping.header_bytes) <= self._staged:
+            head = self.read_header(staging[start:end])
+            start = end + self.begin_frame(head, staging[end : self._staged])
         rest = self._staged - start
         staging[:rest] = staging[start : self._staged]
         self._staged = rest
 
-    def _deliver(self, head: Header, payload: memoryview) -> None:
-        if xxh3_64_intdigest(payload) != head.checksum:
-            raise TransferError("a frame's payload is corrupt")
-        self.frame_received(head, payload)
+    def _deliver(self, head: Header, wire: memoryview, room: memoryview) -> None:
+        self.wrapping.open_payload(head, wire, room)
+        self.frame_received(head, room)

@@ -21,6 +21,7 @@ from tidegraph.net.transfer.fetcher import Fetcher
 from tidegraph.net.transfer.frames import NoRoomError, TransferError
 from tidegraph.net.transfer.hedge import HEDGED_BYTES, HedgedFetcher
 from tidegraph.net.transfer.relay import RelayFetcher
+from tidegraph.net.transfer.server import Source
 from tidegraph.protocol import begun, control, wire
 from tidegraph.protocol import worker_io as io
 from tidegraph.protocol.names import FIRST_BUNDLE, Record, client_of
@@ -131,7 +132,6 @@ class Incarnation:
             store.pool,
             share_memory=config.share_memory,
             connections=descriptors.dialed(),
-            idle_bytes=limit // 8,
         )
         self._relay = RelayFetcher(self._send, store.pool)
         self._hedged = HedgedFetcher(self._direct, self._relay)
@@ -511,6 +511,9 @@ class Incarnation:
 
     async def read(self, values: list[int], offset: int) -> list[tuple[int, memoryview]]:
         return await self._store.read(values, offset)
+
+    async def source(self, value: int, bundle: control.Slice | None) -> Source | None:
+        return self._store.source(value) if bundle is None else await self._slicer.source(bundle)
 
     # Watching ourselves.
 

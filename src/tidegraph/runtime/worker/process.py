@@ -183,7 +183,8 @@ class _Worker:
         return found
 
     def _serve(self, principal: Principal) -> TransferServer:
-        server = TransferServer(self, principal.id if principal.role is Role.ANALYST else "")
+        reader = principal.id if principal.role is Role.ANALYST else ""
+        server = TransferServer(self, reader, self._listener.watch_over)
         self._servers[server] = principal
         if len(self._servers) > (most := descriptors.callers()):
             self._close_idle(most)

@@ -17,6 +17,7 @@ from pathlib import Path
 from queue import SimpleQueue
 from typing import Final
 
+from tidegraph.net.transfer.server import Source
 from tidegraph.protocol.wire import MISSING, PIECE_BYTES
 from tidegraph.protocol.worker_io import Loaded, SpillDamaged, Spilled, SpillStalled, WorkerStimulus
 from tidegraph.runtime.executor import heap
@@ -307,6 +308,23 @@ class Store:
         answered = zip(values, parts, strict=False)
         return [(MISSING, _NOTHING) if value in damaged else part for value, part in answered]
 
+    def source(self, value: int) -> Source:
+        def pieces(start: int, room: memoryview) -> Iterator[memoryview]:
+            if (stored := self.memory.get(value)) is not None:
+                view = view_of(stored)
+                for offset in range(start, len(view), PIECE_BYTES):
+                    if value not in self.memory:  # a slow reader must not keep it there
+                        return
+                    yield view[offset : offset + PIECE_BYTES]
+            elif (place := self._disk.get(value)) is not None:
+                for offset in range(start, place.size, PIECE_BYTES):
+                    piece = room[: place.size - offset]
+                    if not place.read_into(piece, offset, os.RWF_NOWAIT):
+                        return
+                    yield piece
+
+        return Source(self.size_of(value), pieces)
+
     def size_of(self, value: int) -> int:
         stored, place = self.memory.get(value), self._disk.get(value)
         return len(stored) if stored is not None else place.size if place else MISSING
@@ -315,12 +333,19 @@ class Store:
         self, ranges: Iterable[tuple[int, int, int, int]], room: memoryview
     ) -> bool:
         """For each (value, offset, start, end), fill ``room[start:end]``. False if one has gone."""
+        reads = self.read_at_once(ranges, room)
+        return reads is not None and not (reads and await self._read_disk(reads))
+
+    def read_at_once(
+        self, ranges: Iterable[tuple[int, int, int, int]], room: memoryview
+    ) -> list[_Read] | None:
+        """The part of ``read_ranges`` that any thread may do. Gives what must wait for the disk."""
         memory = self.memory
         reads: list[_Read] = []
         for value, offset, start, end in ranges:
             if type(stored := memory.get(value)) is Segment:
                 if not stored.read_into(room[start:end], offset):
-                    return False
+                    return None
             elif stored is not None:
                 room[start:end] = stored[offset : offset + end - start]  # type: ignore[index]
             elif (place := self._disk.get(value)) is not None:
@@ -328,8 +353,8 @@ class Store:
                 if reads or not place.read_into(room[start:end], offset, os.RWF_NOWAIT):
                     reads.append((value, place, offset, room[start:end]))
             else:
-                return False
-        return not (reads and await self._read_disk(reads))
+                return None
+        return reads
 
     async def _read_disk(self, reads: list[_Read]) -> set[int]:
         damaged = await self._start_reading(reads, loading=False)

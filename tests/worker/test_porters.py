@@ -1,0 +1,202 @@
+"""Large values cross in threads, sealed if the cluster is encrypted, and damage is still caught."""
+
+import asyncio
+import os
+import threading
+
+import pytest
+
+from tests.support.loops import on_loop, until
+from tests.support.proxy import Proxy
+from tests.worker.rig import Holder, open_files_under, put
+from tests.worker.test_transfers import PRIVATE, contents, fill, read_uncached, through
+from tidegraph.net.connections import dial
+from tidegraph.net.transfer import porters, sealing
+from tidegraph.net.transfer.frames import Checksummed, Kind, Request, TransferError, frame
+from tidegraph.net.transfer.sealing import Sealed
+from tidegraph.protocol.wire import PIECE_BYTES
+
+both_ways = pytest.mark.parametrize("tls", [False, True])
+
+
+def ends(secret=b"s" * 32, salt=b"t" * 32):
+    return Sealed(secret, salt, is_dialer=True), Sealed(secret, salt, is_dialer=False)
+
+
+def record(end):
+    return memoryview(end.wrap(Kind.WAIT, b"", (0, 0, 0))[0])
+
+
+def test_a_record_opens_only_in_its_own_place():
+    dialer, holder = ends()
+    first, second = record(dialer), record(dialer)
+    holder.open_header(first)
+    wrong = {
+        "repeated": (holder, first),
+        "moved": (ends()[1], second),
+        "reflected": (ends()[0], first),
+        "another secret": (ends(secret=bytes(32))[1], first),
+        "another salt": (ends(salt=bytes(32))[1], first),
+    }
+    for end, wire in wrong.values():
+        with pytest.raises(TransferError):
+            end.open_header(wire)
+
+
+def test_a_dialer_cannot_make_a_holder_use_a_key_twice():
+    assert len({bytes(record(sealing.answer_secret(bytes(32))[0])) for _ in range(5)}) == 5
+
+
+def test_both_ends_change_keys_together(monkeypatch):
+    steady, _ = ends()
+    under_one_key = [record(steady) for _ in range(10)]
+    monkeypatch.setattr(sealing, "_RECORDS_PER_KEY", 3)
+    dialer, holder = ends()
+    for number, other in enumerate(under_one_key):
+        holder.open_header(wire := record(dialer))
+        assert (wire == other) == (number < 3)
+
+
+@both_ways
+@on_loop
+async def test_the_network_can_read_values_only_without_tls(tls):
+    with Holder(tls=tls) as holder:
+        for value, count in enumerate([1, 10_000, 300_000], 1):
+            put(holder.store, value, b"confidential" * count)
+        async with Proxy(holder.peer.address) as proxy:
+            fetcher = holder.fetcher(PRIVATE, share_memory=False)
+            assert len(await fetcher.fetch(through(proxy), [1, 2, 3], 30)) == 3
+            assert (b"confidential" in proxy.seen) != tls
+
+
+@on_loop
+async def test_a_request_inside_tls_is_not_answered():
+    """A porter would write past TLS, in the clear."""
+
+    class Asker(asyncio.Protocol):
+        lost = False
+
+        def connection_made(self, transport):
+            transport.write(frame(Kind.REQUEST, Request(holder.epoch, holder.worker, [1], "")))
+
+        def connection_lost(self, exc):
+            self.lost = True
+
+    with Holder(tls=True) as holder:
+        fill(holder, [PIECE_BYTES])
+        asker = await dial(holder.peer.address, holder.cluster.worker_ticket(), lambda _: Asker())
+        await until(lambda: asker.lost)
+        assert not holder.bytes_sent
+
+
+@both_ways
+@pytest.mark.parametrize("where", ["memory", "cache", "disk"])
+@on_loop
+async def test_the_loop_touches_no_large_values_bytes(tls, where, monkeypatch):
+    on_the_loop, kind = [], Sealed if tls else Checksummed
+
+    def watched(method):
+        def call(self, first, payload, *rest):
+            if threading.current_thread() is loops_thread:
+                on_the_loop.append(len(payload))
+            return method(self, first, payload, *rest)
+
+        return call
+
+    loops_thread = threading.current_thread()
+    for name in ("wrap", "open_payload"):
+        monkeypatch.setattr(kind, name, watched(getattr(kind, name)))
+    with Holder(tls=tls) as holder:
+        values = fill(holder, [3_900_000, 10, porters.HEAVY, PIECE_BYTES])
+        if where != "memory":
+            await holder.spill([*values])
+        if where == "disk":
+            monkeypatch.setattr(os, "preadv", read_uncached)
+        fetcher = holder.fetcher(PRIVATE, share_memory=False)
+        assert contents(await fetcher.fetch(holder.peer, [*values], 30)) == values
+    assert 0 < sum(on_the_loop) < 1000
+
+
+@both_ways
+@on_loop
+async def test_the_loop_does_the_work_when_every_porter_is_out(tls, monkeypatch):
+    monkeypatch.setattr(porters, "_hire", lambda: threading.main_thread().start())  # which raises
+    with Holder(tls=tls) as holder:
+        values = fill(holder)
+        fetcher = holder.fetcher(PRIVATE, share_memory=False)
+        assert contents(await fetcher.fetch(holder.peer, [*values], 30)) == values
+
+
+@both_ways
+@pytest.mark.parametrize("damage", ["flip", "drop", "cut"])
+@on_loop
+async def test_damage_to_a_large_value_fails_the_fetch(tls, damage):
+    with Holder(tls=tls) as holder:
+        values = fill(holder, [PIECE_BYTES + 5000])
+        async with Proxy(holder.peer.address) as proxy:
+            fetcher = holder.fetcher(PRIVATE, share_memory=False)
+            # The request, each header, payload and tag, and the end.
+            places = [20, 80, 500_000, *(PIECE_BYTES + x for x in (80, 120, 150, 3000, 5150))]
+            for place in places + [PIECE_BYTES + 5210, PIECE_BYTES + 5240] * tls:
+                proxy.tamper = lambda data: data
+                assert contents(await fetcher.fetch(through(proxy), [1], 30)) == values
+                proxy.seen.clear()
+
+                def tamper(data, place=place):
+                    at = place - (len(proxy.seen) - len(data))
+                    if not 0 <= at < len(data):
+                        return data if at > 0 or damage != "cut" else b""
+                    if damage == "cut":
+                        asyncio.get_running_loop().call_soon(proxy.cut)
+                        return data[:at]
+                    middle = bytes([data[at] ^ 4]) if damage == "flip" else b""
+                    return data[:at] + middle + data[at + 1 :]
+
+                proxy.tamper = tamper
+                with pytest.raises(TransferError):
+                    await fetcher.fetch(through(proxy), [1], 0.25)
+
+
+@both_ways
+@on_loop
+async def test_a_piece_that_takes_longer_than_the_patience_is_still_progress(tls):
+    with Holder(tls=tls) as holder:
+        values = fill(holder, [PIECE_BYTES])
+        fetcher = holder.fetcher(PRIVATE, share_memory=False)
+        async with Proxy(holder.peer.address) as proxy:
+            await fetcher.fetch(through(proxy), [], 30)
+            proxy.pause = 0.1
+            assert contents(await fetcher.fetch(through(proxy), [1], 0.75)) == values
+
+
+@both_ways
+@on_loop
+async def test_a_value_that_is_given_up_half_way_does_not_spoil_the_next(tls, tmp_path):
+    with Holder(tmp_path, tls) as holder:
+        values = fill(holder, [3_000_000, 2_000_000])
+        await holder.spill([1])
+        with open(*open_files_under(tmp_path), "r+b") as file:
+            file.seek(2_500_000)
+            file.write(b"damage")
+        fetched = await holder.fetcher(PRIVATE, share_memory=False).fetch(holder.peer, [1, 2], 30)
+        assert contents(fetched) == {2: values[2]}
+
+
+@both_ways
+@on_loop
+async def test_hanging_up_frees_the_porters_of_a_stuck_link(tls):
+    def out():
+        return len(porters._everyone) - len(porters._idle)
+
+    with Holder(tls=tls) as holder:
+        put(holder.store, 1, bytes(64 << 20))
+        fetcher = holder.fetcher(PRIVATE, share_memory=False)
+        async with Proxy(holder.peer.address) as proxy:
+            await fetcher.fetch(through(proxy), [], 30)
+            proxy.pause = 3600
+            fetching = fetcher.fetch(through(proxy), [1], 3600)
+            await until(lambda: out() == 2)
+            fetching.cancel()
+            await until(lambda: out() == 1)
+            holder.servers[0].hang_up()
+            await until(lambda: out() == 0)
