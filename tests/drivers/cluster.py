@@ -92,6 +92,7 @@ class Cluster:
         finally:
             for _, ending in self.witness.incarnations.values():
                 if not ending._closed:
+                    ending._store._writer.calls.clear()  # their loop has closed
                     ending._store.close()
                     ending._core.close()
             for ending in self._drivers:
