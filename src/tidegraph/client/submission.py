@@ -105,7 +105,7 @@ def launch(
         described = replace(described, fences=claims.for_executors())
 
     def parcels(graph: int) -> Iterator[upload.Parcel]:
-        yield upload.preamble_parcel(graph, replace(described, submitted=time.time_ns()), first)
+        yield upload.preamble_parcel(graph, described, first)
         yield from upload.structure_parcels(graph, compiled)
         for blob, data in blobs.items():
             yield from upload.blob_parcels(graph, blob, data)

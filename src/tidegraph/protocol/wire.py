@@ -146,6 +146,7 @@ class Preamble(Record):
     data: bytes
     owner: str = ""
     late: bool = False
+    age: float = 0.0  # seconds since it was submitted, as it is sent to a worker
 
 
 class RecipeChunk(Record):

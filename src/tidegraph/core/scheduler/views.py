@@ -111,6 +111,10 @@ def holder_of(s: Cluster, graph: int, task: int, assignment: int) -> int | None:
     return next(iter(s.sources(g, task)), NO_WORKER)
 
 
+def age(s: Cluster, graph: int) -> float:
+    return s.now - g.submitted_at if (g := s.graphs.get(graph)) else 0.0
+
+
 def leisure(s: Cluster) -> float:
     """Seconds for which reports can gather before a step, at little risk of a slot running dry."""
     if _FEW_IDLE * len(s.pool.idle) >= len(s.accepting):

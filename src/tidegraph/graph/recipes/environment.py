@@ -34,7 +34,6 @@ class Environment(msgspec.Struct, array_like=True, frozen=True):
     client: str = ""  # unlike any other client's, so that what its tasks make is too
     edition: str = ""  # of the modules in ``paths``: see ``sources``
     cleared: tuple[tuple[str, str, int], ...] = ()  # cached functions: see ``module_caches``
-    submitted: int = 0  # nanoseconds, by the client's clock
     heirs: tuple[tuple[str, str, tuple[str, ...]], ...] = ()  # see ``values.heirs``
     unfinished: tuple[Unfinished, ...] = ()
 

@@ -5,10 +5,12 @@ takes up a new graph, and a task fails if it imports what has changed since its 
 The analyst's own modules are spared both if they were shipped, or are kept in an edition.
 """
 
+import math
 import os
 import site
 import sys
 import sysconfig
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from types import ModuleType
@@ -19,6 +21,7 @@ from tidegraph.graph.recipes.sources import Version, version_of
 
 _SITES: Final = tuple(f"{x}/" for x in (*site.getsitepackages(), site.getusersitepackages()))
 _FIXED: Final = f"{sysconfig.get_path('stdlib')}/", f"{Path(__file__).parents[2]}/"
+_MOST_SKEW_SECONDS: Final = 3600.0  # a file from further ahead shows that our own clock is wrong
 
 
 class Edits:
@@ -31,8 +34,12 @@ class Edits:
         self._files: dict[str, dict[str, Version]] = {}  # by folder of libraries, or "" for none
         self._sites = {folder: version_of(folder) for folder in _SITES}
 
-    def look(self, environment: Environment | None = None) -> None:
-        """Note what has been imported since. Raises if some of it is newer than this graph."""
+    def look(self, environment: Environment | None = None, age: float = -math.inf) -> None:
+        """Note what has been imported since. Raises if some of it is newer than this graph.
+
+        That goes by its ``age`` in seconds, since a client's clock may be anything.
+        """
+        since, until = 1e9 * (time.time() - age), 1e9 * (time.time() + _MOST_SKEW_SECONDS)
         watched, late = self._searched, []
         if environment and not os.access(environment.edition, os.W_OK):
             watched += tuple(f"{folder}/" for folder in environment.paths)
@@ -42,11 +49,11 @@ class Edits:
                 version = version_of(file)
                 if file.startswith(self._searched):  # see ``modules`` for the others
                     version = self._files.setdefault(folder, {}).setdefault(file, version)
-                if environment and version and version[0] > environment.submitted > 0:
+                if version and since < version[0] < until:
                     late.append((file, folder))
         for file, folder in late:
             # Linking a library's file into another environment counts as a change to it.
-            if environment and max(version_of(folder or file)[:1]) > environment.submitted:
+            if max(version_of(folder or file)[:1]) > since:
                 self.count, self._names = 0, set()  # so that the next task is refused too
                 raise ImportError(
                     f"{file} has changed since this job was submitted, so its tasks could run two "

@@ -1,5 +1,6 @@
 """What a worker and its executor say over their socket. Results go by the ``journal`` instead."""
 
+import math
 import struct
 from typing import Final, NamedTuple
 
@@ -74,6 +75,7 @@ class Batch(Record):
     bulky: bool = False  # as in ``Execute``
     late: bool = False  # as in ``Preamble``
     heirs: list[int] = []  # as in ``Heirs``
+    submitted: float = math.inf  # when its graph was, by the journal's clock
 
 
 class Blob(Record):

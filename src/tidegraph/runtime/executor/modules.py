@@ -260,7 +260,6 @@ class ModuleSwitcher:
             environment,
             settings=b"",
             fences=None,
-            submitted=0,
             classes=(),
             heirs=(),
             cleared=reloads(environment.cleared),

@@ -235,7 +235,7 @@ class Runner:
                 result = call(recipe, inputs)
                 del inputs
                 if len(sys.modules) != edits.count:
-                    edits.look(self._graph.environment)
+                    edits.look(self._graph.environment, clock() - batch.submitted)
                 if randomness.opened or streams.watched:
                     streams.settle()
                 if (took := clock() - began) > BRIEF_SECONDS:

@@ -40,6 +40,7 @@ class Graph:
     def __init__(self, preamble: Preamble) -> None:
         self.preamble = preamble.data
         self.owner = preamble.owner
+        self.submitted = clock() - preamble.age
         self.late = False  # as in ``Preamble``
         self.replicas: set[int] = set()
         self._bounds = array("q")  # the start and end of each run of assignments, ascending

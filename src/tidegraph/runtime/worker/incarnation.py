@@ -319,7 +319,7 @@ class Incarnation:
         slot = self._slots[execute.slot]
         self._batches[execute.slot] = execute
         client = slot.client
-        slot.execute(execute, self._recipes, graph.preamble, graph.late)
+        slot.execute(execute, self._recipes, graph.preamble, graph.late, graph.submitted)
         sampled = self._sample.executors[execute.slot] if self._sample else 0
         if slot.client != client and sampled > self._limit // 32 // len(self._slots):
             self._sample = None  # or the core could blame this client for the last one's memory

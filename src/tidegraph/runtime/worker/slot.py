@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import os
 import signal
 from collections.abc import Callable, Iterable
@@ -131,7 +132,12 @@ class Slot:
         return self._executor.client if self._executor else NO_CLIENT
 
     def execute(
-        self, execute: Execute, recipes: dict[int, bytes], preamble: bytes, late: bool = False
+        self,
+        execute: Execute,
+        recipes: dict[int, bytes],
+        preamble: bytes,
+        late: bool = False,
+        submitted: float = math.inf,
     ) -> None:
         executor = self._executor
         if execute.generation != self.generation or executor is None or executor.child.dying:
@@ -160,6 +166,7 @@ class Slot:
             self._workspace,
             execute.bulky,
             late,
+            submitted=submitted,
         )
         self._out = _Out(execute, spares)
         executor.journal.begin(min(len(assignments), MOST_RUNS))

@@ -10,6 +10,7 @@ from typing import Any, get_args
 
 import msgspec
 
+from tidegraph.core.scheduler import views
 from tidegraph.net.auth.credentials import Principal, Role
 from tidegraph.net.auth.handshake import Identity
 from tidegraph.net.failures import ProtocolError, Rejected
@@ -268,7 +269,8 @@ class WorkerSession(Party):
                 if self.id not in data.briefed:
                     data.briefed.add(self.id)
                     self._served.add(client_of(data.id))
-                    outgoing.append(data.preamble)
+                    age = views.age(self._context.core, data.id)
+                    outgoing.append(msgspec.structs.replace(data.preamble, age=age))
                     data.warned.discard(self.id)
                 if data.late and self.id not in data.warned:
                     data.warned.add(self.id)
