@@ -63,14 +63,15 @@ def _is_write(arguments):
 
 
 def _count_down(folder):
-    with open(f"{folder}.armed", "a") as file:
-        file.write(".")
-    if os.path.getsize(f"{folder}.armed") >= 2:
-        try:
-            os.rename(f"{folder}.armed", f"{folder}.sprung")
-        except FileNotFoundError:
+    try:  # a trap that another worker has just sprung must not be armed again
+        with open(os.open(f"{folder}.armed", os.O_WRONLY | os.O_APPEND), "w") as file:
+            file.write(".")
+        if os.path.getsize(f"{folder}.armed") < 2:
             return
-        die()
+        os.rename(f"{folder}.armed", f"{folder}.sprung")
+    except FileNotFoundError:
+        return
+    die()
 
 
 def die():
