@@ -1,6 +1,7 @@
 """An append to Zarr that does not finish is undone, or written over, or stops the next."""
 
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -219,3 +220,23 @@ def test_a_killed_clients_append_is_written_over(client, local):
     assert subprocess.run(command, input=cloudpickle.dumps(work)).returncode == -signal.SIGKILL
     local.append(days(4, 8))
     assert local.holds(8)
+
+
+def test_two_appends_that_failed_together_are_mended_as_the_error_says(local):
+    both = [local.append(days(n, n + 2, bad_file), compute=False) for n in (4, 6)]
+    with pytest.raises(OSError, match="bad file"):
+        dask.compute(both)
+    for _ in both:
+        with pytest.raises(GraphError) as refusal:
+            local.append(days(8, 10))
+        start, record = re.findall(r"slice\((\d),.* remove (\S+json)", text := str(refusal.value))[
+            0
+        ]
+        stretch = days(start := int(start), start + 2)
+        if "Compute that append again" in text:
+            local.append(stretch)
+        else:
+            stretch.to_zarr(local.url, region={"time": slice(start, start + 2)})
+            os.remove(record)
+    local.append(days(8, 10))
+    assert local.holds(10)

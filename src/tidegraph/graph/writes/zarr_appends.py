@@ -132,7 +132,7 @@ def _prepare(append: _Append, store: Any, variables: dict[Any, Any]) -> None:
         return
     length = next(iter(along.values())).sizes[dimension]
     record = _Record(str(dimension), length, stretches, _labels(along.get(dimension), length))
-    for earlier in _records(group, arrays):
+    for earlier in (unfinished := _records(group, arrays)):
         if max(earlier.growth(arrays), default=0) <= 0:  # it changed nothing, or has been cut off
             _remove(earlier.place(group))
         elif (
@@ -142,7 +142,8 @@ def _prepare(append: _Append, store: Any, variables: dict[Any, Any]) -> None:
         ):
             append.repeats, record.stretches = True, earlier.stretches
         else:
-            raise _refusal(group, earlier)
+            is_last = len(unfinished) == 1 and earlier.growth(arrays) <= {0, earlier.length}
+            raise _refusal(group, earlier, may_repeat=is_last and bool(earlier.labels))
     append.group, append.consolidates, append.record = group, store._consolidate_on_close, record
     _save(group, record)
 
@@ -200,14 +201,15 @@ def _shorten(array: Any, stretch: _Stretch) -> None:
     array.resize(_before(array, stretch))
 
 
-def _refusal(group: Any, record: _Record) -> GraphError:
+def _refusal(group: Any, record: _Record, *, may_repeat: bool) -> GraphError:
     name, start = record.dimension, max(own.start for own in record.stretches.values())
     labels = f" ({' to '.join(record.labels)})" if record.labels else ""
     root, place = zarr_identity.store_address(group.store), record.place(group).path
+    advice = "Compute that append again, or write" if may_repeat else "Write"
     return GraphError(
         f"nothing was written: an earlier append to {root} did not finish, so "
-        f"{record.length} steps of {name!r}{labels} may hold only fill values. Compute that append "
-        f"again, or write them with region={{{name!r}: slice({start}, {start + record.length})}} "
+        f"{record.length} steps of {name!r}{labels} may hold only fill values. {advice} "
+        f"them with region={{{name!r}: slice({start}, {start + record.length})}} "
         f"and then remove {root}/{place}. To drop them instead, with all that follows them, "
         f"resize {', '.join(sorted(record.stretches))} to {start} along {name!r} and consolidate"
     )
