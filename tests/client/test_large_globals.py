@@ -13,7 +13,7 @@ from tidegraph import TaskError
 
 class Model:
     def __init__(self):
-        self.weights, self.rate = np.ones(400_000), 1
+        self.weights, self.rate, self._offset = np.ones(400_000), 1, None
 
     @functools.cached_property
     def total(self):
@@ -24,6 +24,11 @@ CHANGES = {
     "a list": (lambda: list(range(600_000)), "LARGE[-1] = 7"),
     "an array": (lambda: np.zeros(9_000_000), "LARGE[-1] = 7"),
     "an attribute": (Model, "LARGE.rate = 2"),
+    "a private one": (Model, "LARGE._offset = 2"),
+    "a new column": (lambda: pd.DataFrame({0: np.ones(400_000)}), "LARGE[1] = 2"),
+    "a name": (lambda: pd.Series(np.ones(400_000)), "LARGE.name = 'new'"),
+    "an index": (lambda: pd.Series(np.ones(400_000)), "LARGE.index += 1"),
+    "a note": (lambda: pd.Series(np.ones(400_000)), "LARGE.attrs['unit'] = 'K'"),
     "a unit": (lambda: xr.Dataset({"a": ("x", np.ones(400_000))}), "LARGE.a.attrs['unit'] = 'K'"),
     "a column": (lambda: pd.Series(map(str, range(400_000)), dtype=object), "LARGE[9] = 'new'"),
 }

@@ -89,6 +89,11 @@ MODULES = {
 class Model: own = np.random.RandomState(0)
 seed, draw = Model.own.seed, Model.own.rand
 """,
+    "behind a table": """
+TABLE, held = [[n] for n in range(30_000)], [[random.Random(0)]]
+def draw(): return held[0][0].random()
+def seed(n): held[0][0].seed(n)
+""",
     "aliased": "own = random.Random(0); seed, draw = own.seed, own.random",
     "NumPy's own": "from numpy.random import seed, rand as draw; seed(0)",
     "Python's own": "from random import seed, random as draw; seed(0)",

@@ -15,7 +15,8 @@ def heirs(kind): return [x.__name__ for x in kind.__subclasses__()]
 """
 
 SCRIPT = """
-import abc, collections, functools, inspect, json, sys, threading, typing
+import abc, collections, dataclasses, functools, inspect, json, sys, threading, typing
+from typing import ClassVar
 import library, tidegraph
 LIMIT, LOCK, this = 5, threading.Lock(), sys.modules[__name__]
 class Model(abc.ABC): pass
@@ -27,6 +28,19 @@ def memo():
     if "_table" not in globals():
         globals()["_table"] = [1]
     return _table
+def evaluated(text):
+    try:
+        return eval(text)
+    except NameError:
+        return 1
+def fields():
+    @dataclasses.dataclass
+    class Local:
+        own: "int"
+        shared: "typing.ClassVar[int]" = 1
+        plain: "ClassVar[int]" = 1
+        given: "dataclasses.InitVar[int]" = 1
+    return [x.name for x in dataclasses.fields(Local)]
 SEEN = collections.Counter()
 class Counting(type):
     count, names = 0, {"all": []}
@@ -49,6 +63,9 @@ with tidegraph.Client(sys.argv[1]) as client:
 
 SERIAL = [
     "memo()",
+    "fields()",
+    "evaluated('LIMIT'), LIMIT, evaluated('NOWHERE'), evaluated('len([])')",
+    "LIMIT, sys._getframe().f_globals['LIMIT'], memo.__globals__.get('LIMIT')",
     "globals().get('NOWHERE', 1), getattr(this, 'NOWHERE', 1)",
     "'LOCK' in globals(), 'LOCK' in dir(this), [x for x in globals() if x.isupper()]",
     "LIMIT, globals()['LIMIT'], sys.modules[__name__].LIMIT, vars(this)['LIMIT']",
@@ -63,6 +80,9 @@ SERIAL = [
 ]
 
 REFUSED = {
+    "evaluated('LIMIT + 1')": "the global LIMIT",
+    "memo.__globals__.get('LIMIT', 1) * 2": "the global LIMIT",
+    "sys._getframe().f_globals.get('LIMIT', 1) * 2": "the global LIMIT",
     "globals().get('LIMIT', 1)": "the global LIMIT",
     "[x for x in globals().values() if type(x) is int]": "the global",
     "'{LIMIT}'.format(**globals())": "the global LIMIT",

@@ -1,5 +1,7 @@
 """A numba function is sent only while its globals are those that it was compiled with."""
 
+import runpy
+
 import numpy as np
 import pytest
 
@@ -60,3 +62,26 @@ def test_one_that_only_tasks_have_compiled_counts_too(client):
     named["SCALE"] = 5
     with pytest.raises(GraphError, match="SCALE has changed"):
         client.submit(scaled, 2)
+
+
+@pytest.mark.parametrize("change", ["", "SCALE = 5.0", "WEIGHTS[1] = 9"])
+def test_so_does_one_that_came_from_numbas_cache(tmp_path, change):
+    (script := tmp_path / "script.py").write_text("""
+import numba, numpy as np
+SCALE, WEIGHTS = 2.5, np.arange(5.0, 8)
+@numba.njit(cache=True)
+def g(i): return np.sort(WEIGHTS * 2)[i]
+@numba.njit(cache=True)
+def f(i):
+    if i < 0: raise ValueError("below 0")
+    return SCALE * WEIGHTS[i] + g(i)
+f(1)
+""")
+    _, f = (runpy.run_path(str(script), run_name="__main__")["f"] for _ in range(2))
+    assert f.stats.cache_hits
+    exec(change, f.py_func.__globals__)
+    if change:
+        with pytest.raises(ValueError, match="has changed since numba compiled"):
+            encode(f, None, SuppliedPickler)
+    else:
+        assert encode(f, None, SuppliedPickler)

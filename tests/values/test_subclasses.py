@@ -155,6 +155,24 @@ def test_so_is_an_error_that_was_given_to_tblib(monkeypatch):
     assert look(decode(bytes(encode(AbsentError("file"))))) == look(AbsentError("file"))
 
 
+@pytest.mark.parametrize(
+    "source",
+    [
+        "1 +",
+        "bytes([255]).decode()",
+        "raise SystemExit(3)",
+        "np.ones(1).sum(3)",
+        "raise ExceptionGroup('some', [KeyError()])",
+    ],
+)
+def test_an_error_keeps_the_fields_that_tblib_leaves_out(monkeypatch, source):
+    with pytest.raises(BaseException) as caught:
+        exec(source)
+    monkeypatch.setitem(copyreg.dispatch_table, caught.type, pickling_support.pickle_exception)
+    copy = decode(bytes(encode(error := caught.value.with_traceback(None))))
+    assert (str(copy), getattr(copy, "code", 0)) == (str(error), getattr(error, "code", 0))
+
+
 def test_what_only_a_constructor_can_give_is_kept():
     symbol, attributes = decode(bytes(encode([Symbol("a"), Attributes()])))
     assert symbol is Symbol("a")

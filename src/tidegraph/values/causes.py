@@ -8,6 +8,7 @@ import contextlib
 import copyreg
 import sys
 import traceback
+import types
 from collections.abc import Callable
 from contextvars import ContextVar
 from typing import Any, Final
@@ -38,11 +39,12 @@ class UnsentCause(Exception):
 
 def attach(error: BaseException, reduced: Any, encode: Any, decode: Any) -> Any:
     """Amend a reduction, which may be ``NotImplemented``."""
+    if reduced is NotImplemented and (reduce := copyreg.dispatch_table.get(type(error))):
+        is_tblibs = str(getattr(reduce, "__module__", "")).startswith("tblib")
+        return _with_fields(error, reduce(error)) if is_tblibs else reduced  # with its causes
     cause, context = error.__cause__, error.__context__
     if (cause is None and context is None) or id(error) in _outer.get():
         return reduced
-    if reduced is NotImplemented and type(error) in copyreg.dispatch_table:
-        return reduced  # to tblib, which sends them too
     if type(reduced := error.__reduce_ex__(5) if reduced is NotImplemented else reduced) is str:
         return reduced
     token = _outer.set((*_outer.get(), id(error)))
@@ -52,6 +54,28 @@ def attach(error: BaseException, reduced: Any, encode: Any, decode: Any) -> Any:
         _outer.reset(token)
     make, arguments, *rest = reduced
     return _linked, (decode, packed, error.__suppress_context__, make, *arguments), *rest
+
+
+def _with_fields(error: BaseException, reduced: Any) -> Any:
+    """tblib runs no ``__init__``, so its copy lacks slots, such as a ``SyntaxError``'s message."""
+    fields = {
+        name: value
+        for base in type(error).__mro__[:-2]
+        for name, member in vars(base).items()
+        if type(member) is types.MemberDescriptorType
+        if type(value := getattr(error, name, ...)) in (bool, int, float, str, bytes)
+        or (value is None and "__slots__" in vars(base))  # a built-in's None means unset
+    }
+    make, arguments, *rest = reduced
+    return _filled, (fields, make, *arguments), *rest
+
+
+def _filled(fields: dict[str, Any], make: Any, *arguments: Any) -> Any:
+    error = make(*arguments)
+    for name, value in fields.items():
+        with contextlib.suppress(AttributeError):  # it is read-only, so ``__new__`` has set it
+            setattr(error, name, value)
+    return error
 
 
 def _pack(error: BaseException | None, encode: Any) -> tuple[bytes, str] | None:

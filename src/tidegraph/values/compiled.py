@@ -78,7 +78,10 @@ def _changed_since_compiled(dispatcher: Any, now: dict[str, Any], callers: Any) 
     from numba.core import ir
 
     for result in list(dispatcher.overloads.values()):
-        blocks = getattr(result.type_annotation, "blocks", {})  # none if it came from a disk
+        if (blocks := getattr(result.type_annotation, "blocks", None)) is None:  # it is from a disk
+            if now and _literals(result) != _literals(_compiled_again(dispatcher, result)):
+                yield " or ".join(now)
+            continue
         steps = [x.value for block in blocks.values() for x in block.find_insts(ir.Assign)]
         read = {x.name: x.value for x in steps if isinstance(x, ir.Global | ir.FreeVar)}
         read = {} if result.objectmode else {k: x for k, x in read.items() if k in now}
@@ -100,4 +103,5 @@ def _compiled_again(dispatcher: Any, result: Any) -> Any:
 
 
 def _literals(result: Any) -> set[str]:
-    return set(_LITERAL.findall(result.library.get_llvm_str()))
+    """Of the only form of its code that numba's cache keeps."""
+    return set(_LITERAL.findall(str(result.library._get_module_for_linking())))

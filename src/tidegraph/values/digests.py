@@ -18,7 +18,10 @@ from tidegraph.values import arrays, definitions, randomness
 from tidegraph.values.foreign import reduce_foreign
 
 _IMMUTABLE_TYPE: Final = 1 << 8
-_XARRAYS: Final = frozenset({"_variables", "_variable", "_coords", "_attrs", "_name"})  # no caches
+_CACHING: Final = frozenset({"pandas", "xarray", "scipy", "dask"})  # in private attributes
+_NO_CACHES: Final = frozenset(
+    {"_variables", "_variable", "_coords", "_attrs", "_name", "_encoding", "_shape"}
+)
 _CONTAINERS: Final = (dict, list, tuple, set)
 _ATOMS: Final = frozenset({int, float, bool, str, bytes, type(None)})
 _ATTEMPTS: Final = (1 << 18, True), (1 << 27, False), (math.inf, True)
@@ -118,7 +121,7 @@ class _Reader(pickle.Pickler):
 
 
 class _Outward(_Reader):
-    """Sees containers and public attributes. ``Digest.buffers`` has the arrays."""
+    """Sees all but cached properties and some libraries' caches. ``Digest.buffers`` has arrays."""
 
     def __init__(self, sink: _Sink) -> None:
         super().__init__(sink, reads_arrays=False)
@@ -130,13 +133,19 @@ class _Outward(_Reader):
         is_standard = str(kind.__module__).partition(".")[0] in sys.stdlib_module_names
         if is_standard or kind.__flags__ & _IMMUTABLE_TYPE or issubclass(kind, _CONTAINERS):
             return NotImplemented
+        caches = any(str(x.__module__).partition(".")[0] in _CACHING for x in kind.__mro__)
+        hooks = "__getstate__", "__reduce__", "__reduce_ex__"
+        if not caches and any(getattr(kind, x) is not getattr(object, x) for x in hooks):
+            return NotImplemented
         state: Any = object.__getstate__(obj)
         public = [
             (name, value)
             for part in (state if type(state) is tuple else (state,))
             for name, value in (part or {}).items()
-            if name[:1] != "_" or (name in _XARRAYS and (type(value) is not dict or value))
+            if not (caches and name[:1] == "_")
+            or (name in _NO_CACHES and (type(value) is not dict or value))
             if value is not None
             and type(getattr(kind, name, None)) is not functools.cached_property
         ]
-        return int, (), public
+        axes = obj.axes if caches and "_mgr" in getattr(obj, "__dict__", ()) else ()
+        return int, (), (public, [(list(x.names), getattr(x, "_range", None)) for x in axes])

@@ -33,7 +33,8 @@ _LOOKS: Final = ("getstate", "get_state")
 _SEEDS: Final = ("seed", "setstate", "set_state")
 REFUSAL: Final = (
     "this task drew from a random generator that other tasks were given too. Each has a copy, so "
-    "they would all draw the same numbers: give each task a seed, or a generator from spawn()"
+    "they would all draw the same numbers: give each task a seed, or a generator from spawn(). "
+    "If a module of yours calls seed() as it is imported, move that into its functions"
 )
 
 Parts = dict[int, bool]

@@ -64,7 +64,7 @@ class Global:
         """A stamp that changes with it, or only when it is bound again if it has no digest.
 
         Reading may fill caches that show in a digest, so it begins with an era, which changes only
-        if the name is bound again, or an array, a container or a public attribute changes. It is
+        if the name is bound again, or anything changes that is not taken for a cache. It is
         empty if the name is deleted.
         """
         now = vars(sys.modules["__main__"])
@@ -76,7 +76,7 @@ class Global:
                 self._era += not is_same
             elif digest.value != self.stamp[_ERA:]:
                 before, self._outward = self._outward, digests.Digest(value, outward=True).value
-                is_read = before == self._outward and self._buffers <= digest.buffers
+                is_read = before and before == self._outward and self._buffers <= digest.buffers
                 self._era += not (is_same and is_read)
             self.size, self._buffers = digest.size, digest.buffers
             self._is_same, self.has_graph = _recogniser(value), digest.has_graph
@@ -156,6 +156,8 @@ class Departure:
             if name.startswith("__") and name.endswith("__"):  # such as ``__warningregistry__``
                 continue
             if name not in looks:
+                if type(value) is unsent.Refusing:
+                    continue
                 return False
             if type(looks[name]) is list and looks[name] != _look(value, met):
                 return False
@@ -284,6 +286,7 @@ def _fill(function: Any, definition: tuple[str, int, bool, dict[str, bytes], Any
             looks[name] = _whole_look(value, [])
     known.update(stamps)
     set_state(function, (attributes, slots))
+    unsent.add_stand_ins(function)
     look = (_whole_look if number else _look)(_state(function), [])  # a closure is often large
     _copies[function] = number, look, _labels(function)
 

@@ -2,22 +2,30 @@
 
 A function travels with the globals that its code names. If that code can also look them up by a
 name that it works out, it is sent the names of all the rest, as its own global ``globals``.
+If it can reach their very dictionary, as ``eval`` does, that gets a stand-in for each.
 """
 
+import dataclasses
 import dis
 import functools
 import re
 import sys
 import types
+import typing
 from collections.abc import Iterable, Mapping, MutableMapping
 from typing import Any, Final, NoReturn
 
 from tidegraph.values import authors
 
 _KEY: Final = "globals"
+_REACHING: Final = frozenset({"__globals__", "f_globals"})
 _REFLECTING: Final = frozenset({_KEY, "__main__", "modules", "import_module", "getmodule"})
 _QUERYING: Final = frozenset({"query", "eval"})
 _IN_A_QUERY: Final = re.compile(r"(?<!\w)@(\w+)")
+_NO_FIELDS: Final = {"typing": typing, "ClassVar": typing.ClassVar, "dataclasses": dataclasses} | {
+    name: vars(dataclasses)[name] for name in ("InitVar", "KW_ONLY")
+}
+"""What ``dataclasses`` looks for in the script, to read the annotations of a task's own class."""
 
 
 class Refusing:
@@ -54,7 +62,8 @@ class Names:
     """The globals that some code names, in the bodies of classes and in pandas' queries too."""
 
     def __init__(self, code: types.CodeType) -> None:
-        used, self.stored, self.reflects = list[str](), set[str](), False
+        used, self.stored = list[str](), set[str]()
+        self.reflects = self.reaches = False
         for each in codes_in(code):
             own = {*each.co_varnames, *each.co_cellvars, *each.co_freevars}
             for step in dis.get_instructions(each):
@@ -69,7 +78,10 @@ class Names:
                 text = " ".join(x for x in each.co_consts if type(x) is str)
                 used += [name for name in _IN_A_QUERY.findall(text) if name not in own]
             self.reflects |= not _REFLECTING.isdisjoint(each.co_names)
+            self.reaches |= not _REACHING.isdisjoint(each.co_names)
         self.used = tuple(dict.fromkeys(used))
+        self.reaches |= "eval" in used or "exec" in used
+        self.reflects |= self.reaches
 
 
 names_in: Final = functools.lru_cache(4096)(Names)
@@ -92,6 +104,13 @@ def add_the_rest(function: Any, sent: dict[str, Any], *, is_original: bool) -> N
             sent[_KEY] = _Globals(x for x in list(named) if type(x) is str and x[:2] != "__")
 
 
+def add_stand_ins(function: Any) -> None:
+    """To a copy of a script's function."""
+    rest = (named := function.__globals__).get(_KEY)
+    if type(rest) is _Globals and names_in(function.__code__).reaches:
+        named |= rest.stand_ins | named
+
+
 def _reason(what: str) -> str:
     return (
         f"{what} was not sent to this task, which has only the globals that its functions name "
@@ -112,11 +131,11 @@ class _Globals:
         return self.view(sys._getframe(1).f_globals)
 
     @functools.cached_property
-    def _stand_ins(self) -> dict[str, Any]:
+    def stand_ins(self) -> dict[str, Any]:
         return {name: Refusing(_reason(f"the global {name}")) for name in self._names}
 
     def view(self, named: dict[str, Any]) -> "_View":
-        view = _View(self._stand_ins | named)
+        view = _View(self.stand_ins | named)
         dict.pop(view, _KEY, None)
         view.named = named
         return view
@@ -163,6 +182,8 @@ class _Script(types.ModuleType):
         if name[:2] == "__" and name != "__dict__":
             return super().__getattribute__(name)
         view = _view_for(caller := sys._getframe(1))
+        if name == "__dict__" and caller.f_globals is vars(dataclasses):
+            return _NO_FIELDS | super().__getattribute__(name)
         if view is not None and (name == "__dict__" or name in view):
             return view if name == "__dict__" else view[name]
         try:

@@ -6,7 +6,6 @@ Draws that are made during an import are rightly the same everywhere, and do not
 
 import functools
 import gc
-import itertools
 import random
 import sys
 import zipimport
@@ -18,7 +17,7 @@ from typing import Any, Final
 from tidegraph.values import randomness, streams
 
 _ONLY_ITS_MODULE: Final = 2  # references, with the argument of ``getrefcount``
-_MOST_SEARCHED: Final = 20_000  # objects of one module, nearest first
+_CONTAINERS: Final = frozenset(map(id, (list, tuple, dict, set)))
 _SCOPE: Final = "modules"
 
 _undrawn: Final[list[Any]] = []
@@ -84,16 +83,19 @@ def _shared_sources() -> list[Any]:
 def _sources_in(module: ModuleType) -> Iterator[Any]:
     items = [value for name, value in vars(module).copy().items() if not name.startswith("__")]
     seen = set()
-    for item in itertools.islice(items, _MOST_SEARCHED):  # which grows
-        kind = type(item)
-        if id(item) in seen or issubclass(kind, ModuleType) or randomness.is_copy(item):
+    for item in items:  # which grows
+        if id(item) in seen:
             continue
         seen.add(id(item))
-        if kind is random.Random or streams.is_bare(item):
+        if id(kind := type(item)) in _CONTAINERS:  # most of a large module's objects
+            items += filter(gc.is_tracked, gc.get_referents(item))
+        elif issubclass(kind, ModuleType) or randomness.is_copy(item):
+            continue
+        elif kind is random.Random or streams.is_bare(item):
             yield item
         elif kind is FunctionType:
             items += item.__closure__, item.__defaults__, item.__kwdefaults__
         elif not issubclass(kind, type):
-            items += filter(gc.is_tracked, gc.get_referents(item)[:_MOST_SEARCHED])
+            items += filter(gc.is_tracked, gc.get_referents(item))
         elif item.__module__ == module.__name__:
             items += vars(item).values()
