@@ -48,8 +48,8 @@ The 20 minutes rest on S3's refusing a signature that is 15 minutes old, which w
 
 **Another cluster, or a scheduler without its state.** A doubt could be kept only in the target, and a table or a bucket that others read has no place for one.
 
-One hole is left by choice, on S3. If two writers are frozen at one object of up to 6 MiB, one in its plain rewrite and one in its change, and a later write restores the old content, and they wake in that order, the change arrives.
-Refusing whenever two writers are silent would close it, and would refuse every write after the loss of a machine with two workers.
+One hole was at first left by choice, on S3. If two writers are frozen at one object of up to 6 MiB, one in its plain rewrite and one in its change, and a later write restores the old content, and they wake in that order, the change arrives.
+So a write to S3 is now refused, before its first change, while two of its target's writers are silent. That is so after the loss of a machine with two workers that were writing it, until they are released.
 
 ## What it costs
 

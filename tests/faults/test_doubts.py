@@ -254,3 +254,13 @@ def test_one_that_is_dead_or_has_no_request_under_way_locks_nothing(rig, victim)
     dataset(3).to_zarr(in_bucket(out), mode="w")
     assert zarr.open_array(out / "n")[:].tolist() == [3] * 4
     script.kill()
+
+
+@pytest.mark.parametrize("data", [b"new", None])
+def test_two_silent_writers_are_not_outwitted(bucket, data):
+    """One may be rewriting an object plainly, and so restore the ETag that the other names."""
+    put(bucket, b"old", WARY)
+    both = Caution(True, (*SILENT.silent, Writer("worker-2", "a", "a:2", 2)))
+    with pytest.raises(TargetInDoubt, match="release worker-1 worker-2"):
+        put(bucket, data, both)
+    assert bucket.files().cat(f"{bucket.name}/a") == b"old"

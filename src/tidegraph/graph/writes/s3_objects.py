@@ -158,7 +158,12 @@ async def _write_plainly(
 
 
 async def _require_conditions(s3: Any, where: dict[str, str], caution: Caution) -> None:
-    """Some servers ignore them, and would obey a silent writer that woke."""
+    """Some servers ignore them, and would obey a silent writer that woke.
+
+    Nor do they stop two, since one's plain rewrite can restore the ETag that the other names.
+    """
+    if len(caution.silent) > 1:
+        refuse_if_silent(caution)
     if not caution.silent or (s3, where["Bucket"]) in _obedient:
         return
     name = f".tidegraph-{secrets.token_hex(16)}"
