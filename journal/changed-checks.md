@@ -1064,7 +1064,7 @@ One more tester read the rest, and ran them once.
 
 ## With the rules for copies that differ
 
-These have yet to be checked independently. [The rules](copies-that-differ.md) allow a clear error in place of the serial answer.
+Checked by an independent tester: see [the verdicts](#verdicts-on-the-rules-for-wrong-answers). [The rules](copies-that-differ.md) allow a clear error in place of the serial answer.
 
 | Old check | New check | Why |
 |---|---|---|
@@ -1074,7 +1074,7 @@ These have yet to be checked independently. [The rules](copies-that-differ.md) a
 | `test_an_object_in_two_results_is_one_to_their_reader[list]` and `test_a_function_sees_a_global_that_came_back_with_it`, expected to fail | `test_only_a_sentinel_in_two_results_is_one_to_their_reader` and `test_a_function_follows_the_copy_of_a_global_that_came_back_with_it` | **Limits, not fixed.** They check what the guarantees say |
 | `test_state_that_is_not_watched_is_not_repeated[a counter]`, expected to fail | None | **A limit, not fixed** |
 
-These were changed with the rules for unfinished files. They await an independent check.
+These were changed with the rules for unfinished files. Checked by an independent tester: see [the verdicts](#verdicts-on-the-rules-for-wrong-answers).
 
 | Old check | New check | Why |
 |---|---|---|
@@ -1086,7 +1086,7 @@ These were changed with the rules for unfinished files. They await an independen
 
 ## Confinement by what is allowed
 
-Not yet judged by anybody else.
+Checked by an independent tester: see [the verdicts](#verdicts-on-the-rules-for-wrong-answers).
 
 | Old test | New test | Why |
 |---|---|---|
@@ -1102,7 +1102,7 @@ Not yet judged by anybody else.
 
 ## Silent writers
 
-Not yet judged by anybody else. See [the rule](silent-writers.md).
+Checked by an independent tester: see [the verdicts](#verdicts-on-the-rules-for-wrong-answers). See [the rule](silent-writers.md).
 
 | Old test | New test | Why |
 |---|---|---|
@@ -1110,7 +1110,7 @@ Not yet judged by anybody else. See [the rule](silent-writers.md).
 | `test_a_late_append_does_not_reach_a_newer_graphs_file` killed the frozen executor, and wrote again | Kills its worker, as the error says to | A lock that has gone no longer proves that its holder has, since NFS takes locks from a silent machine. The data that it demands is the same |
 ## Missing never means empty
 
-Not yet judged by anybody else.
+Checked by an independent tester: see [the verdicts](#verdicts-on-the-rules-for-wrong-answers).
 
 | Old check | New check | Why |
 |---|---|---|
@@ -1141,13 +1141,42 @@ Not yet judged by anybody else.
 
 ## Divisions and caches
 
-Not yet judged by anybody else.
+Checked by an independent tester: see [the verdicts](#verdicts-on-the-rules-for-wrong-answers).
 
 | Old check | New check | Why |
 |---|---|---|
 | `test_set_index_chooses_the_serial_divisions`, nine forms expected to fail | `..._or_seeded_draws_raise`: those and three more must raise, and the rest must match and not raise | V4 ends in an error. Their divisions still differ, which is **a limit** |
 | `test_a_cache_on_a_workers_own_disk_hears_of_another_programs_write`, expected to fail | `test_an_old_copy_on_a_workers_own_disk_is_refused_until_cleared`, for a later client | T56 ends in an error. The old one demanded new contents from one process's own copy, which no serial run gives |
 | `test_a_task_reads_the_copy_that_its_clients_temporary_cache_has`, expected to fail | `test_no_two_processes_read_two_versions_through_a_temporary_cache` | It demands exactly that error, and the new contents after `clear_cache` |
+
+## Verdicts on the rules for wrong answers
+
+An independent tester read the old checks beside the new, from "With the rules for copies that differ" to here. No faults were planted. Each change follows a change of behaviour that had been ordered.
+
+| Checks | Verdict |
+|---|---|
+| V44's and V58's scripts, the compiled function, and the maps of generators | As strict. Each accepts only its own error |
+| V53's script | Accepted its error in every mode; **tightened** to `--interned` |
+| An object in two results, and a global that comes back | They pin the limit exactly. The counter has no test, as nothing is promised |
+| K6's two, T9's script, and the lazy save's skeleton | As strict about the new behaviour |
+| A dead machine's write in place | Weaker, of necessity. It demands every byte of the previous file |
+| Confinement, silent writers, and unknown code | As strict, or stricter |
+| Missing never means empty | As strict, but for the graph that is too large, whose wait hides a loud failure that is ours and is stated in the guarantees |
+| The map, divisions and caches | As strict about the new behaviour |
+| Not listed by their authors: the simulator excuses an import that is withheld, values that a harmless graph gives up on a full cluster, a guest that is stopped for memory, and a failure for other libraries | Each follows a new rule. The first trusts the core's own flag, but only until its source is reported |
+
+| Limit | Is it every parallel system's? |
+|---|---|
+| State that tasks change, a module's state, a call that is computed again, one object in two results | Yes: each has a right twin |
+| K4's skeleton and writes in place | Yes. A serial run leaves the same, and no copy |
+| A request that the network holds, another cluster, a destroyed only copy, a rollback with no witness | Yes |
+| A read in the client after `submit` (K6) | Yes for `open` and other programs. `netCDF4` could be made to wait, so that part is ours, though `submit` never promised to have written |
+| A program sees a fence (T44) | **No.** The fence is ours |
+| Where a sort's partitions end (V4) | Only for a system that persists under other names. Those after an exchange of over 10,000 pieces are **ours** |
+| The bounds on remembered fetches (T56) | **No**, they are ours |
+| A private attribute of a large global | **No.** Mostly closed, and the rest is V65 |
+| Two frozen writers on S3 | **No.** Now refused |
+
 ## A client that is cut off is waited for
 
 `test_a_client_that_waits_for_a_restart_learns_that_it_was_the_one_cut_off` demanded that the scheduler give it up after a lease. It now sets

@@ -80,4 +80,18 @@ a chunk that is looked at again cannot be told from a new one, and two calls wit
 **One object in two results (K9, V24).** A reader may change its input, and no other reader or rerun may see that, so readers have copies. Returning part of an input is among the commonest things that a task does, and
 `is` cannot be intercepted, so nothing narrower can be refused. A global that comes back in a result is such a copy. A function in that result can follow the copy or the script's own, but not both, and `return model, predict` needs the copy.
 
-**A private attribute of a large global (V24).** pandas, SciPy and xarray all change theirs when they are only read, and refusing that was a bug (N56). Sending the global again would be right, and is done up to 2 MiB. This limit is ours, and not every system's: beyond that size we would have to send it with every graph after every read.
+## What an independent tester closed
+
+Each gave a wrong value with no error. [V65](bug-v65-unseen-globals.md) has what is left.
+
+| Case | Rule | Cost |
+|---|---|---|
+| `eval`, `exec`, `f_globals` or `__globals__` in a script's function | Its copy's own dictionary gets the stand-ins | A stand-in raises when it is used, but not for `is` |
+| A task's own dataclass took a `ClassVar` in a string for a field | `dataclasses` finds its usual names in `__main__` | Other aliases are still missed |
+| A private attribute of a large global, or its `RangeIndex` | Only those of pandas, SciPy, xarray and Dask count as caches, and `cached_property` | Another class's private cache raises once it fills (N62) |
+| Numba's code from its disk cache | Its constants are compared with a fresh compilation's | One compilation in the client |
+| A generator behind a module's first 20,000 objects | No limit | 0.4 ms for 1,000 lists and 0.8 s for a million, at each executor's import |
+| tblib leaves out slots, so a `SyntaxError` or `UnicodeDecodeError` lost its message and an `AxisError` could not be printed | Plain slots travel beside it | Not timed |
+
+`np.random.seed` at the top of a module is ordinary. Tasks that draw nothing are not refused, and those that use their draws would repeat each other's.
+But `SVC.fit` draws a seed that it ignores, and looks just like a random forest, which uses it. That right program is refused (N39), with an error that says what to move.

@@ -298,3 +298,45 @@ def test_an_annotated_task_starts_at_most_once(client, tmp_path, way):
             (marked,) = dask.optimize(marked)
         marked.compute()
     expect(runs(tally) <= 1, "it started twice")
+
+
+@open_bug("V65: a helper in a module finds no stand-ins among its caller's globals")
+def test_a_modules_helper_sees_its_callers_global(client, tmp_path, monkeypatch):
+    code = "import sys\ndef scale(): return sys._getframe(1).f_globals.get('SCALE', 1) * 1"
+    (tmp_path / "peeking.py").write_text(code)
+    monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.setitem(script := vars(sys.modules["__main__"]), "SCALE", 3)
+    task = eval("lambda: __import__('peeking').scale()", script)
+    with contextlib.suppress(*LOUD):
+        expect(client.submit(task).result() == 3, "it took the default")
+
+
+@open_bug("V65: a private attribute of SciPy's objects is taken for a cache")
+def test_a_kept_function_sees_a_private_setting_of_a_large_matrix(client, monkeypatch):
+    matrix = pytest.importorskip("scipy.sparse").csr_array(np.ones((800, 500)))
+    matrix._scale = 1
+    monkeypatch.setitem(script := vars(sys.modules["__main__"]), "MATRIX", matrix)
+    kept = client.submit(eval("lambda: lambda: MATRIX._scale", script))
+    wait(kept)
+    matrix._scale = 2
+    with contextlib.suppress(*LOUD):
+        expect(client.submit(lambda function: function(), kept).result() == 2, "it has an old copy")
+
+
+@open_bug("N39: a library's draw looks the same whether or not its numbers matter")
+def test_a_module_that_seeds_numpy_may_fit_a_model_that_is_not_random(rig, tmp_path, monkeypatch):
+    pytest.importorskip("sklearn")
+    (module := tmp_path / "code" / "seeded_model.py").parent.mkdir()
+    module.write_text(
+        "import numpy, sklearn.svm\nnumpy.random.seed(42)\n"
+        "def fit(): return sklearn.svm.SVC().fit([[0], [1]], [0, 1]).predict([[1]])[0]"
+    )
+    monkeypatch.syspath_prepend(module.parent)
+    meet = meeting(tmp_path)
+    rig.start(2)
+    fits = rig.client.map(lambda i: (meet(i), __import__("seeded_model").fit())[1], range(2))
+    try:
+        assert rig.client.gather(fits) == [1, 1]
+    except TaskError as error:
+        expect("calls seed() as it is imported" not in str(error), "it was refused")
+        raise

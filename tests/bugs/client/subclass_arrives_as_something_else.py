@@ -81,7 +81,7 @@ def check():
             try:
                 got = look(dask.delayed(make)().compute(**serial))
             except TaskError as error:
-                if "a copy of a Station differs from its original" not in str(error):
+                if "--interned" not in sys.argv or "a copy of a Station differs from its original" not in str(error):
                     raise
                 continue
             if got != wanted:
