@@ -1187,3 +1187,9 @@ An independent tester read the old checks beside the new, from "With the rules f
 | Old check | New check | Why |
 |---|---|---|
 | `test_idle_connections_are_kept_only_while_their_buffers_fit` and `test_a_closed_connections_buffers_do_not_wait_for_the_collector` | `test_idle_connections_keep_no_tls_buffers_even_without_the_collector` | A transfer's connection leaves TLS after its handshake. It must now keep no TLS buffers even while it is open, so none is closed for their sake |
+
+## Credentials that are handed over
+
+| Old | New | Why |
+|---|---|---|
+| `restore_deletes_newer_analysts_jobs.py` let Bob use the file that `user add` wrote, in place | He uses a copy of it. Everything that is asserted is the same | To close K16, that file is now a link into the private folder, which the script then rolls back. The command says to hand it over with `cp` |

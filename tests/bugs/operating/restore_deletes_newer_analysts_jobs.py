@@ -30,7 +30,8 @@ def shows_bug():
         cluster.cli("user", "add", "eve", "-o", eve)
         if not CONTROL:
             shutil.copytree(lab, backup)
-        cluster.cli("user", "add", "bob", "-o", bob)
+        cluster.cli("user", "add", "bob", "-o", issued := cluster.folder / "issued.json")
+        shutil.copy(issued, bob)  # as the command says to
         cluster.cli("user", "revoke", "eve")
         if CONTROL:
             shutil.copytree(lab, backup)
