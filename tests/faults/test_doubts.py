@@ -8,6 +8,7 @@ import sys
 import threading
 
 import cloudpickle
+import dask
 import dask.array as da
 import numpy as np
 import pandas as pd
@@ -101,7 +102,7 @@ def test_throttling_delays_a_write_and_keeps_its_condition(front, bucket):
 
 def test_another_failure_does_not_drop_the_condition(front, bucket):
     front.rule = lambda request: request["condition"] and (500, "InternalError")
-    with pytest.raises(OSError, match="No"):
+    with dask.config.set({"tidegraph.storage-wait": 1}), pytest.raises(OSError, match="No"):
         put(bucket, b"1")
     assert not bucket.contents()
 

@@ -70,7 +70,8 @@ class Front:
         }
         if failure := self.rule(request):
             start(f"{failure[0]} No", [("Content-Type", "application/xml")])
-            return [f"<Error><Code>{failure[1]}</Code><Message>No</Message></Error>".encode()]
+            text = f"<Error><Code>{failure[1]}</Code><Message>No</Message></Error>"
+            return [] if method == "HEAD" else [text.encode()]
         answer = list(self._moto(request, start))
         self.answered.append(request | {"wsgi.input": None})
         return answer

@@ -16,11 +16,17 @@ import contextlib
 import os
 import posixpath
 import secrets
-import time
 from collections.abc import Callable
 from typing import Any, Final, NamedTuple
 
 from tidegraph.graph.recipes.fencing import refuse_if_silent
+from tidegraph.graph.recipes.storage_errors import (
+    answer_in,
+    is_busy,
+    is_passing,
+    outlast,
+    server_of,
+)
 from tidegraph.protocol.turns import Caution, Risk
 
 _ABSENT: Final = {"IfNoneMatch": "*"}
@@ -29,8 +35,6 @@ _ONE_PART: Final = 6 << 20  # the most bytes that are not cut up, in a multipart
 _PART: Final = 50 << 20  # as s3fs has it
 _MOST_PARTS: Final = 10_000
 _PARTS_AT_ONCE: Final = 4
-_THROTTLED_SECONDS: Final = 120.0
-_BUSY: Final = (409, 429, 503)
 _UNSUPPORTED: Final = ("NotImplemented", "InvalidArgument", "InvalidRequest", "MalformedXML")
 
 _obedient: Final[set[tuple[Any, str]]] = set()  # file systems and buckets
@@ -48,35 +52,43 @@ class Sender(NamedTuple):
 async def change(s3: Any, path: str, data: Any, sender: Sender) -> None:
     """Write what can be sliced into bytes, or with ``None`` delete the object."""
     bucket, key, _ = s3.split_path(path)
-    where, deadline = {"Bucket": bucket, "Key": key}, time.monotonic() + _THROTTLED_SECONDS
+    where, server = {"Bucket": bucket, "Key": key}, server_of(s3)
+    try:
+        if not await outlast(lambda: _change_if_same(s3, where, data, sender), server, _may_pass):
+            await outlast(lambda: _send(s3, where, data, {}, sender), server, is_busy)
+    finally:
+        s3.invalidate_cache(path)
+
+
+async def _change_if_same(s3: Any, where: dict[str, str], data: Any, sender: Sender) -> bool:
+    """False if the server has shown that it has no conditions."""
     await _require_conditions(s3, where, sender.caution)
     refused: list[dict[str, str]] = []
     is_plain = False
-    try:
-        while True:
-            condition: dict[str, str] = {}
-            try:
-                condition = _condition(about := await _head(s3, where))
-                if refused[-2:] == [condition, condition]:  # although it holds
-                    break
-                if _has_one_part(about) and not is_plain:  # on some servers, all look so
-                    await _write_plainly(s3, where, condition, sender)
-                    is_plain = True
-                    continue
-                return await _send(s3, where, data, condition, sender)
-            except OSError as error:
-                status, code = _answer_in(error)
-                if status == 412 or code == "NoSuchKey":
-                    refused.append(condition)
-                elif status in _BUSY and time.monotonic() < deadline:
-                    await asyncio.sleep(secrets.randbelow(1000) / 1000)
-                elif _lacks_conditions(error):
-                    break
-                else:
-                    raise
-        await _send(s3, where, data, {}, sender)
-    finally:
-        s3.invalidate_cache(path)
+    while True:
+        condition: dict[str, str] = {}
+        try:
+            condition = _condition(about := await _head(s3, where))
+            if refused[-2:] == [condition, condition]:  # although it holds
+                return False
+            if _has_one_part(about) and not is_plain:  # on some servers, all look so
+                await _write_plainly(s3, where, condition, sender)
+                is_plain = True
+                continue
+            await _send(s3, where, data, condition, sender)
+            return True
+        except OSError as error:
+            status, code = answer_in(error)
+            if status == 412 or code == "NoSuchKey":
+                refused.append(condition)
+            elif _lacks_conditions(error):
+                return False
+            else:
+                raise
+
+
+def _may_pass(error: BaseException) -> bool:
+    return is_passing(error) or answer_in(error)[0] == 409  # it met another change
 
 
 async def delete_many(s3: Any, paths: list[str], sender: Sender) -> list[str]:
@@ -173,7 +185,7 @@ async def _require_conditions(s3: Any, where: dict[str, str], caution: Caution) 
     except OSError as error:
         if _lacks_conditions(error):
             refuse_if_silent(caution)
-        if _answer_in(error)[0] not in (404, 412):
+        if answer_in(error)[0] not in (404, 412):
             raise
         _obedient.add((s3, where["Bucket"]))
     else:
@@ -196,14 +208,7 @@ def _has_one_part(about: dict[str, Any]) -> bool:
     return bool(about.get("ETag", "").rstrip('"').endswith("-1") and size <= _ONE_PART)
 
 
-def _answer_in(error: Exception) -> tuple[int, str]:
-    """The status and the code that the server gave."""
-    answer = getattr(error.__cause__, "response", None) or {}
-    status = answer.get("ResponseMetadata", {}).get("HTTPStatusCode", 0)
-    return status, answer.get("Error", {}).get("Code", "")
-
-
 def _lacks_conditions(error: Exception) -> bool:
     """They also need the right to read."""
-    status, code = _answer_in(error)
-    return status in (403, 501) or code in _UNSUPPORTED
+    status, code = answer_in(error)
+    return (status in (403, 501) or code in _UNSUPPORTED) and not is_passing(error)

@@ -11,7 +11,7 @@ import traceback
 from typing import Final, NoReturn
 
 from tidegraph.graph import once
-from tidegraph.graph.recipes import cache_downloads
+from tidegraph.graph.recipes import cache_downloads, storage_errors
 from tidegraph.net.spawn import NOWHERE
 from tidegraph.runtime.confinement import confine, refusals
 from tidegraph.runtime.confinement.shelter import Shelter
@@ -88,6 +88,7 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
     unsent.stand_for_the_script()
     heirs.watch()
     cache_downloads.install()
+    storage_errors.install()
     kernels.share(runner.kernel)
     runner.absent_arrays.install()
     runner.read_ahead.install()

@@ -22,6 +22,7 @@ from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import Any, Final
 
+from tidegraph.graph.recipes import storage_errors
 from tidegraph.graph.recipes.interpreter import Interpreter
 from tidegraph.graph.recipes.library_hooks import Hooks
 
@@ -137,7 +138,8 @@ class ReadAhead:
 
         def read(cell: _Cell) -> Future[Any]:
             later = original(type(path)(path.store, key_of(cell)), prototype)
-            return asyncio.run_coroutine_threadsafe(later, loop)
+            with storage_errors.impatiently():  # nobody may ever want it
+                return asyncio.run_coroutine_threadsafe(later, loop)
 
         cell = tuple(map(int, re.split("[./]", index)))
         if key_of(cell) != path.path:
