@@ -12,6 +12,7 @@ class WorkerConfig:
     cluster_file: Path  # it need not exist yet
     slots: int = 1
     memory_limit: int = 0  # bytes for each worker; 0 for an equal share of what the machine allows
+    spare_memory: int = 0  # what the machine allows beyond all its workers' limits
     host: str = ""  # to listen on; by default, the address by which the scheduler is reached
     ports: tuple[int, int] = (0, 0)  # the first and last to try; 0 lets the kernel choose
     advertise: str = ""  # the host that peers should dial, if it is not ``host``

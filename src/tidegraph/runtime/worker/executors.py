@@ -44,6 +44,7 @@ from tidegraph.runtime.executor.messages import (
 from tidegraph.runtime.executor.printing import Allowance
 from tidegraph.runtime.worker import descriptors
 from tidegraph.runtime.worker.child import Child
+from tidegraph.runtime.worker.descendants import Descendants
 from tidegraph.runtime.worker.forking import ForkServer
 from tidegraph.runtime.worker.graphs import Blobs, TooBig
 from tidegraph.runtime.worker.handover import Handover
@@ -69,6 +70,9 @@ _REST_SECONDS: Final = 0.25
 _STALE_SECONDS: Final = 2.0
 _MEASURE_SECONDS: Final = 2.0  # for a busy executor, since the worker stands still meanwhile
 _MEASURE_BELOW: Final = 512 << 20  # in a larger process it takes too long, and changes little
+_ORPHANS_SHARE: Final = (
+    0.1  # of the memory limit: what an executor's subprocesses may keep after it
+)
 
 _decode: Final = msgspec.msgpack.Decoder(FromExecutor).decode
 
@@ -94,6 +98,7 @@ class Executor:
         self.worked_at = self.measured_at = clock()
         self.resting = True
         self.ready = False  # it has started, so its end is not the machine's fault
+        self._is_busy = False
         self.used = False  # a batch has ended
         self.awaits_blob = False
         self.subprocesses = Subprocesses()
@@ -124,7 +129,7 @@ class Executor:
         self.child.send(pack(self._encoder, message))
 
     def send_batch(self, batch: Batch) -> None:
-        self.graph = batch.graph
+        self.graph, self._is_busy = batch.graph, True
         if heirs := self._pool.blobs.files.heirs.get(batch.graph):
             batch = msgspec.structs.replace(batch, heirs=[*heirs.intersection(batch.assignments)])
         packed = pack(self._encoder, batch)
@@ -144,6 +149,7 @@ class Executor:
     def end_batch(self) -> None:
         self.handover.end_batch()
         self.worked_at, self.resting, self.used = clock(), False, True
+        self._is_busy = False
 
     def rest_if_due(self, now: float) -> None:
         if not self.resting and now - self.worked_at > _REST_SECONDS:
@@ -151,12 +157,15 @@ class Executor:
             self.send(Rest())
 
     def private_bytes(self) -> int:
+        """With those of its subprocesses."""
         if not self.child.pid:
             return 0
         resident = private_bytes(self.child.pid)
         if self._inherited is None:  # not before the fork, for which the server may import a lot
             self._inherited = min(resident, self._pool.server.private_bytes())
-        return max(resident - self._inherited, 0)
+        is_active = self._is_busy or not self.resting
+        others = self._pool.descendants.bytes_of(self.child.pid, may_have_more=is_active)
+        return max(resident - self._inherited, 0) + others
 
     def measure(self) -> None:
         """See how much it still shares with the fork server and with other executors."""
@@ -328,6 +337,8 @@ class ExecutorPool:
         self._idle: list[Executor] = []  # in the order in which they were put back
         self._emptied = asyncio.Event()
         self._census = Census(lambda: [self.server.pid, *self.pids()])
+        self.descendants = Descendants(lambda: [executor.child.pid for executor in self._living])
+        self._orphans_bytes = int(_ORPHANS_SHARE * memory_limit)
 
     def take(self, client: int, holder: Holder) -> Executor:
         """An executor that has served this client or nobody. Raises ``OSError`` if none starts."""
@@ -466,6 +477,7 @@ class ExecutorPool:
         await self.server.wait_closed()
 
     def forget(self, executor: Executor) -> None:
+        self.descendants.executor_ended(executor.child.pid, self._orphans_bytes)
         self._living.remove(executor)
         if self.closed and not self._living:
             self._emptied.set()

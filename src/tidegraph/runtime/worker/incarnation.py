@@ -97,7 +97,13 @@ class Incarnation:
         self._alarm: asyncio.TimerHandle | None = None
 
         self._store = store = Store(
-            self.epoch, limit, config.spill_dir, self.post, self._client_of, welcome.lease
+            self.epoch,
+            limit,
+            config.spill_dir,
+            self.post,
+            self._client_of,
+            welcome.lease,
+            config.spare_memory,
         )
         self._slicer = Slicer(store)
         self._recipes: dict[int, bytes] = {}

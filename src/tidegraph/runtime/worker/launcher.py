@@ -81,9 +81,10 @@ def run_workers(config: WorkerConfig, count: int = 1, *, supervised: bool = Fals
 
 
 def share_of_machine(config: WorkerConfig, count: int) -> WorkerConfig:
-    """Fill in the default memory limit for one of ``count`` workers."""
+    """Fill in the default memory limit for one of ``count`` workers, or else what is spare."""
     if config.memory_limit:
-        return config
+        spare = machine_memory() - count * config.memory_limit
+        return dataclasses.replace(config, spare_memory=max(spare, 0))
     return dataclasses.replace(config, memory_limit=machine_memory() // max(count, 1))
 
 

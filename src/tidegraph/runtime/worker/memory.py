@@ -51,12 +51,21 @@ def private_bytes(pid: int) -> int:
 
 def inherited_bytes(pid: int) -> int:
     """How much of ``private_bytes`` is others' share of pages from a fork. This is slow."""
+    sizes = _rollup(pid)
+    return sizes["Anonymous:"] - sizes["Pss_Anon:"] if "Pss_Anon:" in sizes else 0
+
+
+def unshared_bytes(pid: int) -> int:
+    """What it has written, and no other process has. This is slow too."""
+    return _rollup(pid).get("Private_Dirty:", 0)
+
+
+def _rollup(pid: int) -> dict[str, int]:
     try:
         lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()
-        sizes = {name: int(size) for name, size, _ in map(str.split, lines[1:])}
-        return 1024 * (sizes["Anonymous:"] - sizes["Pss_Anon:"])
-    except (OSError, ValueError, KeyError):
-        return 0
+        return {name: 1024 * int(size) for name, size, _ in map(str.split, lines[1:])}
+    except (OSError, ValueError):
+        return {}
 
 
 def differs(new: MemorySampled, old: MemorySampled | None, memory_limit: int) -> bool:

@@ -7,7 +7,6 @@ memory, one for each block, so that any block can be checked without reading the
 
 import contextlib
 import os
-import shutil
 import tempfile
 import time
 import weakref
@@ -19,6 +18,7 @@ from typing import Final, NamedTuple
 from xxhash import xxh3_64_intdigest
 
 from tidegraph.protocol.wire import PIECE_BYTES
+from tidegraph.runtime.worker.spill_folder import SpillFolder
 from tidegraph.values.headers import PIECES
 from tidegraph.values.segments import Stored, punch_hole, view_of, write_at
 
@@ -28,9 +28,8 @@ _RETRY_PAUSES: Final = 0.0, 0.001, 0.02  # short, since a dead disk may have tho
 
 
 class _File:
-    def __init__(self, folder: Path | None, dispose: Callable[[list[int]], object]) -> None:
-        if folder is not None:
-            folder.mkdir(parents=True, exist_ok=True)
+    def __init__(self, folder: Path, dispose: Callable[[list[int]], object]) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryFile(prefix="tidegraph-spill-", dir=folder) as file:
             self.fd = os.dup(file.fileno())
         self.end = 0
@@ -95,22 +94,23 @@ def free_space(places: Iterable[Place]) -> None:
 class SpillWriter:
     """Appends to the newest spill file. One thread at a time may use it."""
 
-    def __init__(self, folder: Path | None, dispose: Callable[[list[int]], object]) -> None:
-        self._folder = folder
+    def __init__(
+        self, folder: Path | None, dispose: Callable[[list[int]], object], spare_memory: int = 0
+    ) -> None:
+        self._folder = SpillFolder(folder, spare_memory)
         self._dispose = dispose
         self._newest: Callable[[], _File | None] = lambda: None
         self.free = -1  # bytes, as last measured
 
     def measure(self) -> None:
-        folder = (self._folder or Path(tempfile.gettempdir())).absolute()
         with contextlib.suppress(OSError):
-            self.free = shutil.disk_usage(next(filter(Path.exists, (folder, *folder.parents)))).free
+            self.free = self._folder.free_bytes()
 
     def write(self, values: dict[int, Stored], is_held: Callable[[int], bool]) -> dict[int, Place]:
         """Write all of them, or raise ``OSError``. One that is no longer held is given up."""
         file = self._newest()
         if file is None or file.end >= _FILE_BYTES:
-            file = _File(self._folder, self._dispose)
+            file = _File(self._folder.path(), self._dispose)
             self._newest = weakref.ref(file)
         try:
             return _append(file, values, is_held)

@@ -80,6 +80,7 @@ class Store:
         post: Callable[[WorkerStimulus], None],
         client_of: Callable[[int], int],
         lease: float = _USUAL_LEASE,
+        spare_memory: int = 0,
     ) -> None:
         patience = _HOPELESS_LEASES * max(lease, _USUAL_LEASE)
         self._hopeless_after = patience - _READ_PATIENCE
@@ -92,7 +93,7 @@ class Store:
         self._disk: dict[int, Place] = {}
         self._heap_peak, self._heap_slack = 0, min(memory_limit // 50, 64 << 20)
         self._post = post
-        self._files = SpillWriter(spill_dir, _close_soon)
+        self._files = SpillWriter(spill_dir, _close_soon, spare_memory)
         self._writer = Threads[dict[int, Place]](1, "tidegraph-spill", patience)
         self._readers = Threads[set[int]](2, "tidegraph-load", _READ_PATIENCE)
         self._put_off: dict[int, list[int]] = {}  # spills that wait for the disk to answer a read

@@ -15,7 +15,8 @@ import psutil
 
 from tidegraph.runtime.executor.notices import HARMFUL, HARMLESS, SPREAD_SECONDS, UNJUDGED
 
-_PARENT, _REAPED_FAULTS = 1, 8  # in a process's ``stat``, after its name
+_PARENT, _GROUP, _FLAGS, _REAPED_FAULTS = 1, 2, 6, 8  # in a process's ``stat``, after its name
+_FORKED_WITHOUT_EXEC: Final = 0x40
 _CENSUS_SHARE: Final = 0.05  # of the time, at most, while tasks keep starting subprocesses
 
 
@@ -30,7 +31,7 @@ class Census:
     def take(self, now: float) -> None:
         if now != self._taken_at:
             self._taken_at, began = now, time.thread_time()
-            self._parents = {pid: _stat(pid).parent for pid in psutil.pids()}
+            self._parents = {pid: read_stat(pid).parent for pid in psutil.pids()}
             self._due_at = now + (time.thread_time() - began) / _CENSUS_SHARE
 
     def take_if_due(self, now: float) -> bool:
@@ -58,7 +59,7 @@ class Subprocesses:
         self._verdict = UNJUDGED
 
     def watch(self, pid: int, now: float, census: Census) -> None:
-        if (reaped := _stat(pid).reaped) != self._reaped:
+        if (reaped := read_stat(pid).reaped) != self._reaped:
             self._reaped, self._none_since = reaped, math.inf
         if self._none_since == math.inf and census.take_if_due(now) and not census.has_orphan():
             self._none_since = now
@@ -74,21 +75,26 @@ class Subprocesses:
         if self._verdict == UNJUDGED and now >= self._noticed_at + SPREAD_SECONDS:
             census.take(now)
             came = (
-                census.has_child_of(pid) or census.has_orphan() or _stat(pid).reaped != self._reaped
+                census.has_child_of(pid)
+                or census.has_orphan()
+                or read_stat(pid).reaped != self._reaped
             )
             since = self._none_since <= self._noticed_at
             self._verdict = HARMLESS if since and not came else HARMFUL
         return self._verdict
 
 
-class _Stat(NamedTuple):
+class Stat(NamedTuple):
     parent: int
     reaped: int
+    group: int = 0
+    is_fork: bool = False  # it still runs its parent's program
 
 
-def _stat(pid: int) -> _Stat:
+def read_stat(pid: int) -> Stat:
     try:
         fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
-        return _Stat(int(fields[_PARENT]), int(fields[_REAPED_FAULTS]))
+        is_fork = bool(int(fields[_FLAGS]) & _FORKED_WITHOUT_EXEC)
+        return Stat(int(fields[_PARENT]), int(fields[_REAPED_FAULTS]), int(fields[_GROUP]), is_fork)
     except (OSError, IndexError):
-        return _Stat(0, -1)
+        return Stat(0, -1)
