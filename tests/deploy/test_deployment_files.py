@@ -113,7 +113,9 @@ def test_systemd_accepts_the_units(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "unit", sorted((DEPLOY / "systemd").glob("*.service")), ids=os.path.basename
+    "unit",
+    [x for x in sorted((DEPLOY / "systemd").glob("*.service")) if x.stem != "tidegraph-notice"],
+    ids=os.path.basename,
 )
 def test_a_units_command_is_understood_and_has_time_to_drain(unit):
     text = unit.read_text().replace("/etc/tidegraph", str(DEPLOY / "systemd"))

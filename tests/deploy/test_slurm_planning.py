@@ -113,3 +113,23 @@ def test_jobs_output_goes_where_tasks_can_leave_no_link(monkeypatch):
     monkeypatch.setattr(slurm, "cancel_all", lambda *_: None)
     with LocalCluster(0, dashboard_address=None) as local, SlurmWorkers(local, min_jobs=1):
         assert eventually(lambda: folders)[0].parent == private_folder(Path(local.cluster_file))
+
+
+def test_submissions_pause_only_once_a_second_job_has_ended_before_joining(monkeypatch, caplog):
+    pauses_before = []
+
+    def submit(*_):
+        pauses_before.append(caplog.text.count("Submitting no job"))
+        return str(len(pauses_before))
+
+    monkeypatch.setattr(slurm, "queued", lambda _: [])
+    monkeypatch.setattr(slurm, "submit", submit)
+    monkeypatch.setattr(slurm, "check", lambda *_: None)
+    monkeypatch.setattr(slurm, "cancel_all", lambda *_: None)
+    with (
+        LocalCluster(0, dashboard_address=None) as local,
+        SlurmWorkers(local, min_jobs=1, poll_seconds=0.01) as workers,
+        pytest.raises(SlurmError, match="ended before it joined"),
+    ):
+        workers.wait(timeout=60)
+    assert pauses_before[:4] == [0, 0, 1, 2]

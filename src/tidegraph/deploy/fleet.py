@@ -117,6 +117,7 @@ class _Fleet:
         self._folder = private_folder(cluster_file) / "slurm-jobs"
         self._queue = slurm.queued(self.name)
         self._unproven: set[str] = set()  # jobs of ours that no worker has joined from yet
+        self._false_starts = 0  # jobs that have ended so, since one last joined
         self._retired: set[str] = set()
         self._empty_since: dict[str, float] = {}  # running jobs that have no workers
         self._submit_after = 0.0
@@ -216,13 +217,18 @@ class _Fleet:
         """Notice jobs that end, or hold a node, without giving us a worker."""
         present = {q.id for q in self._queue}
         self._retired &= present
-        if not self._unproven.isdisjoint(workers_by_job):
-            self.failures, self._submit_after = 0, 0.0
+        if has_joined := not self._unproven.isdisjoint(workers_by_job):
+            self.failures, self._submit_after, self._false_starts = 0, 0.0, 0
         self._unproven -= workers_by_job.keys()
         if ended := self._unproven - present:
             self._unproven -= ended
             job_id = max(ended)
-            self._failed(f"job {job_id} ended before it joined; see {self._folder}/{job_id}.out")
+            trouble = f"job {job_id} ended before it joined; see {self._folder}/{job_id}.out"
+            self._false_starts += 0 if has_joined else len(ended)
+            if self._false_starts > 1:
+                self._failed(trouble)
+            else:  # most likely it was preempted, which says nothing about the next
+                logger.warning("Replacing a job: %s", trouble)
         empty = [q.id for q in self._queue if q.running and q.id not in workers_by_job]
         self._empty_since = {job_id: self._empty_since.get(job_id, now) for job_id in empty}
         for job_id, since in self._empty_since.items():
