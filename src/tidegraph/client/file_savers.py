@@ -44,6 +44,7 @@ from tidegraph.graph.writes import (
     zarr_appends,
     zarr_identity,
     zarr_layouts,
+    zarr_shards,
 )
 from tidegraph.values import foreign
 
@@ -162,7 +163,7 @@ def _store(original: Any, sources: Any, targets: Any, *args: Any, **kwargs: Any)
             else zip(sources, targets, strict=False)
         )
         awaited += [target for source, target in pairs if source.size]
-    return original(sources, targets, *args, **kwargs)
+    return zarr_shards.store(original, _bind(original, sources, targets, *args, **kwargs))
 
 
 def _call(function: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
