@@ -10,7 +10,9 @@ except work that was already begun and stopped for lack of it, such as one month
 """
 
 from collections import deque
-from typing import Final
+from collections.abc import Callable
+from operator import itemgetter
+from typing import Any, Final
 
 import numpy as np
 from numpy.typing import NDArray
@@ -154,6 +156,7 @@ class _Walk:
         self._scarce = scarce.tobytes()
         self._hubs = hubs.tobytes()
         self._stalled: dict[int, list[int]] = {}  # by the hub that they wait for
+        self._far: dict[int, Callable[[bytearray], Any]] = {}  # gets what each hub still lacked
         self._missing = as_array(edges.counts)
         self._untried = bytearray((eager & (edges.counts <= _DETOUR)).tobytes())
         self._done = bytearray(count)
@@ -193,16 +196,34 @@ class _Walk:
 
     def _detour(self, reader: int) -> list[int]:
         """What it would take to finish a reader now, inputs first; nothing if that is too much."""
-        done, bounds = self._done, self._bounds
+        steps, is_near = self._lacking(reader, self._is_far)
+        if is_near:
+            return sorted(steps)
+        for hub in filter(self._hubs.__getitem__, steps[1:]):
+            self._stalled.setdefault(hub, []).append(reader)
+            break
+        return []
+
+    def _lacking(self, reader: int, is_far: Callable[[int], bool]) -> tuple[list[int], bool]:
+        """A task and its unnumbered ancestors, and whether they are few enough to be all there."""
+        done, bounds, hubs = self._done, self._bounds, self._hubs
         steps = [reader]
         for task in steps:
             start, end = bounds[task], bounds[task + 1]
             if end - start > _DETOUR or len(steps) > _DETOUR:
-                for hub in filter(self._hubs.__getitem__, steps[1:]):
-                    self._stalled.setdefault(hub, []).append(reader)
-                    break
-                return []
+                return steps, False
             for source in self._inputs[start:end]:
                 if not done[source] and source not in steps:
                     steps.append(source)
-        return sorted(steps)
+                    if hubs[source] and is_far(source):
+                        return steps, False
+        return steps, True
+
+    def _is_far(self, hub: int) -> bool:
+        """Each of its readers asks. The answer stands until a task that showed it is numbered."""
+        if hub in self._far and not any(self._far[hub](self._done)):
+            return True
+        steps, is_near = self._lacking(hub, lambda _: False)
+        if not is_near:
+            self._far[hub] = itemgetter(hub, *steps)
+        return not is_near
