@@ -14,6 +14,12 @@ def as_array(column: Indexes) -> "array[int]":
     return array("i", column.astype(np.intc).tobytes())
 
 
+def alike(nodes: Indexes, kinds: Indexes) -> list[Indexes]:
+    """The nodes of each of these kinds, in order."""
+    order = kinds.argsort(kind="stable")
+    return np.split(nodes[order], np.diff(kinds[order]).nonzero()[0] + 1) if len(nodes) else []
+
+
 class Edges:
     """Node ``i`` reads ``inputs[bounds[i]:bounds[i + 1]]``."""
 

@@ -33,7 +33,8 @@ from tidegraph.client.futures.future import Deadline, Future, Key, as_settled
 from tidegraph.client.job import Job, Plan
 from tidegraph.errors import ClusterError, FutureCancelled, GraphError, SchedulerUnavailable
 from tidegraph.graph import once
-from tidegraph.graph.compile.compiler import collector_paused, compile_graph
+from tidegraph.graph.collector import collector_paused
+from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.graph.dask.persisted import CHOSEN_KEYS, Persisted
 from tidegraph.graph.recipes import frozen
 from tidegraph.graph.recipes.environment import Environment

@@ -14,7 +14,7 @@ from tidegraph.client.call_state import Call, Graph, Held, Status
 from tidegraph.client.connection import TICK
 from tidegraph.client.futures.chores import Chores
 from tidegraph.errors import FutureCancelled, task_error
-from tidegraph.graph.compile.compiler import collector_paused
+from tidegraph.graph.collector import collector_paused
 from tidegraph.graph.dask.persisted import FutureKey, PersistedKey
 from tidegraph.graph.dask.task_spec import TaskRef
 from tidegraph.graph.recipes.frozen import Encoded

@@ -4,24 +4,34 @@ All the cells of a grid have the same recipe, apart from any entries of its tabl
 """
 
 import marshal
+import os
 from bisect import bisect_right
-from collections.abc import Hashable
-from itertools import chain
+from collections.abc import Hashable, Iterable
+from itertools import repeat
 from typing import Any, Final
 
 import numpy as np
 
-from tidegraph.graph.compile.recipe_writer import MARSHAL, MAX_BLOB_BYTES, RecipeWriter
+from tidegraph.graph.compile.recipe_writer import (
+    FEWEST_ALIKE,
+    MARSHAL,
+    MAX_BLOB_BYTES,
+    MAX_RECIPE,
+    RecipeWriter,
+)
+from tidegraph.graph.dask.columns import indexes
+from tidegraph.graph.dask.key_table import Objects, objects
 from tidegraph.graph.dask.layers.chains import Chains
 from tidegraph.graph.dask.layers.grid import Grid
 from tidegraph.graph.dask.layers.layered_scan import LayeredScan
 from tidegraph.graph.dask.translate import Translator
-from tidegraph.graph.edges import Indexes
+from tidegraph.graph.edges import Edges, Indexes, alike
 from tidegraph.graph.order.streaming import Mask
 from tidegraph.graph.recipes import instructions as op
 from tidegraph.graph.recipes.blobs import encode_names
 
-_BATCH: Final = 128  # tasks whose literals are pickled before looking at how much that came to
+_HOLE: Final = os.urandom(16)  # in a template, with an entry's number in the two bytes after it
+_MARSHALLED_HOLE: Final = marshal.dumps(_HOLE + bytes(2), MARSHAL)[:-2]
 
 
 class ChainWriter(RecipeWriter):
@@ -30,81 +40,106 @@ class ChainWriter(RecipeWriter):
     def __init__(self, chains: Chains, private: Mask) -> None:
         super().__init__(chains.scan, set(), private)
         self._chains = chains
-        self._translator: Translator = Translator(self.pool, chains.scan.literal_objects())
+        self._runs: dict[int, list[int]] = {}  # of slices in this batch, by their last steps
         self._met: set[int] = set()  # grids, by number
-        self._recipes: dict[int, bytes] = {}  # of the grids that have only one
+        self._templates: dict[int, list[bytes]] = {}  # their recipes, split at their entries
 
     def write(self, nodes: Indexes) -> list[bytes]:
-        recipes: list[bytes] = []
-        while len(recipes) < len(nodes) and self.pool.pending_bytes <= MAX_BLOB_BYTES:
-            recipes += self._write_batch(nodes[len(recipes) : len(recipes) + _BATCH])
+        steps = self._with_slices_merged(self._chains.steps(nodes))
+        sides, places = self._chains.sides(nodes)
+        # Each task's sides, and then its steps.
+        owners = np.concatenate((sides.readers(), steps.readers()))
+        parts = np.concatenate((sides.inputs, steps.inputs))[owners.argsort(kind="stable")]
+        bounds = sides.bounds + steps.bounds
+        written, count = self._write_parts(parts, bounds)
+        recipes: list[bytes] = written[bounds[1 : count + 1] - 1].tolist()
+
+        several = (np.diff(bounds[: count + 1]) > 1).nonzero()[0]
+        own = Edges(bounds, np.arange(len(parts))).of_each(several)
+        keys, texts = self._scan.keys_of(parts[own.inputs]), written[own.inputs].tolist()
+        side_places, dumps = iter(places.tolist()), marshal.dumps
+        rows = several, own.bounds[:-1], own.bounds[:-1] + sides.counts[several], own.bounds[1:] - 1
+        for task, start, first, last in zip(*(row.tolist() for row in rows), strict=True):
+            recipe = texts[last]
+            if first < last:
+                chain = encode_names(keys[first:last]), texts[first : last + 1]
+                recipe = dumps((op.CHAIN, chain), MARSHAL)
+            if start < first:
+                made = [(next(side_places), text) for text in texts[start:first]]
+                recipe = dumps((op.SIDES, (encode_names(keys[start:first]), made, recipe)), MARSHAL)
+            recipes[task] = recipe if len(recipe) <= MAX_RECIPE else self.fitted(recipe)
         return recipes
 
-    def _write_batch(self, nodes: Indexes) -> list[bytes]:
-        chains = self._chains.steps(nodes)
-        steps = np.fromiter(chain.from_iterable(chains), np.int64)
-        written = self._write_slices(chains) if self._chains.reslices[steps].any() else {}
-        sides = self._chains.sides(nodes)
-        for task, own in zip(chains, sides, strict=True):
-            task[:0] = own.values()
-        listed, end = self._scan.graph.firsts[0], self._scan.graph.firsts[-1]
-        plain = [
-            s for s in chain.from_iterable(chains) if not listed <= s < end and s not in written
-        ]
-        if plain:  # this may stop early, at a large literal
-            written.update(zip(plain, super().write(np.array(plain)), strict=False))
+    def _write_parts(self, parts: Indexes, bounds: Indexes) -> tuple[Objects, int]:
+        """Their recipes, and how many tasks have all of theirs: large literals end it early."""
+        scan, written = self._scan, np.full(len(parts), None)
+        numbers = scan.grid_numbers(parts)
+        is_cell = (
+            (numbers >= 0) & (numbers < len(scan.graph.grids)) & ~np.isin(parts, list(self._runs))
+        )
+        for places in alike(is_cell.nonzero()[0], numbers[is_cell]):
+            if found := self._write_cells(numbers.item(places[0]), parts[places]):
+                written[places] = objects(found, len(places))
+        rest, done, count = (~written.astype(bool)).nonzero()[0], 0, len(bounds) - 1
+        while done < len(rest):
+            found = super().write(parts[rest[done:]])
+            written[rest[done : done + len(found)]] = objects(found, len(found))
+            done += len(found)
+            if self.pool.pending_bytes > MAX_BLOB_BYTES:
+                count = int(bounds.searchsorted(rest[done - 1], "right"))
+                rest = rest[: rest.searchsorted(bounds[count])]
+        return written, count
 
-        recipes: list[bytes] = []
-        for task, own in zip(chains, sides, strict=True):
-            parts = []
-            for step in task:
-                if step in written:
-                    parts.append(written[step])
-                elif listed <= step < end:
-                    parts.append(self._write_cell(step))
-                elif recipes:
-                    return recipes
-                else:
-                    parts += super().write(np.array([step]))
-            recipes.append(self._joined(task, parts, list(own)))
-        return recipes
+    def _write_cells(self, number: int, nodes: Indexes) -> list[bytes] | None:
+        """Fill in the grid's template, unless its entries are more than indexes."""
+        scan, grid = self._scan, self._scan.graph.grids[number]
+        if number not in self._met:  # an object is shared from its second use on
+            return None
+        if grid.entries and len(nodes) < FEWEST_ALIKE:
+            return None
+        entries = []
+        for values in grid.entry_columns(nodes - scan.graph.firsts[number]):
+            if (expressions := indexes(values)) is None:
+                return None
+            entries.append(list(map(marshal.dumps, expressions, repeat(MARSHAL))))
+        start, *pieces = self._template(number, nodes.item(0))
+        columns: list[Iterable[bytes]] = [repeat(start, len(nodes))]
+        for piece in pieces:
+            columns += entries[int.from_bytes(piece[:2])], repeat(piece[2:], len(nodes))
+        filled = map(self.fitted, map(b"".join, zip(*columns, strict=True)))
+        recipes = filled if pieces else columns[0]
+        return list(map(self.wrapped, nodes.tolist(), recipes) if scan.repeats else recipes)
 
-    def _joined(self, steps: list[int], parts: list[bytes], places: list[int]) -> bytes:
-        """One recipe from those of a task's steps. The first are its sides, at these places."""
-        if len(parts) == 1:
-            return parts[0]
-        keys, first, recipe = [self._scan.keys[step] for step in steps[:-1]], len(places), parts[-1]
-        if keys[first:]:
-            recipe = marshal.dumps((op.CHAIN, (encode_names(keys[first:]), parts[first:])), MARSHAL)
-        if places:
-            sides = list(zip(places, parts, strict=False))
-            recipe = marshal.dumps((op.SIDES, (encode_names(keys[:first]), sides, recipe)), MARSHAL)
-        return self.fitted(recipe)
-
-    def _write_cell(self, node: int) -> bytes:
-        scan = self._scan
-        number = bisect_right(scan.graph.firsts, node) - 1
-        if (recipe := self._recipes.get(number)) is None:
-            grid = scan.graph.grids[number]
+    def _template(self, number: int, node: int) -> list[bytes]:
+        if number not in self._templates:
+            grid = self._scan.graph.grids[number]
+            holes = [_HOLE + entry.to_bytes(2) for entry in range(len(grid.entries))]
             self.begin(node)
             try:
-                recipe = self._finished(self._translator.task(*self._bound(grid, node)))
+                pieces = self._translated(grid, holes).split(_MARSHALLED_HOLE)
             except Exception as error:
                 raise self.unpicklable(node, error) from error
-            # An object is shared from its second use on.
-            if number in self._met and not grid.entries:
-                self._recipes[number] = recipe
-            self._met.add(number)
-        if node in scan.repeats:
-            recipe = self.fitted(
-                marshal.dumps((op.REPEATING, (scan.repeats[node], recipe)), MARSHAL)
-            )
-        return recipe
+            self._templates[number] = pieces if pieces[1:] else [self.fitted(pieces[0])]
+        return self._templates[number]
 
-    def _bound(self, grid: Grid, node: int) -> tuple[Any, dict[Hashable, Any]]:
-        """The grid's template, and what each thing that it refers to is for this cell."""
+    def _write_slowly(self, node: int, call: list[Any]) -> bytes:
         scan = self._scan
-        scope: dict[Hashable, Any] = {}
+        if node in self._runs:
+            return self._write_run(self._runs[node])
+        if not 0 <= (number := bisect_right(scan.graph.firsts, node) - 1) < len(scan.graph.grids):
+            return super()._write_slowly(node, call)
+        grid = scan.graph.grids[number]
+        if number in self._met and not grid.entries:
+            return self.wrapped(node, self._template(number, node)[0])
+        self._met.add(number)
+        self.begin(node)
+        entries = [self._translator.expression(x, {}) for x in grid.entries_of(scan.keys[node])]
+        return self.wrapped(node, self.fitted(self._translated(grid, entries)))
+
+    def _translated(self, grid: Grid, entries: list[Any]) -> bytes:
+        """The grid's recipe, given the expressions of its entries."""
+        scan = self._scan
+        scope: dict[Hashable, Any] = dict(zip(grid.entries, entries, strict=True))
         count = 0
         for read in grid.reads:
             if scan.is_inlined(read):
@@ -112,29 +147,19 @@ class ChainWriter(RecipeWriter):
             else:
                 scope[read] = [op.VARIABLE, count]
                 count += 1
-        if grid.entries:
-            for entry, value in zip(grid.entries, grid.entries_of(scan.keys[node]), strict=True):
-                scope[entry] = self._translator.expression(value, {})
-        return grid.template, scope
+        return marshal.dumps((op.EXPRESSION, self._translator.task(grid.template, scope)), MARSHAL)
 
-    def _write_slices(self, chains: list[list[int]]) -> dict[int, bytes]:
-        """Make each run of slices one step, in place, and give the recipes of those steps."""
-        written = {}
-        for steps in chains:
-            runs: list[list[int]] = []
-            for step in steps:
-                if self._chains.reslices[step] and self._chains.follows(runs[-1][-1], step):
-                    runs[-1].append(step)
-                else:
-                    runs.append([step])
-            for run in runs:
-                if len(run) > 1:
-                    try:
-                        written[run[-1]] = self._write_run(run)
-                    except Exception as error:
-                        raise self.unpicklable(run[0], error) from error
-            steps[:] = [run[-1] for run in runs]
-        return written
+    def _with_slices_merged(self, steps: Edges) -> Edges:
+        """Leave only the last of each run of slices, which then stands for them all."""
+        runs = self._runs = {}
+        kept = np.ones(len(steps.inputs), bool)
+        for at in self._chains.reslices[steps.inputs].nonzero()[0].tolist():
+            earlier, step = steps.inputs[at - 1 : at + 1].tolist()
+            if self._chains.follows(earlier, step):
+                runs[step] = [*runs.pop(earlier, [earlier]), step]
+                kept[at - 1] = False
+        self._unusual.update(runs)
+        return steps.keeping(kept)
 
     def _write_run(self, run: list[int]) -> bytes:
         scan, task = self._scan, self._chains.slices_merged(run)
@@ -148,7 +173,5 @@ class ChainWriter(RecipeWriter):
             else:
                 scope[key] = [op.VARIABLE, place]
         # A translator remembers subgraphs by id, and this one is about to be freed.
-        return self._finished(Translator(self.pool, {}).expression(task, scope))
-
-    def _finished(self, expression: Any) -> bytes:
+        expression = Translator(self.pool, {}).expression(task, scope)
         return self.fitted(marshal.dumps((op.EXPRESSION, expression), MARSHAL))

@@ -9,9 +9,7 @@
     answer = compiled.answer.assemble(values)   # the values of ``compiled.outputs``
 """
 
-import contextlib
 import functools
-import gc
 import sys
 from collections.abc import Callable, Hashable, Iterator, Mapping
 from datetime import timedelta
@@ -22,6 +20,7 @@ import numpy as np
 from tidegraph.errors import GraphError
 from tidegraph.graph import once, writes
 from tidegraph.graph.answer import Answer, plan_answer
+from tidegraph.graph.collector import collector_paused
 from tidegraph.graph.compile.exchanges import exchange_calls, find_exchanges
 from tidegraph.graph.compile.groups import group_chains, group_tasks
 from tidegraph.graph.compile.packed_keys import PackedKeys
@@ -48,7 +47,6 @@ __all__ = [
     "CompiledGraph",
     "RecipeChunk",
     "Timeout",
-    "collector_paused",
     "compile_graph",
     "retries_allowed",
     "seconds_allowed",
@@ -188,22 +186,6 @@ def _transposes_inlined(source: adapter.Source, scan: Scan) -> dict[Hashable, di
     from tidegraph.graph.dask.transposes import inline_transposes  # which imports Dask
 
     return inline_transposes(source.graph, scan)
-
-
-@contextlib.contextmanager
-def collector_paused() -> Iterator[None]:
-    """Searching Dask's new objects for cycles takes a third of the time, and finds none.
-
-    Among threads, the first to pause it resumes it, so overlapping calls cannot keep it off.
-    """
-    enabled = gc.isenabled()
-    if enabled:
-        gc.disable()
-    try:
-        yield
-    finally:
-        if enabled:
-            gc.enable()
 
 
 class CompiledGraph:

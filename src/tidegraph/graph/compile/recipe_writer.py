@@ -1,13 +1,16 @@
 """Write a graph's recipes, a chunk at a time, in task order."""
 
 import marshal
-from array import array
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterable, Iterator
+from functools import cached_property
 from typing import TYPE_CHECKING, Any, Final, NamedTuple
 
+import numpy as np
+
 from tidegraph.errors import GraphError
+from tidegraph.graph.collector import collector_paused
 from tidegraph.graph.dask.scan import Scan
-from tidegraph.graph.edges import Indexes
+from tidegraph.graph.edges import Indexes, alike
 from tidegraph.graph.order.streaming import Mask
 from tidegraph.graph.recipes import blobs
 from tidegraph.graph.recipes import instructions as op
@@ -19,10 +22,11 @@ from tidegraph.values.codec import ATOMS
 if TYPE_CHECKING:
     from tidegraph.graph.dask.translate import Translator
 
-_MAX_RECIPE: Final = 2048
+MAX_RECIPE: Final = 2048
 _FIRST_CHUNK: Final = 512  # small, so that workers start soon
 _MAX_CHUNK: Final = 4096
 MAX_BLOB_BYTES: Final = 16 << 20  # a chunk ends early rather than gather more than this
+FEWEST_ALIKE: Final = 8  # tasks that are worth translating together
 MARSHAL: Final = 2  # later formats spend time looking for repeated objects
 
 _STRINGS: Final = (str, bytes)
@@ -47,21 +51,21 @@ def write_recipes(
 ) -> Iterator[RecipeChunk]:
     first, named, size = 0, 0, _FIRST_CHUNK
     while first < len(nodes):
-        recipes = writer.write(nodes[first : first + size])
-        for at in private[nodes[first : first + len(recipes)]].nonzero()[0].tolist():
-            recipes[at] = bytes([recipes[at][0] | op.PRIVATE]) + recipes[at][1:]
+        with collector_paused():
+            recipes = writer.write(nodes[first : first + size])
         preamble, new_blobs = writer.pool.flush()
         while named < first + len(recipes):
-            block = nodes[named : named + blobs.NAMES_PER_BLOCK].tolist()
-            names = blobs.encode_names(list(map(scan.keys.__getitem__, block)))
+            block = nodes[named : named + blobs.NAMES_PER_BLOCK]
+            names = blobs.encode_names(scan.keys_of(block))
             new_blobs.append((blobs.names_blob_id(named), names))
             named += len(block)
-        lengths = array("i", map(len, recipes)).tobytes()
-        data, code = b"".join(recipes), writer.pool.code
-        found = code.harmless, frozenset(code.libraries)
-        yield RecipeChunk(first, len(recipes), data, lengths, new_blobs, preamble, *found)
-        first += len(recipes)
-        size = min(2 * size, _MAX_CHUNK)
+        lengths = np.fromiter(map(len, recipes), "<i4", count := len(recipes))
+        data, code = np.frombuffer(bytearray().join(recipes), np.uint8), writer.pool.code
+        data[(lengths.cumsum() - lengths)[private[nodes[first : first + count]]]] |= op.PRIVATE
+        found = new_blobs, preamble, code.harmless, frozenset(code.libraries)
+        yield RecipeChunk(first, count, data.tobytes(), lengths.tobytes(), *found)
+        first += count
+        size = min(2 * count, _MAX_CHUNK)
 
 
 class RecipeWriter:
@@ -74,37 +78,88 @@ class RecipeWriter:
         self._scan = scan
         self._protected = protected
         self._private = private
-        self._wrapped = protected.union(scan.repeats)
+        self._unusual = protected.union(scan.repeats)  # which are always written singly
         self._references: dict[int, int] = {}  # of flat calls' functions, by their ids
-        self._translator: Translator | None = None
+
+    @cached_property
+    def _objects(self) -> dict[Hashable, Any]:
+        return self._scan.literal_objects()
+
+    @cached_property
+    def _read_objects(self) -> set[Hashable]:
+        return self._objects.keys() - self._scan.inlined
+
+    @cached_property
+    def _translator(self) -> "Translator":
+        from tidegraph.graph.dask.translate import Translator  # which imports Dask
+
+        return Translator(self.pool, self._objects)
 
     def write(self, nodes: Indexes) -> list[bytes]:
         """Recipes for these nodes, or for the first few if they hold a lot of data."""
         scan, references, dumps = self._scan, self._references, marshal.dumps
-        slots, wrapped, nan = scan.slots, self._wrapped, nans.MARSHALLED
+        slots, unusual, nan = scan.slots, self._unusual, nans.MARSHALLED
         starts, ends = scan.slot_bounds[nodes].tolist(), scan.slot_bounds[nodes + 1].tolist()
         recipes: list[bytes] = []
-        node = -1
+        node, written = -1, self._write_together(nodes)
         try:
             for node, start, end in zip(nodes.tolist(), starts, ends, strict=True):
-                if start < end and node not in wrapped:
+                if start < end and node not in unusual:
                     call = slots[start:end]
                     reference = references.get(id(call[0]))
                     if reference is not None:
                         call[0] = reference
                         try:
                             recipe = dumps(call, MARSHAL)
-                            if len(recipe) <= _MAX_RECIPE and nan not in recipe:
+                            if len(recipe) <= MAX_RECIPE and nan not in recipe:
                                 recipes.append(recipe)
                                 continue
                         except ValueError:  # a string of over 2 GB
                             pass
-                recipes.append(self._write_slowly(node, slots[start:end]))
+                recipes.append(written.get(node) or self._write_slowly(node, slots[start:end]))
                 if self.pool.pending_bytes > MAX_BLOB_BYTES:
                     break
         except Exception as error:
             raise self.unpicklable(node, error) from error
         return recipes
+
+    def _write_together(self, nodes: Indexes) -> dict[int, bytes]:
+        """The recipes of those among Dask's tasks that need nothing new from the pool."""
+        scan = self._scan
+        written: dict[int, bytes] = {}
+        if self.pool.is_empty or len(nodes) < FEWEST_ALIKE:
+            return written
+        kinds = scan.kinds[nodes] * (scan.slot_bounds[nodes] == scan.slot_bounds[nodes + 1])
+        common = (kinds > 0) & (np.bincount(kinds)[kinds] >= FEWEST_ALIKE)
+        for own in alike(nodes[common], kinds[common]):
+            from tidegraph.graph.dask.columns import Columns  # which imports Dask
+
+            chosen = [node for node in own.tolist() if node not in self._unusual]
+            if tasks := scan.tasks_of(chosen):
+                expressions = Columns(self.pool, scan.inlined, self._read_objects).tasks(tasks)
+                written.update(self._marshalled(chosen, expressions))
+        return written
+
+    def _marshalled(
+        self, nodes: list[int], expressions: Iterable[Any]
+    ) -> Iterator[tuple[int, bytes]]:
+        keys = self._scan.keys_of(np.array(nodes))
+        for node, key, expression in zip(nodes, keys, expressions, strict=True):
+            body = self._passed_on(node, expression) if type(key) is str else expression
+            try:
+                recipe = marshal.dumps((op.EXPRESSION, body), MARSHAL)
+            except ValueError:  # part of it is unsettled
+                continue
+            if len(recipe) <= MAX_RECIPE:
+                yield node, recipe
+
+    def _passed_on(self, node: int, expression: Any) -> Any:
+        """A Delayed may return a generator; a chunk, whose key is a tuple, never does.
+
+        Its reader runs it, perhaps twice, so it must not come of a protected task.
+        """
+        is_passed = self._private[node] and node not in self._protected
+        return [op.PASS_ON, expression] if is_passed else expression
 
     def begin(self, node: int) -> None:
         """Say whose literals the pool is about to be given."""
@@ -121,7 +176,7 @@ class RecipeWriter:
             function = call[0]
             call[0] = self._references[id(function)] = self.pool.share(function)
             recipe = b""
-            if any(type(part) in _STRINGS and len(part) > _MAX_RECIPE for part in call):
+            if any(type(part) in _STRINGS and len(part) > MAX_RECIPE for part in call):
                 # The fast path would copy that string for each task, only to find it too long.
                 del self._references[id(function)]
             else:
@@ -129,7 +184,7 @@ class RecipeWriter:
             if id(function) in self.pool.generators:  # later tasks get another copy
                 self._references.pop(id(function), None)
             # Long literals may be in many other tasks too, and a NaN may have a name.
-            if not 0 < len(recipe) <= _MAX_RECIPE or nans.MARSHALLED in recipe:
+            if not 0 < len(recipe) <= MAX_RECIPE or nans.MARSHALLED in recipe:
                 recipe = marshal.dumps((op.EXPRESSION, self._spell_out(node, call)), MARSHAL)
         elif node in scan.imports:
             return _IDENTITY
@@ -139,25 +194,22 @@ class RecipeWriter:
             expression = self.pool.verbatim(value) if may_vary else self.pool.literal(value)
             recipe = marshal.dumps((op.EXPRESSION, expression), MARSHAL)
         else:
-            if self._translator is None:
-                from tidegraph.graph.dask.translate import Translator
-
-                self._translator = Translator(self.pool, scan.literal_objects())
             expression = self._translator.translate(scan.tasks[node], scan.inlined)
-            # A Delayed may return a generator; a chunk, whose key is a tuple, never does.
-            # Its reader runs it, perhaps twice, so it must not come of a protected task.
-            if type(scan.keys[node]) is str and self._private[node] and node not in self._protected:
-                expression = [op.PASS_ON, expression]
+            if type(scan.keys[node]) is str:
+                expression = self._passed_on(node, expression)
             recipe = marshal.dumps((op.EXPRESSION, expression), MARSHAL)
-        if node in scan.repeats:
-            recipe = marshal.dumps((op.REPEATING, (scan.repeats[node], recipe)), MARSHAL)
+        return self.wrapped(node, recipe)
+
+    def wrapped(self, node: int, recipe: bytes) -> bytes:
+        if node in self._scan.repeats:
+            recipe = marshal.dumps((op.REPEATING, (self._scan.repeats[node], recipe)), MARSHAL)
         if node in self._protected:
             recipe = marshal.dumps((op.PROTECTED, recipe), MARSHAL)
         return self.fitted(recipe)
 
     def fitted(self, recipe: bytes) -> bytes:
         """The recipe, or a reference to it if it is too long to travel with its task."""
-        if len(recipe) > _MAX_RECIPE:
+        if len(recipe) > MAX_RECIPE:
             recipe = marshal.dumps((op.STORED, self.pool.store(recipe)), MARSHAL)
         return recipe
 

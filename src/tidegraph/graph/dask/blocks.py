@@ -39,6 +39,7 @@ class BlockReader:
         never_keys: Set[object],
         is_plain: Callable[[Any], bool],
         kind: Callable[[object, Any], int],
+        reads: Callable[[Any], list[Any]],
     ) -> None:
         self.aliases: dict[int, int] = {}
         self.has_collections = False
@@ -46,6 +47,7 @@ class BlockReader:
         self._never_keys = never_keys
         self._is_plain = is_plain
         self._kind = kind
+        self._reads = reads
 
     def read(self, first: int, keys: list[Any], tasks: list[Any]) -> Block | None:
         forms = set(map(type, tasks))
@@ -63,7 +65,8 @@ class BlockReader:
     def _read_nodes(self, first: int, keys: list[Any], tasks: list[Any], spec: Any) -> Block | None:
         dependencies = list(map(attrgetter("dependencies"), tasks))
         counts = _lengths(dependencies)
-        names = objects(chain.from_iterable(map(sorted, dependencies)), counts.sum())
+        ordered = map(self._reads, tasks) if counts.max() > 1 else dependencies
+        names = objects(chain.from_iterable(ordered), counts.sum())
         inputs = self._table.find(names)
         if (inputs < 0).any():
             return None

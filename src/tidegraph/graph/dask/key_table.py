@@ -70,11 +70,6 @@ class KeyTable:
             place = (place + 1) & self._mask
         return None
 
-    def __getitem__(self, key: Hashable) -> int:
-        if (node := self.get(key)) is None:
-            raise KeyError(key)
-        return node
-
     def _homes(self, hashes: Indexes) -> Indexes:
         spread = hashes.view(np.uint64) * np.uint64(_SPREAD)
         spread >>= np.uint64(self._shift)

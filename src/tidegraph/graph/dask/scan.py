@@ -44,8 +44,16 @@ def reads(node: Any) -> list[Hashable]:
         try:
             return sorted(keys)
         except TypeError:
-            return sorted(keys, key=repr)
+            return _sorted_by_kind(keys)
     return list(keys)
+
+
+def _sorted_by_kind(keys: Any) -> list[Hashable]:
+    names = [key for key in keys if type(key) is str]
+    try:
+        return sorted(names) + sorted(keys.difference(names))
+    except (TypeError, AttributeError):
+        return sorted(keys, key=repr)
 
 
 class Unfinished(Exception):
@@ -95,6 +103,12 @@ class Scan:
     def kind_count(self) -> int:
         return len(self._kind_numbers) + 1
 
+    def keys_of(self, nodes: Indexes) -> list[Any]:
+        return list(map(self.keys.__getitem__, nodes.tolist()))
+
+    def tasks_of(self, nodes: list[int]) -> list[Any]:
+        return list(map(self.tasks.__getitem__, nodes))
+
     def position(self, key: Hashable) -> int | None:
         """The node that computes a key."""
         node = self._index.get(key)
@@ -110,9 +124,11 @@ class Scan:
         nodes = []
         for key in keys:
             try:
-                node = self._index[key]
-            except (KeyError, TypeError):
-                raise GraphError(f"{key!r} is not a key of the graph", key) from None
+                node = self._index.get(key)
+            except TypeError:
+                node = None
+            if node is None:
+                raise GraphError(f"{key!r} is not a key of the graph", key)
             nodes.append(self._aliases.get(node, node))
         return nodes
 
@@ -143,9 +159,9 @@ class Scan:
         self._index = self._make_dict()
         return self._read_singly(0, self.keys, self.tasks)
 
-    def _read_blocks(self, table: KeyTable, may_use_dict: bool = True) -> Block:
+    def _read_blocks(self, table: KeyTable) -> Block:
         self._index = table
-        reader = BlockReader(table, self._never_keys, self._is_plain, self._kind)
+        reader = BlockReader(table, self._never_keys, self._is_plain, self._kind, reads)
         edge_bounds, slot_bounds = np.zeros((2, len(self.keys) + 1), np.int64)
         kinds, inputs = np.zeros(len(self.keys), np.int64), [_column([])]
         slots: list[Any] = []
@@ -155,7 +171,7 @@ class Scan:
             keys, tasks = self.keys[nodes], self.tasks[nodes]
             if (block := reader.read(first, keys, tasks)) is None:
                 singly += len(keys)
-                if may_use_dict and self._index is table and singly * _FEW > len(self.keys):
+                if self._index is table and singly * _FEW > len(self.keys):
                     self._index = self._make_dict()
                 block = self._read_singly(first, keys, tasks)
             kinds[nodes] = block.kinds
@@ -238,9 +254,10 @@ class Scan:
         if not _USUAL_KEYS.issuperset(map(type, items)):
             return None
         try:
-            return list(map(self._index.__getitem__, items))
-        except (KeyError, TypeError):
+            nodes: list[Any] = list(map(self._index.get, items))
+        except TypeError:
             return None
+        return None if None in nodes else nodes
 
     def _is_plain(self, items: tuple[Any, ...] | list[Any]) -> bool:
         """Whether there are only numbers, strings and tuples of them here, and no keys."""

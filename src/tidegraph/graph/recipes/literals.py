@@ -5,10 +5,12 @@ only one. At its second use it is put in the pool, as functions and large object
 Small things in the pool are packed into pages, so that one pull fetches many.
 """
 
+import functools
 import marshal
 import pickle
 import types
 from collections.abc import Callable, Sequence
+from operator import is_
 from typing import Any, Final, NamedTuple
 
 from xxhash import xxh3_128
@@ -22,7 +24,7 @@ from tidegraph.values.codec import SCALARS, Parts, SuppliedPickler, ValuePickler
 from tidegraph.values.origins import literal_place, new_name
 
 _SHORT_STRING: Final = 256
-_SHORT_SEQUENCE: Final = 32
+SHORT_SEQUENCE: Final = 32
 _INLINE_BYTES: Final = 1024
 _PAGED_BYTES: Final = 16 << 10  # anything larger is a blob of its own
 _PAGE_BYTES: Final = 48 << 10
@@ -30,9 +32,12 @@ _MOST_STATES: Final = 1024
 _LARGE_STATE: Final = 64  # objects
 
 _SIMPLE: Final = SCALARS | {str, bytes, slice, tuple}
-_EXACT: Final = SCALARS - {float}  # a NaN may have a name
+EXACT: Final = SCALARS - {float}  # a NaN may have a name
 _DEFINITIONS: Final = (types.FunctionType, type)
 _CODE: Final = frozenset({types.FunctionType, types.BuiltinFunctionType, type})
+
+UNSETTLED: Final = object()
+"""Stands for an expression that has yet to be made. Marshal refuses whatever holds it."""
 
 
 class LiteralPool:
@@ -64,6 +69,10 @@ class LiteralPool:
         self._variants: dict[tuple[int, ...], int] = {}  # references, with some of those refusing
         self._encoding: list[list[Any]] = []  # of each literal under way: its generators so far
 
+    @property
+    def is_empty(self) -> bool:
+        return not self._references
+
     def flush(self) -> tuple[bytes | None, list[tuple[int, bytes]]]:
         """The preamble, the first time, and the blobs that are new."""
         if self._page or not self._page_id:
@@ -74,6 +83,29 @@ class LiteralPool:
 
     def literal(self, value: Any) -> Any:
         """An expression for a value that is passed as it is."""
+        return self._spelled(value, self._object)
+
+    def settled(self, value: Any, noted: list[Any]) -> Any:
+        """The same, but only from what is in the pool already, and is the same for every task.
+
+        Its objects are added to ``noted``, for the caller to see that they are not ``linked``.
+        """
+
+        def pooled(item: Any) -> Any:
+            if (expression := _empty(item)) is None:
+                if id(item) not in self._references or id(item) in self.generators:
+                    return UNSETTLED
+                expression = _placed(item, [op.SHARED, self._references[id(item)]])
+            noted.append(item)
+            return expression
+
+        return self._spelled(value, pooled)
+
+    def changeable(self, values: list[Any]) -> list[Any]:
+        return [x for x in values if id(x) not in self.importable and self._state(x)]
+
+    def _spelled(self, value: Any, other: Callable[[Any], Any]) -> Any:
+        """Spell out what is simple, and ask ``other`` about the rest."""
         kind = type(value)
         if kind is float and nans.stand_in(value):
             return [op.SHARED, self.share(value)]
@@ -83,21 +115,19 @@ class LiteralPool:
             parts = value.start, value.stop, value.step
             if SCALARS.issuperset(map(type, parts)):
                 return [op.SLICE, *parts]
-        elif kind is tuple and len(value) <= _SHORT_SEQUENCE:
-            if _EXACT.issuperset(map(type, value)):
+        elif kind is tuple and len(value) <= SHORT_SEQUENCE:
+            if EXACT.issuperset(map(type, value)):
                 return value
             if _SIMPLE.issuperset(map(type, value)):
-                items = list(map(self.literal, value))
-                return [op.TUPLE, *items] if list in map(type, items) else value
-        elif (kind is list or kind is dict) and not value:
-            empty = [op.LIST if kind is list else op.DICT]
-            if self._noted is not None:
-                self._noted.append((value, empty))
-            return empty
-        place, pickled = literal_place(value), self._pickled(value)
+                items = [self._spelled(item, other) for item in value]
+                return value if all(map(is_, items, value)) else [op.TUPLE, *items]
+        return other(value)
+
+    def _object(self, value: Any) -> list[Any]:
+        expression = _empty(value) or self._pickled(value)
         if self._noted is not None and id(value) not in self.importable:
-            self._noted.append((value, pickled))
-        return pickled if place is None else [op.PLACED, place, pickled]
+            self._noted.append((value, expression))
+        return _placed(value, expression)
 
     def verbatim(self, value: Any) -> Any:
         """An expression for a task's whole result, which then has the same bytes in every run."""
@@ -134,7 +164,7 @@ class LiteralPool:
             return body
         noted += given
         groups: list[Any] = []
-        for places in self._linked([value for value, _ in noted]):
+        for places in self.linked([value for value, _ in noted]):
             if places[0] >= own:  # the values of other tasks, and nothing else
                 continue
             members = {id(noted[place][0]): noted[place][0] for place in places}
@@ -159,10 +189,10 @@ class LiteralPool:
         """Whether a fused task's arguments are entangled with the literals of its steps."""
         count = len(arguments)
         return any(map(self._state, arguments)) and any(
-            places[0] < count <= places[-1] for places in self._linked(arguments + inner)
+            places[0] < count <= places[-1] for places in self.linked(arguments + inner)
         )
 
-    def _linked(self, values: list[Any]) -> list[list[int]]:
+    def linked(self, values: list[Any]) -> list[list[int]]:
         states = list(map(self._state, values))
         large = [place for place, state in enumerate(states) if len(state) > _LARGE_STATE]
         if len(large) > 1:  # which many tasks may have, so they are compared only once
@@ -320,12 +350,12 @@ class _Pickler(ValuePickler):
         return draws.name_of(source)
 
     def reducer_override(self, obj: Any) -> Any:
+        if id(obj) in self._pool.importable:
+            return NotImplemented
         self._pool.code.meet(obj)
         if isinstance(obj, _DEFINITIONS):
             if not self._whole and entangled.travels_by_value(obj):
                 return load_shared, (self._pool.share(obj),)
-            if id(obj) in self._pool.importable:
-                return NotImplemented
             reduced = super().reducer_override(obj)
             if reduced is NotImplemented:
                 self._pool.importable[id(obj)] = obj
@@ -336,12 +366,35 @@ class _Pickler(ValuePickler):
                 return load_shared, (self._pool.share(obj),)
         elif type(obj) is sharing.Apart and _is_large(obj.array):  # the memory behind views
             return load_shared, (self._pool.share(obj.array),)
+        elif _is_aggregation(obj) and _is_floxs(self._root):
+            return load_shared, (self._pool.share(obj),)
         elif randomness.is_generator(obj):
             self._pool.meet(obj)
             if id(obj) in self._refused:
                 return randomness.reduce_refusing(obj, self.bits)
             return self._pool.users.reduce(self._root, obj, self.bits)
         return super().reducer_override(obj)
+
+
+def _empty(value: Any) -> list[Any] | None:
+    if (type(value) is list or type(value) is dict) and not value:
+        return [op.LIST if type(value) is list else op.DICT]
+    return None
+
+
+def _placed(value: Any, expression: list[Any]) -> list[Any]:
+    place = literal_place(value)
+    return expression if place is None else [op.PLACED, place, expression]
+
+
+def _is_aggregation(value: Any) -> bool:
+    return type(value).__name__ == "Aggregation" and type(value).__module__ == "flox.aggregations"
+
+
+def _is_floxs(function: Any) -> bool:
+    """It makes three partials for each cohort, whose pickles would be mostly one aggregation."""
+    is_partial = type(function) is functools.partial
+    return is_partial and str(getattr(function.func, "__module__", "")).startswith("flox.")
 
 
 def _is_large(value: Any) -> bool:

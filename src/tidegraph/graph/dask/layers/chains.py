@@ -56,7 +56,7 @@ class Chains:
         self._is_side = _sides(edges, picks & sole & free & (self._before < 0), needed & free)
         self._is_task = needed & ~self._is_side
         self._is_task[sources] = False
-        self.heads = _heads(self._before)  # each node's first step
+        self.heads, self._lengths = _heads(self._before)
 
     def contracted(self) -> Scan:
         """The scan with each chain's inputs given to its last step, for ordering."""
@@ -72,25 +72,22 @@ class Chains:
         contracted.edges = Edges.from_counts(counts, read.inputs)
         return contracted
 
-    def steps(self, nodes: Indexes) -> list[list[int]]:
+    def steps(self, nodes: Indexes) -> Edges:
         """The steps of each of these tasks, first to last."""
-        chains = []
-        for node, earlier in zip(nodes.tolist(), self._before[nodes].tolist(), strict=True):
-            chain = [node]
-            while earlier >= 0:
-                chain.append(earlier)
-                earlier = self._before.item(earlier)
-            chains.append(chain[::-1])
-        return chains
+        steps = Edges.from_counts(self._lengths[nodes], nodes)
+        steps.inputs = np.empty(steps.bounds[-1], np.int64)
+        places = steps.bounds[1:] - 1
+        while len(nodes):
+            steps.inputs[places] = nodes
+            earlier = self._before[nodes]
+            nodes, places = earlier[earlier >= 0], places[earlier >= 0] - 1
+        return steps
 
-    def sides(self, nodes: Indexes) -> list[dict[int, int]]:
-        """The sides of each of these tasks, by their places among its inputs."""
+    def sides(self, nodes: Indexes) -> tuple[Edges, Indexes]:
+        """The sides of each of these tasks, and their places among its inputs."""
         read = self.scan.edges.of_each(self.heads[nodes])
-        found: list[dict[int, int]] = [{} for _ in nodes]
-        for edge in self._is_side[read.inputs].nonzero()[0].tolist():
-            task = read.readers().item(edge)
-            found[task][edge - read.bounds.item(task)] = read.inputs.item(edge)
-        return found
+        is_side = self._is_side[read.inputs]
+        return read.keeping(is_side), is_side.nonzero()[0] - read.bounds[read.readers()[is_side]]
 
     def slices_merged(self, steps: list[int]) -> Any:
         """One of Dask's tasks for a run of slices, so that a load reads only what is kept."""
@@ -153,12 +150,15 @@ def _is_pick(task: Any) -> bool:
     return is_part and not task.key[0].startswith("shuffle-split")
 
 
-def _heads(before: Indexes) -> Indexes:
+def _heads(before: Indexes) -> tuple[Indexes, Indexes]:
+    """Each node's first step, and how many steps it has."""
     heads = np.where(before < 0, np.arange(len(before), dtype=np.int32), before)
-    moving = (before >= 0).nonzero()[0]
+    distances = (before >= 0).astype(np.int32)
+    moving = distances.nonzero()[0]
     while len(moving := moving[before[heads[moving]] >= 0]):
+        distances[moving] += distances[heads[moving]]
         heads[moving] = heads[heads[moving]]  # each round halves every chain
-    return heads
+    return heads, distances + 1
 
 
 def _examples(scan: Scan) -> list[Any]:

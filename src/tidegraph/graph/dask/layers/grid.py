@@ -63,6 +63,10 @@ class Cells:
             index.append(coordinate)
         return (self.name, *reversed(index))
 
+    def coordinates(self, cells: Indexes) -> list[list[int]]:
+        """Of these cells, along each axis."""
+        return [axis.tolist() for axis in np.unravel_index(cells, self.shape)] if self.shape else []
+
     def cell_of(self, key: tuple[Any, ...]) -> int | None:
         """For a key that begins with this name."""
         if len(key) != len(self.shape) + 1:
@@ -138,6 +142,14 @@ class Grid:
             value = parse_input(self.tables[entry.table].get(index, index))
             nodes.append(value if isinstance(value, GraphNode) else DataNode(None, value))
         return nodes
+
+    def entry_columns(self, cells: Indexes) -> Iterator[list[Any]]:
+        """For each of ``entries``, what its table has for these cells."""
+        along = self.cells.coordinates(cells)
+        for entry in self.entries:
+            axes = [along[x.number] if type(x) is Axis else [x] * len(cells) for x in entry.index]
+            indexes = list(zip(*axes, strict=True)) or [()] * len(cells)
+            yield list(map(self.tables[entry.table].get, indexes, indexes))
 
     def cells_read(self, read: tuple[Any, ...]) -> Indexes:
         """For a read that varies: the cell of that array which each of this one's cells reads."""

@@ -1,7 +1,7 @@
 """A scan in which the edges of blockwise layers come from arithmetic."""
 
 import itertools
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterable
 from typing import Any
 
 import numpy as np
@@ -10,9 +10,9 @@ from numpy.typing import NDArray
 from tidegraph.graph.dask.blocks import Block
 from tidegraph.graph.dask.key_table import objects
 from tidegraph.graph.dask.layers.grid import Grid, varies
-from tidegraph.graph.dask.layers.nodes import Column, LayeredGraph, LayeredIndex
+from tidegraph.graph.dask.layers.nodes import Column, LayeredDict, LayeredGraph, LayeredIndex
 from tidegraph.graph.dask.scan import Scan
-from tidegraph.graph.edges import Indexes
+from tidegraph.graph.edges import Indexes, alike
 
 
 class Irregular(Exception):
@@ -32,16 +32,46 @@ class LayeredScan(Scan):
         """A literal is inlined only if the whole layer reads it, so that one recipe serves."""
         return read in self.inlined
 
+    def keys_of(self, nodes: Indexes) -> list[Any]:
+        graph, keys = self.graph, np.empty(len(nodes), object)
+        numbers = self.grid_numbers(nodes)
+        for places in alike(np.arange(len(nodes)), numbers):
+            own = nodes[places]
+            found: Iterable[Any]
+            if 0 <= (number := numbers.item(places[0])) < len(graph.grids):
+                cells = graph.grids[number].cells
+                index = cells.coordinates(own - graph.firsts[number])
+                found = zip([cells.name] * len(own), *index, strict=True)
+            else:
+                found = map(
+                    (self._listed_keys if number < 0 else self.keys).__getitem__, own.tolist()
+                )
+            keys[places] = objects(found, len(own))
+        return list(keys.tolist())
+
+    def tasks_of(self, nodes: list[int]) -> list[Any]:
+        if max(nodes, default=0) < len(self._listed_tasks):
+            return list(map(self._listed_tasks.__getitem__, nodes))
+        return super().tasks_of(nodes)
+
+    def grid_numbers(self, nodes: Indexes) -> Indexes:
+        """It is -1 for a listed node, and one past the last for a key outside the graph."""
+        return np.searchsorted(self.graph.firsts, nodes, "right") - 1
+
+    def _make_dict(self) -> dict[Hashable, int]:
+        return LayeredDict(self.graph)
+
     def _read(self) -> Block:
         graph = self.graph
         self._table = LayeredIndex(self.keys, graph)
-        listed = self._read_blocks(self._table, may_use_dict=False)
+        listed = self._read_blocks(self._table)
         self.has_collections = True
         inputs, counts, kinds = [listed.inputs], [np.diff(listed.edge_bounds)], [listed.kinds]
         for grid in graph.grids:
             inputs.append(self._inputs_of(grid))
             counts.append(np.full(len(grid), len(grid.reads)))
             kinds.append(np.full(len(grid), self._kind(grid.template.func, grid.cells.name)))
+        self._listed_keys, self._listed_tasks = self.keys, self.tasks
         lazy: Any = (
             Column(self.keys, [g.cells for g in graph.grids]),
             Column(self.tasks, graph.grids),

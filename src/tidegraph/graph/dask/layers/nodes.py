@@ -6,14 +6,16 @@ keys that are outside the graph.
 
 from bisect import bisect_right
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
-from itertools import accumulate
-from typing import Any, Self
+from itertools import accumulate, count
+from typing import Any, Final, Self
 
 import numpy as np
 
 from tidegraph.graph.dask.key_table import KeyTable, Objects
 from tidegraph.graph.dask.layers.grid import Cells, Grid
-from tidegraph.graph.edges import Indexes
+from tidegraph.graph.edges import Indexes, alike
+
+_WHOLE: Final = frozenset({int, np.int64})
 
 
 class Column:
@@ -79,6 +81,23 @@ class LayeredGraph(Mapping[Any, Any]):
         return None if cell is None else self.firsts[number] + cell
 
 
+class LayeredDict(dict[Hashable, Any]):
+    """For looking up many keys one at a time. It takes in a grid's when it is asked for one."""
+
+    get = dict.__getitem__  # type: ignore[assignment]
+
+    def __init__(self, graph: LayeredGraph) -> None:
+        super().__init__(zip(graph.listed, count()))
+        self._graph = graph
+
+    def __missing__(self, key: Any) -> int | None:
+        graph = self._graph
+        if (node := graph.grid_node(key)) is not None:
+            number = graph.numbers[key[0]]
+            self.update(zip(graph.grids[number].cells, count(graph.firsts[number])))
+        return node
+
+
 class LayeredIndex(KeyTable):
     """Looks up the listed keys, and works out the others."""
 
@@ -93,22 +112,22 @@ class LayeredIndex(KeyTable):
     def find(self, keys: Objects) -> Indexes:
         found = super().find(keys) if self._graph.listed else np.full(len(keys), -1)
         if len(missed := (found < 0).nonzero()[0]):
-            sought = keys[missed].tolist()
-            if (nodes := self._find_in_one_grid(sought)) is None:
-                singly = map(self._graph.grid_node, sought)
-                nodes = np.array([-1 if node is None else node for node in singly])
-            found[missed] = nodes
+            for own in alike(missed, _names(keys[missed].tolist())):
+                if (nodes := self._find_in_one_grid(sought := keys[own].tolist())) is None:
+                    singly = map(self._graph.grid_node, sought)
+                    nodes = np.array([-1 if node is None else node for node in singly])
+                found[own] = nodes
         return found
 
     def _find_in_one_grid(self, keys: list[Any]) -> Indexes | None:
-        """Their nodes, if the keys are all plainly one grid's, as in most blocks of a reduction."""
+        """Their nodes, if the keys are all plainly one grid's."""
         graph = self._graph
         if graph.grid_node(first := keys[0]) is None or len(first) < 2:
             return None
         if set(map(type, keys)) != {tuple} or set(map(len, keys)) != {len(first)}:
             return None
         names, *index = zip(*keys, strict=True)
-        if set(names) != {first[0]} or any(set(map(type, axis)) != {int} for axis in index):
+        if set(names) != {first[0]} or any(set(map(type, axis)) - _WHOLE for axis in index):
             return None
         number = graph.numbers[first[0]]
         try:
@@ -116,3 +135,8 @@ class LayeredIndex(KeyTable):
         except (TypeError, ValueError):  # a coordinate is out of range
             return None
         return np.asarray(graph.firsts[number] + cells)
+
+
+def _names(keys: list[Any]) -> Indexes:
+    """The same number for the keys of one array."""
+    return np.array([hash(key[0]) if type(key) is tuple and key else 0 for key in keys])

@@ -16,11 +16,13 @@ from dask.base import get_annotations
 from dask.blockwise import Blockwise, fuse_roots, optimize_blockwise
 from dask.core import flatten, keys_in_tasks
 from dask.highlevelgraph import MaterializedLayer
+from dask.layers import ArrayOverlapLayer
 
 from tidegraph.graph.dask import adapter, releases
 from tidegraph.graph.dask.fusion import Fusion
 from tidegraph.graph.dask.layers.grid import Grid, is_regular
 from tidegraph.graph.dask.layers.nodes import LayeredGraph
+from tidegraph.graph.dask.layers.overlaps import overlap_tasks
 
 _FEWEST_TASKS: Final = 1000  # before layers are fused
 _SMALLEST_SHARE: Final = 1 / 64  # of a graph; if less is needed, it is quicker for Dask to cull it
@@ -61,7 +63,7 @@ def layered_source(expression: Any) -> adapter.Source | None:
             own = grids[-1].cells
         elif isinstance(layer, Blockwise) and layer.output_blocks is None:
             return None  # it may be vast, and Dask would cull it before making its tasks
-        elif not _add_tasks(listed, layer.mapping if type(layer) is MaterializedLayer else layer):
+        elif not _add_tasks(listed, own := _tasks_of(layer)):
             return None
         owners.append((layer, own))
     graph = LayeredGraph(listed, grids)
@@ -72,6 +74,16 @@ def layered_source(expression: Any) -> adapter.Source | None:
         adapter.annotate(marks, get_annotations() | (layer.annotations or {}), own)
     ignored = frozenset(annotated) - adapter.HONOURED
     return adapter.Source(graph, marks, True, Fusion([given]), ignored=ignored)
+
+
+def _tasks_of(layer: Any) -> Any:
+    if _is_overlap(layer):
+        return overlap_tasks(layer)
+    return layer.mapping if type(layer) is MaterializedLayer else layer
+
+
+def _is_overlap(layer: Any) -> bool:
+    return type(layer) is ArrayOverlapLayer and bool(layer.chunks)
 
 
 def _add_tasks(listed: dict[Hashable, Any], layer: Any) -> bool:
@@ -90,6 +102,8 @@ def _add_tasks(listed: dict[Hashable, Any], layer: Any) -> bool:
 def _rough_size(layer: Any) -> int:
     if isinstance(layer, Blockwise):  # whose own length takes a while to work out
         return max(map(math.prod, layer.numblocks.values()), default=1)
+    if _is_overlap(layer):  # each chunk has two margins, an alias and a join, or more
+        return 4 * math.prod(map(len, layer.chunks))
     return len(layer)
 
 
