@@ -87,14 +87,16 @@ class Cluster:
         self._watch(monkeypatch)
 
     def run(self, work):
-        try:
-            self.net.complete(work)
-        finally:
+        def close_workers():
             for _, ending in self.witness.incarnations.values():
                 if not ending._closed:
                     ending._store._writer.calls.clear()  # their loop has closed
                     ending._store.close()
                     ending._core.close()
+
+        try:
+            self.net.complete(work, close_workers)
+        finally:
             for ending in self._drivers:
                 ending.logged.close()
             if self.state_disk:
@@ -183,6 +185,7 @@ class Cluster:
         patch.setattr(worker_process, "library_versions", dict)
         patch.setattr(connection, "library_versions", dict)
         patch.setattr(incarnation, "private_bytes", lambda _: 0)
+        patch.setattr(incarnation, "reap_orphans", lambda: None)  # our children are the scheduler's
         patch.setattr(incarnation, "ExecutorPool", VirtualPool)
         patch.setattr(incarnation, "Slot", functools.partial(VirtualSlot, self.witness))
         patch.setattr(connection, "uvloop", SimpleNamespace(new_event_loop=lambda: net))

@@ -103,7 +103,7 @@ class VirtualLoop(asyncio.SelectorEventLoop):
     def set_exception_handler(self, handler):
         """A process that recovers from its own bug would hide it from the test."""
 
-    def complete(self, work):
+    def complete(self, work, tidy=lambda: None):
         """Run it, and then unwind every process, the dead and the frozen too."""
         try:
             outcome = self.run_until_complete(work)
@@ -111,6 +111,7 @@ class VirtualLoop(asyncio.SelectorEventLoop):
         finally:
             for task in asyncio.all_tasks(self):
                 self._unwind(task)
+            tidy()
             self.close()
         for info in escaped:
             raise AssertionError(info["message"]) from info.get("exception")
