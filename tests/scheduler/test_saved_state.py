@@ -65,9 +65,17 @@ def test_a_snapshot_reaches_no_attribute_but_an_enums_members(name):
         loaded(pickle.dumps(Forged()) + pickle.dumps([]))
 
 
+class Active:
+    """``Status.ACTIVE``, which some releases of Python pickle in a way that is refused anyhow."""
+
+    def __reduce__(self):
+        return Status, (Status.ACTIVE.value,)
+
+
 @pytest.mark.parametrize("target", [Slot, Counter, Status.ACTIVE, flat_pickle._same])
 def test_a_snapshot_changes_nothing_that_it_did_not_make(target):
-    named, state = (pickle.dumps(x, 2)[2:-1] for x in (target, (None, {"planted": 1})))
+    source = Active() if target is Status.ACTIVE else target
+    named, state = (pickle.dumps(x, 2)[2:-1] for x in (source, (None, {"planted": 1})))
     try:
         with pytest.raises(pickle.UnpicklingError, match="may not change"):
             loaded(named + state + pickle.BUILD + pickle.STOP + pickle.dumps([]))
