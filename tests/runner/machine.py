@@ -13,8 +13,8 @@ from typing import NamedTuple
 from tests.runner.plan import Job
 from tests.runner.stages import PACKAGES
 
-FULL = 0.8  # the part of the shared cores that jobs may be expected to use
-CROWDED = 0.9  # nothing starts while they are seen to be this busy, whoever is the cause
+FULL = 0.85  # the part of the shared cores that jobs may be expected to use
+CROWDED = 0.92  # nothing starts while they are seen to be this busy, whoever is the cause
 ALWAYS_JOBS = 2  # unless fewer than this are running
 STARTING_SECONDS = 3  # a job uses a whole core at first, for imports
 WIDTH = 6  # a job sees only so many cores, since libraries start a thread for each in every process
