@@ -110,6 +110,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [The dashboard](dashboard.md)
 - [Seeing why a job is slow, at no cost by the task](job-pages.md)
 - [Keeping the documentation and deployment files true](docs-and-ci.md)
+- [One queue for all of CI](test-queue.md)
 - [Two refusals by CI, and a history that was lost](landing.md)
 - [A first use, from the README alone](first-use.md)
 - [One of each, and a trial of the architecture page](one-of-each.md)

@@ -1193,3 +1193,12 @@ An independent tester read the old checks beside the new, from "With the rules f
 | Old | New | Why |
 |---|---|---|
 | `restore_deletes_newer_analysts_jobs.py` let Bob use the file that `user add` wrote, in place | He uses a copy of it. Everything that is asserted is the same | To close K16, that file is now a link into the private folder, which the script then rolls back. The command says to hand it over with `cp` |
+
+These changed with [the queue](test-queue.md), and have yet to be judged by a tester.
+
+| Old check | New check | Why |
+|---|---|---|
+| `standby_never_replaces_a_hung_scheduler`, `fire_and_forget_silently_drops_jobs`, `lost_list_is_written_only_once`, `cap_keeps_a_loops_checkpoint` and `stored_step_keeps_its_user_over_the_cap` slept | They wait for the condition, at most as long, and judge as before | Time |
+| H12's script ran by itself | It has twelve cores of its own, the number that it requires | Others can run beside it |
+| Six harnesses polled every 0.02 to 0.1 s, and gave a command 60 s, 120 s or for ever | `until` polls every 0.02 s. A command has 120 s, or 60 s in `isolation/` | They were merged |
+| `test_a_snapshot_changes_nothing_that_it_did_not_make` pickled an enum's member as Python does | It names the member by its value | On 3.11.2 the pickle was refused for another reason |

@@ -66,6 +66,7 @@ def saved_results_in_trouble() -> run.Results:
 
 
 @pytest.mark.slow
+@pytest.mark.own_cores(8)  # on crowded ones it nears its timeout
 def test_a_longer_soak_reaches_every_move_rare_path_and_type_of_stale_message() -> None:
     results = sim.simulate(seed=0, transitions=20_000_000, jobs=min(8, os.cpu_count() or 1))
     assert not results.failures, sim.describe(results)

@@ -1,0 +1,53 @@
+# One queue for all of CI
+
+**The problem.** CI took 35 to 43 minutes on 32 cores. Three lanes had a third of the cores each, and `make test-bugs` came after them, on half.
+Most tests wait more than they compute, so most cores were idle. A failure was seen only when its stage ended, and without its logs.
+
+**The limit.** Everything together uses about 22,000 processor seconds, as measured on a busy machine. That is 11.5 minutes of 32 cores, before installing and collecting.
+The two soaks are 4,000 to 5,000 of those seconds. So scheduling can reach 15 minutes, but not 10.
+
+## What was done
+
+| Change | What it gave |
+|---|---|
+| uv in place of pip | Installing takes 19 to 22 s. pip took over 2 minutes for the first of three extras |
+| Compiling `src` once | Where `PYTHONDONTWRITEBYTECODE` is set, importing the client takes 0.44 s, down from 0.78 |
+| A process for each job, under a keeper that adopts its orphans | True processor times, and no stray process. It costs about a second a job, so short tests go in batches of 40 s |
+| Cores of their own for five jobs | They are set aside at the start, when all are free, so that nothing has to be moved |
+| At most six cores for any other job, and no spinning threads | Before, four jobs at once could fill the machine, and nothing started for two minutes. The total of processor time did not fall, though 450 tests had been added |
+| The soak at the lowest priority | It uses the slack that the others leave. Not measured by itself |
+| A network namespace for each job | A precaution against a neighbour taking a port during a restart. That was not seen |
+
+xdist was not used for this: it has a fixed number of workers, and knows nothing of weights, or of stages that are commands.
+
+## The runs
+
+Both were from a fresh clone, while other work took about 14 of the 32 cores. Neither shows what an idle machine takes.
+
+| Run | Time | Failures |
+|---|---|---|
+| With no record of costs | 21 min | 1 of 5,554: the race below |
+| With one | 24.5 min, of which the last 6.5 were one test that hung | 12 of 6,009. None came from a time limit that load had made too short |
+
+## What went wrong
+
+- **Six shared cores nearly failed a test.** The longer soak in `test_simulator.py` was given cores that other programs filled, and took 820 s of its 900.
+  It now has its own, and placement also looks at how busy each core is.
+- **One file that could not be collected stopped everything.** It is now a failure like any other.
+- **Merging the scripts' harnesses broke two scripts,** which called a function that had been renamed. A sample of 20 had passed.
+  The five layouts of a cluster remain as subclasses, since their files and memory limits are part of the scripts' workloads.
+- **The virtual cluster is one process,** so a worker that reaped orphans could take the status of the scheduler's snapshot. It showed once, on two cores.
+
+## Tests that varied
+
+| Test | Cause |
+|---|---|
+| `test_a_failure_in_persisted_work_names_its_own_task` | The scheduler's. A reader's failure overtook its source's, so the client raised `GraphLost`. With an error of 100 kB it did so 10 times of 10. It now waits (`sessions/outbox.py`). A chain of 2,000 readers fails in 0.18 s, up from 0.08. Searching all deliveries, which was tried first, took 0.97 s |
+| N61's script | [N75](bug-n75-class-looks-random.md), already fixed |
+| `test_fault_spell.py` | Probably [H62](bug-h62-kernel-is-compiled-again.md), already fixed. It now has four cores of its own |
+| `dashboard/test_causes.py` | [One cause](bug-k-tests-that-assumed-a-quick-machine.md) was already fixed. No other was found: six copies passed on three busy cores. It now has four of its own |
+
+## Sleeps
+
+The tests have 232 sleeps of 2 to 100 s. Most of the long ones outlast a lease or a timer, or watch that nothing happens, and they use no processor.
+Five, of 4 to 25 s, became waits for their condition, with the old length as the limit.
