@@ -14,7 +14,7 @@ The two soaks are 4,000 to 5,000 of those seconds. So scheduling can reach 15 mi
 | Compiling `src` once | Where `PYTHONDONTWRITEBYTECODE` is set, importing the client takes 0.44 s, down from 0.78 |
 | A process for each job, under a keeper that adopts its orphans | True processor times, and no stray process. It costs about a second a job, so short tests go in batches of 40 s |
 | Cores of their own for five jobs | They are set aside at the start, when all are free, so that nothing has to be moved |
-| At most six cores for any other job, and no spinning threads | Before, four jobs at once could fill the machine, and nothing started for two minutes. The total of processor time did not fall, though 450 tests had been added |
+| At most six cores for any other job, and no spinning threads | Before, four jobs at once could fill the machine, and nothing started for a minute. The total of processor time did not fall, though 450 tests had been added |
 | The soak at the lowest priority | It uses the slack that the others leave. Not measured by itself |
 | A network namespace for each job | A precaution against a neighbour taking a port during a restart. That was not seen |
 
