@@ -1202,3 +1202,8 @@ These changed with [the queue](test-queue.md), and have yet to be judged by a te
 | H12's script ran by itself | It has twelve cores of its own, the number that it requires | Others can run beside it |
 | Six harnesses polled every 0.02 to 0.1 s, and gave a command 60 s, 120 s or for ever | `until` polls every 0.02 s. A command has 120 s, or 60 s in `isolation/` | They were merged |
 | `test_a_snapshot_changes_nothing_that_it_did_not_make` pickled an enum's member as Python does | It names the member by its value | On 3.11.2 the pickle was refused for another reason |
+## The machine is the worker
+
+`tidegraph worker` with no size now takes its machine. The tests' `Shell.start`, the scripts of `tests/bugs` and one test of protected paths
+give such a worker `TIDEGRAPH_SLOTS=1`, which is what they had, and assert the same. The pods' test expects the manifest's 8 slots, not 2.
+`tests/cli/test_cli_machine.py` covers the new default.

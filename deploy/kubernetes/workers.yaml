@@ -4,7 +4,7 @@ kind: Deployment
 metadata:
   name: tidegraph-worker
 spec:
-  replicas: 8
+  replicas: 2
   strategy:
     # A draining worker needs somewhere to put its data.
     rollingUpdate: { maxSurge: 25%, maxUnavailable: 0 }
@@ -32,7 +32,7 @@ spec:
             - { name: TIDEGRAPH_CLUSTER_FILE, value: /credentials/worker.json }
             - { name: TIDEGRAPH_HIDE, value: /credentials } # the file is replaced as it is updated
             - { name: TIDEGRAPH_LISTEN, value: "0.0.0.0:7787" }
-            - { name: TIDEGRAPH_SLOTS, value: "2" }
+            - { name: TIDEGRAPH_SLOTS, value: "8" } # few large pods move less than many small
             - { name: TIDEGRAPH_DRAIN_GRACE, value: "30" }
             - { name: TIDEGRAPH_SPILL_DIR, value: /scratch }
             - { name: TIDEGRAPH_LOG_DIR, value: /scratch/logs }
@@ -50,8 +50,8 @@ spec:
             periodSeconds: 2
             failureThreshold: 60
           resources:
-            requests: { cpu: "2", memory: 8Gi }
-            limits: { memory: 8Gi }
+            requests: { cpu: "8", memory: 32Gi }
+            limits: { memory: 32Gi }
           securityContext:
             allowPrivilegeEscalation: false
             capabilities: { drop: [ALL] }

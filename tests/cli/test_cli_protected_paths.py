@@ -114,7 +114,7 @@ def test_no_library_can_be_planted_above_python(shell):
     shell.start("scheduler")
     eventually(shell.cluster_file.exists)
     command = [python, "-P", "-m", "tidegraph", "worker", f"--cluster-file={shell.cluster_file}"]
-    variables = os.environ | {"PYTHONPATH": os.pathsep.join(packages)}
+    variables = os.environ | {"PYTHONPATH": os.pathsep.join(packages), "TIDEGRAPH_SLOTS": "1"}
     name = "lib/python{}{}.zip".format(*sys.version_info)
 
     def plant(path):

@@ -77,7 +77,7 @@ def test_the_pods_commands_make_a_cluster_that_answers_its_probes(tmp_path):
         eventually(shell.cluster_file.exists)
         shell.succeed("worker-file", "--output", "worker.json", **moved("StatefulSet"))
         worker = shell.start("worker", **moved("Deployment"))
-        assert shell.await_workers(1)["workers"][0]["slots"] == 2
+        assert shell.await_workers(1)["workers"][0]["slots"] == 8
 
         probe = pod("StatefulSet")["containers"][0]["livenessProbe"]["httpGet"]
         like_a_kubelet = ssl.create_default_context()

@@ -46,6 +46,8 @@ class Shell:
         return done.stderr
 
     def start(self, *arguments: object, **variables: str) -> "subprocess.Popen[bytes]":
+        if arguments[0] == "worker":  # or its shape would depend on the machine
+            variables.setdefault("TIDEGRAPH_SLOTS", "1")
         with (self.folder / "messages").open("ab") as messages:
             process = subprocess.Popen(
                 [*_COMMAND, *map(str, arguments)],

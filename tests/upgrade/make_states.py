@@ -94,7 +94,7 @@ def _run_jobs(prefix: str) -> dict[str, str]:
 def write_state(case: str) -> None:
     """This runs on the earlier release."""
     ClusterFile("127.0.0.1:0", KEY).write("cluster.json")
-    scheduler, worker = _scheduler(CASES[case][1]), _command("worker", "--no-confine")
+    scheduler, worker = _scheduler(CASES[case][1]), _command("worker", "--no-confine", "--slots=1")
     try:
         for edit in ("add ada --weight 2", "add bob", "revoke bob"):
             assert _command("user", *edit.split()).wait() == 0

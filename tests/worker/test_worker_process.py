@@ -68,7 +68,7 @@ def gate_in(folder):
 
 
 @contextlib.contextmanager
-def workers(cluster_file, count=1, **settings):
+def workers(cluster_file, count=None, **settings):
     program = (
         "from pathlib import Path; from tidegraph.runtime.worker.launcher import *; "
         f"exit(run_workers(WorkerConfig(Path({str(cluster_file)!r}), **{settings}), {count}))"

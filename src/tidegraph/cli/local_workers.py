@@ -31,7 +31,7 @@ def local_workers(config: WorkerConfig, count: int) -> Iterator["Service"]:
     def run_on_cue() -> int:
         os.close(give_cue)
         os.setsid()  # Linux shares processors among sessions first, so ours keeps a share
-        return run_workers(config, count, supervised=True) if os.read(cue, 1) else 0
+        return run_workers(config, count) if os.read(cue, 1) else 0
 
     @contextlib.asynccontextmanager
     async def start(driver: "Driver") -> AsyncIterator[None]:

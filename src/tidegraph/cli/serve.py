@@ -2,7 +2,7 @@
 
 import os
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Final
 
 import click
 
@@ -19,12 +19,22 @@ from tidegraph.cli.settings import (
     settings,
     size,
 )
+from tidegraph.net import shape
 
 if TYPE_CHECKING:
     from tidegraph.eventlog import LogSettings
     from tidegraph.runtime.scheduler import SchedulerConfig
     from tidegraph.runtime.scheduler.driver import Service
     from tidegraph.runtime.worker.config import WorkerConfig
+
+_AUTO: Final = "auto"
+_LEAST_SLOT_BYTES: Final = 500_000_000  # a container may have many cores and little memory
+
+
+def _slots(text: str) -> int | str:
+    if text != _AUTO and not (str(text).isdecimal() and int(text)):
+        raise ValueError(f"{text!r} is neither a positive number nor {_AUTO}")
+    return text if text == _AUTO else int(text)
 
 
 def _paths(text: str) -> tuple[Path, ...]:
@@ -129,7 +139,13 @@ _scheduler = settings(
 )
 
 _worker = settings(
-    setting("--slots", type=click.IntRange(1), default=1, help="Tasks that a worker runs at once."),
+    setting(
+        "--slots",
+        type=_slots,
+        metavar="N|auto",
+        help="Tasks that a worker runs at once; auto divides the cores among the workers.  "
+        "[default: auto, or 1 if the workers' number, memory limit or resources are given]",
+    ),
     setting(
         "--memory-limit",
         type=size,
@@ -200,7 +216,12 @@ def scheduler(**options: Any) -> None:
 
 @click.command(cls=Command)
 @cluster_file
-@setting("--count", type=click.IntRange(1), default=1, help="How many workers to run.")
+@setting(
+    "--count",
+    type=click.IntRange(1),
+    help="How many workers to run, and to replace if they are killed.  "
+    f"[default: 1, or with auto slots one for every {shape.MOST_SLOTS} cores]",
+)
 @_worker
 @setting(
     "--listen",
@@ -212,19 +233,30 @@ def scheduler(**options: Any) -> None:
 @setting("--machine", help="The same for workers that fail together.  [default: the host name]")
 @setting("--label", help="Any text, such as a batch job's id, for status --json to show.")
 @_event_log
-def worker(count: int, listen: tuple[str, int, int] | None, **options: Any) -> int:
+def worker(count: int | None, listen: tuple[str, int, int] | None, **options: Any) -> int:
     """Run workers. They wait for the scheduler, and follow it across its restarts."""
     from tidegraph.runtime.worker.launcher import run_workers
+    from tidegraph.runtime.worker.memory import machine_memory
 
     host, first, last = listen or ("", 0, 0)
-    if first and last - first + 1 < count:
+    ports = last - first + 1
+    if options["slots"] == _AUTO or not (options["slots"] or count or _is_sized(options)):
+        cores = min(shape.usable_cores(), max(1, machine_memory() // _LEAST_SLOT_BYTES))
+        if first and not count:
+            count = min(ports, shape.whole_machine(cores).workers)
+        count, options["slots"] = shape.whole_machine(cores, count)
+    if first and count and ports < count:
         raise click.UsageError(f"{count} workers need as many ports, and --listen has too few")
     return run_workers(_worker_config(options, host, (first, last)), count)
 
 
 @click.command(cls=Command)
 @cluster_file
-@setting("--workers", type=click.IntRange(1), help="How many to run.  [default: a slot a core]")
+@setting(
+    "--workers",
+    type=click.IntRange(1),
+    help="How many to run.  [default: enough for a slot a core; with auto slots, two or more]",
+)
 @settings(_worker, _scheduler, _advertise, _event_log)
 def up(workers: int | None, **options: Any) -> None:
     """Run a scheduler and workers on this machine, until interrupted."""
@@ -233,11 +265,18 @@ def up(workers: int | None, **options: Any) -> None:
     from tidegraph.net.sockets import split_address
     from tidegraph.runtime.scheduler import run_scheduler
 
-    count = workers or max(1, len(os.sched_getaffinity(0)) // options["slots"])
+    if options["slots"] == _AUTO:
+        count, options["slots"] = shape.whole_machine(shape.usable_cores(), workers, alone=True)
+    else:
+        count, options["slots"] = shape.local_cluster(workers, options["slots"], _is_sized(options))
     host, _ = split_address(options["listen"])
     as_worker = options | {"cluster_file": workers_file(options["cluster_file"])}
     with local_workers(_worker_config(as_worker, host, (0, 0)), count) as start_workers:
         run_scheduler(_scheduler_config(options), [*_services(options), start_workers])
+
+
+def _is_sized(options: dict[str, Any]) -> bool:
+    return bool(options["memory_limit"] or options["resources"])
 
 
 def _log(options: dict[str, Any], folder: Path | None) -> "LogSettings":
@@ -292,7 +331,7 @@ def _worker_config(options: dict[str, Any], host: str, ports: tuple[int, int]) -
         spill_dir /= f"tidegraph-spill-{os.geteuid()}"
     return WorkerConfig(
         cluster_file=options["cluster_file"],
-        slots=options["slots"],
+        slots=options["slots"] or 1,
         memory_limit=options["memory_limit"] or 0,
         host=host,
         ports=ports,

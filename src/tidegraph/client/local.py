@@ -20,6 +20,7 @@ from tidegraph import unsupported
 from tidegraph.client import notices
 from tidegraph.client.connection import Connection
 from tidegraph.errors import ClusterError, SchedulerUnavailable
+from tidegraph.net import shape
 from tidegraph.net.sockets import join_address
 from tidegraph.net.spawn import python_command
 from tidegraph.protocol.resources import checked_resources
@@ -37,7 +38,8 @@ class LocalCluster:
 
     Args:
         workers: how many; by default, enough for a slot on each core.
-        slots: how many tasks each worker runs at once.
+        slots: how many tasks each worker runs at once. By default two workers divide the cores,
+            or more past 32 cores. It is 1 if ``workers``, ``memory_limit`` or ``resources`` is set.
         memory_limit: for each worker, as bytes or like ``"2GB"``; by default an equal share.
         lease: seconds for which a worker may be silent before it is given up.
         log_dir: a folder for the event logs, which then outlast the cluster.
@@ -81,14 +83,12 @@ class LocalCluster:
             notices.warn_ignored(f"LocalCluster ignores these keywords: {', '.join(names)}")
         workers = _either(workers, n_workers, "workers and n_workers")
         slots = _either(slots, threads_per_worker, "slots and threads_per_worker")
-        slots = 1 if slots is None else slots
         limit = 0 if memory_limit == "auto" else parse_bytes(memory_limit or 0)
         self._dashboard_address = dashboard_address
         self._resources = checked_resources(resources or {})
-        if slots < 1 or lease <= 0 or limit < 0 or (workers or 0) < 0:
+        if (slots is not None and slots < 1) or lease <= 0 or limit < 0 or (workers or 0) < 0:
             raise ValueError("workers, slots, memory_limit and lease must be positive")
-        if workers is None:
-            workers = max(1, len(os.sched_getaffinity(0)) // slots)
+        workers, slots = shape.local_cluster(workers, slots, bool(limit or resources))
         self._share_libraries = share_libraries
         self._supervisor = _Supervisor()
         self._close = weakref.finalize(self, self._supervisor.stop)

@@ -32,16 +32,16 @@ _REPLACE_SECONDS: Final = 1.0  # so that workers which keep crashing do not keep
 _TRY_AGAIN_SECONDS: Final = 30.0
 
 
-def run_workers(config: WorkerConfig, count: int = 1, *, supervised: bool = False) -> int:
+def run_workers(config: WorkerConfig, count: int | None = None) -> int:
     """Run ``count`` workers until all have ended, and give an exit status.
 
-    One worker runs in this very process, unless it is to be ``supervised``. Otherwise SIGTERM and
+    With no count, one worker runs in this very process. Otherwise SIGTERM and
     SIGINT are passed on to them, and they die if this process does. One that a signal kills is
     replaced, unless they have been told to stop, and so is one that gave up, after a while. One
     that was drained or refused has ended for a reason, and is not.
     """
-    config = share_of_machine(config, count).anchored()
-    if count == 1 and not supervised:
+    config = share_of_machine(config, count or 1).anchored()
+    if count is None:
         return run_worker(config)
     awaited = {*STOP_SIGNALS, signal.SIGCHLD}
     signal.pthread_sigmask(signal.SIG_BLOCK, awaited)
