@@ -5,6 +5,7 @@ only one. At its second use it is put in the pool, as functions and large object
 Small things in the pool are packed into pages, so that one pull fetches many.
 """
 
+import enum
 import functools
 import marshal
 import pickle
@@ -366,6 +367,8 @@ class _Pickler(ValuePickler):
                 return load_shared, (self._pool.share(obj),)
         elif type(obj) is sharing.Apart and _is_large(obj.array):  # the memory behind views
             return load_shared, (self._pool.share(obj.array),)
+        elif isinstance(obj, enum.Enum) and type(obj).__reduce_ex__ is enum.Enum.__reduce_ex__:
+            return type(obj), (obj._value_,)  # some Pythons use ``getattr``, which is unknown code
         elif _is_aggregation(obj) and _is_floxs(self._root):
             return load_shared, (self._pool.share(obj),)
         elif randomness.is_generator(obj):
