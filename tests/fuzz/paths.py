@@ -19,7 +19,9 @@ PATHS = {
     "shared-memory": Path({}, {}),
     "sockets": Path({"share_memory": False}, {}),
     "small-exchanges": Path(
-        {"share_memory": False}, {"graph.rewrites.layer.PIECES_PER_TASK": 0}, ["array", "xarray"]
+        {"share_memory": False},
+        {"graph.rewrites.layer.PIECES_PER_TASK": 0, "graph.rewrites.rechunk._FEWEST_POOLS": 4},
+        ["array", "xarray"],
     ),
     "layers": Path(
         {}, {"graph.dask.layers.selection._FEWEST_TASKS": 0}, ["array", "xarray", "mixed"]

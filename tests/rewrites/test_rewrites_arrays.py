@@ -47,7 +47,9 @@ def require_same(pairs):
 
 @pytest.mark.usefixtures("always_exchange")
 @pytest.mark.parametrize("seed", range(4))
-def test_any_rechunk(seed):
+@pytest.mark.parametrize("fewest_pools", [0, 10**9])
+def test_any_rechunk(seed, fewest_pools, monkeypatch):
+    monkeypatch.setattr(rechunk, "_FEWEST_POOLS", fewest_pools)
     draw = np.random.default_rng(seed)
     for _ in range(40):
         array = some_array(draw)
@@ -141,6 +143,15 @@ def test_a_pickle_is_never_as_long_as_the_plain_piece():
 def test_only_many_to_many_parts_are_exchanges(old, new, options, exchanges):
     with exchanging():
         assert barriers(da.zeros((120, 40, 40), chunks=old).rechunk(new, **options)) == exchanges
+
+
+@pytest.mark.parametrize(("side", "exchanges"), [(40, 0), (4000, 20)])
+def test_many_small_rechunks_are_no_exchanges(side, exchanges):
+    with exchanging():
+        maps = da.zeros((400, side, side), chunks=(1, -1, -1))
+        array = maps.rechunk((20, side // 10, side // 10))
+        assert barriers(array) == exchanges
+        assert len(array.dask.layers[array.name]) == 400 + 20 + array.npartitions
 
 
 def test_a_few_chunks_are_not_spread_over_many_by_an_exchange():

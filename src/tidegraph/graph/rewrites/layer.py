@@ -8,6 +8,7 @@ from dask.base import clone_key
 from dask.highlevelgraph import MaterializedLayer
 
 from tidegraph.graph.exchange.pieces import barrier, take
+from tidegraph.graph.exchange.pools import pool, share
 
 Layer = dict[Any, Any]
 
@@ -70,18 +71,23 @@ def add_exchange(
     inputs: Iterable[tuple[Any, tuple[Any, ...]]],
     join: Callable[..., Any],
     outputs: Iterable[tuple[Any, int, tuple[Any, ...]]],
+    *,
+    pooled: bool = False,
 ) -> None:
     """Add an operation's exchange of this ``number``.
 
     Each input is a key, and the further arguments of ``cut``. Each output is a key, the part that
-    it takes, and the further arguments of ``join``.
+    it takes, and the further arguments of ``join``. If ``pooled``, one task holds all the pieces.
     """
     name, splits = f"{label}-split-{token}", []
     for place, (source, arguments) in enumerate(inputs):
         key = name, number, place
         layer[key] = Task(key, cut, TaskRef(source), *arguments)
         splits.append(TaskRef(key))
-    gate = f"{label}-barrier-{token}", number
-    layer[gate] = Barrier(gate, barrier, List(*splits))
+    gate = f"{label}-{'pool' if pooled else 'barrier'}-{token}", number
+    layer[gate] = (
+        Task(gate, pool, List(*splits)) if pooled else Barrier(gate, barrier, List(*splits))
+    )
+    select = share if pooled else take
     for output, part, arguments in outputs:
-        layer[output] = Task(output, join, Task(None, take, TaskRef(gate), part), *arguments)
+        layer[output] = Task(output, join, Task(None, select, TaskRef(gate), part), *arguments)

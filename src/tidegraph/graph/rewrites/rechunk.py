@@ -2,7 +2,8 @@
 
 Along each axis, the new chunks that begin in the same old chunk form a *span*. One span from each
 axis makes an exchange, so a rechunk within years, or within levels, has one for each, and they
-finish independently. An old chunk that straddles two spans is cut once for each.
+finish independently. An old chunk that straddles two spans is cut once for each. Many small
+exchanges are ``pools`` instead.
 
 A piece is its elements in C order and nothing else, since both ends know its shape. If a block is
 not the plain array that its collection promised, its pieces are pickles, told by their size.
@@ -16,7 +17,7 @@ import operator
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import accumulate, groupby, pairwise, product
-from typing import Any, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 from dask._task_spec import Task, TaskRef
@@ -32,6 +33,9 @@ from tidegraph.graph.rewrites.layer import Exchanges, Layer, add_exchange, is_ma
 from tidegraph.graph.rewrites.views import Chunks, View, find_views
 from tidegraph.values.arrays import is_plain
 from tidegraph.values.codec import decode
+
+_LARGEST_POOL: Final = 64 << 20  # bytes, all of which a worker fetches to help with its merges
+_FEWEST_POOLS: Final = 16
 
 
 @dataclass(frozen=True)
@@ -73,11 +77,13 @@ def rechunk(array: Any, steps: Sequence[Chunks], dasks_step: Callable[..., Any])
     pieces = sum(_count_pieces(*pair) for pair in pairwise([array.chunks, *steps]))
     shell = array.name, array.chunks, array.dtype, array._meta
     layer = Exchanges(pieces, functools.partial(_dasks_own, dasks_step, shell, steps))
-    for number, spans in enumerate(product(*map(_spans, array.chunks, chunks))):
+    axes = list(map(_spans, array.chunks, chunks))
+    pooled = _is_local(axes, chunks, array.dtype)
+    for number, spans in enumerate(product(*axes)):
         inputs = _blocks(array.name, [span.old for span in spans], array.dtype)
         merges = _blocks(name, [span.new for span in spans], len(steps) > 1, array.dtype)
         outputs = ((key, part, arguments) for part, (key, arguments) in enumerate(merges))
-        add_exchange(layer, "rechunk", token, number, cut, inputs, join, outputs)
+        add_exchange(layer, "rechunk", token, number, cut, inputs, join, outputs, pooled=pooled)
     for index, view in find_views([array.chunks, *steps]):
         key = name, *index
         if view.source is None:
@@ -88,6 +94,16 @@ def rechunk(array: Any, steps: Sequence[Chunks], dasks_step: Callable[..., Any])
             )
     graph = HighLevelGraph.from_collections(name, layer, dependencies=[array])
     return Array(graph, name, chunks, meta=array)
+
+
+def _is_local(axes: list[list[Span]], chunks: Chunks, dtype: np.dtype[Any]) -> bool:
+    """Whether the exchanges are many, and each no larger than an ordinary chunk."""
+    size = dtype.itemsize
+    for spans, sizes in zip(axes, chunks, strict=True):
+        size *= max(sum(sizes[j] for j, _ in span.new) for span in spans)
+    return (
+        math.prod(map(len, axes)) >= _FEWEST_POOLS and size <= _LARGEST_POOL and not dtype.hasobject
+    )
 
 
 def _count_pieces(old: Chunks, new: Chunks) -> int:
