@@ -1202,6 +1202,13 @@ These changed with [the queue](test-queue.md), and have yet to be judged by a te
 | H12's script ran by itself | It has twelve cores of its own, the number that it requires | Others can run beside it |
 | Six harnesses polled every 0.02 to 0.1 s, and gave a command 60 s, 120 s or for ever | `until` polls every 0.02 s. A command has 120 s, or 60 s in `isolation/` | They were merged |
 | `test_a_snapshot_changes_nothing_that_it_did_not_make` pickled an enum's member as Python does | It names the member by its value | On 3.11.2 the pickle was refused for another reason |
+
+## Streaming by bytes
+
+`test_an_overlaps_tasks_are_dasks` demanded Dask's own task for each corner, which is now cut from a thin face. `test_an_overlaps_chunks_are_dasks`
+demands Dask's chunks instead (values, class, dtype and strides), for the same depths, three kinds of block and three thresholds.
+The fuzzer's `small-exchanges` path now pools a rechunk of four or more parts, so that it covers pools too.
+
 ## The machine is the worker
 
 `tidegraph worker` with no size now takes its machine. The tests' `Shell.start`, the scripts of `tests/bugs` and one test of protected paths

@@ -3,6 +3,7 @@
 import operator
 from collections import namedtuple
 
+import dask
 import dask.array as da
 import numpy as np
 import pytest
@@ -13,7 +14,7 @@ from tests.graph.serial_runner import Run, get
 from tidegraph.graph.compile import chain_writer, recipe_writer
 from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.graph.dask.collections import Arguments
-from tidegraph.graph.dask.layers.overlaps import overlap_tasks
+from tidegraph.graph.dask.layers import overlaps
 from tidegraph.graph.dask.translate import Translator
 
 COUNT = 700  # more than the first chunk of recipes, which fills the pool
@@ -87,16 +88,24 @@ def test_few_of_a_large_arrays_tasks_are_translated_singly(monkeypatch):
 
 
 @pytest.mark.parametrize("depths", [{0: 1}, {0: 2, 1: 1}, {0: (0, 1), 1: (2, 0), 2: 1}, {1: 0}])
-def test_an_overlaps_tasks_are_dasks(depths):
-    layer = ArrayOverlapLayer("x", depths, ((3,) * 12, (3, 2), (4,)), (12, 2, 1), "token")
-    theirs = {key: task for key, task in layer.items() if callable(task[0])}
-    for key, (function, keys, shape) in theirs.items():
-        if type(keys) is list:
-            theirs[key] = function, [x if x in theirs else layer[x] for x in keys], shape
-    assert theirs == {
-        key: task if type(task) is tuple else (task.func, task.args[0].key, task.args[1])
-        for key, task in overlap_tasks(layer).items()
-    }
+@pytest.mark.parametrize("wrap", [np.asarray, np.asfortranarray, np.ma.masked_invalid])
+@pytest.mark.parametrize("spare", [0, 5, 26])
+def test_an_overlaps_chunks_are_dasks(depths, wrap, spare, monkeypatch):
+    monkeypatch.setattr(overlaps, "_SPARE", spare)
+    monkeypatch.setattr(overlaps, "_plan", overlaps._plan.__wrapped__)
+    values = np.random.default_rng(0).random((36, 5, 7))
+    values = wrap(np.where(values < 0.2, np.inf, values))
+    x = da.from_array(values, ((3,) * 12, (3, 2), (4, 1, 2)), asarray=False).map_blocks(wrap)
+    layer = ArrayOverlapLayer(x.name, depths, x.chunks, x.numblocks, "token")
+    keys = [("overlap-token", *index) for index in np.ndindex(x.numblocks)]
+    both = (dask.get({**x.dask, **tasks}, keys) for tasks in (overlaps.overlap_tasks(layer), layer))
+    for ours, theirs in zip(*both, strict=True):
+        assert (type(ours), ours.dtype, ours.strides) == (
+            type(theirs),
+            theirs.dtype,
+            theirs.strides,
+        )
+        assert ours.tolist() == theirs.tolist()
 
 
 def test_an_aggregation_is_sent_once_for_all_its_cohorts():
