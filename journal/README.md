@@ -39,6 +39,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [Compiling a graph on the client](compiling.md)
 - [Compiling a layer at a time](layers.md)
 - [The order of tasks](task-order.md)
+- [Streaming by bytes](streaming-by-bytes.md)
 - [Two million tasks on the client](large-graphs.md)
 - [One writer for each file](single-files.md)
 - [Running Dask's own tests, and what they changed](dask-compatibility.md)

@@ -68,6 +68,9 @@ class ChainWriter(RecipeWriter):
                 made = [(next(side_places), text) for text in texts[start:first]]
                 recipe = dumps((op.SIDES, (encode_names(keys[start:first]), made, recipe)), MARSHAL)
             recipes[task] = recipe if len(recipe) <= MAX_RECIPE else self.fitted(recipe)
+        for task in self._chains.is_gated[nodes[:count]].nonzero()[0].tolist():
+            used = list(range(self._scan.edges.counts[self._chains.heads[nodes[task]]]))
+            recipes[task] = self.fitted(dumps((op.REPEATING, (used, recipes[task])), MARSHAL))
         return recipes
 
     def _write_parts(self, parts: Indexes, bounds: Indexes) -> tuple[Objects, int]:

@@ -114,11 +114,11 @@ def _compile_layers(dsk: Any, keys: Any, finalize_locally: bool) -> "CompiledGra
     """The quick way, for a large array graph in which no task has to be rewritten."""
     if isinstance(dsk, Mapping) or "dask.array" not in sys.modules or once.in_use():
         return None
-    from tidegraph.graph.compile.layered import read_layers
+    from tidegraph.graph.compile.layered import order_layers, read_layers
 
     if (read := read_layers(dsk, keys, finalize_locally, _needs_a_look)) is None:
         return None
-    nodes, edges, number = order_tasks(read.chains.contracted(), read.roots)
+    nodes, edges, number = order_layers(read)
     scan, wanted = read.chains.scan, number[read.roots]
     return CompiledGraph(
         scan, nodes, edges, number, wanted, read.answer, read.source, read.files, read

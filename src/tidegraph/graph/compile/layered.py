@@ -16,9 +16,12 @@ from tidegraph.graph.dask.layers.chains import Chains, reachable
 from tidegraph.graph.dask.layers.layered_scan import Irregular, LayeredScan
 from tidegraph.graph.dask.layers.nodes import LayeredGraph
 from tidegraph.graph.dask.layers.selection import layered_source
+from tidegraph.graph.dask.layers.sizes import estimate_sizes
 from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.dask.transposes import inline_transposes
-from tidegraph.graph.edges import Indexes
+from tidegraph.graph.edges import Edges, Indexes
+from tidegraph.graph.order.delaying import delay
+from tidegraph.graph.order.numbering import order_tasks
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.graph.writes.zarr_reads import GETTERS
 
@@ -28,9 +31,22 @@ class Layered(NamedTuple):
     answer: Answer
     chains: Chains
     roots: list[int]
+    sizes: Indexes
     files: FileWrites | None
     stores: Indexes
     exchanges: list[Call]
+
+
+def order_layers(read: Layered) -> tuple[Indexes, Edges, Indexes]:
+    """As ``order_tasks``. The order decides which further sides, and which gates, there are."""
+    chains = read.chains
+    ordered = order_tasks(chains.contracted(), read.roots, read.sizes)
+    nodes, edges, number = chains.absorb_pieces(*ordered)
+    if (delayed := delay(edges, read.sizes[nodes])) is None:
+        return nodes, edges, number
+    chains.is_gated[nodes[delayed.gated]] = True
+    edges, number[nodes] = delayed.edges.renumbered(delayed.order)
+    return nodes[delayed.order], edges, number
 
 
 def read_layers(dsk: Any, keys: Any, finalize_locally: bool, is_special: Wanted) -> Layered | None:
@@ -94,4 +110,5 @@ def read_layers(dsk: Any, keys: Any, finalize_locally: bool, is_special: Wanted)
         planned = np.union1d(np.concatenate(loads), scan.find([call.key for call in calls]))
         if (files := writes.duties_if_safe(calls, scan, planned)) is None:
             return None
-    return Layered(source, answer, chains, roots, files, written, exchanges)
+    sizes = estimate_sizes(scan, dsk)
+    return Layered(source, answer, chains, roots, sizes, files, written, exchanges)

@@ -21,8 +21,13 @@ _TOO_SMALL_TO_MATTER: Final = 8  # tasks
 _WORTH_UNFOLDING: Final = 4096  # nodes
 
 
-def order_tasks(scan: Scan, roots: list[int]) -> tuple[Indexes, Edges, Indexes]:
-    """Each task's node, the edges between tasks, and each node's task (-1 if it was culled)."""
+def order_tasks(
+    scan: Scan, roots: list[int], sizes: Indexes | None = None
+) -> tuple[Indexes, Edges, Indexes]:
+    """Each task's node, the edges between tasks, and each node's task (-1 if it was culled).
+
+    ``sizes`` has the bytes in each node's value, or 0 where that is not known.
+    """
     nodes = None
     if len(scan.edges) > _WORTH_UNFOLDING and roots:
         nodes = unfolding.post_order(scan.edges, roots)
@@ -36,7 +41,8 @@ def order_tasks(scan: Scan, roots: list[int]) -> tuple[Indexes, Edges, Indexes]:
     if len(nodes) > _TOO_SMALL_TO_MATTER:
         better = sweeping.reorder(edges)
         if better is None:
-            better = streaming.reorder(edges, thorough=scan.has_collections)
+            weights = None if sizes is None else sizes[nodes]
+            better = streaming.reorder(edges, weights, thorough=scan.has_collections)
         if better is not None:
             nodes = nodes[better]
             edges, number = scan.edges.renumbered(nodes)

@@ -7,6 +7,7 @@ than finish old work. Everything is in terms of post-order numbers.
 A *hub* is one of a handful of values with very many readers: an open file, say, or a table of
 weights. Holding it is cheap and running all its readers is not, so it draws nothing forward,
 except work that was already begun and stopped for lack of it, such as one month's anomalies.
+So is a *trifle*, such as an index that a few chunks share: releasing it is not worth loading them.
 """
 
 from collections import deque
@@ -22,6 +23,7 @@ from tidegraph.graph.edges import Edges, Indexes, as_array
 _FEW_READERS: Final = 8
 _HANDFUL: Final = 16  # of values, which any cluster can hold
 _DETOUR: Final = 24  # the most tasks to start early so that a reader can finish
+_TRIFLE: Final = 256  # times smaller than the chunks that are loaded
 _PLAIN_PEAK_SHARE: Final = 16
 _LONG_WALK: Final = 1 << 15  # tasks
 _CLEARLY: Final = 1.03
@@ -30,7 +32,7 @@ _LOW_HALF: Final = 0xFFFFFFFF  # two numbers in one word sort far faster than tw
 Mask = NDArray[np.bool_]
 
 
-def reorder(edges: Edges, *, thorough: bool) -> Indexes | None:
+def reorder(edges: Edges, sizes: Indexes | None, *, thorough: bool) -> Indexes | None:
     """The tasks in a better order, or ``None`` to leave them.
 
     The full walk costs more than all the rest of compiling a plain graph. So unless ``thorough``,
@@ -40,6 +42,8 @@ def reorder(edges: Edges, *, thorough: bool) -> Indexes | None:
     if fan_out.max() <= 1:
         return None
     hubs = _hubs(fan_out)
+    if sizes is not None:
+        hubs |= _trifles(edges, sizes)
     tolerable = _HANDFUL if thorough else max(_HANDFUL, len(edges) // _PLAIN_PEAK_SHARE)
     if peak_held(edges) <= tolerable:
         return _follow_sole_inputs(edges, hubs)
@@ -84,6 +88,12 @@ def _hubs(fan_out: Indexes) -> Mask:
         return popular
     hubs: Mask = fan_out > 2 * sizes[-_HANDFUL]
     return hubs
+
+
+def _trifles(edges: Edges, sizes: Indexes) -> Mask:
+    roots = edges.counts == 0
+    trifles: Mask = roots & (sizes > 0) & (sizes * _TRIFLE < sizes[roots].max())
+    return trifles
 
 
 def _follow_sole_inputs(edges: Edges, hubs: Mask) -> Indexes | None:
@@ -138,7 +148,7 @@ class _Walk:
         # A reader is eager if it helps to release something: it is one of the few readers of an
         # input, or a piece of its only input. The products of an outer product are neither.
         ordinary = np.bincount(readers[~hubs[inputs]], minlength=count)
-        scarce = fan_out <= _FEW_READERS
+        scarce = (fan_out <= _FEW_READERS) & ~hubs
         eager = (ordinary == 1) | (np.bincount(readers[scarce[inputs]], minlength=count) > 0)
         eager[_merges_that_would_wait(edges, fan_out)] = False
         kept = eager[readers]

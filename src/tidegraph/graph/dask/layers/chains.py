@@ -11,10 +11,12 @@ from typing import Any, Final
 import numpy as np
 from dask._task_spec import Task, convert_legacy_task
 from dask.array import _shuffle
+from dask.array.chunk import getitem
 from dask.array.optimization import GETTERS, _optimize_slices
 from numpy.typing import NDArray
 
 from tidegraph.graph.dask.layers.layered_scan import LayeredScan
+from tidegraph.graph.dask.layers.pieces import best_cut_late
 from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.edges import Edges, Indexes
 from tidegraph.graph.probing import peek
@@ -57,6 +59,13 @@ class Chains:
         self._is_task = needed & ~self._is_side
         self._is_task[sources] = False
         self.heads, self._lengths = _heads(self._before)
+        self.is_gated = np.zeros(len(edges), bool)  # its task has a last input that it ignores
+        self._free = free
+        self._pieces = np.array(list(map(_is_piece, examples)))[scan.kinds].nonzero()[0]
+        self._pieces = self._pieces[edges.counts[self._pieces] == 1]
+        self._lone_pieces = self._pieces[
+            (sole & free & self._is_task & (self._before < 0))[self._pieces]
+        ]
 
     def contracted(self) -> Scan:
         """The scan with each chain's inputs given to its last step, for ordering."""
@@ -71,6 +80,25 @@ class Chains:
         contracted = copy.copy(scan)
         contracted.edges = Edges.from_counts(counts, read.inputs)
         return contracted
+
+    def absorb_pieces(
+        self, nodes: Indexes, edges: Edges, number: Indexes
+    ) -> tuple[Indexes, Edges, Indexes]:
+        """The ordered tasks again, less the pieces of rechunks that this order lets be sides."""
+        if not len(self._lone_pieces):
+            return nodes, edges, number
+        whole = self.scan.edges
+        totals = np.bincount(whole.inputs[whole.bounds[self._pieces]], minlength=len(whole))
+        hosts = self._free[self.heads[nodes]]
+        late = best_cut_late(edges, number[self._lone_pieces], totals[nodes], hosts)
+        if not len(late):
+            return nodes, edges, number
+        self._is_side[nodes[late]] = True
+        stands_for = np.arange(len(edges))
+        stands_for[late] = edges.inputs[edges.bounds[late]]
+        kept = (~self._is_side[nodes]).nonzero()[0]
+        edges, number[nodes] = Edges(edges.bounds, stands_for[edges.inputs]).renumbered(kept)
+        return nodes[kept], edges, number
 
     def steps(self, nodes: Indexes) -> Edges:
         """The steps of each of these tasks, first to last."""
@@ -148,6 +176,11 @@ def _is_pick(task: Any) -> bool:
     """Whether it is a whole chunk of a ``take``, and comes from one old chunk."""
     is_part = peek(task, "func", None) is getattr(_shuffle, "_getitem", object)
     return is_part and not task.key[0].startswith("shuffle-split")
+
+
+def _is_piece(task: Any) -> bool:
+    is_slice = peek(task, "func", None) is getitem and type(task.key) is tuple
+    return is_slice and str(task.key[0]).startswith("rechunk-split")
 
 
 def _heads(before: Indexes) -> tuple[Indexes, Indexes]:
