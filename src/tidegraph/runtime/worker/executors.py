@@ -57,7 +57,7 @@ NO_CLIENT: Final = -1
 """The client of an executor that has run nothing yet."""
 
 MOST_IDLE: Final = 64
-"""Or fewer, if the worker is short of descriptors."""
+"""For each slot. Or fewer, if the worker is short of descriptors."""
 
 PRELOAD_FROM: Final = 1_000_000_000
 """With a lower memory limit, a worker cannot spare the room for preloaded libraries."""
@@ -68,6 +68,10 @@ _PRINTS: Final = 20_000, 2000  # at once, and then each second
 _STREAMS: Final = frozenset({"stdout", "stderr", "warning"})
 _REST_SECONDS: Final = 0.25
 _STALE_SECONDS: Final = 2.0
+_DISUSED_SECONDS: Final = 5.0
+_MOST_DISUSED: Final = 2  # for each slot, of those that are smaller than the next
+_CHEAP_BELOW: Final = 100_000_000  # a larger one has probably imported or compiled a lot
+_IDLE_SIZE_SECONDS: Final = 1.0  # for which a resting executor's size is taken not to change
 _MEASURE_SECONDS: Final = 2.0  # for a busy executor, since the worker stands still meanwhile
 _MEASURE_BELOW: Final = 512 << 20  # in a larger process it takes too long, and changes little
 _ORPHANS_SHARE: Final = (
@@ -113,6 +117,7 @@ class Executor:
         self._encoder = msgspec.msgpack.Encoder(enc_hook=self.handover.pin)
         self.libraries = pool.server.libraries
         self._inherited: int | None = None
+        self._idle_size = 0.0, 0  # when it was read, and the bytes
         self.journal = Journal.create()
         try:
             fork = functools.partial(pool.server.fork, pool.start)
@@ -166,6 +171,14 @@ class Executor:
         is_active = self._is_busy or not self.resting
         others = self._pool.descendants.bytes_of(self.child.pid, may_have_more=is_active)
         return max(resident - self._inherited, 0) + others
+
+    def idle_bytes(self, now: float) -> int:
+        """Like ``private_bytes``, but there may be hundreds to add up at every sample."""
+        read_at, size = self._idle_size
+        is_settled = read_at > max(self.worked_at + 2 * _REST_SECONDS, self.measured_at)
+        if now - read_at > (_IDLE_SIZE_SECONDS if is_settled else 0.0):
+            self._idle_size = now, (size := self.private_bytes())
+        return size
 
     def measure(self) -> None:
         """See how much it still shares with the fork server and with other executors."""
@@ -324,7 +337,9 @@ class ExecutorPool:
         policy: Policy,
         popular: Iterable[str] = (),
         spill_dir: Path | None = None,
+        slots: int = 1,
     ) -> None:
+        self._slots = slots
         self.start = Start(segments.epoch, policy)
         self.segments = segments
         self.blobs = blobs
@@ -365,7 +380,7 @@ class ExecutorPool:
             executor.child.kill()
         else:
             self._idle.append(executor)
-            if len(self._idle) > min(MOST_IDLE, descriptors.idle_executors()):
+            if len(self._idle) > min(MOST_IDLE * self._slots, descriptors.idle_executors()):
                 self._evict()
 
     def set_aside(self, order: SetAside, send: Callable[[SetAside], None]) -> None:
@@ -438,10 +453,21 @@ class ExecutorPool:
         for executor in self._idle:
             executor.child.check()
             executor.rest_if_due(now)
+        self._end_disused(now)
         changed = [e for e in self._living if e.measured_at < e.worked_at]
         due = now - _MEASURE_SECONDS
         if changed := [e for e in changed if e.holder is self or e.resting or e.measured_at < due]:
             min(changed, key=lambda executor: executor.measured_at).measure()
+
+    def _end_disused(self, now: float) -> None:
+        """A small one is soon replaced, so few are kept, and rather one each for many clients."""
+        disused = [e for e in self._idle if now - e.worked_at > _DISUSED_SECONDS]
+        if len(disused) > (most := _MOST_DISUSED * self._slots):
+            latest = set({e.client: e for e in self._idle}.values())
+            cheap = [e for e in disused if e.idle_bytes(now) < _CHEAP_BELOW]
+            cheap = [e for e in cheap if not (e.has_graphs and e in latest)]
+            for executor in sorted(cheap, key=latest.__contains__)[:-most]:
+                self._evict(executor)
 
     def shrink_to(self, budget: int, room: int = 0) -> int:
         """End idle executors until the rest fit in this many bytes, and say what they take.
@@ -449,7 +475,8 @@ class ExecutorPool:
         Those with a graph open may fill ``room``, if that is more. They are only waiting for their
         turn, and one that is ended may spend every turn on compiling the same functions again.
         """
-        sizes = {executor: executor.private_bytes() for executor in self._idle}
+        now = clock()
+        sizes = {executor: executor.idle_bytes(now) for executor in self._idle}
         total = sum(sizes.values())
         waiting = sum(size for executor, size in sizes.items() if executor.has_graphs)
         if budget < waiting <= room:
@@ -500,13 +527,15 @@ class ExecutorPool:
         return None
 
     def _evict(self, victim: Executor | None = None) -> Executor:
-        """By default, end one whose client has gone quiet, or else the one that ran last.
+        """By default, end one whose client has another or is quiet, or else the one that ran last.
 
         Busy clients take turns, so the one that has waited longest is the next to be needed.
         """
         if victim is None:
             stale = clock() - self._idle[0].worked_at > _STALE_SECONDS
-            victim = self._idle[0 if stale else -1]
+            latest = {e.client: e for e in self._idle}
+            surplus = (e for e in self._idle if latest[e.client] is not e)
+            victim = next(surplus, self._idle[0 if stale else -1])
         self._idle.remove(victim)
         victim.child.kill()
         return victim

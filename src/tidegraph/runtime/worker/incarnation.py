@@ -119,6 +119,7 @@ class Incarnation:
             policy,
             welcome.libraries,
             config.spill_dir,
+            config.slots,
         )
         self._preloaded = self._executors.server.libraries
         self._workspace = workspace = limit // 4 // config.slots
