@@ -122,6 +122,35 @@ async def test_past_the_most_idle_executors_clients_still_get_their_own(monkeypa
     await until(lambda: psutil.Process().num_fds() <= descriptors)
 
 
+async def idle_executors(pool, clients):
+    taken = [pool.take(client, pool) for client in clients]
+    await until(lambda: all(executor.ready for executor in taken))
+    for executor in taken:
+        executor.end_batch()
+        pool.put_back(executor)
+    return taken
+
+
+@on_loop
+async def test_a_clients_second_executor_goes_before_anothers_only_one(monkeypatch):
+    monkeypatch.setattr(executors, "MOST_IDLE", 3)
+    async with Bench() as bench:
+        idle = await idle_executors(bench.executors, [1, 2, 2, 3])
+        assert [executor.child.dying for executor in idle] == [False, True, False, False]
+
+
+@on_loop
+async def test_few_small_executors_are_kept_once_they_are_disused():
+    async with Bench() as bench:
+        idle = await idle_executors(bench.executors, [1, 2, 3, 4, 4])
+        graph = bench.load({"x": (int,)}, client=1)
+        idle[0].open_graph(graph.id, graph.preamble)
+        bench.executors.tick(executors.clock())
+        assert not any(executor.child.dying for executor in idle)
+        bench.executors.tick(executors.clock() + 60)
+        assert [executor.child.dying for executor in idle] == [False, True, False, True, False]
+
+
 @on_loop
 async def test_an_executor_cannot_pull_the_blobs_of_another_clients_graph():
     def steal(graph, blob):

@@ -40,6 +40,7 @@ def describe(
     imported = list(sys.modules)
     cleared = module_caches.cleared(_own_with_submodules(len(imported), imported[-1]))
     named: dict[str, Any] = {"client": client, "cleared": cleared, "heirs": heirs.in_script()}
+    named["packages"] = _packages(len(imported), imported[-1])
     if not address.startswith(("127.", "[::1]", "localhost:")):
         return Environment((), cwd, digest, settings=captured, **named)
     candidates, order = _search_path(tuple(sys.path), cwd)
@@ -47,6 +48,12 @@ def describe(
     homes = _homes(order)
     named |= {"homes": homes, "edition": editions.current() if editions and (own or homes) else ""}
     return Environment(own, cwd, digest, order if own else (), captured, **named)
+
+
+@functools.lru_cache(maxsize=1)
+def _packages(_count: int, _last: str) -> str:
+    names = (name for name in list(sys.modules) if type(name) is str and name.isidentifier())
+    return " ".join(name for name in names if name not in sys.stdlib_module_names)
 
 
 def _homes(order: tuple[str, ...]) -> tuple[tuple[str, str], ...]:

@@ -36,6 +36,7 @@ class Environment(msgspec.Struct, array_like=True, frozen=True):
     cleared: tuple[tuple[str, str, int], ...] = ()  # cached functions: see ``module_caches``
     heirs: tuple[tuple[str, str, tuple[str, ...]], ...] = ()  # see ``values.heirs``
     unfinished: tuple[Unfinished, ...] = ()
+    packages: str = ""  # that the client has imported, with spaces between: see ``worker.warming``
 
 
 def pack_preamble(recipes_preamble: bytes, environment: Environment) -> bytes:

@@ -19,7 +19,7 @@ from typing import Final
 from tidegraph.graph.recipes.environment import Environment
 from tidegraph.graph.recipes.sources import Version, version_of
 
-_SITES: Final = tuple(f"{x}/" for x in (*site.getsitepackages(), site.getusersitepackages()))
+SITES: Final = tuple(f"{x}/" for x in (*site.getsitepackages(), site.getusersitepackages()))
 _FIXED: Final = f"{sysconfig.get_path('stdlib')}/", f"{Path(__file__).parents[2]}/"
 _MOST_SKEW_SECONDS: Final = 3600.0  # a file from further ahead shows that our own clock is wrong
 
@@ -32,7 +32,7 @@ class Edits:
         self._searched = tuple(f"{os.path.abspath(folder)}/" for folder in sys.path)
         self._names: set[str] = set()
         self._files: dict[str, dict[str, Version]] = {}  # by folder of libraries, or "" for none
-        self._sites = {folder: version_of(folder) for folder in _SITES}
+        self._sites = {folder: version_of(folder) for folder in SITES}
 
     def look(self, environment: Environment | None = None, age: float = -math.inf) -> None:
         """Note what has been imported since. Raises if some of it is newer than this graph.
@@ -44,7 +44,7 @@ class Edits:
         if environment and not os.access(environment.edition, os.W_OK):
             watched += tuple(f"{folder}/" for folder in environment.paths)
         for file in self._new_files():
-            folder = next(filter(file.startswith, _SITES), "")
+            folder = next(filter(file.startswith, SITES), "")
             if folder or (file.startswith(watched) and not file.startswith(_FIXED)):
                 version = version_of(file)
                 if file.startswith(self._searched):  # see ``modules`` for the others

@@ -172,7 +172,7 @@ def _compile(description: bytes) -> bytes:
     if module.partition(".")[0] != "numbagg" or ".test" in module:
         raise ValueError(f"{module} has no kernels")
     owner = getattr(importlib.import_module(module), name)
-    args, named = _decoded(args), {key: _decoded(item) for key, item in named.items()}
+    args, named = decoded(args), {key: decoded(item) for key, item in named.items()}
     if _describe(owner, args, named) != description:
         raise ValueError("the executor has other libraries or settings")
     code: _Code = {}
@@ -192,8 +192,8 @@ def _describe(owner: Any, args: tuple[Any, ...], named: dict[str, Any]) -> bytes
         [
             owner.__module__,
             owner.__name__,
-            _encoded(args),
-            {key: _encoded(item) for key, item in named.items()},
+            encoded(args),
+            {key: encoded(item) for key, item in named.items()},
             [function.co_code.hex(), os.stat(function.co_filename).st_mtime_ns],
             [sys.version, numba.__version__, numbagg.__version__, sys.modules["numpy"].__version__],
             sorted(numbagg.decorators._FASTMATH or ()),
@@ -203,33 +203,43 @@ def _describe(owner: Any, args: tuple[Any, ...], named: dict[str, Any]) -> bytes
     ).encode()
 
 
-def _encoded(item: Any) -> Any:
+def encoded(item: Any) -> Any:
     """As JSON, since the compiler must not unpickle what an executor says."""
     import numba
     import numpy as np
 
     if isinstance(item, tuple):
-        return list(map(_encoded, item))
+        return list(map(encoded, item))
     if isinstance(item, numba.core.typing.Signature):
-        return {"signature": _encoded((item.return_type, *item.args))}
+        return {"signature": encoded((item.return_type, *item.args))}
     if isinstance(item, numba.types.Array):
-        return {"array": [str(item.dtype), item.ndim, item.layout]}
+        return {"array": [str(item.dtype), item.ndim, item.layout, not item.mutable]}
+    if isinstance(item, numba.types.BaseAnonymousTuple):
+        return {"tuple": encoded(tuple(item.types))}
+    if isinstance(item, numba.types.Omitted):
+        return {"omitted": encoded(item.value)}
     if isinstance(item, numba.types.Type):
         return {"number": str(item)}
     return {"dtype": item.str} if isinstance(item, np.dtype) else item
 
 
-def _decoded(item: Any) -> Any:
+def decoded(item: Any) -> Any:
     import numba
     import numpy as np
 
     match item:
         case list():
-            return tuple(map(_decoded, item))
+            return tuple(map(decoded, item))
         case {"signature": parts}:
-            return numba.core.typing.signature(*_decoded(parts))
-        case {"array": [number, dimensions, layout]}:
-            return numba.types.Array(_decoded({"number": number}), dimensions, layout)
+            return numba.core.typing.signature(*decoded(parts))
+        case {"array": [number, dimensions, layout, read_only]}:
+            return numba.types.Array(decoded({"number": number}), dimensions, layout, read_only)
+        case {"tuple": parts}:
+            return numba.types.Tuple(decoded(parts))
+        case {"omitted": value}:
+            return numba.types.Omitted(decoded(value))
+        case {"number": "none" | "unicode_type" as name}:
+            return getattr(numba.types, name)
         case {"number": name}:
             return numba.from_dtype(np.dtype(name))
         case {"dtype": name}:

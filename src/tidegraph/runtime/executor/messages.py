@@ -126,15 +126,29 @@ class WantSegment(Record):
     segment: int
 
 
+class Compiled(NamedTuple):
+    """One of an installed library's numba functions, and its arguments' types as JSON."""
+
+    module: str
+    name: str
+    types: str
+
+
 class Imported(Record):
-    """Tasks have imported these, of the ``libraries.PRELOADABLE``."""
+    libraries: list[str]  # all that it has, of the ``libraries.PRELOADABLE``
+    modules: list[str] = []  # installed ones, since the last such message
+    compiled: list[Compiled] = []
 
-    libraries: list[str]
+
+class WarmUp(Record):
+    """Repeat what another executor has ``Imported``. See ``warming``."""
+
+    modules: list[str]
+    compiled: list[Compiled]
 
 
-ToExecutor = (
-    Attached | OpenGraph | CloseGraph | Batch | Blob | Granted | Rest | FileNewsHeard | SetAside
-)
+_Order = OpenGraph | CloseGraph | Batch | Rest | SetAside | WarmUp
+ToExecutor = _Order | Attached | Blob | Granted | FileNewsHeard
 Request = WantBlob | WantDraw | WantKernel | WantSegment | CacheWrites
 FromExecutor = Ready | Raised | Request | FileNews | Printed | Imported
 

@@ -262,6 +262,7 @@ class ModuleSwitcher:
             fences=None,
             classes=(),
             heirs=(),
+            packages="",
             cleared=reloads(environment.cleared),
         )
         modules = self._recent.pop(environment, None)

@@ -20,7 +20,7 @@ from tidegraph.protocol.names import NONE_SIZE, client_of, fencing_token
 from tidegraph.protocol.wire import CacheWrites
 from tidegraph.runtime import half_files
 from tidegraph.runtime.confinement import refusals
-from tidegraph.runtime.executor import heap, libraries
+from tidegraph.runtime.executor import heap
 from tidegraph.runtime.executor.absent_arrays import AbsentArrays
 from tidegraph.runtime.executor.begun import BegunFiles
 from tidegraph.runtime.executor.channel import Channel
@@ -44,7 +44,6 @@ from tidegraph.runtime.executor.messages import (
     Batch,
     Blob,
     CloseGraph,
-    Imported,
     OpenGraph,
     Raised,
     Ready,
@@ -53,6 +52,7 @@ from tidegraph.runtime.executor.messages import (
     WantBlob,
     WantDraw,
     WantKernel,
+    WarmUp,
 )
 from tidegraph.runtime.executor.modules import Modules, ModuleSwitcher
 from tidegraph.runtime.executor.notices import BRIEF_SECONDS, notices
@@ -61,6 +61,7 @@ from tidegraph.runtime.executor.printing import Allowance, Printer
 from tidegraph.runtime.executor.read_ahead import ReadAhead
 from tidegraph.runtime.executor.selecting import SHARED_FROM, Selecting
 from tidegraph.runtime.executor.settings import Settings
+from tidegraph.runtime.executor.warming import Warmth
 from tidegraph.runtime.executor.whole_chunks import WholeChunks
 from tidegraph.values import (
     Parts,
@@ -129,7 +130,7 @@ class Runner:
         )
 
     def serve(self) -> None:
-        channel, modules = self._channel, len(sys.modules)
+        channel, warmth = self._channel, Warmth()
         channel.send(Ready())
         while True:
             message, self._handed.descriptors = channel.receive()
@@ -144,15 +145,15 @@ class Runner:
                 if self._gathered:
                     self._forget_bundles(message)
                 self.printer.flush()
-                if len(sys.modules) > modules:
-                    modules = len(sys.modules)
-                    channel.send(Imported(libraries.imported()))
+                if news := warmth.news():
+                    channel.send(news)
                 if failure is None:
                     channel.ring()
                 else:
                     channel.send(Raised(failure))
             elif type(message) is OpenGraph:
-                if self._assignment and not self._outdated and edits.outdated():
+                has_imported = self._assignment or warmth.is_warmed
+                if has_imported and not self._outdated and edits.outdated():
                     return  # before its batch has begun, so no task is blamed
                 self._graphs[message.graph] = _Graph(message.graph, message.preamble)
             elif type(message) is CloseGraph:
@@ -167,6 +168,11 @@ class Runner:
                 self._gathered.clear()
                 gc.collect(1)
                 heap.trim()
+            elif type(message) is WarmUp:
+                if not warmth.warm_up(message):
+                    return
+                if news := warmth.news():
+                    channel.send(news)
             elif type(message) is SetAside:
                 for file in message.files:
                     half_files.set_aside(file)

@@ -8,6 +8,7 @@ from the pool, which all slots share. The worker's core knows nothing of this.
 """
 
 import asyncio
+import contextlib
 import functools
 import os
 from collections.abc import Callable, Coroutine, Iterable
@@ -18,7 +19,7 @@ import msgspec
 
 from tidegraph.protocol.begun import LONGEST_PATH, Event, FileNews, FileNewsHeard, Run, SetAside
 from tidegraph.protocol.names import Record, client_of
-from tidegraph.protocol.wire import CacheWrites, Draw, Printed
+from tidegraph.protocol.wire import CacheWrites, Draw, Preamble, Printed
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.journal import Journal, clock
 from tidegraph.runtime.executor.messages import (
@@ -51,10 +52,14 @@ from tidegraph.runtime.worker.handover import Handover
 from tidegraph.runtime.worker.kernels import Kernels
 from tidegraph.runtime.worker.memory import inherited_bytes, private_bytes
 from tidegraph.runtime.worker.subprocesses import Census, Subprocesses
+from tidegraph.runtime.worker.warming import Script
 from tidegraph.values.segments import HUGE, Segment, SegmentPool, Stored
 
 NO_CLIENT: Final = -1
 """The client of an executor that has run nothing yet."""
+
+NEXT_SCRIPT: Final = -2
+"""That of one which has been warmed for it. See ``warming``."""
 
 MOST_IDLE: Final = 64
 """For each slot. Or fewer, if the worker is short of descriptors."""
@@ -68,15 +73,15 @@ _PRINTS: Final = 20_000, 2000  # at once, and then each second
 _STREAMS: Final = frozenset({"stdout", "stderr", "warning"})
 _REST_SECONDS: Final = 0.25
 _STALE_SECONDS: Final = 2.0
+_WARM_SECONDS: Final = 1800.0  # for which executors wait for a user's next script
+_MOST_WARM: Final = 4  # for each slot
 _DISUSED_SECONDS: Final = 5.0
 _MOST_DISUSED: Final = 2  # for each slot, of those that are smaller than the next
 _CHEAP_BELOW: Final = 100_000_000  # a larger one has probably imported or compiled a lot
 _IDLE_SIZE_SECONDS: Final = 1.0  # for which a resting executor's size is taken not to change
 _MEASURE_SECONDS: Final = 2.0  # for a busy executor, since the worker stands still meanwhile
 _MEASURE_BELOW: Final = 512 << 20  # in a larger process it takes too long, and changes little
-_ORPHANS_SHARE: Final = (
-    0.1  # of the memory limit: what an executor's subprocesses may keep after it
-)
+_ORPHANS_SHARE: Final = 0.1  # of the limit: what an executor's subprocesses may keep after it
 
 _decode: Final = msgspec.msgpack.Decoder(FromExecutor).decode
 
@@ -102,8 +107,9 @@ class Executor:
         self.worked_at = self.measured_at = clock()
         self.resting = True
         self.ready = False  # it has started, so its end is not the machine's fault
-        self._is_busy = False
+        self.is_busy = False
         self.used = False  # a batch has ended
+        self.warmed_after: Script | None = None
         self.awaits_blob = False
         self.subprocesses = Subprocesses()
         self._answered = 0  # how much it must have read before it can ask again
@@ -134,7 +140,7 @@ class Executor:
         self.child.send(pack(self._encoder, message))
 
     def send_batch(self, batch: Batch) -> None:
-        self.graph, self._is_busy = batch.graph, True
+        self.graph, self.is_busy = batch.graph, True
         if heirs := self._pool.blobs.files.heirs.get(batch.graph):
             batch = msgspec.structs.replace(batch, heirs=[*heirs.intersection(batch.assignments)])
         packed = pack(self._encoder, batch)
@@ -154,7 +160,7 @@ class Executor:
     def end_batch(self) -> None:
         self.handover.end_batch()
         self.worked_at, self.resting, self.used = clock(), False, True
-        self._is_busy = False
+        self.is_busy = False
 
     def rest_if_due(self, now: float) -> None:
         if not self.resting and now - self.worked_at > _REST_SECONDS:
@@ -168,7 +174,7 @@ class Executor:
         resident = private_bytes(self.child.pid)
         if self._inherited is None:  # not before the fork, for which the server may import a lot
             self._inherited = min(resident, self._pool.server.private_bytes())
-        is_active = self._is_busy or not self.resting
+        is_active = self.is_busy or not self.resting
         others = self._pool.descendants.bytes_of(self.child.pid, may_have_more=is_active)
         return max(resident - self._inherited, 0) + others
 
@@ -209,7 +215,7 @@ class Executor:
         elif isinstance(message, Ready):
             self.ready = True
         elif isinstance(message, Imported):
-            self._pool.server.note_imports(message.libraries)
+            self._pool.note_imports(self, message)
         elif isinstance(message, WantSegment):
             granted = pack(self._encoder, Granted())
             self._send_with(granted, self.handover.more(self.client, message.segment))
@@ -344,7 +350,9 @@ class ExecutorPool:
         self.segments = segments
         self.blobs = blobs
         self.printed = printed
-        self.server = ForkServer(memory_limit >= PRELOAD_FROM and policy.can_work_apart, popular)
+        self._has_room = memory_limit >= PRELOAD_FROM
+        self._scripts: dict[int, Script] = {}  # by client
+        self.server = ForkServer(self._has_room and policy.can_work_apart, popular)
         self.kernels = Kernels(spill_dir, lambda: self.start.policy)
         self.closed = False
         self.hopeless = False  # none will start, so the worker is leaving
@@ -357,7 +365,7 @@ class ExecutorPool:
 
     def take(self, client: int, holder: Holder) -> Executor:
         """An executor that has served this client or nobody. Raises ``OSError`` if none starts."""
-        if (executor := self._take_idle(client)) is None:
+        if (executor := self._take_idle(client) or self._take_warm(client)) is None:
             if client != NO_CLIENT:
                 self.server.expect(client, any(other.has_graphs for other in self._living))
             executor = self._take_idle(NO_CLIENT)
@@ -373,6 +381,17 @@ class ExecutorPool:
             self._living.add(executor)
         executor.client, executor.holder = client, holder
         return executor
+
+    def meet(self, preamble: Preamble) -> None:
+        if self._has_room and (client := client_of(preamble.graph)) not in self._scripts:
+            self._scripts[client] = Script(preamble)
+
+    def note_imports(self, executor: Executor, news: Imported) -> None:
+        self.server.note_imports(news.libraries)
+        if script := self._scripts.get(executor.client):
+            script.note(news)
+        elif executor.client == NEXT_SCRIPT:
+            executor.end_batch()  # so it rests, and is measured
 
     def put_back(self, executor: Executor) -> None:
         executor.holder = self
@@ -411,11 +430,37 @@ class ExecutorPool:
 
     def retire(self, client: int) -> None:
         """The client has ended, and so have all its graphs."""
-        for executor in self._living:
-            if executor.client == client:
-                executor.retired = True
+        own = [executor for executor in self._living if executor.client == client]
+        for executor in own:
+            executor.retired = True
         while idle := self._take_idle(client):
             idle.child.kill()
+        if script := self._scripts.pop(client, None):
+            busy = sum(e.is_busy or not e.resting for e in self._living if not e.retired)
+            with contextlib.suppress(OSError):
+                self._warm(script, min(len(own), self._slots - busy))
+
+    def _warm(self, script: Script, count: int) -> None:
+        if count <= 0 or self.closed or not (order := script.warm_up()):
+            return
+        self.server.expect(NEXT_SCRIPT, crowded=False)
+        for _ in range(count):
+            self._living.add(executor := Executor(self, self))
+            executor.client, executor.warmed_after = NEXT_SCRIPT, script
+            executor.used = True  # so if an import hangs or crashes, no task is held up or blamed
+            executor.send(order)
+            self.put_back(executor)
+
+    def _take_warm(self, client: int) -> Executor | None:
+        if script := self._scripts.get(client):
+            for executor in self._idle:  # the oldest first, which is likeliest to be ready
+                earlier = executor.warmed_after
+                if earlier and script.may_follow(earlier) and not executor.child.dying:
+                    self._idle.remove(executor)
+                    script.inherit(earlier)
+                    executor.warmed_after = None
+                    return executor
+        return None
 
     def retire_all(self) -> None:
         """There is more to hide from tasks than there was when these executors were confined."""
@@ -461,7 +506,12 @@ class ExecutorPool:
 
     def _end_disused(self, now: float) -> None:
         """A small one is soon replaced, so few are kept, and rather one each for many clients."""
-        disused = [e for e in self._idle if now - e.worked_at > _DISUSED_SECONDS]
+        warm = [e for e in reversed(self._idle) if e.warmed_after]
+        for newer, executor in enumerate(warm):
+            if newer >= _MOST_WARM * self._slots or now - executor.worked_at > _WARM_SECONDS:
+                self._evict(executor)
+        since = now - _DISUSED_SECONDS
+        disused = [e for e in self._idle if e.worked_at < since and not e.warmed_after]
         if len(disused) > (most := _MOST_DISUSED * self._slots):
             latest = set({e.client: e for e in self._idle}.values())
             cheap = [e for e in disused if e.idle_bytes(now) < _CHEAP_BELOW]

@@ -246,6 +246,7 @@ class Incarnation:
         match message:
             case wire.Preamble():
                 self._dropped.discard(message.graph)
+                self._executors.meet(message)
                 self._graphs.setdefault(message.graph, Graph(message)).late |= message.late
             case wire.Synced():
                 self._dialer.mark = message.mark

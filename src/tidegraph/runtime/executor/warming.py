@@ -1,0 +1,72 @@
+"""Say what installed code tasks have imported and compiled, and repeat that in a new executor.
+
+Only names pass from one to the other, so it gets nothing that a script has made or changed.
+``runtime.worker.warming`` decides when, and for whom.
+"""
+
+import contextlib
+import importlib
+import json
+import sys
+import time
+from collections.abc import Iterator
+from types import ModuleType
+from typing import Any
+
+from tidegraph.graph.recipes.library_hooks import Hook, Hooks
+from tidegraph.runtime.executor import kernels, libraries
+from tidegraph.runtime.executor.edits import SITES, edits
+from tidegraph.runtime.executor.messages import Compiled, Imported, WarmUp
+
+
+class Warmth:
+    def __init__(self) -> None:
+        self.is_warmed = False
+        self._count = len(sys.modules)
+        self._compiled: list[tuple[Any, tuple[Any, ...]]] = []  # functions, with their types
+        hooks: dict[str, Hook] = {"_DispatcherBase.add_overload": self._note}
+        Hooks({"numba.core.dispatcher": hooks}, everywhere=False).activate(True)
+
+    def news(self) -> Imported | None:
+        """Since the last call."""
+        before, self._count = self._count, len(sys.modules)
+        if self._count <= before and not self._compiled:
+            return None
+        modules = list(filter(_is_installed, list(sys.modules)[before:]))
+        return Imported(libraries.imported(), modules, list(self._described()))
+
+    def warm_up(self, order: WarmUp) -> bool:
+        """False if a library was upgraded meanwhile. Other errors are left for a task to meet."""
+        self.is_warmed, began = True, time.monotonic()
+        for module in order.modules:
+            with contextlib.suppress(Exception):
+                importlib.import_module(module)
+        for module, name, types in order.compiled:
+            with contextlib.suppress(Exception):
+                vars(sys.modules[module])[name].compile(kernels.decoded(json.loads(types)))
+        try:
+            edits.look(age=time.monotonic() - began)
+        except ImportError:
+            return False
+        return True
+
+    def _note(self, original: Any, function: Any, result: Any) -> Any:
+        self._compiled.append((function, tuple(result.signature.args)))
+        return original(function, result)
+
+    def _described(self) -> Iterator[Compiled]:
+        compiled, self._compiled = self._compiled, []
+        for function, types in compiled:
+            with contextlib.suppress(Exception):  # it has no name, or takes more than arrays
+                module, name = function.__module__, function.__name__
+                if _is_installed(module) and vars(sys.modules[module])[name] is function:
+                    text = json.dumps(kernels.encoded(types))
+                    if kernels.decoded(json.loads(text)) == types:
+                        yield Compiled(module, name, text)
+
+
+def _is_installed(name: str) -> bool:
+    module = sys.modules.get(name)
+    if type(module) is not ModuleType or vars(module).get("__name__") != name:
+        return False
+    return str(vars(module).get("__file__")).startswith(SITES) and not name.endswith("__main__")
