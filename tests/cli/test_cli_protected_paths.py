@@ -161,6 +161,19 @@ def test_preloading_reads_no_hidden_file_for_a_task(tmp_path, monkeypatch):
         assert lab.attack(look) == (1, 0)
 
 
+def test_a_library_with_cached_kernels_is_preloaded_for_confined_tasks(tmp_path):
+    pytest.importorskip("flox")
+
+    def reduce():
+        import sys
+
+        return sys.modules["flox"].groupby_reduce([1, 2, 4], [0, 1, 0], func="sum")[0].tolist()
+
+    with started(tmp_path, "--memory-limit=2GB") as lab:
+        with_preloading(lab, "flox")
+        assert lab.attack(reduce) == [5, 2]
+
+
 def test_the_compiler_of_kernels_writes_no_hidden_file_for_a_task(tmp_path, monkeypatch):
     """A setting has numba write a file as it exits."""
     secret = secret_in(tmp_path / "hidden")

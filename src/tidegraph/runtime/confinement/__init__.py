@@ -129,9 +129,13 @@ def confine(policy: Policy) -> Policy:
         landlock.enter(policy.landlock, ["/"])
     if policy.filter_calls:
         privileges.filter_calls()
+    _name_cache(policy)
+    return policy
+
+
+def _name_cache(policy: Policy) -> None:
     if policy.cache and not policy.can_write(os.getenv("XDG_CACHE_HOME", "")):
         os.environ["XDG_CACHE_HOME"] = policy.cache
-    return policy
 
 
 def apart(policy: Policy, work: Callable[[], None]) -> None:
@@ -143,6 +147,7 @@ def apart(policy: Policy, work: Callable[[], None]) -> None:
     if not policy.protects_paths:
         work()
         return
+    _name_cache(policy)  # which a library may note for later
     done = threading.Event()
 
     def confined() -> None:

@@ -6,7 +6,7 @@ import importlib
 import os
 import random
 import sys
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from typing import Any, Final
 
 PRELOADABLE: Final = (
@@ -54,8 +54,8 @@ def preload(names: Collection[str]) -> None:
     ours = _ARROW_ALLOCATOR not in os.environ
     os.environ.setdefault(_ARROW_ALLOCATOR, "background_thread:false")
     for name in PRELOADABLE:
-        if name in names:
-            with contextlib.suppress(Exception):  # a task that needs it will get the error
+        if name in names:  # if it fails, a task that needs it will get the error
+            with contextlib.suppress(Exception), _without_numbas_files():
                 importlib.import_module(name)
     if "numbagg" in sys.modules:
         with contextlib.suppress(Exception):  # what numba does before its first kernel
@@ -67,6 +67,25 @@ def preload(names: Collection[str]) -> None:
     if numpy_random := sys.modules.get("numpy.random"):
         kinds += (numpy_random.BitGenerator,)
     _generators.extend(found for found in gc.get_objects() if issubclass(type(found), kinds))
+
+
+@contextlib.contextmanager
+def _without_numbas_files() -> Iterator[None]:
+    """Tasks can write numba's cache, so this process must not read it, and cannot write it.
+
+    But numba tries that as a cached function is defined, and flox could then not be imported.
+    """
+    with contextlib.ExitStack() as stack:
+        if caching := sys.modules.get("numba.core.caching"):
+            for owner, name in (
+                (caching.UserProvidedCacheLocator, "ensure_cache_path"),
+                (caching.UserWideCacheLocator, "ensure_cache_path"),
+                (caching.Cache, "_load_overload"),
+                (caching.Cache, "_save_overload"),
+            ):
+                stack.callback(setattr, owner, name, getattr(owner, name))
+                setattr(owner, name, lambda *_: None)
+        yield
 
 
 def reseed() -> None:
