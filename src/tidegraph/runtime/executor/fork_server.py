@@ -11,6 +11,7 @@ import signal
 import socket
 import sys
 import time
+from pathlib import Path
 from typing import Final, NoReturn
 
 import msgspec
@@ -24,6 +25,7 @@ from tidegraph.runtime.executor.edits import edits
 from tidegraph.runtime.executor.messages import Descriptors, Start
 
 SET_PARENT_DEATH_SIGNAL: Final = 1
+_COLLAPSE: Final = 25  # for ``madvise``, from Linux 6.1
 _MOST_REQUEST_BYTES: Final = 1 << 17
 
 
@@ -39,7 +41,19 @@ def preload(names: frozenset[str], policy: confinement.Policy | None = None) -> 
         os._exit(1)
     edits.look()
     gc.freeze()  # or each executor's first collection would copy every page that they share
+    if names:
+        _gather_into_huge_pages()
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+
+
+def _gather_into_huge_pages() -> None:
+    """Each fork and exit then has half as much of the page tables to go through."""
+    advise = ctypes.CDLL(None).madvise
+    for line in Path("/proc/self/maps").read_bytes().splitlines():
+        span, rights, _, _, inode, *_ = line.split()
+        if rights == b"rw-p" and inode == b"0":
+            start, end = (int(address, 16) for address in span.split(b"-"))
+            advise(ctypes.c_void_p(start), ctypes.c_size_t(end - start), _COLLAPSE)
 
 
 def main() -> NoReturn:
