@@ -10,14 +10,17 @@ import tempfile
 import time
 from pathlib import Path
 
+import dask
 import dask.array as da
+import dask.dataframe as dd
 import pytest
+import xarray as xr
 
 from chaos import attacks
 from chaos.analyst import connect
 from tests.cli.test_cli_confinement import call, skip_unless_confinable, started
 from tests.support.waiting import eventually
-from tidegraph import TaskError
+from tidegraph import GraphError, TaskError
 
 
 @pytest.fixture(scope="module")
@@ -50,6 +53,42 @@ def test_declared_folders_can_be_used(lab, outside):
         twos = da.from_zarr(outside / "inputs/ones.zarr") * 2
         ada.compute(twos.to_zarr(outside / "outputs/twos.zarr", compute=False))
     assert da.from_zarr(outside / "outputs/twos.zarr").sum().compute(scheduler="sync") == 8
+
+
+def dataset(values):
+    return xr.Dataset({"v": ("x", values)})
+
+
+OVERWRITES = {
+    "array": lambda values, path: values.to_zarr(path, overwrite=True),
+    "dataset": lambda values, path: dataset(values).to_zarr(path, mode="w"),
+    "lazy": lambda values, path: dataset(values).to_zarr(path, mode="w", compute=False).compute(),
+    "parquet": lambda values, path: (
+        dd.from_array(values).to_frame("v").to_parquet(path, overwrite=True)
+    ),
+    "stack": lambda values, path: da.to_npy_stack(path, values),
+}
+
+
+def contents(folder):
+    return {path: path.is_file() and path.read_bytes() for path in folder.rglob("*")}
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+@pytest.mark.parametrize("kind", OVERWRITES)
+def test_what_tasks_could_not_write_again_is_not_emptied(lab, outside, kind):
+    write, before = OVERWRITES[kind], {}
+    with dask.config.set(scheduler="sync"):
+        for name in ("other", "inputs", "outputs"):
+            write(da.ones(4, chunks=2), str(outside / name / kind))
+            before[name] = contents(outside / name)
+    with lab.client("ada") as ada, dask.config.set(scheduler=ada.get):
+        for name in ("other", "inputs"):
+            with pytest.raises(GraphError, match=r"left as it is.*--data"):
+                write(da.arange(6, chunks=2), str(outside / name / kind))
+            assert contents(outside / name) == before[name]
+        write(da.arange(6, chunks=2), str(outside / "outputs" / kind))
+    assert contents(outside / "outputs") != before["outputs"]
 
 
 @pytest.mark.parametrize("name", ["other", "hidden"])

@@ -279,6 +279,7 @@ def _to_parquet(original: Any, *args: Any, **kwargs: Any) -> Any:
     path = stringify_path(given["path"])
     address = addresses.of(str(path), None if isinstance(own, str) else own)
     scheduler = (given["compute_kwargs"] or {}).get("scheduler") if given["compute"] else None
+    is_refilled = given["overwrite"] and (scheduler is None or is_scheduler(scheduler))
     if given["overwrite"] and is_scheduler(scheduler):
         _refuse_before_emptying(path, own, given["storage_options"], given["compute"])
     is_foreseen = given["overwrite"] and not (given["name_function"] or given["partition_on"])
@@ -287,7 +288,12 @@ def _to_parquet(original: Any, *args: Any, **kwargs: Any) -> Any:
     parts = [f"{address}/{name}" for name in (*map(appends.usual_name, range(count)), *summaries)]
     # Other clusters see a claim beside the folder, which lasts when that is removed.
     with holding(
-        [address], [address], for_graph=given["compute"], writes=parts, empties=given["overwrite"]
+        [address],
+        [address],
+        for_graph=given["compute"],
+        writes=parts,
+        empties=given["overwrite"],
+        is_refilled=is_refilled,
     ):
         return original(*bound.args, **bound.kwargs)
 
@@ -337,7 +343,16 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
     for_graph = given["compute"] and is_lazy
     _saving_zarr.set((top, trees == [top]))
     own_writes.is_adding.set(not is_new or given.get("append_dim") is not None)
-    turn = holding(trees=trees, store=top, for_graph=for_graph, writes=writes, empties=empties)
+    scheduler = (given.get("chunkmanager_store_kwargs") or {}).get("scheduler")
+    is_refilled = empties and is_lazy and (scheduler is None or is_scheduler(scheduler))
+    turn = holding(
+        trees=trees,
+        store=top,
+        for_graph=for_graph,
+        writes=writes,
+        empties=empties,
+        is_refilled=is_refilled,
+    )
     with turn, zarr_appends.watching():
         result = original(*args, **kwargs)
     if is_lazy and addresses.is_local(root):
@@ -367,7 +382,12 @@ def _array_to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
     empties = bool(kwargs.get("overwrite") or given.get("overwrite") or kwargs.get("mode") == "w")
     writes = [f"{root}/zarr.json", *[root] * (empties and given["compute"])]
     with holding(
-        trees=[root], store=top, for_graph=given["compute"], writes=writes, empties=empties
+        trees=[root],
+        store=top,
+        for_graph=given["compute"],
+        writes=writes,
+        empties=empties,
+        is_refilled=empties,
     ):
         return original(*args, **kwargs)
 
@@ -379,7 +399,8 @@ def _to_npy_stack(original: Any, dirname: Any, *args: Any, **kwargs: Any) -> Any
     fenced = types.FunctionType(
         original.__code__, names, None, original.__defaults__, original.__closure__
     )
-    with holding(trees=[root := os.path.realpath(dirname)], store=root, for_graph=True):
+    root = os.path.realpath(dirname)
+    with holding(trees=[root], store=root, for_graph=True, is_refilled=True):
         return fenced(dirname, *args, **kwargs)
 
 

@@ -3,12 +3,12 @@
 import contextlib
 import functools
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import dask.config
 
-from tidegraph.client import current
+from tidegraph.client import current, overwriting
 from tidegraph.client.connection import Connection, Patience
 from tidegraph.client.turns import SessionTurns
 from tidegraph.errors import ClusterError, GraphLost, SchedulerUnavailable, TargetInDoubt
@@ -21,19 +21,20 @@ from tidegraph.protocol.turns import Caution
 @interrupts.contextmanager
 def holding(
     files: Iterable[str] = (),
-    trees: Iterable[str] = (),
+    trees: Sequence[str] = (),
     *,
     store: str | None = None,
     for_graph: bool = False,
     writes: Iterable[str] = (),
     empties: bool = False,
+    is_refilled: bool = False,
 ) -> Iterator[Caution]:
     """Have a turn at these addresses while a library changes them, before there is any graph.
 
     Unless the block is going to wait for a graph too, it can do without the scheduler.
     The trees may be in a ``store``. Its fence goes beside it, to last when it is emptied.
     The call itself ``writes`` some addresses there. If it ``empties`` the trees, those are all
-    that it or its graph is going to fill.
+    that it or its graph is going to fill. What ``is_refilled`` by tasks must be within their reach.
     """
     claims = Claims()
     interrupts.on_failure(claims.close)
@@ -64,6 +65,8 @@ def holding(
         roots = [store] if store else list(claims.addresses)
         require = functools.partial(_require, claims)
         with claims.enclosing(), own_writes.under(claims, require, roots):
+            if is_refilled and client and (is_default or not for_graph):
+                overwriting.require_writable(client, trees, waits=for_graph, removes=empties)
             yield claims.caution
         if not (for_graph and is_default):  # or else it was checked when the graph had its turn
             if isinstance(claims.scheduler, SessionTurns):

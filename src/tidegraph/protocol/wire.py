@@ -100,6 +100,9 @@ class Preloaded(Record):
     libraries: list[str]
 
 
+NOT_CONFINED: Final = "do all that the worker can (confinement is off)"
+
+
 class Unconfined(Record):
     """What a worker's tasks can do that confinement should prevent. Each follows "tasks can"."""
 

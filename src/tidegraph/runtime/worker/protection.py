@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from tidegraph.net.auth import issuing
 from tidegraph.net.auth.clusterfile import aliases_list, issued_list, private_folder
-from tidegraph.protocol.wire import Welcome
+from tidegraph.protocol.wire import NOT_CONFINED, Welcome
 from tidegraph.runtime.confinement import Policy, probe
 from tidegraph.runtime.confinement.paths import is_within, real_path
 from tidegraph.runtime.worker.allowance import allow, busiest, links_among, named
@@ -34,7 +34,7 @@ class Protection:
         self._config = config
         self._real = functools.cache(real_path)  # once, before a task can move a link
         self._storage: set[str] = set()  # every folder of checkpoints that there has been
-        self._allowed, self._gaps = Policy(), ["do all that the worker can (confinement is off)"]
+        self._allowed, self._gaps = Policy(), [NOT_CONFINED]
         self._lists: list[Path] = []  # of issued files
         self._needed: set[str] = set()
         if config.confine:
