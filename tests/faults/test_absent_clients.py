@@ -1,15 +1,18 @@
 """A client that is cut off or asleep is waited for. One that has ended is not."""
 
+import os
 import sys
 import time
 
+import dask
 import dask.array as da
 import pytest
+import xarray as xr
 import zarr
 
 from tests.faults.rig import BRIEF, PATIENCE, Stencil
 from tests.support.waiting import eventually, holds_nothing
-from tidegraph import GraphLost
+from tidegraph import GraphError, GraphLost
 from tidegraph.net import processes
 from tidegraph.net.stream import dialer
 
@@ -136,3 +139,55 @@ def test_an_absent_client_keeps_nobody_from_its_target(rig, elsewhere):
     proxy.heal()
     assert script.process.wait(PATIENCE) == 0
     assert (target[:] == 2).all()
+
+
+_SAVING = """
+import os, sys, time, dask.array as da, tidegraph, xarray as xr
+from tidegraph.net import processes
+processes.own_name = lambda: "another-machine 1"
+client, path, kind = tidegraph.Client(sys.argv[1]), *sys.argv[2:]
+def held(block, block_id):
+    if block_id == (1,):
+        os.makedirs(path + "-begun", exist_ok=True)
+        while not os.path.exists(path + "-go"):
+            time.sleep(0.01)
+    return block
+data = xr.Dataset({"v": ("t", da.ones(4, chunks=2).map_blocks(held, dtype=float))})
+try:
+    data.to_zarr(path, append_dim="t") if kind == "append" else data.to_netcdf(path)
+except tidegraph.GraphLost:
+    sys.exit(3)
+"""
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+@pytest.mark.parametrize("has_rival", [False, True])
+@pytest.mark.parametrize("kind", ["append", "file", "file in place"])
+def test_a_cut_in_mid_write_spoils_nothing(rig, kind, has_rival):
+    def save(value, **how):
+        data = xr.Dataset({"v": ("t", da.full(4, value, chunks=2))})
+        data.to_zarr(path, **how) if kind == "append" else data.to_netcdf(path)
+
+    rig.start(1, BRIEF)
+    proxy, cluster_file = rig.proxied_file()
+    path = str(rig.folder / "target")
+    with dask.config.set(scheduler=rig.client.get):
+        save(0.0)
+        if kind == "file in place":
+            os.link(path, f"{path}-too")
+        script = rig.run_in_background(sys.executable, "-c", _SAVING, cluster_file, path, kind)
+        eventually(lambda: os.path.exists(f"{path}-begun"), PATIENCE)
+        hang_up(rig, proxy)
+        os.mkdir(f"{path}-go")
+        if not has_rival:
+            time.sleep(1.5 * BRIEF)
+        elif kind == "append":  # only its own client can say that an append has finished
+            with pytest.raises(GraphError, match=r"an earlier append .* did not finish"):
+                save(2.0, append_dim="t")
+        else:
+            save(2.0)
+    proxy.heal()
+    status = script.process.wait(PATIENCE)
+    found = xr.load_dataset(path, engine="zarr" if kind == "append" else "netcdf4").v.values
+    assert found.tolist() == ([0] * 4 + [1] * 4 if kind == "append" else [1 + has_rival] * 4)
+    assert status in (0, 3 * has_rival)
