@@ -1,5 +1,6 @@
 """What reads the target of an unfinished write waits for it, or is refused."""
 
+import asyncio
 import contextlib
 import glob
 import os
@@ -11,6 +12,7 @@ import dask
 import dask.array as da
 import dask.dataframe as dd
 import h5py
+import netCDF4
 import numpy as np
 import pandas as pd
 import pyarrow.parquet as pq
@@ -55,7 +57,18 @@ def by_xarray(path):
         return opened.n.item()
 
 
+def by_netcdf4(path):
+    with netCDF4.Dataset(path) as opened:
+        return opened["n"][0].item()
+
+
+async def by_asynchronous_zarr(path):
+    return await (await zarr.api.asynchronous.open_array(store=path)).getitem(0)
+
+
 LIBRARIES = {
+    "netCDF4": ("netcdf", by_netcdf4),
+    "asynchronous zarr": ("zarr", lambda path: asyncio.run(by_asynchronous_zarr(path))),
     "zarr": ("zarr", lambda path: zarr.open_array(path)[0]),
     "xarray": ("netcdf", by_xarray),
     "h5py": ("netcdf", lambda path: h5py.File(path)["n"][0]),

@@ -5,9 +5,11 @@ wrapped, and run under one of the protections of ``graph.writes.skeletons``. The
 without this. It is the previous file, and what a failure leaves behind, that depend on it.
 """
 
+import asyncio
 import contextlib
 import inspect
 import os
+import sys
 import time
 import types
 from collections.abc import Callable, Iterator
@@ -46,10 +48,11 @@ from tidegraph.graph.writes import (
     zarr_layouts,
     zarr_shards,
 )
-from tidegraph.values import foreign
+from tidegraph.values import authors, foreign
 
 _TABULAR: Final = ("csv", "table", "fwf", "json", "parquet", "orc", "hdf")
 _SELECTIONS: Final = ("basic", "orthogonal", "mask", "coordinate", "block")
+_CALLERS_DEPTH: Final = 3  # from a hook, past its wrapper and the function that was diverted
 _GDAL_TRUE: Final = ("true", "yes", "on", "1")
 
 _protected: Final = ContextVar("protected", default=False)  # one saver may call another
@@ -436,6 +439,21 @@ def _selecting(original: Any, array: Any, *args: Any, **kwargs: Any) -> Any:
     return original(array, *args, **kwargs)
 
 
+async def _selecting_later(original: Any, array: Any, *args: Any, **kwargs: Any) -> Any:
+    if not _saving_zarr.get() and (earlier := reads.writers_of_array(array)):
+        await asyncio.to_thread(claims.await_end, earlier)
+    return await original(array, *args, **kwargs)
+
+
+def _naming_netcdf(original: Any, name: Any) -> Any:
+    """``netCDF4.Dataset`` is compiled, but passes its path here. Libraries may hold its lock."""
+    if claims.under_way() and authors.are_analysts(sys._getframe(_CALLERS_DEPTH).f_globals):
+        with contextlib.suppress(GraphError, ValueError):
+            if path := file_targets.local_path(name):
+                claims.await_file(path)
+    return original(name)
+
+
 def _opening_handle(original: Any, own: Any, *args: Any, **kwargs: Any) -> Any:
     is_read = (args[1] if args[1:] else kwargs.get("mode", "r")) == "r"
     if is_read and claims.under_way():
@@ -542,7 +560,12 @@ _hooks: Final = Hooks(
         "pyarrow.dataset": {"dataset": _reading},
         "h5py": {"File.__init__": _opening_handle},
         "rasterio": {"open": _reading},
-        "zarr.core.array": {f"Array.get_{kind}_selection": _selecting for kind in _SELECTIONS},
+        "zarr.core.array": {
+            **{f"Array.get_{kind}_selection": _selecting for kind in _SELECTIONS},
+            **{f"AsyncArray.get_{kind}_selection": _selecting_later for kind in _SELECTIONS},
+            "AsyncArray.getitem": _selecting_later,
+        },
+        "netCDF4.utils": {"_tostr": _naming_netcdf},
         "dask.bag": {"read_text": _reading, "read_avro": _reading},
         "dask.dataframe.dask_expr.io.parquet": {"to_parquet": _to_parquet},
         "dask.array.core": {
