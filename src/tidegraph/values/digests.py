@@ -121,7 +121,10 @@ class _Reader(pickle.Pickler):
 
 
 class _Outward(_Reader):
-    """Sees all but cached properties and some libraries' caches. ``Digest.buffers`` has arrays."""
+    """Sees all but cached properties and some libraries' caches, which are filled but not changed.
+
+    So its ``buffers`` are those libraries' numbers and text, as a whole digest's are arrays.
+    """
 
     def __init__(self, sink: _Sink) -> None:
         super().__init__(sink, reads_arrays=False)
@@ -138,10 +141,16 @@ class _Outward(_Reader):
         if not caches and any(getattr(kind, x) is not getattr(object, x) for x in hooks):
             return NotImplemented
         state: Any = object.__getstate__(obj)
+        parts = state if type(state) is tuple else (state,)
+        items = [item for part in parts for item in (part or {}).items()]
+        self.sink.buffers.update(
+            xxh3_128(marshal.dumps(item, 2)).digest()
+            for item in items
+            if caches and item[1] is not None and type(item[1]) in _ATOMS
+        )
         public = [
             (name, value)
-            for part in (state if type(state) is tuple else (state,))
-            for name, value in (part or {}).items()
+            for name, value in items
             if not (caches and name[:1] == "_")
             or (name in _NO_CACHES and (type(value) is not dict or value))
             if value is not None

@@ -58,6 +58,7 @@ class Global:
         self.holders: Callable[[], object] = lambda: None  # what kept data that may name it holds
         self._is_same: Callable[[Any], bool] = lambda _: False
         self._buffers: set[bytes] = set()
+        self._atoms: set[bytes] = set()
         self._era = 0
 
     def look(self) -> bytes:
@@ -75,8 +76,10 @@ class Global:
             if digest.value is None:
                 self._era += not is_same
             elif digest.value != self.stamp[_ERA:]:
-                before, self._outward = self._outward, digests.Digest(value, outward=True).value
-                is_read = before and before == self._outward and self._buffers <= digest.buffers
+                outward = digests.Digest(value, outward=True)
+                is_filled = self._buffers <= digest.buffers and self._atoms <= outward.buffers
+                is_read = is_filled and self._outward and self._outward == outward.value
+                self._outward, self._atoms = outward.value, outward.buffers
                 self._era += not (is_same and is_read)
             self.size, self._buffers = digest.size, digest.buffers
             self._is_same, self.has_graph = _recogniser(value), digest.has_graph
