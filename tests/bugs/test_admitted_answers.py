@@ -311,10 +311,13 @@ def test_a_modules_helper_sees_its_callers_global(client, tmp_path, monkeypatch)
         expect(client.submit(task).result() == 3, "it took the default")
 
 
-@open_bug("V65: a private attribute of SciPy's objects is taken for a cache")
-def test_a_kept_function_sees_a_private_setting_of_a_large_matrix(client, monkeypatch):
+@pytest.mark.parametrize(
+    "before",
+    [1, pytest.param(None, marks=open_bug("V65: it looks like a cache being filled"))],
+)
+def test_a_kept_function_sees_a_private_setting_of_a_large_matrix(client, monkeypatch, before):
     matrix = pytest.importorskip("scipy.sparse").csr_array(np.ones((800, 500)))
-    matrix._scale = 1
+    matrix._scale = before
     monkeypatch.setitem(script := vars(sys.modules["__main__"]), "MATRIX", matrix)
     kept = client.submit(eval("lambda: lambda: MATRIX._scale", script))
     wait(kept)
@@ -323,7 +326,6 @@ def test_a_kept_function_sees_a_private_setting_of_a_large_matrix(client, monkey
         expect(client.submit(lambda function: function(), kept).result() == 2, "it has an old copy")
 
 
-@open_bug("N39: a library's draw looks the same whether or not its numbers matter")
 def test_a_module_that_seeds_numpy_may_fit_a_model_that_is_not_random(rig, tmp_path, monkeypatch):
     pytest.importorskip("sklearn")
     (module := tmp_path / "code" / "seeded_model.py").parent.mkdir()

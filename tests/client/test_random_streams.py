@@ -127,3 +127,34 @@ def test_whatever_a_module_seeds_is_watched(client, tmp_path, monkeypatch, kind,
             client.gather(futures)
     else:
         assert len(set(client.gather(futures))) == 1
+
+
+@pytest.mark.parametrize("way", ["unused", "used", "used first", "one process"])
+def test_only_a_seed_that_goes_unused_may_be_repeated(client, tmp_path, monkeypatch, way):
+    pytest.importorskip("sklearn")
+    (code := tmp_path / "code").mkdir()
+    (code / "fitting.py").write_text(f"import numpy\nnumpy.random.seed({1000 + len(way)})")
+    monkeypatch.syspath_prepend(code)
+
+    def fit(i, count, draws=False):
+        from sklearn.linear_model import Lasso
+        from sklearn.svm import SVC
+
+        (tmp_path / f"met-{i}").touch()
+        while len(list(tmp_path.glob("met-*"))) < count:
+            time.sleep(0.01)
+        __import__("fitting")
+        Lasso(0.01, selection="random" if way == "used" else "cyclic").fit([[0], [1]], [0, 1])
+        model = SVC().fit([[0], [1]], [0, 1])
+        return np.random.rand() if draws else model.predict([[1]])[0]
+
+    if way == "one process":
+        (serial := np.random.RandomState(1000 + len(way))).randint(2**31 - 1, size=2)
+        assert client.submit(fit, 0, 1, draws=True).result() == serial.rand()
+    elif way == "unused":
+        assert client.gather(client.map(fit, range(6), count=2)) == [1] * 6
+        with refused():
+            client.submit(fit, 0, 1, draws=True).result()
+    else:
+        with refused():
+            client.gather(client.map(fit, range(2), [2, 2], [way == "used first", False]))

@@ -3,12 +3,18 @@
 Compiled code draws from a ``BitGenerator`` unseen, and a module's generator cannot be replaced if
 anything else holds it. So these are looked at when a task ends. If one has moved, and was not
 seeded, the task makes the same claim as for a watched copy: see ``randomness``.
+
+A draw that is known to go unused may be repeated. But it moves a serial run's stream on, so a
+second claim allows either such draws in many processes, or numbers that are used in one.
 """
 
+import contextlib
+import copy
 import functools
 import pickle
 import random
 import sys
+from collections.abc import Callable, Iterator
 from typing import Any, Final
 
 from tidegraph.values import randomness
@@ -16,7 +22,13 @@ from tidegraph.values import randomness
 _BARE: Final = frozenset({"SeedSequence", "MT19937", "PCG64", "PCG64DXSM", "Philox", "SFC64"})
 _USES: Final = ("spawn", "random_raw", "advance", "capsule", "ctypes", "cffi")
 
+SHARED: Final = "shared"
+"""The name of the streams behind ``random.random`` and ``numpy.random.normal``."""
+
 watched: Final[list["Stream"]] = []
+
+share: Callable[[str, bytes], bool] | None = None
+"""Set by an executor. Like ``randomness.claim``, but in the name of all who call it."""
 
 
 class Stream:
@@ -25,10 +37,14 @@ class Stream:
     def __init__(self, source: Any, name: str, scope: str, *, is_modules: bool = False) -> None:
         self.source, self.name, self.is_modules = source, name, is_modules
         self._scope, self.was_refused = scope, False
+        self.after_unused: tuple[Any, ...] | None = None  # the state that such draws led to
+        self._is_first: bool | None = None  # once it has asked
         self.begin()
 
     def begin(self) -> None:
-        self._first = self.last = state_of(self.source)
+        self.last = state_of(self.source)
+        if self._is_first is None:
+            self._first = self.last
         if self.is_modules:
             mark(self.source)
 
@@ -36,18 +52,40 @@ class Stream:
         return bool(state_of(self.source) != self.last)
 
     def settle(self) -> bool:
-        """Gives whether it is still as it began."""
+        """Gives whether none of its numbers has been used."""
         if not self.has_moved():
             if self.is_modules and was_seeded(self.source):  # and put back
                 mark(self.source)
             return True
         self.last = state_of(self.source)
-        if not was_seeded(self.source) and self.last[0] == self._first[0]:
-            claim, state = randomness.claim, self.name.encode() + pickle.dumps(self._first)
-            if not (claim is None or claim(self._scope, state)):
-                self.was_refused = True
-                raise RuntimeError(randomness.REFUSAL)
-        return False
+        claim, is_unused = randomness.claim, self.last == self.after_unused
+        if claim is None or was_seeded(self.source) or self.last[0] != self._first[0]:
+            return False
+        if is_unused and self._is_first is not None:
+            return True
+        state = self.name.encode() + pickle.dumps(self._first)
+        is_first, use = self._is_first or claim(self._scope, state), (self._scope, b"use" + state)
+        if is_unused and (is_first or (share is not None and share(*use))):
+            self._is_first = is_first
+            return True
+        if is_first and (self.name != SHARED or claim(*use)):
+            return False
+        self.was_refused = True
+        raise RuntimeError(randomness.REFUSAL)
+
+
+@contextlib.contextmanager
+def unused_draw() -> Iterator[None]:
+    """The block takes one number from ``numpy.random``, and drops it. Any more count as used."""
+    expected = []
+    for stream in [x for x in watched if x.name == SHARED and is_bare(x.source)]:
+        if state_of(stream.source) in (stream.last, stream.after_unused):
+            (ahead := copy.deepcopy(stream.source)).random_raw()
+            expected.append((stream, state_of(ahead)))
+    yield
+    for stream, state in expected:
+        if state_of(stream.source) == state:
+            stream.after_unused = state
 
 
 def settle() -> None:

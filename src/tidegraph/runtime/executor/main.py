@@ -15,7 +15,7 @@ from tidegraph.graph.recipes import cache_downloads, storage_errors
 from tidegraph.net.spawn import NOWHERE
 from tidegraph.runtime.confinement import confine, refusals
 from tidegraph.runtime.confinement.shelter import Shelter
-from tidegraph.runtime.executor import current, file_uses, kernels, libraries
+from tidegraph.runtime.executor import current, file_uses, kernels, libraries, unused_draws
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.journal import Journal
 from tidegraph.runtime.executor.messages import PID, Descriptors, Start
@@ -84,6 +84,7 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
     runner = Runner(channel, Journal(descriptors.journal), start.epoch)
     current.describe = runner.describe
     makers.running, randomness.claim = runner.running, runner.claim
+    unused_draws.install(runner._claim)
     once.forbid()
     unsent.stand_for_the_script()
     heirs.watch()

@@ -63,7 +63,7 @@ def _replace_generators(module: ModuleType) -> None:
 
 def _watch_the_rest(module: ModuleType) -> None:
     shared = _shared_sources()
-    found = [(x, "shared") for x in shared if streams.was_seeded(x)]
+    found = [(x, streams.SHARED) for x in shared if streams.was_seeded(x)]
     seeded = {id(x) for x, _ in found}
     streams.watched[:] = [x for x in streams.watched if id(x.source) not in seeded]
     known = {*map(id, shared), *(id(x.source) for x in streams.watched)}
