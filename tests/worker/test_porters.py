@@ -3,6 +3,7 @@
 import asyncio
 import os
 import threading
+import tracemalloc
 
 import pytest
 
@@ -125,6 +126,30 @@ async def test_the_loop_does_the_work_when_every_porter_is_out(tls, monkeypatch)
         values = fill(holder)
         fetcher = holder.fetcher(PRIVATE, share_memory=False)
         assert contents(await fetcher.fetch(holder.peer, [*values], 30)) == values
+
+
+@on_loop
+async def test_a_value_that_finds_no_porter_is_not_given_room_twice(monkeypatch):
+    monkeypatch.setattr(porters, "_hire", lambda: threading.main_thread().start())
+    with Holder() as holder:
+        fill(holder, [size := 16 * PIECE_BYTES])
+        fetcher = holder.fetcher(PRIVATE, share_memory=False)
+        tracemalloc.start()
+        try:
+            await fetcher.fetch(holder.peer, [1], 30)
+            assert size < tracemalloc.get_traced_memory()[1] < 1.5 * size
+        finally:
+            tracemalloc.stop()
+
+
+@on_loop
+async def test_a_porters_unforeseen_error_ends_its_connection(monkeypatch):
+    monkeypatch.setattr(porters.Porter, "send", lambda *_: 1 / 0)
+    asyncio.get_running_loop().set_exception_handler(lambda *_: None)
+    with Holder() as holder:
+        fill(holder, [PIECE_BYTES])
+        with pytest.raises(TransferError, match="closed the connection"):
+            await holder.fetcher(PRIVATE, share_memory=False).fetch(holder.peer, [1], 10)
 
 
 @both_ways

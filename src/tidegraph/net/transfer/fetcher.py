@@ -103,6 +103,7 @@ class Arrivals(Generic[V]):
 
     def begin(self, value: int, size: int) -> None:
         """Only the event loop may call this. A porter may then bring the pieces."""
+        self._partial = None  # or two would be held at once
         try:
             self._partial, self._filled = (value, *self._landing.allocate(value, size)), 0
         except (OSError, MemoryError) as error:

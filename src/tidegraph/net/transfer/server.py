@@ -226,6 +226,9 @@ class TransferServer(FrameReader):
                     await self._writable.wait()
         except (OSError, MemoryError):
             self.hang_up()
+        except Exception:
+            self.hang_up()  # on loan, it would not even notice that its peer had gone
+            raise
         self._replying = None
         self._write(self.wrapped(Kind.END))
 
