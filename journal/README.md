@@ -48,6 +48,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [What a Dask user takes for granted: calls, settings and annotations](settings.md)
 - [Writes that cannot be repeated](repeated-writes.md)
 - [Two graphs, one target](two-writers.md)
+- [Overwriting a data set that tasks may not write](overwriting-out-of-reach.md)
 - [Copies that a reader cannot tell from the original](faithful-copies.md)
 - [Inputs that were one memory](origins.md)
 - [Huge pages, and what an executor keeps](huge-pages.md)

@@ -17,3 +17,6 @@ A client that gives up, or closes while cut off, would leave a session that ran 
 
 Not told apart: a client killed behind a tunnel or during the scheduler's outage waits the hour, and one whose firewall resets and then blocks it gets a lease.
 With `--no-state` a client still gives up after a lease of silence, since that mode promises a prompt error when the scheduler's machine goes.
+
+An independent tester cut a client's link inside a Zarr append and two kinds of netCDF save, with a rival and without (`test_a_cut_in_mid_write_spoils_nothing`). The data was right in all six.
+Alone, the call returns. A rival's save wins, and the first call raises `GraphLost`. A rival's append is refused, though the first one's chunks are all there, since only its client removes its record.

@@ -17,3 +17,18 @@ Other parts of the report are mended by [V28](bug-v28-draws-through-the-bits.md)
 **Test.** `test_joblibs_calls_get_the_serial_numbers`, `test_one_that_is_seeded_again_between_calls_is_not_refused`, `tests/bugs/client/watched_generators_refuse_lassocv_and_miss_qmc.py` and `tests/bugs/client/reseeded_generator_and_lda_are_refused.py`. `test_a_generator_may_be_set_back_between_calls` is expected to fail.
 
 **Cost.** joblib's calls that draw from one generator run one at a time, about 12 ms a batch, and the first few are started twice. `get_state` shows the `-0.0`, which `==` takes for `0.0`, but `numpy.testing.assert_equal` does not. A pickle [leaves it out](bug-n58-marked-random-state.md).
+
+## A module's seed, and models that ignore theirs
+
+`SVC.fit` and `Lasso.fit` draw one number from `numpy.random`, and by default never use it. With `np.random.seed` at the top of a module, a second executor's fit was refused.
+
+| Option | Verdict |
+|---|---|
+| Give each executor a stream of its own | No: a seeded program would get other numbers, silently |
+| Run the task again from another state, and compare | No: it repeats unknown code, and equal once is not equal always |
+| Give the model a generator to throw away | No: a later draw in the same task would be one behind the serial run's, where it had been right |
+| Know those fits, and let the draw happen | Taken (`executor/unused_draws.py`) |
+
+A stream that has moved by exactly those draws stays watched. They do move a serial run's stream, so a second claim is shared by all who repeat one, and is
+exclusive for whoever uses a number. The later of the two is refused. It costs one more round trip for each executor, and a copy of the generator for each fit.
+Other libraries' unused draws are still refused. Test: `test_only_a_seed_that_goes_unused_may_be_repeated`.

@@ -21,3 +21,5 @@ Nor can a listing by compiled code be seen coming.
 **Test.** In `tests/client/test_changed_targets.py`: `test_a_folder_that_a_task_renames_keeps_no_fence`. `test_a_task_lists_no_fence_of_its_graph_and_may_remove_the_folder` is there too, and `test_a_program_that_a_task_runs_lists_no_fence` with the two after it. The tester's script is `tests/bugs/client/later_task_sees_the_fence.py`.
 
 **Cost.** A `stat` for each listing in a graph that writes. A walk over the tasks that come after writes, when a graph is compiled.
+
+What is left is ours, and is T88 in the known issues. Refusing every program in a graph that has more to write would refuse ordinary right ones.

@@ -43,3 +43,5 @@ Right programs that are now refused: one whose tasks alone use a shared named ca
 It costs a digest and a round trip to the scheduler for each file that a task fetches. In a named folder it also costs one request for the file's details at each fetch, and at each executor's first use. That was not timed.
 
 The tests are the four from `test_an_old_copy_on_a_workers_own_disk_is_refused_until_cleared`.
+
+The bounds are ours, and are T89 in the known issues. Closing them needs every fetch in the saved state, with no limit.

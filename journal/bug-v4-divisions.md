@@ -39,3 +39,5 @@ This refuses some right programs: those whose divisions happen to agree, as when
 **A limit.** A function that is mapped over such partitions, `partitions[i]` and `reset_index` see where they end. Most such uses do not depend on that, and nothing shows which do, so refusing them would refuse ordinary programs. Serially too, the ends move with any change to the frame's name.
 
 The rule costs one walk of the expression for each seeded draw and each `persist`, a look at each task of an array or bag that becomes a frame, and 256 bytes hashed for each chunk of text in a result.
+
+The part about large exchanges is ours, since a scheduler that ran Dask's own tasks would have their name. It is V66 in the known issues.

@@ -10,3 +10,6 @@ Sending the names with every function would close it, but would make each functi
 Both are ours, and not limits of every parallel system.
 
 **Tests.** Two in `tests/bugs/test_admitted_answers.py` are expected to fail.
+
+**Narrowed.** A cache is filled, but does not change. So a private number or text that was there, and differs, now counts as a change. One that was `None`, or a container, still looks like a cache.
+For the helper we weighed sending the names once with each graph's environment. That would change with every new variable in a notebook, and a helper may be imported in mid-task. It was not built.

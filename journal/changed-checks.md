@@ -1214,3 +1214,18 @@ The fuzzer's `small-exchanges` path now pools a rechunk of four or more parts, s
 `tidegraph worker` with no size now takes its machine. The tests' `Shell.start`, the scripts of `tests/bugs` and one test of protected paths
 give such a worker `TIDEGRAPH_SLOTS=1`, which is what they had, and assert the same. The pods' test expects the manifest's 8 slots, not 2.
 `tests/cli/test_cli_machine.py` covers the new default.
+
+## Verdicts from absent clients to the machine
+
+An independent tester read the old checks beside the new. No faults were planted.
+
+| Checks | Verdict |
+|---|---|
+| The client that was cut off | As strict, under the setting that gives the old limit |
+| Sealed transfers | Stricter: the buffers must go while the connections stay open |
+| Credentials that are handed over | As strict. An analyst who uses the link in place does lose it with a rolled-back folder, loudly |
+| The five scripts that slept | As strict, with the same limits and verdicts. A relapse within the old sleep would now be missed, but none was looked for |
+| H12's cores, the merged harnesses and the enum's member | Not compared line by line. As described, no assertion changes |
+| Workers with `TIDEGRAPH_SLOTS=1`, and the pods' 8 slots | As strict. So the older scripts do not run on the new default shape |
+
+That tester's own changes, which nobody else has judged: V65's test of a private attribute now must pass for a number, and is expected to fail only from `None`. N39's test of `SVC` must pass.

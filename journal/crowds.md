@@ -83,3 +83,18 @@ So the rule stands, and a rollback now remembers where it began. `test_a_persist
 
 **Repeated on 2990a36, it passed:** 669 faults, 26 of them kills of the scheduler, and 16,404 right answers. The worst recovery was 40.5 s.
 Allow 50 minutes: judging takes 16, nearly all on replaying the scheduler's log in one process.
+
+## A map that took 61 s
+
+A short run of seed 1 failed promise 4b for a `map` that was "never accepted". That was only a label: the workload records no id. It now reads "no id recorded".
+By the scheduler's log, the graph arrived 0.6 s after the call, and finished calls in every 10 s until its end.
+
+| In the 61 s | |
+|---|---|
+| Slots, and ready tasks | 8, and 12,000 to 18,000 until the last seconds |
+| Its 2,964 calls | 10.9 s on slots. The check allows for their pauses alone, which are 3.2 s |
+| Its slot time in each whole 10 s | 1.3 to 1.8 s |
+| That of the other long graphs | 1.3 to 2.3 s, mostly near 1.9 |
+
+So nothing was stuck. It had a sixth of a slot, a little under its rivals' fifth, and at theirs would have taken 57 s. That is waiting for a turn, which the promise counts as compute and the check does not (K15).
+The check is unchanged, and the run stays a failure.

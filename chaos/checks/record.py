@@ -28,7 +28,7 @@ class Job:
     writes: list[Wrote] = field(default_factory=list)
 
     def __str__(self) -> str:
-        ids = ", ".join(accepted.id for accepted in self.accepted) or "never accepted"
+        ids = ", ".join(accepted.id for accepted in self.accepted) or "no id recorded"
         job = self.submitted
         return f"job {job.job} ({job.kind}, seed {job.seed}; {ids}; at {job.time:.1f})"
 

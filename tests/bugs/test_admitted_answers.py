@@ -10,14 +10,18 @@ import types
 
 import dask
 import dask.array as da
+import fsspec
 import numpy as np
 import pandas as pd
 import pytest
+import zarr
 
 import tidegraph
 from tests.bugs.marks import expect, open_bug
+from tests.client.test_serial_partitions import scrambled_widely
 from tests.faults.rig import PATIENCE
 from tests.faults.test_environments import surroundings
+from tests.rewrites.comparing import exchanging
 from tests.support.tasks import count_run, runs
 from tidegraph import ClusterError, GraphError, TaskError, wait
 from tidegraph.graph.compile.compiler import compile_graph
@@ -342,3 +346,49 @@ def test_a_module_that_seeds_numpy_may_fit_a_model_that_is_not_random(rig, tmp_p
     except TaskError as error:
         expect("calls seed() as it is imported" not in str(error), "it was refused")
         raise
+
+
+@open_bug("T88: the fence stays while its graph has more to write there")
+def test_a_program_between_two_writes_to_one_folder_sees_no_fence(client, tmp_path):
+    def count_hidden(_):
+        return np.array([subprocess.check_output(["ls", "-A", tmp_path]).count(b".tidegraph-")])
+
+    array = zarr.create_array(tmp_path, shape=2, chunks=1, dtype=int)
+    first = da.store(da.ones(1, dtype=int), array, regions=(slice(0, 1),), compute=False)
+    hidden = da.from_delayed(dask.delayed(count_hidden)(first), (1,), int)
+    with contextlib.suppress(*LOUD):
+        da.store(hidden, array, regions=(slice(1, 2),))
+        expect(array[1] == 0, "it is listed")
+
+
+@open_bug("V66: the serial name of so large an exchange is not worked out")
+def test_partitions_end_where_they_would_serially_after_a_large_exchange(client):
+    import dask.dataframe as dd
+
+    def first_length(**how):
+        sys.modules["dask.dataframe.dask_expr._shuffle"].divisions_lru.clear()
+        frame = dd.from_dask_array(scrambled_widely(), "t").to_frame().set_index("t")
+        return frame.map_partitions(len).compute(**how).iloc[0]
+
+    with exchanging(False):
+        serial = first_length(scheduler="sync")
+    with contextlib.suppress(*LOUD):
+        expect(first_length() == serial, "it has other rows")
+
+
+@open_bug("T89: the scheduler does not save what tasks have fetched")
+def test_a_cached_file_has_one_version_across_a_restart(rig, tmp_path):
+    def read(where):
+        reading = rig.client.submit(lambda own: own.cat(str(path)), cache, resources={where: 1})
+        return reading.result(PATIENCE)
+
+    rig.start(0)
+    for resource in "xy":
+        rig.add_worker(f"--resources={resource}=1")
+    cache = fsspec.filesystem("simplecache", target_protocol="file", skip_instance_cache=True)
+    (path := tmp_path / "a").write_bytes(b"old")
+    assert read("x") == b"old"
+    rig.restart()
+    path.write_bytes(b"new")
+    with contextlib.suppress(*LOUD):
+        expect(read("y") == b"old", "two tasks read two versions")
