@@ -5,7 +5,7 @@ or client on the same machine opens it through ``/proc/<pid>/fd``. So passing a 
 nothing, and the kernel frees it when the last user has gone, however they went.
 
 Writing to pages that a segment already has is several times faster than getting new ones, so
-released segments are used again, unless they are large enough for huge pages, which are cheap.
+released segments are used again, unless they are large for their worker and have huge pages.
 Two rules make that safe with readers in other processes:
 
 * Every opening holds a shared ``flock``, and a mapping keeps its opening alive. A segment is
@@ -28,12 +28,13 @@ import contextlib
 import ctypes
 import fcntl
 import functools
+import itertools
 import mmap
 import os
 import resource
 import struct
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable
 from typing import Final
 
@@ -48,11 +49,17 @@ _STAMP: Final = struct.Struct("<QQQ40x")  # epoch, value, size; padded to keep a
 _HEADER: Final = _STAMP.size
 _COPY_BELOW: Final = 256 << 10  # reading this little is cheaper than mapping it
 _MOST_SEGMENTS: Final = 50_000  # one task may map them all, and Linux allows 65,530 mappings
+_MOST_SPARES: Final = 256
 _ALIKE: Final = 16 << 10  # sizes this close are equally good fits
 _POPULATE_WRITE: Final = 23  # MADV_POPULATE_WRITE, which older kernels refuse harmlessly
 _COLLAPSE: Final = 25  # MADV_COLLAPSE, likewise
 _MAP_FIXED: Final = 0x10
+_RESERVATION: Final = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
 _HUGE_PAGE: Final = 2 << 20
+_MOST_WASTE: Final = 1 / 16  # of a value's size, which the worker does not count
+_LARGEST_SPARE: Final = float(
+    os.environ.get("BY_SPARE", 1 / 16)
+)  # of the room for spares, if it has huge pages
 _HUGE_STRIDE: Final = 16 << 20  # each request waits for every processor, so ask for several
 _HUGE_SLOW_SECONDS: Final = 0.05  # for a stride: more than twice what small pages take
 _HUGE_RETRY_SECONDS: Final = 5.0
@@ -81,15 +88,40 @@ class _Mapping(ctypes.Array[ctypes.c_ubyte]):
         unmap(*self.extent)
 
 
-def _map(fd: int, size: int, flags: int, owner: object = None) -> memoryview:
+def _map_aligned(fd: int, start: int, length: int, protection: int, flags: int) -> int:
+    """Like ``mmap``. A huge page is mapped whole only at a multiple of its size."""
+    if length < _HUGE_PAGE:
+        return int(_libc.mmap(None, length, protection, flags, fd, start))
+    length += -length % mmap.PAGESIZE
+    base: int = _libc.mmap(None, length + _HUGE_PAGE, 0, _RESERVATION, -1, 0)
+    if base == -1:
+        return -1
+    before = -base % _HUGE_PAGE
+    if _libc.mmap(base + before, length, protection, flags | _MAP_FIXED, fd, start) == -1:
+        _libc.munmap(base, length + _HUGE_PAGE)
+        return -1
+    if before:
+        _libc.munmap(base, before)
+    _libc.munmap(base + before + length, _HUGE_PAGE - before)
+    return base + before
+
+
+def _extent(size: int) -> int:
+    """The length of a value's segment: whole huge pages, if that wastes little."""
     length = _HEADER + size
-    address = _libc.mmap(None, length, mmap.PROT_READ | mmap.PROT_WRITE, flags, fd, 0)
+    waste = -length % _HUGE_PAGE
+    return length + waste if waste <= _MOST_WASTE * length else length
+
+
+def _map(fd: int, size: int, flags: int, owner: object = None) -> memoryview:
+    length = _extent(size)
+    address = _map_aligned(fd, 0, length, mmap.PROT_READ | mmap.PROT_WRITE, flags)
     if address == -1:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     mapping = _Mapping.from_address(address)
     mapping.extent = (address, length)
     mapping.owner = owner
-    return memoryview(mapping).cast("B")[_HEADER:length]
+    return memoryview(mapping).cast("B")[_HEADER : _HEADER + size]
 
 
 def is_private_mapping(thing: object) -> bool:
@@ -128,16 +160,14 @@ class _HugePages:
         end = min(end + -end % _HUGE_STRIDE, size - size % _HUGE_PAGE)
         if (length := end - start) <= 0 or (began := time.monotonic()) < self._next_try:
             return False
+        if is_backed(fd, 0, size - size % _HUGE_PAGE):  # a request is slow even if it gets nothing
+            return False
         for offset in range(start, end, _HUGE_PAGE):
             os.pwrite(fd, b"\0", offset)  # a range with no page in it is refused
-        room = length + _HUGE_PAGE
-        base = _libc.mmap(None, room, 0, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1, 0)
-        if base == -1:
+        if (address := _map_aligned(fd, start, length, mmap.PROT_READ, mmap.MAP_SHARED)) == -1:
             return False
-        aligned = base + -base % _HUGE_PAGE
-        _libc.mmap(aligned, length, mmap.PROT_READ, mmap.MAP_SHARED | _MAP_FIXED, fd, start)
-        granted = bool(_libc.madvise(aligned, length, _COLLAPSE) == 0)
-        _libc.munmap(base, room)
+        granted = bool(_libc.madvise(address, length, _COLLAPSE) == 0)
+        _libc.munmap(address, length)
         if not granted or time.monotonic() - began > _HUGE_SLOW_SECONDS * (
             1 + length / _HUGE_STRIDE
         ):
@@ -168,6 +198,11 @@ def punch_hole(fd: int, start: int, length: int) -> None:
     _libc.fallocate(fd, _PUNCH_HOLE, start, length)
 
 
+def reserve(fd: int, start: int, length: int) -> None:
+    """Get a file's blocks at once, where the file system can. Writing them is then cheaper."""
+    _libc.fallocate(fd, 0, start, length)
+
+
 def is_backed(fd: int, start: int, end: int) -> bool:
     """Whether a file is long enough, and has pages enough, for this range to have been written."""
     status = os.fstat(fd)
@@ -176,7 +211,7 @@ def is_backed(fd: int, start: int, end: int) -> bool:
 
 def _make_room(fd: int, size: int) -> None:
     """Make a segment long enough for a value, and free whatever lies beyond."""
-    end, length = _HEADER + size, os.fstat(fd).st_size
+    end, length = _extent(size), os.fstat(fd).st_size
     if end > length:
         os.ftruncate(fd, end)
     elif end < length:
@@ -246,8 +281,7 @@ def fill_segment(
 ) -> None:
     """Write a value into a spare segment that a worker has lent."""
     _make_room(fd, size)
-    if not is_backed(fd, 0, size - size % _HUGE_PAGE):  # a request is slow even if it gets nothing
-        _huge_pages.back(fd, 0, _HEADER + size, _HEADER + size)
+    _huge_pages.back(fd, 0, _extent(size), _extent(size))
     offset = _HEADER
     for part in parts:
         offset = write_at(fd, part, offset)
@@ -266,6 +300,15 @@ Spare = tuple[int, int]
 def best_spare(spares: list[Spare], size: int) -> Spare:
     """The nearest in size. Ties always go the same way, so that those we can do without expire."""
     return min(spares, key=lambda spare: (abs(spare[1] - size) // _ALIKE, spare[0]))
+
+
+def _of_each_size(spares: list[Spare], count: int) -> list[Spare]:
+    """The newest of each size in turn, since nobody knows yet what a batch will make."""
+    by_size: defaultdict[int, list[Spare]] = defaultdict(list)
+    for spare in reversed(spares):
+        by_size[spare[1].bit_length()].append(spare)
+    in_turn = itertools.chain.from_iterable(itertools.zip_longest(*by_size.values()))
+    return list(itertools.islice(filter(None, in_turn), count))[::-1]
 
 
 class Segment:
@@ -380,9 +423,10 @@ class SegmentPool:
         """Up to ``count`` spares for an executor. Each comes back by ``hold`` or ``take_back``."""
         if self.released:
             self.collect()
-        spares = self._warm_for(client)[1 - count :] if self._warm else []
+        spares = _of_each_size(self._warm_for(client), count - 1) if self._warm else []
         if spares:
-            self._warm = [spare for spare in self._warm if spare not in spares]
+            lent = set(spares)
+            self._warm = [spare for spare in self._warm if spare not in lent]
             self.idle_bytes -= sum(size for _, size in spares)
         while len(spares) < count and (blank := self._take_blank(client)):
             spares.append(blank)
@@ -408,18 +452,18 @@ class SegmentPool:
 
     def collect(self) -> None:
         """Keep some of the released segments for reuse, and free the others."""
-        unwanted = []
+        unwanted, largest = [], max(2 * _HUGE_PAGE, _LARGEST_SPARE * self.idle_limit)
         while self.released:
             spare = self.released.popleft()
             known = self._used_for[spare[0]] != UNKNOWN_CLIENT
-            is_cheap = spare[1] >= 2 * _HUGE_PAGE and _has_huge_pages()
+            is_cheap = spare[1] >= largest and _has_huge_pages()
             if known and not is_cheap and spare[1] <= self.idle_limit and self._recycle(spare[0]):
                 self._released_in[spare[0]] = self._period
                 self.take_back([spare])
             else:
                 unwanted.append(spare)
         oldest = 0
-        while self.idle_bytes > self.idle_limit or len(self._warm) - oldest > 64:
+        while self.idle_bytes > self.idle_limit or len(self._warm) - oldest > _MOST_SPARES:
             self.idle_bytes -= self._warm[oldest][1]
             oldest += 1
         self.discard(unwanted + self._warm[:oldest])

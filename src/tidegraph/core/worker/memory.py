@@ -50,6 +50,7 @@ SPILL_ABOVE: Final = 0.6
 THROTTLED_ABOVE: Final = 0.8
 SWOLLEN_ABOVE: Final = 0.5  # all executors together
 SPILL_BATCH: Final = 1 / 16
+SPLITS_WRITTEN_ABOVE: Final = 0.4
 UNWRITTEN_SPLITS: Final = 1 / 32  # of one graph
 
 MAX_SPILLS: Final = 2
@@ -176,11 +177,13 @@ def _spill_some(w: WorkerState, goal: float) -> int:
 
 
 def write_splits(w: WorkerState, lane: Lane, newest: Value) -> None:
-    """Splits are served as well from a file, so they go there early, and the kernel caches them."""
+    """Splits are served as well from a file, so new ones go there before anything else must."""
     lane.unwritten.append(newest)
     lane.unwritten_bytes += newest.size
-    if lane.unwritten_bytes > UNWRITTEN_SPLITS * w.settings.memory_limit:
-        if w.spill_retry_at == NEVER:
+    limit = w.settings.memory_limit
+    if lane.unwritten_bytes > UNWRITTEN_SPLITS * limit:
+        is_filling = w.memory_in_use() + w.incoming > SPLITS_WRITTEN_ABOVE * limit
+        if is_filling and w.spill_retry_at == NEVER:
             _spill(w, [v for v in lane.unwritten if w.spillable.get(v.name) is v])
         lane.unwritten, lane.unwritten_bytes = [], 0
 

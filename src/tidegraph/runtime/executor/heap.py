@@ -1,6 +1,8 @@
 """Decide when the C heap's free pages go back to the system. Without glibc this does nothing."""
 
 import ctypes
+import functools
+import os
 from typing import Final
 
 _libc = ctypes.CDLL(None)
@@ -8,6 +10,7 @@ _IS_GLIBC: Final = hasattr(_libc, "malloc_trim")
 
 _TRIM_THRESHOLD, _MMAP_THRESHOLD, _ARENA_MAX = -1, -3, -8  # for ``mallopt``
 _KEPT: Final = 32 << 20
+_MOST_KEPT: Final = int(os.environ.get("BY_KEPT", 512)) << 20
 
 HUGE_PAGES: Final = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 """An environment in which ``malloc`` asks for huge pages, as numpy does for its own arrays.
@@ -26,6 +29,18 @@ def tune() -> None:
         _libc.mallopt(_ARENA_MAX, 1)
         _libc.mallopt(_MMAP_THRESHOLD, _KEPT)
         _libc.mallopt(_TRIM_THRESHOLD, _KEPT)
+
+
+@functools.lru_cache(maxsize=1)
+def allow(workspace: int) -> None:
+    """Keep more until the next ``trim``, if this slot has a large share of memory.
+
+    The kernel zeroes each new page, which takes about as long as simple arithmetic on it.
+    """
+    kept = max(_KEPT, min(workspace // 2, _MOST_KEPT))
+    if _IS_GLIBC:
+        _libc.mallopt(_MMAP_THRESHOLD, max(_KEPT, kept // 4))  # larger ones would leave large holes
+        _libc.mallopt(_TRIM_THRESHOLD, kept)
 
 
 def trim() -> None:

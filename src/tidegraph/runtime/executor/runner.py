@@ -137,6 +137,7 @@ class Runner:
             if type(message) is Batch:
                 self._runs, self._late = (message.assignments, message.inputs), message.late
                 cached_copies.exchange = self._exchange
+                heap.allow(message.room)
                 self._files.is_in_batch = True
                 failure = self._run(message)
                 self._files.end_batch(has_raised=failure is not None)

@@ -20,9 +20,10 @@ from xxhash import xxh3_64_intdigest
 from tidegraph.protocol.wire import PIECE_BYTES
 from tidegraph.runtime.worker.spill_folder import SpillFolder
 from tidegraph.values.headers import PIECES
-from tidegraph.values.segments import Stored, punch_hole, view_of, write_at
+from tidegraph.values.segments import Stored, punch_hole, reserve, view_of, write_at
 
 _FILE_BYTES: Final = 256 << 20
+_RESERVED_BYTES: Final = 8 * PIECE_BYTES  # at a time, since a value may be given up
 _SPLIT_BLOCK: Final = 8 << 10  # a split is read in short ranges, and any other value in pieces
 _RETRY_PAUSES: Final = 0.0, 0.001, 0.02  # short, since a dead disk may have thousands of values
 
@@ -134,6 +135,8 @@ def _append(
             if not is_held(value):
                 break
             piece = view[offset : offset + PIECE_BYTES]
+            if len(piece) == PIECE_BYTES and not offset % _RESERVED_BYTES:
+                reserve(file.fd, start + offset, min(len(view) - offset, _RESERVED_BYTES))
             checksums.extend(_checksums(piece, block))
             if len(gathered) + len(piece) < PIECE_BYTES // 4:
                 gathered += piece
