@@ -1187,6 +1187,7 @@ An independent tester read the old checks beside the new, from "With the rules f
 | Old check | New check | Why |
 |---|---|---|
 | `test_idle_connections_are_kept_only_while_their_buffers_fit` and `test_a_closed_connections_buffers_do_not_wait_for_the_collector` | `test_idle_connections_keep_no_tls_buffers_even_without_the_collector` | A transfer's connection leaves TLS after its handshake. It must now keep no TLS buffers even while it is open, so none is closed for their sake |
+| `test_splits_go_to_disk_long_before_memory_is_short_and_work_goes_on_if_they_cannot` | `test_splits_go_to_disk_only_as_memory_fills_and_...`: nothing is written at a tenth of the limit, and the old demands hold at 42% | Splits now stay in memory while there is room |
 
 ## Credentials that are handed over
 

@@ -1,7 +1,7 @@
 """Processor seconds for each GB that is stored, made in an executor's heap, moved or spilled.
 
 Run as ``python -m benchmarks.parts.byte_costs [storing] [allocating] [moving] [spilling]``.
-Each figure is the median of five runs.
+Figures are medians of five runs. For ``allocating``, set ``heap.HUGE_PAGES`` as a worker does.
 """
 
 import asyncio
@@ -81,6 +81,7 @@ async def storing() -> None:
 async def allocating() -> None:
     """Make eight chunks and their sum, and free them, beside the same in arrays that exist."""
     heap.tune()
+    heap.allow(MEMORY // 4)
 
     async def batch(size: int, rooms: list[Any]) -> None:
         for _ in _names(size):

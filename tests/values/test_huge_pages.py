@@ -1,5 +1,6 @@
 """A segment holds the same bytes, and no more memory, whether or not it has huge pages."""
 
+import ctypes
 import os
 import random
 
@@ -34,6 +35,27 @@ def test_a_spare_is_filled_with_values_of_any_size(pool):
         segments.fill_segment(fd, 1, 7, size, [data[:99], data[99:]])
         check(fd, data)
     pool.discard(spares)
+
+
+@pytest.mark.parametrize(("size", "pages"), [(2_073_600, 1), (4_000_000, 2), (3_900_000, 0)])
+def test_a_value_is_rounded_up_to_huge_pages_only_if_that_wastes_little(pool, size, pages):
+    segment, room = pool.allocate(7, size)
+    assert len(room) == size
+    assert os.fstat(segment.fd).st_size == (pages * HUGE or size + 64)
+
+
+@pytest.mark.parametrize("size", SIZES)
+def test_a_mapping_begins_at_a_huge_page_and_leaves_nothing_behind(pool, size):
+    def mapped_pages():
+        with open("/proc/self/statm") as sizes:
+            return int(sizes.read().split()[0])
+
+    segment, _ = pool.allocate(7, size)
+    before = mapped_pages()
+    views = [segment.view() for _ in range(2000)]
+    assert {ctypes.addressof(ctypes.c_ubyte.from_buffer(x)) % HUGE for x in views} == {64}
+    del views
+    assert (mapped_pages() - before) * os.sysconf("SC_PAGESIZE") < 100 * HUGE
 
 
 @pytest.mark.parametrize("piece", [HUGE // 2, HUGE - 64, 700_001, 5 * HUGE])

@@ -23,6 +23,15 @@ assert kept_after(*[8] * 20) < 42
 assert kept_after(8, 8, 8) > 20
 heap.trim()
 assert kept_after() < 10
+
+heap.allow(1 << 20)
+assert kept_after(*[8] * 20) < 42
+heap.allow(400 << 20)
+assert kept_after(60) < 42
+assert kept_after(*[30] * 5) > 140
+assert kept_after(*[30] * 8) < 210
+heap.trim()
+assert kept_after() < 10
 """
 
 

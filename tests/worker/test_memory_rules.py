@@ -7,7 +7,7 @@ from tidegraph.core.worker import WorkerCore
 from tidegraph.protocol import control, scheduler_io
 from tidegraph.protocol import worker_io as io
 from tidegraph.protocol.control import Failure
-from tidegraph.protocol.names import ALONE
+from tidegraph.protocol.names import ALONE, SPLIT
 
 LIMIT = 1_000_000
 
@@ -51,3 +51,13 @@ def test_only_what_can_be_replaced_is_written_off_for_a_stall(replaceable):
     cluster.stimuli.append(scheduler_io.FromWorker(1, [stalled]))
     cluster.step(3, lambda _: 1)
     assert cluster.core.counters["values lost"] == replaceable
+
+
+def test_splits_stay_in_memory_while_there_is_room_and_then_the_new_ones_are_written():
+    core, spilled = worker_running(SPLIT), []
+    for name in range(1, 13):
+        following = control.Assign(7, name + 1, [name], [SPLIT], [0], [], [], [])
+        made = io.Executed(0, 0, [name], [LIMIT // 20], [name], [1], [])
+        instructions = core.step(name / 100, [made, io.FromScheduler([following])])
+        spilled += [v for each in instructions if type(each) is io.Spill for v in each.values]
+    assert spilled == [9, 10, 11, 12]

@@ -5,6 +5,7 @@ import os
 import threading
 import tracemalloc
 
+import numpy as np
 import pytest
 
 from tests.support.loops import on_loop, until
@@ -15,7 +16,10 @@ from tidegraph.net.connections import dial
 from tidegraph.net.transfer import porters, sealing
 from tidegraph.net.transfer.frames import Checksummed, Kind, Request, TransferError, frame
 from tidegraph.net.transfer.sealing import Sealed
+from tidegraph.protocol.control import Slice
 from tidegraph.protocol.wire import PIECE_BYTES
+from tidegraph.runtime.worker.slicing import Slicer
+from tidegraph.values.pieces import Bundles, Pieces, flatten
 
 both_ways = pytest.mark.parametrize("tls", [False, True])
 
@@ -225,3 +229,30 @@ async def test_hanging_up_frees_the_porters_of_a_stuck_link(tls):
             await until(lambda: out() == 1)
             holder.servers[0].hang_up()
             await until(lambda: out() == 0)
+
+
+@pytest.mark.parametrize("piece", [500, 150_000])
+@pytest.mark.parametrize("where", ["memory", "cache", "disk"])
+@on_loop
+async def test_a_bundle_is_the_same_whichever_thread_cuts_it(piece, where, monkeypatch):
+    data = np.random.default_rng(0).integers(1, 256, (12, 3, piece), np.uint8)
+    with Holder(tls=True) as holder:
+        for name, split in enumerate(data, 1):
+            pieces = Pieces(np.arange(3), piece * np.arange(4), split.ravel())
+            put(holder.store, name, b"".join(flatten(pieces)))
+        if where != "memory":
+            await holder.spill([5, 6])
+        if where == "disk":
+            monkeypatch.setattr(os, "preadv", read_uncached)
+        slicer = Slicer(holder.store)
+        holder.source = lambda _, bundle: slicer.source(bundle)
+        holder.read_bundle = lambda *asked: asyncio.gather(slicer.read(*asked))
+        wanted = Slice(np.arange(1, 13).tobytes(), np.arange(12, dtype="i4").tobytes(), 1, 3, 10**8)
+        fetcher = holder.fetcher(PRIVATE)
+        for got in await slicer.fetch(1, wanted), await fetcher.fetch(holder.peer, [1], 30, wanted):
+            for part in (1, 2):
+                taken = Bundles([contents(got)[1]]).take(part)
+                assert taken.data.tobytes() == data[:, part].tobytes()
+        holder.store.delete([12])
+        assert await slicer.fetch(1, wanted) == {}
+        assert await fetcher.fetch(holder.peer, [1], 30, wanted) == {}

@@ -146,7 +146,7 @@ async def test_damage_anywhere_fails_the_fetch(damage):
                     await fetcher.fetch(through(proxy), [*values], 0.5)
 
 
-def read_uncached(fd, buffers, offset, flags, preadv=os.preadv):
+def read_uncached(fd, buffers, offset, flags=0, preadv=os.preadv):
     """The kernel's answer when nothing is cached. Evicting pages does not always bring it about."""
     if flags & os.RWF_NOWAIT:
         raise BlockingIOError

@@ -5,7 +5,7 @@ or client on the same machine opens it through ``/proc/<pid>/fd``. So passing a 
 nothing, and the kernel frees it when the last user has gone, however they went.
 
 Writing to pages that a segment already has is several times faster than getting new ones, so
-released segments are used again, unless they are large for their worker and have huge pages.
+released segments are used again, unless they take many huge pages, which are cheap in bulk.
 Two rules make that safe with readers in other processes:
 
 * Every opening holds a shared ``flock``, and a mapping keeps its opening alive. A segment is
@@ -28,13 +28,12 @@ import contextlib
 import ctypes
 import fcntl
 import functools
-import itertools
 import mmap
 import os
 import resource
 import struct
 import time
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Callable, Iterable
 from typing import Final
 
@@ -49,7 +48,6 @@ _STAMP: Final = struct.Struct("<QQQ40x")  # epoch, value, size; padded to keep a
 _HEADER: Final = _STAMP.size
 _COPY_BELOW: Final = 256 << 10  # reading this little is cheaper than mapping it
 _MOST_SEGMENTS: Final = 50_000  # one task may map them all, and Linux allows 65,530 mappings
-_MOST_SPARES: Final = 256
 _ALIKE: Final = 16 << 10  # sizes this close are equally good fits
 _POPULATE_WRITE: Final = 23  # MADV_POPULATE_WRITE, which older kernels refuse harmlessly
 _COLLAPSE: Final = 25  # MADV_COLLAPSE, likewise
@@ -57,9 +55,7 @@ _MAP_FIXED: Final = 0x10
 _RESERVATION: Final = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
 _HUGE_PAGE: Final = 2 << 20
 _MOST_WASTE: Final = 1 / 16  # of a value's size, which the worker does not count
-_LARGEST_SPARE: Final = float(
-    os.environ.get("BY_SPARE", 1 / 16)
-)  # of the room for spares, if it has huge pages
+_RECYCLED_BELOW: Final = 5 * _HUGE_PAGE  # where there are huge pages
 _HUGE_STRIDE: Final = 16 << 20  # each request waits for every processor, so ask for several
 _HUGE_SLOW_SECONDS: Final = 0.05  # for a stride: more than twice what small pages take
 _HUGE_RETRY_SECONDS: Final = 5.0
@@ -302,15 +298,6 @@ def best_spare(spares: list[Spare], size: int) -> Spare:
     return min(spares, key=lambda spare: (abs(spare[1] - size) // _ALIKE, spare[0]))
 
 
-def _of_each_size(spares: list[Spare], count: int) -> list[Spare]:
-    """The newest of each size in turn, since nobody knows yet what a batch will make."""
-    by_size: defaultdict[int, list[Spare]] = defaultdict(list)
-    for spare in reversed(spares):
-        by_size[spare[1].bit_length()].append(spare)
-    in_turn = itertools.chain.from_iterable(itertools.zip_longest(*by_size.values()))
-    return list(itertools.islice(filter(None, in_turn), count))[::-1]
-
-
 class Segment:
     """A held value. It goes back to its pool when the last reference to it is dropped."""
 
@@ -423,10 +410,9 @@ class SegmentPool:
         """Up to ``count`` spares for an executor. Each comes back by ``hold`` or ``take_back``."""
         if self.released:
             self.collect()
-        spares = _of_each_size(self._warm_for(client), count - 1) if self._warm else []
+        spares = self._warm_for(client)[1 - count :] if self._warm else []
         if spares:
-            lent = set(spares)
-            self._warm = [spare for spare in self._warm if spare not in lent]
+            self._warm = [spare for spare in self._warm if spare not in spares]
             self.idle_bytes -= sum(size for _, size in spares)
         while len(spares) < count and (blank := self._take_blank(client)):
             spares.append(blank)
@@ -452,18 +438,18 @@ class SegmentPool:
 
     def collect(self) -> None:
         """Keep some of the released segments for reuse, and free the others."""
-        unwanted, largest = [], max(2 * _HUGE_PAGE, _LARGEST_SPARE * self.idle_limit)
+        unwanted = []
         while self.released:
             spare = self.released.popleft()
             known = self._used_for[spare[0]] != UNKNOWN_CLIENT
-            is_cheap = spare[1] >= largest and _has_huge_pages()
+            is_cheap = spare[1] >= _RECYCLED_BELOW and _has_huge_pages()
             if known and not is_cheap and spare[1] <= self.idle_limit and self._recycle(spare[0]):
                 self._released_in[spare[0]] = self._period
                 self.take_back([spare])
             else:
                 unwanted.append(spare)
         oldest = 0
-        while self.idle_bytes > self.idle_limit or len(self._warm) - oldest > _MOST_SPARES:
+        while self.idle_bytes > self.idle_limit or len(self._warm) - oldest > 64:
             self.idle_bytes -= self._warm[oldest][1]
             oldest += 1
         self.discard(unwanted + self._warm[:oldest])

@@ -196,9 +196,9 @@ class TransferServer(FrameReader):
         self._leaving = duplicate(self._transport), secret
         self._transport.abort()
 
-    def _write(self, data: bytes | memoryview) -> None:
-        if data and self._transport is not None and not self._transport.is_closing():
-            self._transport.write(data)
+    def _write(self, *parts: bytes | memoryview) -> None:
+        if parts[0] and self._transport is not None and not self._transport.is_closing():
+            self._transport.writelines(parts)
 
     async def _reply_to_analyst(self, holdings: Holdings, values: list[int], share: bool) -> None:
         values = await holdings.readable(values, self._reader)
@@ -244,8 +244,7 @@ class TransferServer(FrameReader):
         for value, (size, data) in zip(asked, parts, strict=False):
             if await self._send_by_porter(holdings, value, _only(size, data), offset) == offset:
                 if size >= LARGE:
-                    for part in self.wrapping.wrap(Kind.PIECE, data, (value, size, offset)):
-                        self._write(part)
+                    self._write(*self.wrapping.wrap(Kind.PIECE, data, (value, size, offset)))
                 elif size != MISSING:
                     small[value] = data
                 holdings.bytes_sent += len(data)

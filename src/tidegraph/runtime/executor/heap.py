@@ -2,7 +2,6 @@
 
 import ctypes
 import functools
-import os
 from typing import Final
 
 _libc = ctypes.CDLL(None)
@@ -10,7 +9,7 @@ _IS_GLIBC: Final = hasattr(_libc, "malloc_trim")
 
 _TRIM_THRESHOLD, _MMAP_THRESHOLD, _ARENA_MAX = -1, -3, -8  # for ``mallopt``
 _KEPT: Final = 32 << 20
-_MOST_KEPT: Final = int(os.environ.get("BY_KEPT", 512)) << 20
+_MOST_KEPT: Final = 512 << 20
 
 HUGE_PAGES: Final = {"GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"}
 """An environment in which ``malloc`` asks for huge pages, as numpy does for its own arrays.
