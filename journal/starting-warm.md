@@ -21,5 +21,9 @@ Seconds for the first `compute()`, and the second. One run each, on 4 slots of a
 | Before | 38, 0.5 | 10.4, 0.6 | 6.7, 0.6 |
 | Warmed | 44, 0.7 | 5.6, 0.8 | 2.3, 1.1 |
 | Dask | 62, 2.1 | 1.5, 1.4 | 1.9, 2.2 |
+| Warmed, with flox preloaded, at a load of 20 to 70 | 37, 0.4 | **1.3**, 0.5 | **1.0**, 0.5 |
+| Dask, at a load of 20, but with tests on its cores | 18, 2.1 | 2.0, 1.8 | 2.3, 2.0 |
+
+A cluster's very first script is still slow, since each of its four executors compiles the same functions.
 
 These scripts follow each other at once, so the warming has only the next one's own start in which to finish. Dask needs no such time.

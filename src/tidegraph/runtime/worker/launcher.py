@@ -75,7 +75,8 @@ def run_workers(config: WorkerConfig, count: int | None = None) -> int:
                 replace_at.append(time.monotonic() + _TRY_AGAIN_SECONDS)
             elif status:
                 failed = True
-                logger.warning("Worker process %d ended with status %d", pid, status)
+                if count > 1 or status != 1:  # or else it has just said why
+                    logger.warning("Worker process %d ended with status %d", pid, status)
         replace_at.sort()
     return int(failed)
 
