@@ -32,6 +32,7 @@ _MODULES = {
     "fleet_exchanges": ["fleet-usage"],
     "arrays": ["arrays", "large-graph"],
     "real_night": ["real-night"],
+    "storage_night": ["storage-night"],
     "spreading": ["spread"],
     "futures": ["futures"],
 }

@@ -34,15 +34,15 @@ from benchmarks.workloads.inputs import Inputs
 from tidegraph import Client, LocalCluster
 
 # The part of the record that each user reads, in turn: a few users bring most of the work.
-_SHARES = (1 / 16, 1 / 32, 1 / 4, 1 / 32, 1 / 8, 1 / 16, 1, 1 / 32, 1 / 16, 1 / 8, 1 / 32)
+SHARES = (1 / 16, 1 / 32, 1 / 4, 1 / 32, 1 / 8, 1 / 16, 1, 1 / 32, 1 / 16, 1 / 8, 1 / 32)
 _LAST_SHOWN = 3  # of the analyses, as they ended
 _SECONDS_TO_REPORT = 60
-_ENGINES = ["tidegraph", "dask", "dask+no-p2p"]
+ENGINES = ["tidegraph", "dask", "dask+no-p2p"]
 _BALLAST = 0.8  # of a worker's memory limit
 
 
 @dataclass(frozen=True)
-class _Night:
+class Night:
     cases: list[Case]  # one for each user
     workers: int
     memory: int
@@ -56,7 +56,7 @@ def mix(users: int, workloads: list[str], records: list[Inputs], seed: int) -> l
     """Deal analyses, chunk sizes and shares of the record evenly among the users."""
     kinds = list(itertools.product(workloads, records))
     random.Random(seed).shuffle(kinds)
-    dealt = zip(range(users), itertools.cycle(kinds), itertools.cycle(_SHARES))
+    dealt = zip(range(users), itertools.cycle(kinds), itertools.cycle(SHARES))
     return [
         Case(ANALYSES[name], replace(inputs, share=share, reader=user))
         for user, (name, inputs), share in dealt
@@ -102,7 +102,7 @@ def _squeeze(client: Any, size: int, over: threading.Event) -> None:
     job.cancel()
 
 
-def _run(engine: str, faulty: bool, night: _Night) -> Iterator[Row]:
+def _run(engine: str, faulty: bool, night: Night) -> Iterator[Row]:
     with ExitStack() as stack:
         cluster: LocalCluster | DaskCluster = stack.enter_context(
             LocalCluster(
@@ -162,7 +162,7 @@ def _run(engine: str, faulty: bool, night: _Night) -> Iterator[Row]:
             raise SystemExit  # which ends the analysts at once
 
 
-def _measure(engine: str, faulty: bool, night: _Night) -> Row:
+def measure(engine: str, faulty: bool, night: Night) -> Row:
     try:
         with Child(_run, engine, faulty, night) as child:
             child.receive(night.timeout)
@@ -184,7 +184,7 @@ def _verdicts(complete: dict[tuple[str, str], Row]) -> Iterator[Row]:
 
 
 @benchmark
-@options.many("--engines", click.Choice(_ENGINES), "tidegraph,dask", "What to run on.")
+@options.many("--engines", click.Choice(ENGINES), "tidegraph,dask", "What to run on.")
 @options.many("--nights", click.Choice(["calm", "faulty"]), "calm,faulty", "Which to run.")
 @options.one("--users", int, "60", "Client processes, with one analysis each.")
 @options.many("--workloads", click.Choice(list(ANALYSES)), ",".join(ANALYSES), "The mix.")
@@ -216,12 +216,12 @@ def real_night(
     with ProcessPoolExecutor(len(chunks), SPAWN) as pool:
         records = list(pool.map(stored, [Inputs.sized(scale * FULL_SIZE, size) for size in chunks]))
     cases = mix(users, workloads, records, seed)
-    night = _Night(cases, workers, memory, gap, timeout, seed, keep_state)
+    night = Night(cases, workers, memory, gap, timeout, seed, keep_state)
     prepare(night.cases, refresh)
     floor = sum(case.reference().work for case in night.cases) / workers
     complete = {}
     for engine, weather in itertools.product(engines, nights):
-        row = _measure(engine, weather == "faulty", night)
+        row = measure(engine, weather == "faulty", night)
         if row.get("failed") == row.get("unfinished") == 0:
             complete[engine, weather] = row
         yield {"engine": engine, "night": weather, "users": users, "floor": floor, **row}

@@ -139,7 +139,7 @@ class Case:
     def path(self, kind: str = "serial") -> Path:
         inputs = self.inputs
         source = "read" if inputs.folder else "generated"
-        version = _version("inputs", "analyses", "climate", "exchanges")
+        version = _version("inputs", "analyses", "climate", "exchanges", "products")
         folder = cache_folder() / f"answers-{version}"
         return folder / f"{self.name}-{inputs.name}-{inputs.share:g}-{source}.{kind}"
 

@@ -12,12 +12,15 @@ from click.testing import CliRunner
 from benchmarks.commands.arrays import arrays
 from benchmarks.commands.fleet_arrays import fleet_arrays
 from benchmarks.commands.real_night import real_night
+from benchmarks.commands.storage_night import _Job, _upload
 from benchmarks.support.gates import verdicts
-from benchmarks.support.references import Case, require_same, run_serially, stored
+from benchmarks.support.references import Case, Reference, require_same, run_serially, stored
+from benchmarks.support.slow_s3 import SlowS3
 from benchmarks.support.trials import WrongAnswerError
 from benchmarks.workloads.analyses import ANALYSES, anomaly, eddy_fluxes
 from benchmarks.workloads.exchanges import EXCHANGES
 from benchmarks.workloads.inputs import Inputs
+from benchmarks.workloads.products import FORMATS
 from tidegraph import LocalCluster
 
 TINY = Inputs(rows=6, steps=256, chunk_steps=16)
@@ -83,6 +86,26 @@ def test_every_user_of_a_faulty_night_gets_the_serial_answer(tmp_path: Path) -> 
     sizes = "--workers=3 --memory=1GB --scale=0.02 --chunks=1MB --timeout=300"
     row = rows_of(real_night, tmp_path, f"{night} {sizes}")[0]
     assert row["failed"] == 0
+
+
+@pytest.mark.slow
+def test_what_a_night_writes_to_storage_is_read_back_and_checked(tmp_path, monkeypatch) -> None:
+    pytest.importorskip("moto")
+    pytest.importorskip("s3fs")
+    inputs = stored(replace(TINY, steps=128, chunk_steps=32))
+    with SlowS3(0.001) as s3, xr.set_options(use_numbagg=False, use_flox=False):
+        _upload([inputs], s3.endpoint)
+        for user, analysis in enumerate(FORMATS):
+            endpoint = s3.endpoint * (user % 2 == 0)
+            job = _Job(analysis, replace(inputs, reader=user), endpoint, str(tmp_path))
+            job.build().compute()
+            reference = Reference(analysis(inputs).compute(), 0, 0)
+            monkeypatch.setattr(_Job, "reference", lambda _, own=reference: own)
+            job.check_written()
+            reference.answer[-1, -1, -1] += 1
+            with pytest.raises(WrongAnswerError):
+                job.check_written()
+        assert s3.usage()["GET"]
 
 
 @pytest.mark.slow
