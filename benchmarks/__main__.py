@@ -10,6 +10,7 @@ _MODULES = {
     "compare": ["compare", "round-trip"],
     "scale": ["efficiency", "busy", "growth", "stalls"],
     "scheduler_alone": ["messages", "uploads", "detection"],
+    "scripted_night": ["scripted-night"],
     "faults": ["faults", "late-loss", "last-worker"],
     "recovery": ["waves", "steady-deaths"],
     "placement": ["scheduler-cost", "reduction-bytes"],

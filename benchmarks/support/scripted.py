@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import signal
 import tempfile
@@ -16,6 +17,7 @@ import uvloop
 
 from benchmarks.support.processes import SPAWN
 from tidegraph.eventlog import LogSettings
+from tidegraph.graph.compile.compiler import CompiledGraph
 from tidegraph.net.auth.clusterfile import ClusterFile
 from tidegraph.net.auth.handshake import Identity
 from tidegraph.net.connections import Listener
@@ -26,9 +28,8 @@ from tidegraph.protocol.jobs import Admitted, GraphFailed, Structure, Submit
 from tidegraph.protocol.names import CHUNK_ITEMS, OUTPUT, graph_id
 from tidegraph.runtime.scheduler import SchedulerConfig, run_scheduler
 
-RECIPE_WORDS = 6  # of 8 bytes, each the task's own number
+RECIPE_WORDS = 6  # of 8 bytes, all alike
 FAN_IN = 8
-_PROCESSES = 8
 
 
 class Party:
@@ -54,6 +55,7 @@ class ScriptedClient(Party):
     def __init__(self, path: Path) -> None:
         super().__init__()
         self._inbox: asyncio.Queue[Any] = asyncio.Queue()
+        self._jobs = itertools.count(1)
         self.dialer = client_dialer(path, self)
 
     def hello(self) -> wire.ClientHello:
@@ -90,20 +92,33 @@ class ScriptedClient(Party):
         for start in range(0, tasks, CHUNK_ITEMS):
             parts = [column[start : start + CHUNK_ITEMS].tobytes() for column in columns]
             await self._send_bulk(Structure(graph, *parts))
+        await self._send_recipes(graph, np.arange(tasks, dtype="<i8"))
+        return graph
+
+    async def upload(self, compiled: CompiledGraph, micros: int) -> int:
+        """Submit a graph, to wait for a ``Start``. Each recipe only says how long its task takes."""
+        graph = graph_id((await self.welcome).id, next(self._jobs))
+        self.dialer.send([compiled.submit(graph, tentative=True), wire.Preamble(graph, b"")])
+        await self.expect(Admitted)
+        for part in compiled.structure(graph):
+            await self._send_bulk(part)
+        await self._send_recipes(graph, np.full(compiled.tasks, micros, "<i8"))
+        return graph
+
+    async def _send_recipes(self, graph: int, words: np.ndarray) -> None:
         step = wire.PIECE_BYTES // (8 * RECIPE_WORDS)
-        for start in range(0, tasks, step):
-            numbers = np.arange(start, min(start + step, tasks), dtype="<i8")
+        for start in range(0, len(words), step):
+            numbers = words[start : start + step]
             lengths = np.full(len(numbers), 8 * RECIPE_WORDS, "<u4").tobytes()
             data = numbers.repeat(RECIPE_WORDS).tobytes()
             await self._send_bulk(wire.RecipeChunk(graph, len(numbers), lengths, data))
-        return graph
 
     async def _send_bulk(self, message: Any) -> None:
         await self.dialer.writable()
         self.dialer.send([message])
 
 
-def _be_scheduler(folder: Path, tls: bool, stepping: Any) -> None:
+def _be_scheduler(folder: Path, tls: bool, durable: bool, stepping: Any) -> None:
     @contextlib.asynccontextmanager
     async def timing_steps(driver: Any) -> AsyncIterator[None]:
         step = driver.logged.step
@@ -117,7 +132,7 @@ def _be_scheduler(folder: Path, tls: bool, stepping: Any) -> None:
         driver.logged.step = timed
         yield
 
-    config = SchedulerConfig(folder / "cluster.json", tls=tls, log=LogSettings(folder / "logs"))
+    config = SchedulerConfig(folder / "cluster.json", tls=tls, log=LogSettings(folder / "logs"), state_dir=folder / "state" if durable else None)
     run_scheduler(config, [timing_steps])
 
 
@@ -139,12 +154,12 @@ def on_loop(main: Callable[..., Coroutine[Any, Any, None]], *arguments: Any) -> 
 class Rig(contextlib.ExitStack):
     """A scheduler, and other processes that are killed with it."""
 
-    def __init__(self, tls: bool) -> None:
+    def __init__(self, tls: bool, durable: bool = False) -> None:
         super().__init__()
         folder = Path(self.enter_context(tempfile.TemporaryDirectory()))
         self.path = folder / "cluster.json"
         self._stepping = SPAWN.RawValue("d")
-        self._scheduler = psutil.Process(self.start(_be_scheduler, folder, tls, self._stepping))
+        self._scheduler = psutil.Process(self.start(_be_scheduler, folder, tls, durable, self._stepping))
 
     def start(self, target: Callable[..., None], *arguments: Any) -> int:
         process = SPAWN.Process(target=target, args=arguments, daemon=True)
@@ -154,9 +169,9 @@ class Rig(contextlib.ExitStack):
         assert process.pid
         return process.pid
 
-    def spread(self, main: Any, count: int, *arguments: Any) -> None:
-        for index in range(min(count, _PROCESSES)):
-            share = len(range(index, count, _PROCESSES))
+    def spread(self, main: Any, count: int, *arguments: Any, processes: int = 8) -> None:
+        for index in range(min(count, processes)):
+            share = len(range(index, count, processes))
             self.start(on_loop, main, self.path, share, *arguments)
 
     def clocks(self) -> np.ndarray:

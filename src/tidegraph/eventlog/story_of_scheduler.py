@@ -142,8 +142,6 @@ class SchedulerStory:
                 return f"worker {worker} holds a copy"
             case control.Dropped():
                 self._holders.discard(worker)
-                if report.passed_on:
-                    return f"worker {worker} gave its value straight to its only reader"
                 return f"worker {worker} does not have its value"
         self._running.pop(run, None)
         match report:
@@ -151,6 +149,8 @@ class SchedulerStory:
                 size, seconds = report.sizes[index], report.micros[index] / 1e6
                 self._holders = set() if size == NONE_SIZE else {worker}
                 value = "None" if size == NONE_SIZE else f"{size:,} bytes"
+                if self._task in report.passed_on:
+                    self._holders, value = set(), f"{value} straight to its readers"
                 return f"run {run} finished on worker {worker} in {seconds:.6f} s, giving {value}"
             case control.Failed(failure=failure, amount=amount):
                 how = {

@@ -100,6 +100,12 @@ class Assign(Record):
     user: str = ""  # whose graph it is
     slots: int = 0  # that this user's runs may fill here from now on; 0 for all
     extra: int = 0  # slots that they may have besides the worker's own
+    prompt: bool = False  # these are among its graph's last ready tasks, and go ahead of others'
+    # For a graph with large values. See ``core.worker.units``.
+    readers: list[int] = []  # how many each task has, or 0 if its value must be stored regardless
+    micros: list[int] = []  # that each is expected to take, or 0 if that is not known
+    unit: int = 0  # microseconds of work that one slot may take on, to spare storing values
+    retried: bool = False  # a task that raises may run again, and will need its inputs
 
 
 class Replicate(Record):
@@ -209,6 +215,7 @@ class Finished(TaskReport):
     sizes: list[int]
     fingerprints: list[int]  # unsigned, 64 bits
     micros: list[int]
+    passed_on: tuple[int, ...] = ()  # those of the tasks whose values were inner, and are gone
 
 
 class Failure(enum.IntEnum):
@@ -226,7 +233,7 @@ class Failed(TaskReport):
 
 
 class Returned(TaskReport):
-    """The worker has forgotten these runs. None of them ever started."""
+    """The worker has forgotten these runs. Nobody has seen a result of any of them."""
 
 
 class MayStart(TaskReport):
@@ -240,7 +247,6 @@ class Copied(TaskReport):
 class Dropped(TaskReport):
     """The worker does not have these values after all, and is not trying to get them."""
 
-    passed_on: bool = False  # they were inner values, which went straight to their readers
     stalled: bool = False  # it does have them, on a disk that hangs, and keeps them until released
 
 

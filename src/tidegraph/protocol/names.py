@@ -78,8 +78,7 @@ INLINE: Final = 8  # an output to upload if it turns out tiny
 ALONE: Final = 16  # suspected of crashing its executor, so it gets a batch of its own
 BARRIER: Final = 32  # of an exchange; it is never assigned
 SPLIT: Final = 64  # an input of a barrier
-INNER: Final = 128  # only in an ``Assign``: its value has one reader, and is not an output
-SENIOR: Final = 256  # likewise: it was once stopped for memory that others held, and now goes first
+SENIOR: Final = 256  # only in an ``Assign``: it was stopped for others' memory, and now goes first
 
 _JOB_BITS: Final = 32
 

@@ -4,9 +4,14 @@ A core lasts for one incarnation. The driver calls ``WorkerCore(settings).step(n
 and carries out the instructions in order. Values are named by their assignments.
 """
 
+from typing import Final
+
 from tidegraph.protocol.control import Peer, SchedulerMessage, Slice, WorkerMessage
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.scheduler_io import WakeAt
+
+UNIT_SECONDS: Final = 1.0
+"""A unit that has lasted this long is divided. That is all that an executor's death can cost."""
 
 
 class WorkerSettings(Record):
@@ -25,12 +30,12 @@ class FromScheduler(Record):
 
 
 class Executed(Record):
-    """News of a slot's batch. Each run is reported once: done, raised or skipped.
+    """News of a slot's batch. Each run is reported once: done, raised, skipped or undone.
 
     Results, and the exception of the run that ``raised``, are already in the store. An executor
     skips the rest of a batch after an exception, after a few milliseconds, or when the lease
     has expired. If a batch takes long the driver reports early, with everything but the run
-    in progress, so that quick results and unstarted tasks never wait behind a slow one.
+    or unit in progress, so that quick results and unstarted tasks never wait behind a slow one.
     """
 
     slot: int
@@ -42,19 +47,23 @@ class Executed(Record):
     skipped: list[int]
     raised: int = 0
     passed_on: list[int] = []  # done, but given straight to their readers and so not in the store
+    undone: list[int] = []  # they finished, but in a unit that ended with the one that ``raised``
+    current: int = 0  # a run that is taking long, and is not the first of its unit
 
 
 class ExecutorDied(Record):
     """Sent once for each generation, after the last ``Executed``, when the process is gone.
 
     The driver starts generation + 1 unasked (the first is 0), and ignores instructions for
-    older ones. ``culprit`` is the run that was in progress, or 0. No other run had started.
+    older ones. ``culprit`` is the run that was in progress, or 0. No other run had started,
+    but for the earlier ones of its unit, which are ``undone``.
     """
 
     slot: int
     generation: int
     culprit: int
     status: int
+    undone: list[int] = []
 
 
 class Overran(Record):
@@ -179,8 +188,22 @@ class Execute(Record):
     inputs: list[list[int]]
     timeouts: list[float] = []  # as in ``Assign``
     gathers: dict[int, list[int]] = {}
-    inner: dict[int, int] = {}  # values that need not be stored, with their readers' positions
+    inner: dict[int, int] = {}  # values that need not be stored, with their last readers' places
     bulky: bool = False  # its graph has large values, so it may go on for longer
+    retried: bool = False  # as in ``Assign``
+
+    def unit_at(self, position: int) -> range:
+        """The positions of the runs that are reported together with this one."""
+        if not self.inner:
+            return range(position, position + 1)
+        start = stop = 0
+        for at, name in enumerate(self.assignments):
+            if at == stop:
+                if at > position:
+                    break
+                start = at
+            stop = max(stop, self.inner.get(name, at) + 1)
+        return range(start, stop) if position < stop else range(position, position + 1)
 
 
 class AddSlot(Record):

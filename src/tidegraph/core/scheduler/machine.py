@@ -14,6 +14,7 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER, Client, Worker
 from tidegraph.core.scheduler.model.results import Results
+from tidegraph.core.scheduler.model.tasks import DONE
 from tidegraph.core.scheduler.safety import (
     calls,
     copies,
@@ -298,7 +299,9 @@ class SchedulerCore(Cluster):
 
 
 def _on_finished(s: Cluster, g: Graph, results: Results) -> None:
-    finishing.on_finished(s, g, results)
+    for task in finishing.on_finished(s, g, results):
+        if g.state[task] == DONE:
+            repair.do_without(s, g, task)
     policy.observe(s, g, results)
 
 

@@ -74,6 +74,18 @@ CHAIN_OVERRUN: Final = 12
 """Tasks by which a block may pass its window, so that a large value is read where it is made."""
 CHAIN_MICROS: Final = 1_000_000
 """Not in a block longer than this, beside which storing a value costs little."""
+UNIT_MICROS: Final = 400_000
+"""The most work for a unit: several large chunks' worth. Others wait so long for its slot."""
+UNITS_PER_SLOT: Final = 4
+"""Units shrink so that the work which could start makes this many, or some slots would end late."""
+UNITS_PER_WINDOW: Final = 3
+"""For each slot. A window is refilled when half empty, and the unit that is running counts."""
+UNIT_RUNS_PER_SLOT: Final = 256
+"""While units are formed. Fewer tasks of a few milliseconds would not fill that window."""
+BUSY_RATE: Final = 8000
+"""Finishes a second, above which even large values are reported late, to save messages."""
+PROMPT_TASKS: Final = 64
+"""A graph with no more that are ready does not wait behind other graphs' long queues."""
 MERGE_MICROS_PER_SPLIT: Final = 200
 """The window for merges. Each group of them reads every split once, in a tenth of this time."""
 MERGE_MEMORY_SHARE: Final = 1 / 8

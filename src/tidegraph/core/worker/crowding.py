@@ -23,7 +23,7 @@ FRESH_BYTES: Final = 16 << 20  # an executor's replacement may take as much
 
 
 def first_run(slot: Slot) -> Run | None:
-    return next(iter(slot.batch.values()), None)
+    return slot.batch.get(slot.current) or next(iter(slot.batch.values()), None)
 
 
 def _input_bytes(run: Run | None) -> int:

@@ -18,9 +18,8 @@ from tidegraph.protocol.worker_io import WorkerInstruction, WorkerStimulus
 Event = WorkerStimulus | SchedulerMessage
 
 _UNHURRIED: Final = (control.Finished, control.Copied)
-_WORKING_NOTICE: Final = (
-    2 / 3
-)  # of its grace, for a worker that is needed; the rest is to hand over
+_UNREPORTED_SHARE: Final = 1 / 32  # of the memory limit
+_WORKING_NOTICE: Final = 2 / 3  # of a needed worker's grace; the rest is to hand over
 
 
 class WorkerCore(WorkerState):
@@ -118,7 +117,7 @@ class WorkerCore(WorkerState):
             if self.settings.durable:
                 rejoining.remember(self)
             if not (held := self._may_hold_reports()):
-                self.report_by, self.low_water = NEVER, len(self.runs) // 2
+                self.report_by, self.low_water, self.unreported = NEVER, len(self.runs) // 2, 0
             if self.reports or not held:
                 instructions.append(worker_io.Report(self.reports, held))
                 self.reports = []
@@ -140,6 +139,7 @@ class WorkerCore(WorkerState):
         """
         return (
             self.now < self.report_by < NEVER
+            and self.unreported <= _UNREPORTED_SHARE * self.settings.memory_limit
             and len(self.runs) > max(self.low_water, self.settings.slots)
             and all(type(report) in _UNHURRIED for report in self.reports)
             and not any(slot.free for slot in self.slots)

@@ -1,10 +1,9 @@
 """From an assignment to a result: accepting runs, batching them, and hearing how they went."""
 
 from heapq import heappop, heappush
-from itertools import islice
 from typing import Final
 
-from tidegraph.core.worker import bundles, crowding, grouping, memory
+from tidegraph.core.worker import bundles, crowding, memory, units
 from tidegraph.core.worker.abandoning import (
     GATHERED_GRACE,
     abandon,
@@ -13,8 +12,7 @@ from tidegraph.core.worker.abandoning import (
     hand_back_queue,
     is_gathering,
 )
-from tidegraph.core.worker.grouping import SOLITARY
-from tidegraph.core.worker.holdings import STAGING_SHARE, arrive, let_go, make_ready, stage
+from tidegraph.core.worker.holdings import STAGING_SHARE, arrive, discard, let_go, make_ready, stage
 from tidegraph.core.worker.state import (
     DEFERRED,
     ENDED,
@@ -37,9 +35,9 @@ from tidegraph.core.worker.state import (
     Value,
     WorkerState,
 )
+from tidegraph.core.worker.units import SOLITARY
 from tidegraph.protocol.control import (
     Assign,
-    Dropped,
     Failure,
     Finished,
     Grant,
@@ -53,7 +51,6 @@ from tidegraph.protocol.names import (
     AT_MOST_ONCE,
     INLINE,
     INLINE_BYTES,
-    INNER,
     NO_WORKER,
     SENIOR,
     SIDE_EFFECTS,
@@ -64,7 +61,6 @@ from tidegraph.protocol.worker_io import AddSlot, Execute, Executed, ExecutorDie
 TRIVIAL_BYTES: Final = 4096  # a run that needs no more than this does not queue for memory
 STARVED_AFTER: Final = 0.5
 BATCH_MICROS: Final = 3000
-BULKY_BATCH_MICROS: Final = 15_000  # handing segments over makes each batch cost more
 BATCH_RUNS: Final = 256
 _COMING: Final = WANTED, FETCHING, LOADING
 
@@ -81,7 +77,8 @@ def on_assign(w: WorkerState, assign: Assign) -> None:
         w.extra[assign.graph] = assign.extra
     elif w.extra:
         w.extra.pop(assign.graph, None)
-    lane.bulky = lane.bulky or INNER in assign.flags
+    lane.bulky = lane.bulky or bool(assign.readers)
+    lane.unit, lane.retried, lane.prompt = assign.unit, assign.retried, assign.prompt
     refused = Returned(assign.graph, [], [])
     limit = w.settings.memory_limit
     active = w.status == Status.ACTIVE
@@ -94,6 +91,9 @@ def on_assign(w: WorkerState, assign: Assign) -> None:
         w.runs[name] = run
         if assign.timeouts:
             run.timeout, lane.timed = assign.timeouts[name - assign.first], True
+        if assign.readers:
+            at = name - assign.first
+            run.readers, run.micros = assign.readers[at], assign.micros[at]
         if not active or (count and not _claim_inputs(w, run, assign, start, groups)):
             abandon(w, [run])
             refused.tasks.append(task)
@@ -214,7 +214,7 @@ def start_runs(w: WorkerState) -> None:
     free = [slot for slot in w.slots if slot.free]
     waiting: dict[int, Lane] = {}
     while free and w.turns:
-        lane = w.turns.pop(next(iter(w.turns)))
+        lane = w.turns.pop(_next_turn(w))
         usable = min(len(free), _slots_left(w, lane.user)) if w.allotted else len(free)
         if usable <= 0 or (lane.needy and _resources_are_being_freed(w)):
             waiting[lane.graph] = lane
@@ -225,6 +225,15 @@ def start_runs(w: WorkerState) -> None:
             w.turns[lane.graph] = lane
     if waiting:
         w.turns = waiting | w.turns
+
+
+def _next_turn(w: WorkerState) -> int:
+    """Prompt lanes may have every other turn."""
+    graph = first = next(iter(w.turns))
+    if len(w.turns) > 1 and not w.hurried:
+        graph = next((lane.graph for lane in w.turns.values() if lane.prompt), first)
+    w.hurried = graph != first
+    return graph
 
 
 def fill_extra_slots(w: WorkerState) -> None:
@@ -284,11 +293,12 @@ def _take_batch(w: WorkerState, lane: Lane, free: int) -> dict[int, Run]:
     share = -(-len(ready) // free)
     unmet: dict[int, int] = {}
     batch: dict[int, Run] = {}
-    while ready and share and len(batch) < limit:
+    unit = units.Forming(w, lane, batch) if lane.bulky else None
+    while ready and share and (unit or len(batch) < limit):
         run = runs.get(ready[0][1])
         if run is not None and (run.state != READY or run.name in batch):
             run = None  # it joined a batch for its reader's sake
-        if run is not None and run.flags & SOLITARY and batch:
+        if run and batch and (run.flags & SOLITARY or (unit and not unit.has_room_for(run))):
             break
         heappop(ready)
         if run is None:
@@ -297,8 +307,8 @@ def _take_batch(w: WorkerState, lane: Lane, free: int) -> dict[int, Run]:
         if run.flags & SOLITARY:
             break
         share -= 1
-        if lane.bulky:
-            grouping.add_readers(w, run, batch, limit, alone=free == 1)
+        if unit:
+            unit.grow_from(run)
         elif run.name in values:
             _add_readers(w, run, batch, unmet, limit)
     return batch
@@ -324,7 +334,7 @@ def _add_readers(
 
 def _execute(w: WorkerState, slot: Slot, batch: dict[int, Run]) -> None:
     assert slot.unused and w.now < w.lease_until
-    slot.batch, slot.since = batch, w.now
+    slot.batch, slot.current, slot.since = batch, 0, w.now
     slot.make_way_at = NEVER
     runs = batch.values()
     lane = next(iter(runs)).lane
@@ -342,8 +352,9 @@ def _execute(w: WorkerState, slot: Slot, batch: dict[int, Run]) -> None:
             {k: v for run in runs if run.gathers for k, v in run.gathers.items()}
             if lane.directories
             else {},
-            grouping.inner_readers(batch) if lane.bulky else {},
+            units.inner_values(lane, batch) if lane.bulky else {},
             lane.bulky,
+            lane.retried,
         )
     )
 
@@ -363,6 +374,8 @@ def on_executed(w: WorkerState, news: Executed) -> None:
     if news.assignments:
         slot.since = w.now
         _finish(w, slot, news)
+    if news.current:
+        slot.current, slot.since = news.current, w.now
     if news.skipped:
         _requeue(w, slot, news.skipped)
     if news.raised:
@@ -371,6 +384,7 @@ def on_executed(w: WorkerState, news: Executed) -> None:
             _bury(w, run)
         else:
             _raised(w, run)
+        _undo(w, slot, news.undone)
     if slot.kill_at != NEVER and all(run.state != ENDED for run in slot.batch.values()):
         slot.kill_at = NEVER
 
@@ -387,7 +401,7 @@ def _finish(w: WorkerState, slot: Slot, news: Executed) -> None:
     batch, values, me = slot.batch, w.values, w.settings.worker
     lane = batch[news.assignments[0]].lane
     finished = Finished(lane.graph, [], [], [], [], [])
-    passed, deprived = Dropped(lane.graph, [], [], passed_on=True), []
+    inner, passed = set(news.passed_on), []
     uploads = []
     for name, size, fingerprint, micros in zip(
         news.assignments, news.sizes, news.fingerprints, news.micros, strict=True
@@ -398,11 +412,14 @@ def _finish(w: WorkerState, slot: Slot, news: Executed) -> None:
             continue
         run.state = TO_ENDED[run.state]
         del w.runs[name]
-        if name in news.passed_on:
-            deprived += grouping.passed_on(w, slot, run)
-            passed.tasks.append(run.task)
-            passed.assignments.append(name)
+        if lane.bulky:
+            w.unreported += sum([value.size for value in run.inputs if len(value.readers) == 1])
+        if name in inner:
+            passed.append(run.task)
+            w.deleted.append(name)
+            discard(w, values[name])
         else:
+            w.unreported += size
             value: Value | None = values.get(name)
             if value is None:
                 value = values[name] = w.value_type(name, UNMADE, size, me)
@@ -425,7 +442,7 @@ def _finish(w: WorkerState, slot: Slot, news: Executed) -> None:
         finished.sizes.append(size)
         finished.fingerprints.append(fingerprint)
         finished.micros.append(micros)
-    wanted = BULKY_BATCH_MICROS if lane.bulky else BATCH_MICROS
+    wanted = units.BATCH_MICROS if lane.bulky else BATCH_MICROS
     affordable = wanted * len(news.micros) // (sum(news.micros) + 1)
     lane.batch_limit = max(1, min(BATCH_RUNS, affordable))
     if uploads:
@@ -433,9 +450,9 @@ def _finish(w: WorkerState, slot: Slot, news: Executed) -> None:
     if finished.tasks:
         w.report_by = min(w.report_by, w.now + lane.hold)
         w.reports.append(finished)
-    if passed.tasks:
-        w.reports.append(passed)
-        hand_back(w, deprived)
+    if passed:
+        w.counters["values passed on"] += len(passed)
+        finished.passed_on = tuple(passed)
 
 
 def _requeue(w: WorkerState, slot: Slot, names: list[int]) -> None:
@@ -452,8 +469,16 @@ def _requeue(w: WorkerState, slot: Slot, names: list[int]) -> None:
             make_ready(w, run)
     if w.status != Status.ACTIVE:
         hand_back(w, runs)
-    elif runs and runs[0].lane.bulky:
-        hand_back(w, filter(grouping.has_lost_an_input, runs))
+
+
+def _undo(w: WorkerState, slot: Slot, names: list[int]) -> None:
+    """These ran in vain. They are not repeated unasked, since their graph may be about to fail."""
+    runs = [slot.batch.pop(name) for name in names]
+    for run in runs:
+        w.counters["runs undone with their units"] += 1
+        if run.state == ENDED:
+            _bury(w, run)
+    hand_back(w, runs)
 
 
 def _bury(w: WorkerState, run: Run) -> None:
@@ -474,18 +499,18 @@ def on_preempt(w: WorkerState, preempt: Preempt) -> None:
     for slot in w.slots:
         # The executor may have gone on to a later run, which must not be a write.
         harmless = not any(run.flags & SIDE_EFFECTS for run in slot.batch.values())
-        if harmless and preempt.assignment == next(iter(slot.batch), 0):
+        if harmless and (run := crowding.first_run(slot)) and run.name == preempt.assignment:
             w.counters["runs preempted"] += 1
             memory.kill(w, slot)
             hand_back_queue(w, sparing=True)
 
 
 def in_progress(w: WorkerState) -> list[Running]:
-    """The first run of each batch. One that lasts is soon the only run of its batch."""
+    """One for each batch. A run that lasts is soon known to be the one."""
     return [
         Running(run.lane.graph, run.task, run.name, w.now - slot.since)
         for slot in w.slots
-        for run in islice(slot.batch.values(), 1)
+        if (run := crowding.first_run(slot))
     ]
 
 
@@ -513,7 +538,8 @@ def _too_large_to_start(slot: Slot) -> int:
 def on_executor_died(w: WorkerState, death: ExecutorDied) -> None:
     slot = w.slots[death.slot]
     suspect = death.culprit or _too_large_to_start(slot)
-    _requeue(w, slot, [name for name in slot.batch if name != suspect])
+    started = {suspect, *death.undone}
+    _requeue(w, slot, [name for name in slot.batch if name not in started])
     culprit = slot.batch.pop(suspect, None)
     if culprit is None:
         pass
@@ -537,6 +563,7 @@ def on_executor_died(w: WorkerState, death: ExecutorDied) -> None:
         hand_back(w, [culprit])
     else:
         fail(w, culprit, Failure.CRASHED, death.status)
+    _undo(w, slot, death.undone)
     w.counters["executor deaths"] += 1
     slot.generation += 1
     slot.dying, slot.to_blame = False, 0

@@ -158,8 +158,10 @@ class Run:
         "gathers",
         "inputs",
         "lane",
+        "micros",
         "missing",
         "name",
+        "readers",
         "state",
         "task",
         "timeout",
@@ -183,6 +185,7 @@ class Run:
         self.state = DEFERRED
         self.missing = 0
         self.timeout = 0.0
+        self.readers = self.micros = 0  # as in ``Assign``
         self.gathering_at = -NEVER  # the last ping at which its inputs were arriving
         self.gathers: dict[int, list[int]] | None = None  # of a merge, as in ``Execute``
 
@@ -204,7 +207,8 @@ class Lane:
         self.unwritten: list[Value] = []  # its newest splits: see ``memory.write_splits``
         self.unwritten_bytes = 0
         self.senior_since: dict[int, float] = {}  # by task: see ``crowding``
-        self.bulky = False  # some run has had an inner value: see ``grouping``
+        self.bulky = False  # it has large values: see ``units``
+        self.unit, self.retried, self.prompt = 0, False, False  # as in the latest ``Assign``
 
 
 class Slot:
@@ -213,7 +217,8 @@ class Slot:
         self.extra = extra  # it is only for users who have been lent one
         self.generation = 0
         self.batch: dict[int, Run] = {}  # sent to the executor and not yet reported
-        self.since = 0.0  # when the first of them had its turn
+        self.current = 0  # the one of them that is under way, if that is known not to be the first
+        self.since = 0.0  # when that had its turn
         self.reserved: Run | None = None  # held for a run that awaits its grant
         self.memory = 0
         self.dying = False  # killed, and its end not yet reported
@@ -289,6 +294,8 @@ class WorkerState:
         self.allotted: dict[str, int] = {}  # by user, as in ``Assign``
         self.extra: dict[int, int] = {}  # by graph, likewise
         self.report_by = NEVER  # when the reports that are being held back must go
+        self.unreported = 0  # bytes that those runs have stored or read, and a release may free
+        self.hurried = False  # the last batch was a prompt lane's, and went out of turn
         self.low_water = 0  # they go once no more runs than this are left
         self.stopping: list[tuple[int, int]] = []  # (graph, ticket) of unanswered cancellations
 

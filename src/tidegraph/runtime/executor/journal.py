@@ -13,7 +13,8 @@ and all earlier results are whole.
 
 Each finished run has a row: size, fingerprint, microseconds, and where its bytes end in the data
 area. A result with no bytes there was written to a spare segment, named in the row, or else was
-``PASSED_ON`` to its reader. For that the executor first takes every ticket up to the reader's.
+``PASSED_ON`` to its readers. If the batch ends before the last of those, the result is stored after
+all, and its row is written again. So a unit's rows are read only once it or its batch has ended.
 
 A task can write anything here, so the worker checks all that it reads.
 """

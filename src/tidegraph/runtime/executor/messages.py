@@ -76,6 +76,7 @@ class Batch(Record):
     late: bool = False  # as in ``Preamble``
     heirs: list[int] = []  # as in ``Heirs``
     submitted: float = math.inf  # when its graph was, by the journal's clock
+    retried: bool = False  # as in ``Assign``
 
 
 class Blob(Record):

@@ -1,78 +1,139 @@
-"""Give an inner value to its reader inside the executor: as it is if that is safe, or as a copy.
+"""Give an inner value to its readers inside the executor: as it is if that is safe, or as a copy.
 
-The reader must not be able to tell. It may change its input, so nothing else may hold any part of
-the object: not a global, a cache, a literal, or another result. Reference counts prove that.
-Only plain arrays and built-in containers are looked into, and anything else is copied.
+A reader must not be able to tell. It may change its input, so nothing else may hold any part of
+the object: not a global, a cache, a literal, another result or a later reader. Reference counts
+prove that. Only plain arrays and built-in containers are looked into, and anything else is copied.
 """
 
 import sys
 import weakref
+from collections import Counter
+from dataclasses import dataclass
+from itertools import chain
 from typing import Any, Final
 
-from tidegraph.runtime.executor.journal import MAPPED, ROW, ROWS_AT, Journal, clock
 from tidegraph.runtime.executor.messages import Batch
-from tidegraph.values import arrays
+from tidegraph.values import Parts, arrays, fingerprint
 from tidegraph.values.codec import ATOMS, decode, encode
-from tidegraph.values.origins import OriginOf, Origins, is_watched, traced_in
+from tidegraph.values.origins import OriginOf, Origins, is_traced, is_watched, traced_in
 from tidegraph.values.segments import LARGE, is_private_mapping
 
-PASSING_SECONDS: Final = 1.0
-"""A batch that has lasted this long stores its results. That is all that a fault can cost."""
+UNCOMPARED: Final = 1
+"""The fingerprint of a value that one task alone sees, which may differ when it is recomputed."""
 
 _MOST_PARTS: Final = 256
 
 
+@dataclass(slots=True)
+class Held:
+    result: Any  # or None, if it is only there as ``encoded``
+    encoded: bytes | Parts | None  # which may be a view of the result
+    size: int
+    readers: int  # that are yet to finish
+    fingerprint: int = UNCOMPARED
+    task: int = 0
+    row: int = 0  # in the journal
+    micros: int = 0
+
+
 class Passing:
-    """One batch's values that wait for their readers.
+    """One batch's values that wait for their readers."""
 
-    Without a fault none is ever lost: the batch is first made sure to get as far as the reader.
-    """
-
-    def __init__(self, batch: Batch, journal: Journal, began: float, origins: Origins) -> None:
-        self.held: dict[int, tuple[Any, bool, int]] = {}  # with whether it is encoded, and its size
-        self.tickets = 0  # taken in advance, so that the worker cannot revoke those runs
+    def __init__(self, batch: Batch, origins: Origins) -> None:
+        self.held: dict[int, Held] = {}
         self._batch = batch
-        self._journal = journal
         self._origins = origins
+        self._readers = Counter(chain.from_iterable(batch.inputs)) if batch.inner else {}
         self._room = batch.room
-        self._until = began + PASSING_SECONDS
+        self._large = 0  # of those that are held
 
-    def offer(
-        self, value: int, box: list[Any], row: int, end: int, origin_of: OriginOf, private: bool
-    ) -> int:
-        """Keep the result that is in ``box`` and give its size, or give 0 if it must be stored.
+    def offer(self, value: int, box: list[Any], origin_of: OriginOf, private: bool) -> Held | None:
+        """Take the result out of ``box``, unless it must be stored.
 
-        In that case ``box`` may now hold its encoding too. ``row`` and ``end`` say how far the
-        journal has been written. Unless the value is ``private``, the memory of its arrays may need
-        names, which only a copy can carry.
+        In that case ``box`` may now hold its encoding too. Unless the value is ``private``, the
+        memory of its arrays may need names.
         """
-        runs = self._batch.inner[value] - (row - ROWS_AT) // ROW.size
-        # A batch ends when it has nowhere to put a result.
-        if runs > len(self._batch.spares) or end + runs * LARGE > MAPPED or clock() > self._until:
-            return 0
-        size = exclusive_bytes(box)
-        if not size or (not private and list(traced_in(box))):
-            box.append(encode(box[0], origin_of))
-            size = len(box[1])
-        if not LARGE <= size <= self._room:
-            return 0
-        while self.tickets < runs:
-            if self._journal.no_ticket():
-                return 0
-            self.tickets += 1
-        self._room -= size
-        encoded = len(box) > 1
-        self.held[value] = bytearray().join(box[1].parts) if encoded else box[0], encoded, size
+        held = Held(None, None, exclusive_bytes(box), self._readers[value])
+        is_copied = held.readers > 1 or self._batch.retried
+        if held.size and not is_copied and (private or not list(traced_in(box))):
+            held.result = box[0]
+        else:
+            held.encoded = encode(box[0], origin_of)
+            box.append(held.encoded)
+            if held.size >= LARGE and _is_whole_array(box[0], held.size):
+                held.result = box[0]
+            else:
+                held.size = len(held.encoded)
+        if not self._has_room_for(held.size):
+            return None
+        if held.encoded is not None:
+            self._prepare_copies(held, box[0], origin_of)
+        self.held[value] = held
+        self._room -= held.size
+        self._large += held.size >= LARGE
         box.clear()
-        return size
+        return held
 
-    def take(self, value: int) -> Any:
-        result, encoded, size = self.held.pop(value)
-        self._room += size
-        if encoded:
-            return decode(result)
-        self._origins.admit_undecoded(result)
-        return result
+    def _has_room_for(self, size: int) -> bool:
+        """Should the batch end early, each large value will need a spare segment."""
+        return size <= self._room and self._large + (size >= LARGE) <= len(self._batch.spares)
+
+    def _prepare_copies(self, held: Held, result: Any, origin_of: OriginOf) -> None:
+        assert held.encoded is not None
+        if held.readers > 1:
+            held.fingerprint = fingerprint(result, held.encoded)
+        if held.result is None:
+            if isinstance(held.encoded, Parts):
+                held.encoded = Parts([memoryview(bytearray().join(held.encoded.parts))], held.size)
+        elif (
+            is_traced(result)
+            and not self._origins.locate(result)
+            and (name := origin_of(result, 0))
+        ):
+            self._origins.admit(result, name)
+
+    def may_go_on(self, size: int) -> bool:
+        """A result has been stored, whose memory the worker cannot count until its unit ends."""
+        self._room -= size
+        return self._room >= 0 and self._large < len(self._batch.spares)
+
+    def take(self, value: int, is_only_indexed: bool) -> Any:
+        """A reader's input. A part that it takes from an array is copied, as its result."""
+        held = self.held[value]
+        if is_last := held.readers == 1 and not self._batch.retried:
+            self._forget(value)
+        if held.result is not None and (is_last or is_only_indexed):
+            self._origins.admit_undecoded(held.result)
+            return held.result
+        if isinstance(held.encoded, Parts):
+            parts = held.encoded.parts
+            return decode(parts[0] if is_last else bytearray().join(parts))
+        assert held.encoded is not None
+        return decode(held.encoded)
+
+    def count_off(self, inputs: list[int]) -> None:
+        """A run that read these has finished."""
+        for value in inputs:
+            if held := self.held.get(value):
+                held.readers -= 1
+                if not held.readers:
+                    self._forget(value)
+
+    def _forget(self, value: int) -> Held:
+        held = self.held.pop(value)
+        self._room += held.size
+        self._large -= held.size >= LARGE
+        return held
+
+    def give_up(self, value: int) -> bytes | Parts:
+        """It is to be stored after all."""
+        held = self._forget(value)
+        return held.encoded or encode(held.result, lambda array, _: self._origins.locate(array))
+
+
+def _is_whole_array(value: Any, size: int) -> bool:
+    """Whether it lies in its memory just as a decoded copy would."""
+    return bool(arrays.is_plain(value) and value.flags.forc and value.nbytes == size)
 
 
 def exclusive_bytes(box: list[Any]) -> int:

@@ -18,6 +18,7 @@ from tidegraph.graph.recipes.interpreter import Interpreter, RecipeError, is_pri
 from tidegraph.protocol.begun import Run, SetAside
 from tidegraph.protocol.names import NONE_SIZE, client_of, fencing_token
 from tidegraph.protocol.wire import CacheWrites
+from tidegraph.protocol.worker_io import UNIT_SECONDS
 from tidegraph.runtime import half_files
 from tidegraph.runtime.confinement import refusals
 from tidegraph.runtime.executor import heap
@@ -56,7 +57,7 @@ from tidegraph.runtime.executor.messages import (
 )
 from tidegraph.runtime.executor.modules import Modules, ModuleSwitcher
 from tidegraph.runtime.executor.notices import BRIEF_SECONDS, notices
-from tidegraph.runtime.executor.passing import Passing
+from tidegraph.runtime.executor.passing import UNCOMPARED, Passing
 from tidegraph.runtime.executor.printing import Allowance, Printer
 from tidegraph.runtime.executor.read_ahead import ReadAhead
 from tidegraph.runtime.executor.selecting import SHARED_FROM, Selecting
@@ -83,7 +84,6 @@ _BATCH_SECONDS: Final = 0.005
 _BULKY_BATCH_SECONDS: Final = 0.025
 _NONE: Final = bytes(encode(None))
 _NONE_FINGERPRINT: Final = fingerprint(None, _NONE)
-_UNCOMPARED: Final = 1  # a value that one task alone sees may differ when it is recomputed
 _SYSTEM_FAULT: Final = 70  # EX_SOFTWARE
 
 
@@ -199,15 +199,14 @@ class Runner:
         call, files, early_reads, heirs = None, self._files, self._early_reads, batch.heirs
         began = clock()
         deadline = began + (_BULKY_BATCH_SECONDS if batch.bulky else _BATCH_SECONDS)
-        inner, passing = batch.inner, Passing(batch, journal, began, self._origins)
+        inner, passing, failure = batch.inner, Passing(batch, self._origins), None
+        unit_deadline = began + UNIT_SECONDS
         held, met, origin_of = passing.held, self._origins.met, self._origin_of
 
         for self._task, self._assignment, recipe, sources in zip(
             batch.tasks, batch.assignments, batch.recipes, batch.inputs, strict=False
         ):
-            if passing.tickets:
-                passing.tickets -= 1
-            elif no_ticket():
+            if no_ticket():
                 break
             stage, position = _LOADING, -1
             try:
@@ -221,7 +220,8 @@ class Runner:
                 for source in sources:
                     position += 1
                     if source in held:
-                        inputs.append(passing.take(source))
+                        is_cut = len(sources) == 1 < held[source].readers
+                        inputs.append(passing.take(source, is_cut and self._only_indexes(recipe)))
                         continue
                     blob = values.get(source)
                     if type(blob) is bytes and len(blob) < SHARED_FROM:
@@ -253,16 +253,19 @@ class Runner:
                     files.end_run()
                 stage, self._recipe = _ENCODING, recipe
                 box: list[Any] = []
-                if inner and self._assignment in inner:
+                if inner and self._assignment in inner and result is not None:
                     box = [result]
                     del result
-                    if size := passing.offer(
-                        self._assignment, box, row, end, origin_of, is_private(recipe)
-                    ):
+                    if kept := passing.offer(self._assignment, box, origin_of, is_private(recipe)):
+                        passing.count_off(sources)
                         now = clock()
                         micros = int((now - began) * 1e6)
-                        write_row(memory, row, size, _UNCOMPARED, micros, end, PASSED_ON)
+                        kept.task, kept.row, kept.micros = self._task, row, micros
+                        write_row(memory, row, kept.size, kept.fingerprint, micros, end, PASSED_ON)
+                        del kept
                         publish()
+                        if now > unit_deadline:
+                            break
                         row += ROW.size
                         began = now
                         continue
@@ -273,13 +276,15 @@ class Runner:
                 else:
                     encoded = box[1] if len(box) > 1 else encode(result, origin_of)
                     if type(encoded) is Parts and is_private(recipe):
-                        mark = _UNCOMPARED
+                        mark = UNCOMPARED
                     else:
                         mark = fingerprint(result, encoded)
             except RecipeError as error:
-                return self._failure(error.__cause__ or error, _LOADING, -1)
+                failure = self._failure(error.__cause__ or error, _LOADING, -1)
+                break
             except BaseException as error:
-                return self._failure(error, stage, position)
+                failure = self._failure(error, stage, position)
+                break
 
             spare = 0
             size = len(encoded)
@@ -288,19 +293,41 @@ class Runner:
                 end += size
             else:
                 spare, end = self._write_large(batch, encoded, end)
-                if not (spare and batch.spares):
-                    deadline = 0.0
+                if not (spare and batch.spares and (not held or passing.may_go_on(size))):
+                    deadline = unit_deadline = 0.0
             if result is None:
                 size = NONE_SIZE
+            if inner:
+                passing.count_off(sources)
+                # A side effect is reported at once, and so is a value that there was no room for.
+                if self._assignment in inner or (held and result is None):
+                    deadline = unit_deadline = 0.0
             del result, encoded, box
             now = clock()
             write_row(memory, row, size, mark, int((now - began) * 1e6), end, spare)
             publish()
-            if now > deadline and not (held and deadline):
+            if now > (unit_deadline if held else deadline):
                 break
             row += ROW.size
             began = now
-        return None
+        if held and (failure is None or batch.retried):
+            self._divide_unit(batch, passing, end)
+        return failure
+
+    def _divide_unit(self, batch: Batch, passing: Passing, end: int) -> None:
+        """Store the values whose readers have not all run."""
+        for self._assignment, held in list(passing.held.items()):
+            self._task, began = held.task, clock()
+            encoded = passing.give_up(self._assignment)
+            spare, end = self._write_large(batch, encoded, end)
+            micros = held.micros + int((clock() - began) * 1e6)
+            row = len(encoded), held.fingerprint, micros, end, spare
+            ROW.pack_into(self._journal.memory, held.row, *row)
+
+    def _only_indexes(self, recipe: bytes) -> bool:
+        assert self._graph.opened is not None
+        selection = self._graph.opened[0].selection(recipe)
+        return selection is not None and selection.alone
 
     def _origin_of(self, array: Any, number: int) -> origins.Origin | None:
         """New memory that one task alone will see can meet no other view, and needs no name."""

@@ -7,12 +7,13 @@ import os
 import signal
 from collections.abc import Callable, Iterable
 from itertools import chain
-from typing import Final
+from typing import Any, Final
 
 import msgspec
 
 from tidegraph.protocol.names import NONE_SIZE, client_of
 from tidegraph.protocol.worker_io import (
+    UNIT_SECONDS,
     DrainRequested,
     Execute,
     Executed,
@@ -29,7 +30,6 @@ from tidegraph.runtime.executor.journal import (
     clock,
 )
 from tidegraph.runtime.executor.messages import Batch, Raised
-from tidegraph.runtime.executor.passing import PASSING_SECONDS
 from tidegraph.runtime.worker.executors import NO_CLIENT, Executor, ExecutorPool
 from tidegraph.runtime.worker.store import Store
 from tidegraph.values import segments
@@ -39,6 +39,7 @@ logger = logging.getLogger(__name__)
 
 _HARVEST_SECONDS: Final = 0.01
 _BULKY_HARVEST_SECONDS: Final = 0.04
+_UNIT_HARVEST_SECONDS: Final = 0.1  # between later ones
 _LONGEST_TICK: Final = 0.5  # a longer gap means that this machine was frozen
 _STUCK_SECONDS: Final = 10.0  # with a batch, and neither running it nor saying that it has ended
 _BRIEF_PAUSE_SECONDS: Final = 2.0
@@ -60,6 +61,7 @@ class _Out:
         "age",
         "allowed",
         "assignments",
+        "current",
         "end",
         "forged",
         "inner",
@@ -71,12 +73,14 @@ class _Out:
         "stuck",
         "timed",
         "timeouts",
+        "unit_at",
     )
 
     def __init__(self, execute: Execute, spares: list[Spare]) -> None:
         self.assignments = assignments = execute.assignments
         self.timeouts = execute.timeouts
-        self.inner = execute.inner
+        self.inner, self.unit_at = execute.inner, execute.unit_at
+        self.current = -1  # the run that was in progress at the last harvest
         self.sent_at = clock()
         self.timed = -1  # the run that was in progress at the last tick
         self.age = 0.0  # and the seconds that count against its timeout
@@ -167,6 +171,7 @@ class Slot:
             execute.bulky,
             late,
             submitted=submitted,
+            retried=execute.retried,
         )
         self._out = _Out(execute, spares)
         executor.journal.begin(min(len(assignments), MOST_RUNS))
@@ -332,14 +337,24 @@ class Slot:
         elif not (finished or out.lapsed or clock() > self._lease):
             self._reject(out)  # nothing else stops the first run, which would be sent for ever
             return
-        self._report(out, finished, out.assignments[finished + bool(raised) : out.allowed], raised)
+        skipped = out.assignments[finished + bool(raised) : out.allowed]
+        undone = self._undone_by_error(out, finished) if raised else []
+        self._report(out, finished - len(undone), skipped, raised=raised, undone=undone)
         if out.forged:
             return
         if error is not None:
             self._store.add({raised: error.failure})
-        self._store.pool.take_back(out.spares)
+        (self._store.pool.discard if undone else self._store.pool.take_back)(out.spares)
         self._false_starts = 0
         self._forget_batch()
+
+    def _undone_by_error(self, out: _Out, finished: int) -> list[int]:
+        """The earlier runs of the last unit, unless all that is still to be read was stored."""
+        start = out.unit_at(finished).start
+        earlier = out.assignments[start:finished]
+        spares = self._working.journal.rows(start, finished)[ROW_WORDS - 1 :: ROW_WORDS]
+        gone = (name for name, spare in zip(earlier, spares, strict=False) if spare == PASSED_ON)
+        return earlier if any(out.inner.get(name, 0) >= finished for name in gone) else []
 
     def _harvest_early(self) -> None:
         """A run is taking long, so free the results before it and the runs after it."""
@@ -347,28 +362,22 @@ class Slot:
         assert out is not None
         if self._pool.closed or out.forged:
             return
-        allowed = self._working.journal.revoke(self._end_of_group(out))
-        finished = self._working.journal.finished()
-        # With nothing left running, the core would send a new batch ahead of this one's end.
-        if finished < allowed:
-            skipped, out.allowed = out.assignments[allowed : out.allowed], allowed
-            if finished > out.reported or skipped:
-                self._report(out, finished, skipped, 0)
-            if allowed > finished + 1:
-                self._harvest = self._loop.call_later(_BULKY_HARVEST_SECONDS, self._harvest_early)
+        journal, is_overdue = self._working.journal, clock() > out.sent_at + UNIT_SECONDS
+        allowed = journal.revoke(
+            out.unit_at(max(0, journal.finished())).stop if out.inner and not is_overdue else 1
+        )
+        finished = journal.finished()
+        if finished >= allowed:  # the core would send a new batch ahead of this one's end
+            return
+        skipped, out.allowed = out.assignments[allowed : out.allowed], allowed
+        whole, is_slow, out.current = out.unit_at(finished).start, out.current == finished, finished
+        current = out.assignments[finished] if is_slow and whole < finished else 0
+        if whole > out.reported or skipped or current:
+            self._report(out, whole, skipped, current=current)
+        if allowed > finished + 1 or (whole < finished and not is_slow):
+            self._harvest = self._loop.call_later(_UNIT_HARVEST_SECONDS, self._harvest_early)
 
-    def _end_of_group(self, out: _Out) -> int:
-        """How many runs to leave, so that inner values can still reach their readers."""
-        if not out.inner or clock() > out.sent_at + PASSING_SECONDS:
-            return 1
-        last = max(0, self._working.journal.finished())
-        for position, name in enumerate(out.assignments):
-            if position > last:
-                break
-            last = max(last, out.inner.get(name, 0))
-        return last + 1
-
-    def _report(self, out: _Out, finished: int, skipped: list[int], raised: int) -> None:
+    def _report(self, out: _Out, finished: int, skipped: list[int], **more: Any) -> None:
         """Move the results that have not been reported into the store, and tell the core."""
         if not out.reported <= finished <= min(out.allowed, MOST_RUNS):
             self._reject(out)
@@ -376,18 +385,19 @@ class Slot:
         done = out.assignments[out.reported : finished]
         rows = self._working.journal.rows(out.reported, finished)
         sizes, fingerprints, micros, ends, spares = (rows[i::ROW_WORDS] for i in range(ROW_WORDS))
-        results, passed = self._take_results(out, zip(done, sizes, ends, spares, strict=True))
-        if len(results) + len(passed) < len(done):
+        places: Iterable[tuple[int, ...]] = zip(done, sizes, ends, spares, strict=True)
+        if out.inner:  # those of a unit that was divided were written last
+            places = sorted(places, key=lambda place: place[2:])
+        results, passed = self._take_results(out, places)
+        if len(results) + len(passed) < len(done) or any(out.inner[x] >= finished for x in passed):
             self._reject(out)
             return
         if sum(micros) > _MOST_MICROS:
             micros = [_MOST_MICROS // len(micros)] * len(micros)
         self._store.add(results)
         out.reported = finished
-        news = Executed(
-            self._index, self.generation, done, sizes, fingerprints, micros, skipped, raised, passed
-        )
-        self._post(news)
+        columns = done, sizes, fingerprints, micros, skipped
+        self._post(Executed(self._index, self.generation, *columns, passed_on=passed, **more))
 
     def _take_results(
         self, out: _Out, rows: Iterable[tuple[int, ...]]
@@ -458,14 +468,20 @@ class Slot:
 
     def executor_gone(self, executor: Executor, status: int) -> None:
         out, culprit, self._ending = self._out, 0, 0.0
+        undone: list[int] = []
         if out is not None:
-            finished = executor.journal.finished()
-            if finished > out.reported and not (self._pool.closed or out.forged):
-                self._report(out, finished, [], 0)
+            finished, started = executor.journal.finished(), executor.journal.started()
+            whole = out.unit_at(finished).start
+            if whole > out.reported and not (self._pool.closed or out.forged):
+                self._report(out, whole, [])
             # A new executor that was sound, and ended with nothing to show, cannot be innocent.
             barren = executor.ready and not (executor.used or out.reported)
             barren &= executor.child.garbled or status != -signal.SIGKILL
-            if out.forged or barren or executor.journal.started() > finished:
+            if out.reported == whole < finished <= out.allowed:
+                # If it died between two of a unit's runs, or in storing it, the last is blamed.
+                last = min(finished + (started > finished), out.allowed)
+                *undone, culprit = out.assignments[whole:last]
+            elif out.forged or barren or started > finished:
                 culprit = next(iter(out.assignments[out.reported : out.allowed]), 0)
             if executor.handover.starved:
                 self._pool.make_room()
@@ -477,10 +493,10 @@ class Slot:
             self._false_start(status)
         else:
             self._false_starts = 0
-            self._replace(culprit, status)
+            self._replace(culprit, status, *undone)
 
-    def _replace(self, culprit: int, status: int) -> None:
+    def _replace(self, culprit: int, status: int, *undone: int) -> None:
         if not self._pool.closed:
-            self._post(ExecutorDied(self._index, self.generation, culprit, status))
+            self._post(ExecutorDied(self._index, self.generation, culprit, status, [*undone]))
             self.generation += 1
             self._take(NO_CLIENT)

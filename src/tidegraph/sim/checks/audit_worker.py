@@ -10,7 +10,6 @@ from tidegraph.core.worker.state import (
     ENDED,
     FETCHING,
     GATHERING,
-    GONE,
     LOADING,
     MEMORY,
     READY,
@@ -43,15 +42,12 @@ def audit_worker(worker: WorkerNode) -> None:
 
 
 def _audit_runs(worker: WorkerNode, executing: dict[int, Run]) -> None:
-    w, jobs = worker.core, worker.scheduler.jobs
+    w = worker.core
     queued = {name for lane in w.turns.values() for _, name in lane.ready}
     deferred = 0
     for name, run in w.runs.items():
         state, missing = run.state, 0
         for value in run.inputs:
-            gone = value.state == GONE and state == RUNNING and run.lane.bulky
-            if gone and value.name in jobs[run.lane.graph].passed_on:
-                continue  # an inner value, which its executor has
             if w.values.get(value.name) is not value or name not in value.readers:
                 raise Violation(f"run {name} has lost its input {value.name}")
             if value.state != MEMORY:

@@ -57,7 +57,6 @@ class Conduct:
         self._spare: set[int] = set()  # copies that it may drop for want of memory
         self._promised: set[int] = set()  # values that it has confirmed, and not taken back
         self._confirming: set[int] = set()  # likewise, in this step
-        self._owed_drops: set[int] = set()  # inner values that it has reported only as finished
         self._damaged: set[int] = set()  # spill files that it knows are useless
         self._suspect: set[int] = set()  # likewise, from this step
         self._upgraded: set[int] = set()  # spare until some time in this step
@@ -142,7 +141,6 @@ class Conduct:
             for report in instruction.messages:
                 self._judge_report(report)
             self._judge_holding(instruction)
-            check(not self._owed_drops, "passed on, and not reported so:", self._owed_drops)
         elif type(instruction) is io.Execute:
             names = instruction.assignments
             alone = len(names) == 1 or self._solitary.isdisjoint(names)
@@ -257,10 +255,12 @@ class Conduct:
                 ):
                     raise Violation(f"run {name} did not end as reported: {report}")
         if type(report) is control.Finished or type(report) is control.Copied:
-            passed_on = worker.scheduler.jobs[report.graph].passed_on
-            for name in report.assignments:
-                if name in passed_on and type(report) is control.Finished:
-                    self._owed_drops.add(name)
+            passed_on = report.passed_on if type(report) is control.Finished else ()
+            for task, name in zip(report.tasks, report.assignments, strict=True):
+                if task in passed_on:
+                    check(
+                        name in job.passed_on, "a value that was stored is said to be gone:", name
+                    )
                 elif name not in worker.store.memory and name not in worker.store.disk:
                     raise Violation(f"value {name} is confirmed, but not in the store")
             self._confirming.update(report.assignments)
@@ -269,7 +269,6 @@ class Conduct:
                 spoilt = name in worker.store.disk and worker.store.disk[name] is None
                 excused = spoilt or name in self._spare or name in self._upgraded
                 check(excused, "a sound copy that the scheduler counts on was dropped:", name)
-            self._owed_drops.difference_update(report.assignments)
             self._promised.difference_update(report.assignments)
             self._confirming.difference_update(report.assignments)
         elif type(report) is control.Failed:

@@ -22,7 +22,7 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
     world, plan, task = scheduler.world, job.plan, failure.task
     retries = 0 if task in plan.at_most_once else plan.task_retries.get(task, plan.retries)
     forgiven = 0 if task in plan.at_most_once else max(retries, _CRASHES_FORGIVEN)
-    losses = scheduler.losses(job.graph)
+    losses = scheduler.losses()
     lossy = world.lossy or losses > 0
     failures = job.raised[task] + job.overran[task]
     history = scheduler.witness.histories[job.graph]
@@ -68,8 +68,7 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
         case Ending.UNSTABLE:
             made = {name: mark for name, (x, mark) in job.fingerprints.items() if x == task}
             changes = min(len(set(made.values())) - 1, losses)
-            batches = len(scheduler.witness.histories[job.graph].lossy_batches)
-            lent = (world.lossy or losses > batches) and _changed_once_lent(job, made)
+            lent = (world.lossy or losses > 0) and _changed_once_lent(job, made)
             return _may_differ(plan, task) and (changes > _MISMATCHES_FORGIVEN or lent)
         case Ending.NO_SPACE:
             budget = world.conditions.scheduler.memory_budget
@@ -94,7 +93,7 @@ def _suits_only_full_workers(scheduler: JudgedScheduler, history: History) -> bo
     witness, plan = scheduler.witness, history.job.plan
     workers = [w for w in scheduler.members() if history.versions in (None, w.machine.versions)]
     workers = [w for w in workers if witness.statuses.get(w.id) != Status.DRAINING]
-    again = scheduler.world.lossy or scheduler.losses(history.job.graph) or history.changed
+    again = scheduler.world.lossy or scheduler.losses() or history.changed
     tasks = [task for task in range(len(plan.inputs)) if again or task not in history.fingerprints]
     for size in {_input_bytes(plan, task) for task in tasks}:
         able = [w.id for w in workers if size <= w.memory_limit]

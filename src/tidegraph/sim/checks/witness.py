@@ -74,7 +74,6 @@ class History:
         self.moved = 0  # the last assignment of all, when it went on with other libraries
         self.outdated: set[int] = set()  # values that were made with other libraries
         self.preempted: set[int] = set()
-        self.lossy_batches: set[int] = set()  # each lost inner values that were still wanted
         self._read = self.unread.copy()
 
     def needs_no_holder(self, task: int) -> bool:
@@ -84,15 +83,6 @@ class History:
         return size == NONE_SIZE or (
             size <= INLINE_BYTES and task not in self._read and not plan.persist
         )
-
-    def note_unfinished(self, tasks: Iterable[int], gone: set[int]) -> None:
-        """These must run again, and so must any of their inner inputs that are ``gone``."""
-        plan = self.job.plan
-        if plan.at_most_once or plan.persist or plan.imports:
-            return  # it should have no inner values, so losing one excuses nothing
-        passed_on, inputs = self.job.passed_on, plan.inputs
-        names = (self.assignments.get(x, [0])[-1] for task in tasks for x in inputs[task])
-        self.lossy_batches.update(passed_on[x] for x in names if x in passed_on and x in gone)
 
     def is_shared(self, task: int) -> bool:
         return self._read[task] + (task in self.job.plan.outputs and not self.job.plan.persist) > 1
@@ -271,14 +261,18 @@ class Witness:
 
     def note_report(self, worker: int, report: control.WorkerMessage) -> None:
         ledger = self._scheduler.ledgers[worker]
-        if type(report) is control.Failed or type(report) is control.Returned:
-            history = self.histories[report.graph]
-            history.note_unfinished(_current_tasks(report, ledger.runs), history.job.stranded)
         match report:
             case control.Finished():
-                for name, fingerprint in zip(report.assignments, report.fingerprints, strict=True):
+                if report.passed_on:  # whose readers may have been taken away meanwhile
+                    superseded = self.histories[report.graph].job.superseded
+                    self.write_offs += not superseded.isdisjoint(report.assignments)
+                rows = zip(report.tasks, report.assignments, report.fingerprints, strict=True)
+                for task, name, fingerprint in rows:
                     if name in ledger.runs:
                         self._note_result(name, fingerprint)
+                        if task in report.passed_on:
+                            self.copies[name].discard(worker)
+                            self._dropped.add(name)
             case control.Failed(graph, failure=failure) if failure != control.Failure.TOO_BIG:
                 history = self.histories[graph]
                 counts = history.raised if failure in _OWN_FAULTS else history.crashed
@@ -455,7 +449,6 @@ class Witness:
         history = self.histories[order.graph]
         history.job.superseded.update(order.assignments)
         tasks = {self.runs[name][1] for name in order.assignments}
-        history.note_unfinished(tasks, self._dropped)
         staying = self._scheduler.ledgers[worker].runs.keys() - set(order.assignments)
         for name in () if history.changed else staying:
             owner, reader, _ = self.runs[name]

@@ -14,8 +14,7 @@ from tidegraph.sim.model.timeline import NEVER, Violation, check
 _INSTANT: Final = 2e-4  # a run this short takes its time after it has happened, saving an event
 _BATCH_SECONDS: Final = 0.005
 _HARVEST_SECONDS: Final = 0.01
-_PASSING_SECONDS: Final = 1.0
-_PASSED_ON: Final = 0.8
+_PASSED_ON: Final = 0.9
 _EXCEPTION_BYTES: Final = 100
 _FINGERPRINT_MASK: Final = (1 << 64) - 1
 _SEGFAULT, _KILLED = -11, -9
@@ -48,15 +47,19 @@ class Batch:
         self.values = values  # its inputs, and what it has made
         self.next = 0  # the run in progress, or about to start
         self.allowed = len(order.tasks)  # runs from here on have been reported as skipped
-        self.claimed = 0  # runs before this must start, since inner values wait for them
+        self.is_cut_short = False  # it has had to store an inner value, or has had a side effect
+        self.reported = 0
         self.running = False
         self.seconds = 0.0
         self.news = io.Executed(order.slot, order.generation, [], [], [], [], [])
 
-    def lose_inner_values(self) -> None:
-        """The batch is over, perhaps before a value that was passed on had been used."""
-        unread = [name for name, reader in self.order.inner.items() if reader >= self.next]
-        self.job.stranded.update(self.job.passed_on.keys() & unread)
+    def held(self, position: int) -> list[int]:
+        """The inner values that the runs from this one on are to read."""
+        return [name for name in self.news.passed_on if self.order.inner[name] >= position]
+
+    def may_go_on(self) -> bool:
+        is_early = self.seconds < (io.UNIT_SECONDS if self.held(self.next) else _BATCH_SECONDS)
+        return is_early and self.next < self.allowed and not self.is_cut_short
 
 
 class Executor:
@@ -74,6 +77,13 @@ class Executor:
         """The job and task of the run in progress."""
         batch = self.batch
         return (batch.job, batch.order.tasks[batch.next]) if batch and batch.running else None
+
+    def under_way(self) -> list[tuple[Job, int]]:
+        """That, and the runs of its unit that have finished."""
+        if not (batch := self.batch) or not batch.running:
+            return []
+        start = batch.order.unit_at(batch.next).start
+        return [(batch.job, task) for task in batch.order.tasks[start : batch.next + 1]]
 
     def memory(self) -> int:
         run = self.running()
@@ -109,20 +119,22 @@ class Executor:
         """End this generation. A ``crash`` is a death that the core did not ask for."""
         if self._dead:
             return
-        batch, culprit = self.batch, 0
+        batch, culprit, undone = self.batch, 0, []
         if batch is not None:
-            if batch.running:
-                culprit, task = batch.order.assignments[batch.next], batch.order.tasks[batch.next]
+            order, last = batch.order, batch.next - (not batch.running)
+            whole = order.unit_at(batch.reported + len(batch.news.assignments)).start
+            if batch.running or whole < batch.reported + len(batch.news.assignments):
+                undone = order.assignments[whole:last]
+                culprit, task = order.assignments[last], order.tasks[last]
                 batch.job.interrupted[task] += 1
                 batch.job.crashed[task] += crash
-            if batch.news.assignments:
-                self._report(batch, [], 0)
-            batch.lose_inner_values()
+            if whole > batch.reported:
+                self._report(batch, whole, [])
         self._dead, self.batch, self.leaked = True, None, 0
-        self._worker.after(10 * self._world.turn(), self._replace, culprit, status)
+        self._worker.after(10 * self._world.turn(), self._replace, culprit, status, undone)
 
-    def _replace(self, culprit: int, status: int) -> None:
-        self._worker.post(io.ExecutorDied(self.slot, self.generation, culprit, status))
+    def _replace(self, culprit: int, status: int, undone: list[int]) -> None:
+        self._worker.post(io.ExecutorDied(self.slot, self.generation, culprit, status, undone))
         self.generation += 1
         self._dead = False
         self.idle_since = self._world.timeline.now
@@ -134,9 +146,7 @@ class Executor:
         plan, tasks, starts = job.plan, batch.order.tasks, job.starts
         leased = worker.clock() < worker.lease_until
         owed = 0.0
-        while leased and batch.next < (
-            batch.allowed if batch.seconds < _BATCH_SECONDS else batch.claimed
-        ):
+        while leased and batch.may_go_on():
             task = tasks[batch.next]
             if worker.dismissed:
                 raise Violation(f"{worker.name} started {plan} task {task} after its lease ended")
@@ -244,12 +254,14 @@ class Executor:
         news = batch.news
         news.assignments.append(name)
         news.sizes.append(size)
-        reader = order.inner.get(name, batch.allowed)
-        if reader < batch.allowed and size != NONE_SIZE and self._chooses_to_pass_on():
-            check(name in order.inputs[reader], "an inner value goes to the wrong run:", order)
-            batch.claimed = max(batch.claimed, reader + 1)
+        if name in order.inner and size != NONE_SIZE and self._chooses_to_pass_on():
+            readers = [at for at, inputs in enumerate(order.inputs) if name in inputs]
+            check(readers[-1:] == [order.inner[name]], "an inner value's last reader:", order)
             news.passed_on.append(name)
-            job.passed_on[name] = order.assignments[0]
+        elif name in order.inner or (size == NONE_SIZE and batch.held(batch.next)):
+            batch.is_cut_short = True
+        if order.inner and (task in plan.writes or task in plan.at_most_once):
+            check(order.unit_at(index).stop == batch.next, "a side effect could be undone:", order)
         news.fingerprints.append(content & _FINGERPRINT_MASK)
         news.micros.append(1000 if seconds == NEVER else int(seconds * 1e6))
         return True
@@ -260,31 +272,43 @@ class Executor:
 
     def _harvest(self, batch: Batch) -> None:
         if batch is self.batch and batch.running:
-            order, keep = batch.order, max(batch.next + 1, batch.claimed)
-            if self._world.timeline.now < batch.began + _PASSING_SECONDS:
-                for position, name in enumerate(order.assignments):
-                    if position < keep:
-                        keep = min(max(keep, order.inner.get(name, 0) + 1), batch.allowed)
+            order, unit = batch.order, batch.order.unit_at(batch.next)
+            is_overdue = self._world.timeline.now >= batch.began + io.UNIT_SECONDS
+            keep = batch.next + 1 if is_overdue else min(unit.stop, batch.allowed)
             skipped, batch.allowed = order.assignments[keep : batch.allowed], keep
-            if keep > batch.next + 1 and keep > batch.claimed:
-                self._worker.after(_PASSING_SECONDS, self._harvest, batch)
-            if skipped or batch.news.assignments:
-                self._report(batch, skipped, 0)
+            if keep > batch.next + 1:
+                self._worker.after(io.UNIT_SECONDS, self._harvest, batch)
+            current = order.assignments[batch.next] if unit.start < batch.next else 0
+            if skipped or current or unit.start > batch.reported:
+                self._report(batch, unit.start, skipped, current=current)
 
     def _end(self, batch: Batch, raised: int) -> None:
-        if batch is self.batch:
-            self.batch = None
-            self.idle_since = self._world.timeline.now
-            self._report(batch, batch.order.assignments[batch.next : batch.allowed], raised)
-            batch.lose_inner_values()
-
-    def _report(self, batch: Batch, skipped: list[int], raised: int) -> None:
-        news, memory = batch.news, self._worker.store.memory
-        batch.news = io.Executed(news.slot, news.generation, [], [], [], [], [])
-        news.skipped, news.raised = skipped, raised
-        for name in news.assignments:
-            if name not in news.passed_on:
-                memory[name] = batch.values[name]
+        if batch is not self.batch:
+            return
+        self.batch, self.idle_since = None, self._world.timeline.now
+        order, news = batch.order, batch.news
+        whole = finished = batch.next - bool(raised)
+        if held := batch.held(finished):
+            if raised and not order.retried:
+                whole = order.unit_at(finished).start
+            else:
+                news.passed_on = [name for name in news.passed_on if name not in held]
         if raised:
-            memory[raised] = batch.values[raised]
+            self._worker.store.memory[raised] = batch.values[raised]
+        skipped = order.assignments[batch.next : batch.allowed]
+        self._report(batch, whole, skipped, raised=raised, undone=order.assignments[whole:finished])
+
+    def _report(self, batch: Batch, finished: int, skipped: list[int], **more: Any) -> None:
+        """Tell of the runs before this position."""
+        rest, count, batch.reported = batch.news, finished - batch.reported, finished
+        news = io.Executed(rest.slot, rest.generation, [], [], [], [], skipped, **more)
+        for field in ("assignments", "sizes", "fingerprints", "micros"):
+            setattr(news, field, getattr(rest, field)[:count])
+            del getattr(rest, field)[:count]
+        for name in news.assignments:
+            if rest.passed_on[:1] == [name]:
+                news.passed_on.append(rest.passed_on.pop(0))
+                batch.job.passed_on.add(name)
+            else:
+                self._worker.store.memory[name] = batch.values[name]
         self._worker.post(news)

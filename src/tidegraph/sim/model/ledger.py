@@ -48,9 +48,9 @@ class Ledger:
         """A ``Dropped`` needs no entry, since a ``Release`` answers it."""
         runs = self.runs
         if type(report) is control.Finished:
-            for name in report.assignments:
-                if name in runs:
-                    self.values[name] = runs.pop(name)
+            for task, name in zip(report.tasks, report.assignments, strict=False):
+                if (graph := runs.pop(name, 0)) and task not in report.passed_on:
+                    self.values[name] = graph
         elif type(report) is control.Returned or type(report) is control.Failed:
             for name in report.assignments:
                 runs.pop(name, None)

@@ -138,7 +138,7 @@ class Job:
         self.uploads: dict[int, Datum] = {}
         self.granted: set[int] = set()
         self.superseded: set[int] = set()  # runs taken from a silent worker, as the witness allowed
-        self.passed_on: dict[int, int] = {}  # values never stored, each with its batch's first run
+        self.passed_on: set[int] = set()  # values that were never stored
         self.lent: set[int] = set()  # values given to another graph's task, or kept once done
         self.failure: GraphFailed | None = None
         self.leaving = False  # this step has removed it, which is judged after the step's orders
@@ -158,7 +158,6 @@ class Job:
         self.overran: Counter[int] = Counter()
         self.outgrew: Counter[int] = Counter()  # the largest worker that it rightly found too small
         self.interrupted: Counter[int] = Counter()  # its executor died, for whatever reason
-        self.stranded: set[int] = set()  # values passed on to a run that its batch never finished
         self.results: dict[int, Datum] = {}  # of outputs, by assignment
         self.fingerprints: dict[int, tuple[int, int]] = {}  # by assignment, each with its task
         self.written: dict[int, Datum] = {}  # the last write of each task

@@ -39,6 +39,7 @@ class Cluster:
         self.last_assignment = 0
         self.last_before_stall = 0  # the last assignment that has waited through a stall of ours
         self.excusing_until = 0.0  # a timeout that the stall caused is heard of by then
+        self.answered = self.own_lag = 0.0  # the latest ping to have had an answer, and how soon
         self.last_ticket = 0
         self.restart_ticket = 0  # packs up to this may be on storage that is no longer used
         self.finished = 0

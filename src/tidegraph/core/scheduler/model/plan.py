@@ -17,6 +17,7 @@ class Profile:
     returns: list[int]  # how many results have been seen, or -1 once one was ``None``
     typical: int = 0  # the latest estimate of any group
     root_bytes: int = 0  # the largest result of a root
+    per_seed: int = 0  # the work that has lately followed from one ready task
     bulky: bool = False  # it has made a value that is costly to move
     quick: bool = False  # its tasks are best run wherever there is room
 
@@ -31,6 +32,7 @@ class Queues:
     oversized: list[int] = field(default_factory=list)  # too big for some workers
     needy: dict[int, list[int]] = field(default_factory=dict)  # by need; see ``policy.resources``
     count: int = 0  # in all of those
+    prompt_at: float = 0.0  # when to try again; see ``policy.prompting``
     needy_since: float = NEVER  # when it last had no needy task waiting, or one was assigned
     full_ticks: int = 0  # in which every worker that suits some task was full
     equipped: dict[int, set[int]] = field(default_factory=dict)  # needy tasks given to each worker
@@ -107,7 +109,6 @@ class Cuts:
     losses: int = 0  # ``Tally.losses`` when the newest was taken
     frontier: int = 0  # the values that unfinished tasks read, at the last look
     mended: int = 0  # and when their backups were last replaced
-    lacking_since: float = NEVER  # while a cut waits for values that never leave their executors
     lineage: "array[float]" = field(default_factory=lambda: array("f"))  # columns, if it is bulky
     made_at: "array[float]" = field(default_factory=lambda: array("f"))
     spread: tuple[int, ...] = ()  # how things stood when its copies were last seen to be apart
@@ -170,8 +171,11 @@ class Pool:
     roster: int = -1  # ``Cluster.roster`` when these were made
     window_micros: int = 0
     runs_per_slot: int = 0
-    sized_at: float = 0.0  # when those two were set; see ``policy.windows``
+    unit_micros: int = 0
+    is_busy: bool = False  # reports come so fast that they are worth holding back
+    sized_at: float = 0.0  # when those were set; see ``policy.windows``
     finished: int = 0  # ``Cluster.finished`` then
+    prompted: int = 0  # how many workers have been tried in turn; see ``policy.prompting``
     bearable_lag: float = 0.0  # a worker that answers later than this is given no tasks
     reach: dict[int, Reach] = field(default_factory=dict)  # by worker
     rounds: int = 0  # of trying links

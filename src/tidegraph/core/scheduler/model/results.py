@@ -14,6 +14,7 @@ class Results:
         self.sizes: list[int] = []
         self.fingerprints: list[int] = []
         self.micros: list[int] = []
+        self.passed_on: list[int] = []  # some of the tasks
         self.spans: list[tuple[Worker, int, int]] = []  # consecutive rows from one worker
         self.workers: list[int] = []
 
@@ -29,6 +30,7 @@ class Results:
             sizes += report.sizes
             fingerprints += report.fingerprints
             micros += report.micros
+            self.passed_on += report.passed_on
         self._end_span(sender)
 
     @cached_property

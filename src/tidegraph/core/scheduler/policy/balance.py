@@ -18,6 +18,7 @@ from tidegraph.core.scheduler.policy import (
     limits,
     moving,
     newcomers,
+    prompting,
     resources,
     stretches,
     suiting,
@@ -98,6 +99,9 @@ def dispatch(s: Cluster) -> None:
     if pool.guests:
         _serve_guests(s)
     _serve_in_turn(s, pool.roomy, sharing=False)
+    if len(s.graphs) > 1:
+        for w in prompting.serve(s):
+            _classify(s, w)
 
 
 def _serve_guests(s: Cluster) -> None:

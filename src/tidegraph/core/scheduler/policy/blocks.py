@@ -16,7 +16,7 @@ from itertools import islice, takewhile
 from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.core.scheduler.model.parties import Load, Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, READY, WAITING
 from tidegraph.core.scheduler.policy import (
     affinity,
@@ -34,8 +34,13 @@ from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, SIDE_EFFECTS
 
 
 class Block:
-    def __init__(self, s: Cluster, w: Worker, g: Graph, seeds: int, most: int) -> None:
-        """It may start from up to ``seeds`` tasks, and have ``most`` in all."""
+    def __init__(
+        self, s: Cluster, w: Worker, g: Graph, seeds: int, most: int, prompt: bool
+    ) -> None:
+        """It may start from up to ``seeds`` tasks, and have ``most`` in all.
+
+        A ``prompt`` one goes ahead of the worker's queue, and so has only the shortest window.
+        """
         self.s, self.w, self.g = s, w, g
         self.tasks: dict[int, int] = {}  # in order, with their estimates
         self.seeds = seeds
@@ -45,11 +50,17 @@ class Block:
         self._extra = guests.slots(s, w, g.user) if s.pool.guests else 0
         if self._extra:
             load = self.load = guests.load(s, w, g.user)
-        window = windows.window(s, w)
+        window, self._prompt = windows.window(s, w), prompt
+        if prompt:
+            load = self.load = g.loads.get(w.id) or Load()
+            window = tuning.WINDOW_MICROS * w.slots
         self._always = min(2 * w.slots - load.runs, most)
         self._empty_slots, self._cap = w.slots - load.runs + load.ahead, most
         self._most = min(s.pool.runs_per_slot * w.slots - load.runs, s.budget, most)
         self._window = window - load.micros
+        if not g.profile.bulky:  # it has no use for the part that is there for units
+            window = min(window, windows.plain_window(s, w))
+            self._window = min(self._window, window)
         # A group not yet measured gets a few tasks to try; a graph not yet measured, two a slot.
         typical = g.profile.typical
         self._unknown = max(typical, window // w.slots // 64) if typical else window // w.slots
@@ -138,10 +149,13 @@ class Block:
         estimates, group, unknown = g.profile.estimates, g.group, self._unknown
         quick, fingerprint, flags, spooled = g.profile.quick, g.fingerprint, g.flags, g.spooled
         plain = quick and not (self._careful or g.attempts.needs_memory or g.needs)
+        usual = not (g.repairs.pending or g.attempts.needs_memory or g.needs or g.tally.losses)
+        starts = g.input_start
         always, most, window, hot = self._always, self._most, self._window, tuning.HOT_READERS
         count, ahead, micros, seeds_left = len(tasks), self._ahead, self._micros, self.seeds
         bulky, seed, wide = g.profile.bulky, len(g.state), g.wide
         horizon = -1  # the last reader, close by, of a large value that the block makes
+        nearly_full = window - 2 * tuning.CHAIN_OVERRUN * max(estimates) if bulky else 0
         while True:
             room = (micros < window and count < most) or count < always
             if followers and (room or (followers[-1] <= horizon and self._overrun(count, micros))):
@@ -170,19 +184,25 @@ class Block:
             unusual = fingerprint[task] or flags[task]
             if end - start >= hot or (unusual and not commands.may_be_followed(g, task)):
                 continue
-            if bulky and start < end and _is_worth_finishing(self.w, g, task, readers[end - 1]):
+            is_near_end = bulky and start < end and micros >= nearly_full
+            if is_near_end and _is_worth_finishing(self.w, g, task, readers[end - 1]):
                 horizon = max(horizon, readers[end - 1])
             while end > start:  # backwards, so that the lowest is taken first
                 end -= 1
                 reader = readers[end]
                 # With quick tasks, it is not worth looking for inputs in earlier blocks.
-                left = unmet.get(reader) or (missing[reader] if quick else _unmet(g, reader, me))
+                if not (left := unmet.get(reader)):
+                    left = missing[reader]
+                    if left > 1 and not quick:
+                        left = _unmet(g, reader, me)
                 if left > 1:
                     unmet[reader] = left - 1
-                elif state[reader] == WAITING and (
-                    (plain and reader < spooled and not flags[reader]) or self._can_follow(reader)
-                ):
-                    followers.append(reader)
+                elif state[reader] == WAITING:
+                    # If none of its inputs exists yet, all of them will be here.
+                    is_local = usual and missing[reader] == starts[reader + 1] - starts[reader]
+                    is_easy = (plain or is_local) and reader < spooled and not flags[reader]
+                    if is_easy or self._can_follow(reader):
+                        followers.append(reader)
         if followers and not quick:
             g.queues.following.setdefault(me, []).extend(followers)
         taken = self.seeds - seeds_left
@@ -199,7 +219,7 @@ class Block:
     def _overrun(self, count: int, micros: int) -> bool:
         """Make room for one more task past the window, if that may save storing a large value."""
         self._overruns += 1
-        worthwhile = commands.has_inner_values(self.g) and micros < tuning.CHAIN_MICROS
+        worthwhile = commands.has_units(self.g) and micros < tuning.CHAIN_MICROS
         return worthwhile and count < self._most and self._overruns <= tuning.CHAIN_OVERRUN
 
     def _can_follow(self, task: int) -> bool:
@@ -245,12 +265,17 @@ class Block:
     def send(self) -> None:
         s, g, count = self.s, self.g, len(self.tasks)
         # A report that is held back delays releases, which matters if values are large.
-        hold = 0.0 if g.profile.bulky else s.pool.window_micros / 2e6
+        is_held = not (self._prompt or (g.profile.bulky and not s.pool.is_busy))
+        hold = s.pool.window_micros / 2e6 * is_held
         if self._inputs >= tuning.BLOCK_INPUTS:  # or block after block would follow at once
             self.tasks[next(reversed(self.tasks))] += self._inputs
             self._micros += self._inputs
         slots = limits.allotment(s, self.w, g.user)
-        commands.assign(s, self.w, g, self.tasks, hold, slots, self._extra)
+        unit = 0 if self._prompt else s.pool.unit_micros
+        terms = commands.Terms(hold, slots, self._extra, self._prompt, unit)
+        commands.assign(s, self.w, g, self.tasks, terms)
+        if g.profile.typical and count > self._ahead:
+            g.profile.per_seed = self._micros // (count - self._ahead)
         g.queues.served.add(self.w.id)
         if not g.profile.typical and len(s.runnable) > 1:
             s.pool.untimed[g.id] = None
@@ -301,7 +326,7 @@ def note_followers(s: Cluster, g: Graph, finished: list[int]) -> None:
     waiting: dict[int, None] = {}
     for task in finished:
         start, end = reader_start[task], reader_start[task + 1]
-        if end - start < tuning.HOT_READERS:
+        if end - start < tuning.HOT_READERS and state[task] == DONE:
             for reader in readers[start:end]:
                 if state[reader] == WAITING and g.missing[reader] < tuning.HOT_READERS:
                     waiting[reader] = None
@@ -321,9 +346,11 @@ def note_followers(s: Cluster, g: Graph, finished: list[int]) -> None:
                 s.runnable[g.id] = g
 
 
-def fill(s: Cluster, w: Worker, g: Graph, seeds: int, most: int, stealing: bool) -> bool:
+def fill(
+    s: Cluster, w: Worker, g: Graph, seeds: int, most: int, stealing: bool, prompt: bool = False
+) -> bool:
     """Give a worker a block, if the graph has anything for it."""
-    block, queues = Block(s, w, g, seeds, most), g.queues
+    block, queues = Block(s, w, g, seeds, most, prompt), g.queues
     if followers := queues.following.pop(w.id, None):
         block.take_followers(followers)
         if followers:

@@ -9,8 +9,7 @@ are copied, and are kept after their readers finish. Recomputation stops there.
 gone uninsured, the larger the share of it that is worth spending: Young and Daly's rule.
 
 **What.** Small values are all copied. A large one is left out if it is cheaper to remake, allowing
-for how unlikely its loss is. The safe values that it would be remade from go in instead. An inner
-value cannot be copied, so while one is worth it, the cut waits and the graph makes no more of them.
+for how unlikely its loss is. The safe values that it would be remade from go in instead.
 
 **For how long.** A cut is let go only because a newer one is safe. A wave can still take a value
 with all its backups, so one older cut stays, and more, ever sparser, if they cost little memory.
@@ -29,7 +28,7 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER
 from tidegraph.core.scheduler.model.plan import Cut
 from tidegraph.core.scheduler.model.results import Results
-from tidegraph.core.scheduler.model.tasks import ABSENT, DONE
+from tidegraph.core.scheduler.model.tasks import DONE
 from tidegraph.core.scheduler.policy import replication, split_backups
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.protocol.names import NO_WORKER
@@ -53,10 +52,13 @@ def _trace_lineage(s: Cluster, g: Graph, results: Results) -> None:
     if not cuts.lineage:
         cuts.lineage, cuts.made_at = (array("f", [0]) * len(g.state) for _ in range(2))
     lineage, age = cuts.lineage, s.now - g.submitted_at
-    for task, micros in zip(results.tasks, results.micros, strict=True):
-        behind = sum(map(lineage.__getitem__, g.inputs_of(task)))
-        lineage[task] = min(most, micros + tuning.TASK_MICROS + behind) if g.size[task] else 0
-        cuts.made_at[task] = age
+    inputs, starts, each = g.inputs, g.input_start, float(tuning.TASK_MICROS)
+    for task, micros, size in zip(results.tasks, results.micros, results.sizes, strict=True):
+        cost = micros + each
+        for x in inputs[starts[task] : starts[task + 1]]:
+            cost += lineage[x]
+        lineage[task] = (cost if cost < most else most) if size else 0
+    view(cuts.made_at)[results.index] = age
 
 
 def tick(s: Cluster, g: Graph) -> None:
@@ -93,7 +95,7 @@ def _mend(s: Cluster, g: Graph) -> None:
 def let_all_go(s: Cluster, g: Graph) -> None:
     for cut in g.cuts.held:
         _let_go(s, g, cut)
-    g.cuts.held, g.cuts.lacking_since = [], NEVER
+    g.cuts.held = []
 
 
 def _let_go(s: Cluster, g: Graph, cut: Cut) -> None:
@@ -183,7 +185,6 @@ def _consider(s: Cluster, g: Graph) -> None:
     # A cut that storage did not take goes to other workers next time, and the other way round.
     storing = s.settings.storage and not (awaited and cuts.held[-1].stored)
     if not storing and len(s.accepting) < 2:
-        cuts.lacking_since = NEVER
         return
 
     interval = _loss_interval(s)
@@ -196,9 +197,9 @@ def _consider(s: Cluster, g: Graph) -> None:
     cuts.frontier = len(tasks)
     s.budget -= len(g.state) // 4000 + len(tasks) // 100
     count = 1 if storing or len(s.accepting) < tuning.WAVE_WORKERS else 2
-    wanted, left_out = tasks[:0], 0
+    left_out = 0
     if g.profile.bulky:
-        tasks, wanted, left_out = _worth_copying(s, g, tasks, count, interval, storing)
+        tasks, left_out = _worth_copying(s, g, tasks, count, interval, storing)
     elif 2 * count * price(g, tasks).sum() > most * work:
         count = 1
 
@@ -208,17 +209,10 @@ def _consider(s: Cluster, g: Graph) -> None:
     # An order takes the scheduler's time, which is the whole cluster's.
     orders = count * len(np.unique(view(g.holder).take(new)))
     cost = int((lacking * price(g, tasks)).sum()) + orders * (300 + 30 * s.slots)
-    whole_cost = cost + count * int(price(g, wanted).sum())
-    cuts.too_costly = whole_cost > most * work
-    if cuts.too_costly or (cost <= budget and not len(wanted)):
-        cuts.lacking_since = NEVER
-    if whole_cost > budget:
+    cuts.too_costly = cost > most * work
+    if cost > budget:
         s.counters["cuts not worth their cost"] += 1
         return
-    if len(wanted):
-        cuts.lacking_since = min(cuts.lacking_since, s.now)
-        if not len(new) or s.now < cuts.lacking_since + tuning.SILENT_TICKS * s.tick_seconds:
-            return
     if not (len(new) or (cuts.held and (len(tasks) or not left_out))):
         return
 
@@ -247,18 +241,15 @@ def price(g: Graph, tasks: Ints) -> Ints:
 
 
 def _worth_copying(
-    s: Cluster, g: Graph, held: Ints, count: int, interval: float, storing: bool
-) -> tuple[Ints, Ints, int]:
+    s: Cluster, g: Graph, frontier: Ints, count: int, interval: float, storing: bool
+) -> tuple[Ints, int]:
     """The part of the frontier to copy, and the safe values that the rest would be remade from.
 
-    Also the values worth copying that no worker holds, and the work behind all that are left out.
+    Also the work behind all that are left out.
     """
     cuts, age = g.cuts, s.now - g.submitted_at
     if not cuts.lineage:
-        return held, held[:0], 0
-    unheld = ((view(g.state) == ABSENT) & (view(g.needed) > view(g.copies.kept))).nonzero()[0]
-    unheld = unheld[view(g.size).take(unheld) >= tuning.BULKY_BYTES]
-    frontier = np.concatenate((held, unheld))
+        return frontier, 0
     # The chance that a given worker dies in a given second. Storage is for losing them all.
     usual = tuning.LOSS_INTERVAL * s.settings.checkpoint_seconds
     workers = len(s.workers) if interval < usual else tuning.WORKERS_PER_LOSS
@@ -272,17 +263,13 @@ def _worth_copying(
     order = np.argsort(-gain, kind="stable")
     fits = (1 + count) * view(g.size).take(frontier[order]).cumsum() <= _room(s)
     chosen = safe[order] | ((gain[order] >= 1) & (fits | storing))
-    absent = (order >= len(held)) & ~safe[order]
-    wanted, rest = frontier[order[chosen & absent]], frontier[order[~chosen | absent]]
-    tasks = np.concatenate((frontier[order[chosen & ~absent]], _behind(s, g, rest)))
-    tasks = columns.distinct(tasks)
+    rest = frontier[order[~chosen]]
+    tasks = columns.distinct(np.concatenate((frontier[order[chosen]], _behind(s, g, rest))))
     # What is carried over from older cuts adds up, until it is smaller to copy the whole frontier.
     size, whole = (view(g.size).take(part).sum() for part in (tasks, frontier))
     if size > whole:
-        rest = frontier[order[absent]]
-        tasks = np.concatenate((frontier[order[~absent]], _behind(s, g, rest)))
-        tasks = columns.distinct(tasks)
-    return tasks, wanted, int(view(cuts.lineage).take(rest).sum(dtype=float))
+        return frontier, 0
+    return tasks, int(view(cuts.lineage).take(rest).sum(dtype=float))
 
 
 def _behind(s: Cluster, g: Graph, tasks: Ints) -> Ints:

@@ -140,7 +140,8 @@ def _best_edge(g: Graph, start: int, end: int, limit: int, slack: int = 0) -> in
 
 
 def _plenty(s: Cluster, g: Graph) -> int:
-    per_slot = max(tuning.ROOT_BYTES_PER_SLOT, 12 * g.profile.root_bytes)
+    queued = tuning.UNITS_PER_WINDOW * s.pool.unit_micros // max(1000, g.profile.per_seed)
+    per_slot = max(tuning.ROOT_BYTES_PER_SLOT, (12 + queued) * g.profile.root_bytes)
     return min(per_slot * s.slots, s.memory_limit // 4, g.user.memory_cap // 2 or 1 << 62)
 
 

@@ -33,9 +33,10 @@ from tidegraph.core.scheduler.safety.keeping import (
 from tidegraph.core.scheduler.safety.membership import drain
 from tidegraph.core.scheduler.safety.moves import TO_UNCHECKED
 from tidegraph.core.scheduler.safety.orders import (
+    Terms,
     assign,
-    has_inner_values,
     has_sources,
+    has_units,
     may_be_followed,
 )
 from tidegraph.core.scheduler.safety.reports import on_too_big
@@ -46,6 +47,7 @@ from tidegraph.protocol.control import Cancel, PeersSilent, Preempt, Retract, Ru
 from tidegraph.protocol.names import NO_WORKER, SIDE_EFFECTS
 
 __all__ = [
+    "Terms",
     "assign",
     "await_larger_worker",
     "begin_again",
@@ -55,8 +57,8 @@ __all__ = [
     "end_for_room",
     "end_holds",
     "free_workers",
-    "has_inner_values",
     "has_sources",
+    "has_units",
     "is_confirmed",
     "is_fresh",
     "lacking_copies",
@@ -224,9 +226,12 @@ def supersede(s: Cluster, w: Worker, g: Graph, tasks: list[int]) -> None:
     """Take runs from a silent worker, without waiting to hear that they have stopped.
 
     A run stays if one of its readers does. That reader might yet report a result made from a value
-    whose fingerprint we would never learn.
+    whose fingerprint we would never learn. A fragile graph's stays if its input might, which would
+    then be lost if it was an inner value.
     """
     assert w.id in s.silent and g.submit.speculate
+    if has_units(g) and keeping.is_fragile(g) and len(tasks) < g.loads[w.id].runs:
+        tasks = [task for task in tasks if g.state[task] == ASSIGNED]
     names = []
     for task in sorted(tasks, reverse=True):
         assert g.holder[task] == w.id and not g.flags[task] & SIDE_EFFECTS

@@ -3,11 +3,12 @@
 from collections import Counter
 
 from tidegraph.core.scheduler.model.cluster import Cluster
-from tidegraph.core.scheduler.model.columns import view
+from tidegraph.core.scheduler.model.columns import ints, view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.results import Results
-from tidegraph.core.scheduler.model.tasks import WAITING
+from tidegraph.core.scheduler.model.tasks import DONE, WAITING
 from tidegraph.core.scheduler.safety import calls, copies, counting, doubling, imports, rollback
+from tidegraph.core.scheduler.safety.moves import TO_ABSENT
 from tidegraph.core.scheduler.tuning import TASK_MICROS
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.names import (
@@ -21,7 +22,8 @@ from tidegraph.protocol.names import (
 )
 
 
-def on_finished(s: Cluster, g: Graph, results: Results) -> None:
+def on_finished(s: Cluster, g: Graph, results: Results) -> list[int]:
+    """Gives the inner values that are lost, because a reader of each had been cancelled."""
     tasks, tally = results.tasks, g.tally
     if len(tasks) >= s.settings.bulk or not g.wide.isdisjoint(tasks):
         counted = counting.by_numpy(s, g, results)
@@ -40,6 +42,7 @@ def on_finished(s: Cluster, g: Graph, results: Results) -> None:
         calls.on_finished(s, g, tasks)
     if g.copies.pinned and (pinned := g.copies.pinned.intersection(tasks)):
         copies.expose(s, g, sorted(pinned))
+    wanted = _forget_inner_values(g, results.passed_on) if results.passed_on else []
     if g.repairs.pending:
         # Losses that are yet to be looked at may need these. If they were released now, they and
         # all behind them could be remade for each loss in turn.
@@ -50,6 +53,20 @@ def on_finished(s: Cluster, g: Graph, results: Results) -> None:
         imports.on_finished(s, g, tasks)
     s.stirred[g.id] = g
     assert tally.outputs_left >= 0 and tally.held_bytes >= 0 and 0 < tally.done <= len(g.state)
+    return wanted
+
+
+def _forget_inner_values(g: Graph, passed_on: list[int]) -> list[int]:
+    """They were never stored, so there is nothing to release. Gives those that are needed."""
+    tasks, holder = ints(passed_on), view(g.holder)
+    tasks = tasks[(view(g.state).take(tasks) == DONE) & (holder.take(tasks) != NO_WORKER)]
+    needed = view(g.needed).take(tasks) != 0
+    gone = tasks[~needed]
+    holder[gone] = NO_WORKER
+    g.tally.held_bytes -= int(view(g.size).take(gone).sum())
+    g.state.move_all(gone, TO_ABSENT)
+    wanted: list[int] = tasks[needed].tolist()
+    return wanted
 
 
 def _account(s: Cluster, g: Graph, results: Results, caught_up: list[int]) -> None:

@@ -142,12 +142,13 @@ def is_whole(report: Finished) -> bool:
 
 
 def _plausible(results: Finished | Results) -> bool:
-    sizes, micros = results.sizes, results.micros
+    sizes, micros, passed = results.sizes, results.micros, results.passed_on
     return (
         min(sizes) >= 0
         and min(micros) >= 0
         and min(results.fingerprints) >= 0
         and sum(sizes) + sum(micros) < _LARGEST
+        and (not passed or len(passed) == len(set(passed).intersection(results.tasks)))
     )
 
 
@@ -165,4 +166,7 @@ def _select(report: Report, keep: list[bool]) -> Report:
         for field in report.__struct_fields__
         if isinstance(column := getattr(report, field), list)
     }
-    return msgspec.structs.replace(report, **columns)
+    part = msgspec.structs.replace(report, **columns)
+    if isinstance(part, Finished):
+        part.passed_on = tuple(filter(set(part.tasks).__contains__, part.passed_on))
+    return part

@@ -72,7 +72,9 @@ def on_pong(s: Cluster, w: Worker, pong: Pong) -> None:
     age = s.now - pong.ping_sent
     # By then the next ping is on its way, so a worker that has caught up shows it at once.
     was_late = bool(w.lag)
-    w.lag = age if age > max(s.tick_seconds, LONGEST_ROUND_TRIP) else 0.0
+    if s.answered < pong.ping_sent <= s.now:  # what delays even the first answer is our own lag
+        s.answered, s.own_lag = pong.ping_sent, age * (len(s.workers) - len(s.silent) > 2)
+    w.lag = age if age - s.own_lag > max(s.tick_seconds, LONGEST_ROUND_TRIP) else 0.0
     # Quick to fall and slow to rise: a late answer is more often a busy moment than a long wire.
     sample = max(0.0, min(age, LONGEST_ROUND_TRIP))
     w.round_trip = min(sample, w.round_trip + (sample - w.round_trip) / 8)

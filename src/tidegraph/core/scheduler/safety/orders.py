@@ -6,6 +6,7 @@ loop for each. No column that they read changes in between.
 """
 
 from itertools import compress
+from typing import NamedTuple
 
 import numpy as np
 
@@ -13,13 +14,22 @@ from tidegraph.core.scheduler.model import columns
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import NEVER, User, Worker
+from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, WAITING
 from tidegraph.core.scheduler.safety import copies, exchanges, imports
-from tidegraph.core.scheduler.safety.keeping import is_fragile
 from tidegraph.core.scheduler.safety.moves import TO_AHEAD, TO_ASSIGNED
 from tidegraph.protocol.control import Assign
-from tidegraph.protocol.names import AT_MOST_ONCE, INNER, NO_WORKER, SENIOR, SIDE_EFFECTS
+from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, SENIOR, SIDE_EFFECTS
+
+
+class Terms(NamedTuple):
+    """How a worker is to treat a block. Each is as in ``Assign``."""
+
+    hold: float
+    slots: int
+    extra: int
+    prompt: bool
+    unit: int
 
 
 def may_be_followed(g: Graph, task: int) -> bool:
@@ -31,15 +41,9 @@ def may_be_followed(g: Graph, task: int) -> bool:
     return not (g.flags[task] & SIDE_EFFECTS or (g.fingerprint[task] and g.is_shared(task)))
 
 
-def has_inner_values(g: Graph) -> bool:
-    """Whether large values with one reader may stay in their executors, and be lost if it fails.
-
-    Not where tasks are expected to fail, since each retry would remake all that is behind it. Nor
-    in a fragile graph, since the reader may be preempted. Nor while a cut waits to copy them.
-    """
-    if g.cuts.lacking_since != NEVER:
-        return False
-    return g.profile.bulky and not (g.submit.retries or g.attempts.retries or is_fragile(g))
+def has_units(g: Graph) -> bool:
+    """Whether its values are worth keeping in their executors. Separate calls fail one by one."""
+    return g.profile.bulky and not g.submit.separate
 
 
 def has_sources(s: Cluster, g: Graph, task: int) -> bool:
@@ -56,13 +60,10 @@ def has_sources(s: Cluster, g: Graph, task: int) -> bool:
     )
 
 
-def assign(
-    s: Cluster, w: Worker, g: Graph, block: dict[int, int], hold: float, slots: int, extra: int
-) -> None:
+def assign(s: Cluster, w: Worker, g: Graph, block: dict[int, int], terms: Terms) -> None:
     """Give a worker these tasks, in this order, each with an estimate of its duration.
 
-    Every input must be made, with a source, or be on its way on the same worker. The user's runs
-    may then fill only so many of its ``slots``, unless that is 0, and may have ``extra`` ones.
+    Every input must be made, with a source, or be on its way on the same worker.
     """
     assert w.id in s.accepting and not g.halted and max(block) < g.spooled
     bulk = len(block) >= s.settings.bulk and not g.repairs.pending
@@ -70,11 +71,12 @@ def assign(
     if g.any_flags & SIDE_EFFECTS and any(g.fingerprint[x] for x in block):
         s.must_sync = True  # a write may be about to replace one that the log has as done
     s.introduce(w, g)
-    message = Assign(g.id, s.last_assignment + 1, list(block), [], [], [], [], [], [], hold)
-    message.needy, message.user, message.slots = bool(g.needs), g.user.name, slots
-    message.extra = extra
-    if slots or g.user.allotted:
-        _allot(w, g.user, slots)
+    message = Assign(g.id, s.last_assignment + 1, list(block), [], [], [], [], [], [])
+    message.needy, message.user = bool(g.needs), g.user.name
+    message.hold, message.slots, message.extra, message.prompt, message.unit = terms
+    message.retried = bool(g.submit.retries or g.attempts.retries)
+    if terms.slots or g.user.allotted:
+        _allot(w, g.user, terms.slots)
     s.last_assignment += len(block)
     if g.barriers:
         assert g.barriers.keys().isdisjoint(block)
@@ -166,11 +168,7 @@ def _complete(s: Cluster, g: Graph, blanks: list[tuple[Worker, Assign]]) -> None
             list(map(column.__getitem__, edges)) for column in (g.assignment, g.holder, g.size)
         )
         states = bytes(map(g.state.__getitem__, edges))
-    if has_inner_values(g):
-        flags = [
-            old if old or g.is_shared(task) or task in g.copies.pinned else INNER
-            for task, old in zip(tasks, flags, strict=True)
-        ]
+    readers, micros = _for_units(g, tasks) if has_units(g) else ([], [])
     if crowded := g.attempts.crowded:
         flags = [old | SENIOR * (task in crowded) for task, old in zip(tasks, flags, strict=True)]
     unmade = states.translate(_IS_UNMADE)
@@ -180,6 +178,8 @@ def _complete(s: Cluster, g: Graph, blanks: list[tuple[Worker, Assign]]) -> None
     for w, message in blanks:
         rows = slice(next_task, next_task + len(message.tasks))
         message.flags, message.input_counts = flags[rows], counts[rows]
+        if readers:
+            message.readers, message.micros = readers[rows], micros[rows]
         own = slice(next_edge, next_edge + sum(message.input_counts))
         message.inputs, message.holders, message.sizes = names[own], holders[own], sizes[own]
         next_task, next_edge = rows.stop, own.stop
@@ -188,6 +188,16 @@ def _complete(s: Cluster, g: Graph, blanks: list[tuple[Worker, Assign]]) -> None
             _choose_sources(s, w, g, message, edges[own])
         if g.lending.imports:
             _fill_in_imports(s, w, g, message)
+
+
+def _for_units(g: Graph, tasks: list[int]) -> tuple[list[int], list[int]]:
+    """The columns of ``Assign.readers`` and ``Assign.micros``."""
+    chosen, starts = columns.ints(tasks), view(g.reader_start)
+    counts = starts.take(chosen + 1) - starts.take(chosen)
+    # Whatever else wants a value kept, such as a pin, counts as one more need of it.
+    is_plain = (view(g.needed).take(chosen) == counts) & (view(g.flags).take(chosen) == 0)
+    groups = view(g.group).take(chosen).tolist()
+    return (counts * is_plain).tolist(), list(map(g.profile.estimates.__getitem__, groups))
 
 
 _READABLE = bytes((AHEAD, ASSIGNED, DONE))

@@ -239,12 +239,10 @@ def on_dropped(s: Cluster, w: Worker, g: Graph, report: Dropped) -> None:
     if report.stalled:
         _on_stalled(s, w, g, report)
         return
-    s.counters["copies dropped"] += 0 if report.passed_on else len(report.tasks)
+    s.counters["copies dropped"] += len(report.tasks)
     for task in report.tasks:
         if g.state[task] == RESTORING:
             storage.on_not_restored(s, w, g, task)
-        elif report.passed_on and g.holder[task] == w.id:
-            repair.do_without(s, g, task)
         else:
             if g.wants_backup(task) and not g.is_confirmed_at(task, w.id):
                 g.copies.refusals[task] = g.copies.refusals.get(task, 0) + 1

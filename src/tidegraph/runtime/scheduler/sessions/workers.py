@@ -146,6 +146,7 @@ class WorkerSession(Party):
                         joined.sizes += message.sizes
                         joined.fingerprints += message.fingerprints
                         joined.micros += message.micros
+                        joined.passed_on += message.passed_on
                         continue
                     joined = message
                 elif kind in _FOR_CORE:
