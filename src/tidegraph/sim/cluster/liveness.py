@@ -132,7 +132,7 @@ def _slots_idle_for_memory(world: World) -> int:
 def _slots_kept_from_writes(world: World) -> int:
     """How many slots idle only because a runnable task with side effects may not have them."""
     workers = [worker for worker in _working(world) if not worker.draining]
-    running = {run for w in workers for e in w.executors if (run := e.running())}
+    running = {run for w in workers for e in w.executors for run in e.under_way()}
     idle = sum([len(_idle(worker)) for worker in workers])
     for g in world.scheduler.core.graphs.values() if idle and running else ():
         job = world.scheduler.jobs[g.id]
@@ -176,7 +176,7 @@ def _check_no_slot_idles(
     world.tally["looks for idle slots"] += 1
     if world.now - max(watched_since, min([since for since, _ in idle])) > _IDLE_SECONDS:
         world.idle_slot_judged |= any(not job.outcome for job in world.jobs.values())
-    running = {run for w in workers for e in w.executors if (run := e.running())}
+    running = {run for w in workers for e in w.executors for run in e.under_way()}
     waiting, largest = {}, max([worker.memory_limit for worker in workers])
     for g in world.scheduler.core.graphs.values():
         job = world.scheduler.jobs[g.id]
