@@ -76,7 +76,9 @@ async def _run(client: ScriptedClient, graph: int) -> None:
     client.dialer.send([Close(graph)])
 
 
-async def _night(rig: Rig, jobs: list[CompiledGraph], workers: int, slots: int, micros: int) -> list[Row]:
+async def _night(
+    rig: Rig, jobs: list[CompiledGraph], workers: int, slots: int, micros: int
+) -> list[Row]:
     watcher, waits = ScriptedClient(rig.path), list[float]()
     await watcher.until(lambda status: len(status.cluster.workers) == workers)
     clients = [ScriptedClient(rig.path) for _ in jobs]
@@ -109,7 +111,9 @@ async def _night(rig: Rig, jobs: list[CompiledGraph], workers: int, slots: int, 
 @options.one("--slots", int, "10", "Of each worker.")
 @options.one("--users", int, "60", "Each has one graph.")
 @options.task_ms(100)
-def scripted_night(tasks: int, workers: int, slots: int, users: int, task_ms: float) -> Iterator[Row]:
+def scripted_night(
+    tasks: int, workers: int, slots: int, users: int, task_ms: float
+) -> Iterator[Row]:
     """The scheduler's cost and pace at full size, with its state and its log on."""
     kinds = _graphs(tasks)
     with Rig(tls=False, durable=True) as rig:

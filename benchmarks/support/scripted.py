@@ -132,7 +132,12 @@ def _be_scheduler(folder: Path, tls: bool, durable: bool, stepping: Any) -> None
         driver.logged.step = timed
         yield
 
-    config = SchedulerConfig(folder / "cluster.json", tls=tls, log=LogSettings(folder / "logs"), state_dir=folder / "state" if durable else None)
+    config = SchedulerConfig(
+        folder / "cluster.json",
+        tls=tls,
+        log=LogSettings(folder / "logs"),
+        state_dir=folder / "state" if durable else None,
+    )
     run_scheduler(config, [timing_steps])
 
 
@@ -159,7 +164,9 @@ class Rig(contextlib.ExitStack):
         folder = Path(self.enter_context(tempfile.TemporaryDirectory()))
         self.path = folder / "cluster.json"
         self._stepping = SPAWN.RawValue("d")
-        self._scheduler = psutil.Process(self.start(_be_scheduler, folder, tls, durable, self._stepping))
+        self._scheduler = psutil.Process(
+            self.start(_be_scheduler, folder, tls, durable, self._stepping)
+        )
 
     def start(self, target: Callable[..., None], *arguments: Any) -> int:
         process = SPAWN.Process(target=target, args=arguments, daemon=True)

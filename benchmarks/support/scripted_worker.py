@@ -36,7 +36,9 @@ class ScriptedWorker(Party):
 
     def hello(self) -> wire.WorkerHello:
         limit = self._slots * _SLOT_BYTES
-        return wire.WorkerHello(self._address, self._host, self._slots, limit, time.monotonic(), 0, {})
+        return wire.WorkerHello(
+            self._address, self._host, self._slots, limit, time.monotonic(), 0, {}
+        )
 
     def joined(self, welcome: wire.Welcome) -> None:
         limit = self._slots * _SLOT_BYTES
@@ -48,7 +50,9 @@ class ScriptedWorker(Party):
                 self._latest = message.recipes[0]
             elif type(message) is Assign:
                 self._micros[message.graph] = int.from_bytes(self._latest[:8], "little")
-        self._post(io.FromScheduler([message for message in messages if type(message) in _FOR_CORE]))
+        self._post(
+            io.FromScheduler([message for message in messages if type(message) in _FOR_CORE])
+        )
 
     def _post(self, stimulus: io.WorkerStimulus) -> None:
         if not self._stimuli:

@@ -42,7 +42,7 @@ def on_finished(s: Cluster, g: Graph, results: Results) -> list[int]:
         calls.on_finished(s, g, tasks)
     if g.copies.pinned and (pinned := g.copies.pinned.intersection(tasks)):
         copies.expose(s, g, sorted(pinned))
-    wanted = _forget_inner_values(g, results.passed_on) if results.passed_on else []
+    wanted = _forget_inner_values(s, g, results.passed_on) if results.passed_on else []
     if g.repairs.pending:
         # Losses that are yet to be looked at may need these. If they were released now, they and
         # all behind them could be remade for each loss in turn.
@@ -56,8 +56,9 @@ def on_finished(s: Cluster, g: Graph, results: Results) -> list[int]:
     return wanted
 
 
-def _forget_inner_values(g: Graph, passed_on: list[int]) -> list[int]:
+def _forget_inner_values(s: Cluster, g: Graph, passed_on: list[int]) -> list[int]:
     """They were never stored, so there is nothing to release. Gives those that are needed."""
+    s.counters["inner values"] += len(passed_on)
     tasks, holder = ints(passed_on), view(g.holder)
     tasks = tasks[(view(g.state).take(tasks) == DONE) & (holder.take(tasks) != NO_WORKER)]
     needed = view(g.needed).take(tasks) != 0
