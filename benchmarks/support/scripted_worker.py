@@ -11,8 +11,7 @@ from tidegraph.core.worker import WorkerCore
 from tidegraph.net.stream.dialer import worker_dialer
 from tidegraph.protocol import wire
 from tidegraph.protocol import worker_io as io
-from tidegraph.protocol.control import Assign, SchedulerMessage
-from tidegraph.protocol.names import Record
+from tidegraph.protocol.control import Assign, SchedulerMessage, WorkerMessage, gathered
 from tidegraph.protocol.scheduler_io import WakeAt
 
 _FOR_CORE = frozenset(get_args(SchedulerMessage))
@@ -30,7 +29,7 @@ class ScriptedWorker(Party):
         self._loop = asyncio.get_running_loop()
         self._micros: dict[int, int] = {}  # by graph
         self._latest = b""  # recipe
-        self._held: list[Record] = []
+        self._held: list[WorkerMessage] = []
         self._stimuli: list[io.WorkerStimulus] = []
         self._dialer = worker_dialer(path, self)
 
@@ -68,7 +67,7 @@ class ScriptedWorker(Party):
                 case io.Report():
                     self._held += order.messages
                     if self._held and not order.held:
-                        self._dialer.send(self._held)
+                        self._dialer.send(gathered(self._held))
                         self._held = []
                 case io.Fetch():
                     self._post(io.Fetched(order.fetch, order.values))

@@ -217,6 +217,15 @@ class Finished(TaskReport):
     micros: list[int]
     passed_on: tuple[int, ...] = ()  # those of the tasks whose values were inner, and are gone
 
+    def extend(self, later: "Finished") -> None:
+        """Take in a later report on the same graph. Only whoever made this one may."""
+        self.tasks += later.tasks
+        self.assignments += later.assignments
+        self.sizes += later.sizes
+        self.fingerprints += later.fingerprints
+        self.micros += later.micros
+        self.passed_on += later.passed_on
+
 
 class Failure(enum.IntEnum):
     RAISED = 1  # the exception was uploaded under the run's assignment
@@ -351,3 +360,21 @@ WorkerMessage = (
     | Goodbye
     | Inventory
 )
+
+
+def gathered(reports: list[WorkerMessage]) -> list[WorkerMessage]:
+    """The same news, with each stretch of ``Finished`` reports as one for each graph."""
+    if len(reports) < 2:
+        return reports
+    fewer: list[WorkerMessage] = []
+    stretch: dict[int, Finished] = {}
+    for report in reports:
+        if type(report) is not Finished:
+            fewer.append(report)
+            stretch = {}
+            continue
+        if report.graph not in stretch:
+            stretch[report.graph] = Finished(report.graph, [], [], [], [], [])
+            fewer.append(stretch[report.graph])
+        stretch[report.graph].extend(report)
+    return fewer

@@ -82,8 +82,8 @@ UNITS_PER_WINDOW: Final = 3
 """For each slot. A window is refilled when half empty, and the unit that is running counts."""
 UNIT_RUNS_PER_SLOT: Final = 256
 """While units are formed. Fewer tasks of a few milliseconds would not fill that window."""
-BUSY_RATE: Final = 8000
-"""Finishes a second, above which even large values are reported late, to save messages."""
+BUSY_SLOTS: Final = 100
+"""In a cluster this large that has a backlog, even large values are reported late."""
 PROMPT_TASKS: Final = 64
 """A graph with no more that are ready does not wait behind other graphs' long queues."""
 MERGE_MICROS_PER_SPLIT: Final = 200
@@ -143,6 +143,8 @@ LOSS_INTERVAL: Final = 200
 """Until deaths show otherwise, one is expected every so many ``checkpoint_seconds``."""
 WORKERS_PER_LOSS: Final = 100
 """And it is expected to take one worker in this many."""
+LOOK_SECONDS: Final = 0.04
+"""For each graph, between looks at whether a cut is due. A look takes about a millisecond."""
 CUT_SHARE: Final = 0.1
 """The most of a graph's time that cuts may cost while nobody dies."""
 STORMY_CUT_SHARE: Final = 0.6
@@ -177,6 +179,10 @@ ROOM_SECONDS: Final = 0.1
 
 HEAD_START_MICROS: Final = 200_000
 """For each slot: what a newcomer may use before it takes turns. A small graph needs less."""
+LINEUP_FROM: Final = 2000
+"""Graphs times slots. With fewer, ranking every graph for every worker costs little."""
+OFFERS: Final = 4
+"""Graphs from the lineup that a worker is offered at a time."""
 CUT_WORTHY_SECONDS: Final = 10.0
 """With less work than this for each, a crew is left up to a machine short. Shares are over 30 s."""
 PILE_SHARE: Final = 0.1

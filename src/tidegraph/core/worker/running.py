@@ -228,7 +228,7 @@ def start_runs(w: WorkerState) -> None:
 
 
 def _next_turn(w: WorkerState) -> int:
-    """Prompt lanes may have every other turn."""
+    """Prompt lanes may have every other turn, or more if their batches are brief."""
     graph = first = next(iter(w.turns))
     if len(w.turns) > 1 and not w.hurried:
         graph = next((lane.graph for lane in w.turns.values() if lane.prompt), first)
@@ -445,6 +445,8 @@ def _finish(w: WorkerState, slot: Slot, news: Executed) -> None:
     wanted = units.BATCH_MICROS if lane.bulky else BATCH_MICROS
     affordable = wanted * len(news.micros) // (sum(news.micros) + 1)
     lane.batch_limit = max(1, min(BATCH_RUNS, affordable))
+    if lane.prompt and affordable >= len(news.micros):
+        w.hurried = False  # that kept nobody waiting
     if uploads:
         w.instructions.append(Upload(lane.graph, uploads))
     if finished.tasks:

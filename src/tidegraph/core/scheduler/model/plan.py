@@ -184,6 +184,7 @@ class Pool:
     booked_until: dict[int, float] = field(default_factory=dict)  # each holder's link, by thefts
     longest_booking: dict[int, float] = field(default_factory=dict)  # of one theft, on each
     shared_at: float = -NEVER  # when graphs' shares were worked out; see ``policy.crews``
+    lineup: dict[int, None] = field(default_factory=dict)  # graphs, as they were ranked then
     balance_at: float = NEVER
     room_at: float = 0.0  # when to look at that again; see ``policy.room``
     speculate_at: float = 0.0

@@ -148,7 +148,7 @@ def _serve(s: Cluster, w: Worker, sharing: bool) -> bool:
     for g, stealing in crews.in_order(s, w):
         if g.id not in s.runnable:
             continue
-        queues = g.queues
+        queues, is_barren = g.queues, False
         if not queues.environments:
             environments.bind(s, g)
         if not g.halted and w.environment in queues.environments:
@@ -157,8 +157,11 @@ def _serve(s: Cluster, w: Worker, sharing: bool) -> bool:
             if g.barriers and not newcomers.is_veteran(s, g, w) and _veterans_suffice(s, g):
                 wanted, s.pool.held_back = False, True
             most = wanted and limits.most_runs(s, w, g)
-            if most and blocks.fill(s, w, g, seeds, most, stealing):
-                served = True
+            if most:
+                is_barren = not blocks.fill(s, w, g, seeds, most, stealing)
+                served |= not is_barren
+        if stealing:
+            crews.note_offer(s, g, has_more=not (is_barren and w.id in s.pool.idle))
         if g.halted or not (queues.count or stretches.roots_left(g) or _has_followers(s, g)):
             del s.runnable[g.id]
         if served and not windows.has_room(s, w):
@@ -220,7 +223,7 @@ def even_out(s: Cluster) -> None:
                 commands.retract(s, w, whole=_may_be_indispensable(s, w))
                 wanted -= 1
     if pool.balance_at == NEVER and ((pool.idle and pool.loaded) or pool.held_back):
-        pool.balance_at = s.now + BALANCE_SECONDS
+        pool.balance_at = s.now + BALANCE_SECONDS * (1 + len(pool.loaded) // 100)
 
 
 def _may_be_indispensable(s: Cluster, w: Worker) -> bool:

@@ -7,9 +7,13 @@ is nothing for a graph's first worker, and grows with its crew over the machines
 graph that gets its share therefore stays where it is, and one that does not gains workers.
 
 A worker that would otherwise idle joins whatever it can, so a lone graph fills the cluster.
+
+Among many graphs, those that a worker might join are put in a *lineup* now and then, and it is
+offered only the first few. So serving a worker costs about the same however many graphs there are.
 """
 
 from collections import Counter
+from itertools import islice
 
 from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
@@ -30,19 +34,23 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
     _find_shares(s)
     if len(s.runnable) < 2:
         return [(g, True) for g in s.runnable.values()]
-    own = [g for g in s.runnable.values() if _has_part(w, g)]
+    me = w.id
+    known = [
+        g
+        for g in s.runnable.values()
+        if me in g.loads or me in g.queues.homes or g.needs or g.queues.oversized
+    ]
+    own = [g for g in known if _has_part(w, g)]
     tolls, last_resorts = dict.fromkeys(own, 0.0), {}
-    for g in s.runnable.values():
-        if g not in tolls:
-            crew = len(g.crew.members) - (w.id in g.crew.members)
-            due = max(1.0, g.crew.share * len(s.accepting))
-            backlog = g.crew.seconds_left / (crew + 1) / w.slots
-            # Near its end, the part of a machine that a graph is still due is not worth a cut.
-            ending = g.profile.bulky and crew + 1 > due and backlog < tuning.CUT_WORTHY_SECONDS
-            if ending or stretches.has_piled_up(s, w, g):
-                last_resorts[g] = -backlog
-            else:  # no clock lags by more than the head start, so a toll must stay below that
-                tolls[g] = tuning.HEAD_START_MICROS * s.slots * crew / (crew + due)
+    for g in _others(s, own):
+        crew = len(g.crew.members) - (me in g.crew.members)
+        backlog = g.crew.seconds_left / (crew + 1) / w.slots
+        # Near its end, the part of a machine that a graph is still due is not worth a cut.
+        ending = g.profile.bulky and crew + 1 > _due(s, g) and backlog < tuning.CUT_WORTHY_SECONDS
+        if ending or stretches.has_piled_up(s, w, g):
+            last_resorts[g] = -backlog
+        else:
+            tolls[g] = _toll(s, g, crew)
     doubtful = _on_credit(s, w, list(tolls)) if s.pool.untimed else []
     for g in doubtful:
         del tolls[g]
@@ -60,6 +68,38 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
         graphs = load_control.reorder(s, graphs)
     second = [g for g in own if g in tolls] + doubtful
     return [(g, g not in own) for g in graphs] + [(g, True) for g in second if idle]
+
+
+def _due(s: Cluster, g: Graph) -> float:
+    """The machines that are its share."""
+    return max(1.0, g.crew.share * len(s.accepting))
+
+
+def _toll(s: Cluster, g: Graph, crew: int) -> float:
+    """No clock lags by more than the head start, so a toll must stay below that."""
+    return tuning.HEAD_START_MICROS * s.slots * crew / (crew + _due(s, g))
+
+
+def has_lineup(s: Cluster) -> bool:
+    return len(s.runnable) > tuning.OFFERS and len(s.runnable) * s.slots > tuning.LINEUP_FROM
+
+
+def _others(s: Cluster, own: list[Graph]) -> list[Graph]:
+    """The graphs that a worker might join."""
+    if not has_lineup(s):
+        return [g for g in s.runnable.values() if g not in own]
+    s.pool.held_back = True  # one that is not offered now may have work for it
+    lineup = filter(None, map(s.runnable.get, s.pool.lineup))
+    return list(islice((g for g in lineup if g not in own), tuning.OFFERS))
+
+
+def note_offer(s: Cluster, g: Graph, has_more: bool) -> None:
+    """A graph goes to the back, or leaves the lineup if it has nothing for a newcomer."""
+    lineup = s.pool.lineup
+    if g.id in lineup:
+        del lineup[g.id]
+        if has_more:
+            lineup[g.id] = None
 
 
 def _on_credit(s: Cluster, w: Worker, graphs: list[Graph]) -> list[Graph]:
@@ -101,7 +141,8 @@ def _ranks(tolls: dict[Graph, float]) -> dict[Graph, fairness.Rank]:
 def _find_shares(s: Cluster) -> None:
     """Among the graphs that have work now. Once in a while is enough, but for a newcomer."""
     graphs, pool = s.runnable.values(), s.pool
-    if s.now < pool.shared_at + tuning.BALANCE_SECONDS and all(g.crew.share >= 0 for g in graphs):
+    pause = tuning.BALANCE_SECONDS * max(1, len(graphs) // (2 * tuning.OFFERS))
+    if s.now < pool.shared_at + pause and min([g.crew.share for g in graphs], default=0) >= 0:
         return
     pool.shared_at = s.now
     top = {g.user: g.submit.priority for g in sorted(graphs, key=lambda g: g.submit.priority)}
@@ -111,6 +152,9 @@ def _find_shares(s: Cluster) -> None:
         first, done = g.submit.priority == top[g.user], max(1, g.tally.done)
         g.crew.share = first * g.user.weight / weights / counts[g.user]
         g.crew.seconds_left = (len(g.state) - done) * g.tally.work / done / 1e6
+    if len(graphs) > tuning.OFFERS:
+        ranks = _ranks({g: _toll(s, g, len(g.crew.members)) for g in graphs})
+        pool.lineup = dict.fromkeys(g.id for g in sorted(ranks, key=ranks.__getitem__))
 
 
 def _has_part(w: Worker, g: Graph) -> bool:

@@ -67,7 +67,8 @@ def tick(s: Cluster, g: Graph) -> None:
 
 
 def look(s: Cluster, g: Graph) -> None:
-    g.cuts.look_at = s.now + s.settings.checkpoint_seconds
+    pause = tuning.LOOK_SECONDS * len(s.runnable) * g.profile.bulky
+    g.cuts.look_at = s.now + max(s.settings.checkpoint_seconds, pause)
     if g.failure is not None:
         return
     if not s.settings.checkpoint_seconds:  # they were turned off at a restart

@@ -14,25 +14,28 @@ def size(s: Cluster) -> None:
     """Runs are kept few for small graphs' sake only while their reports would meet a flood."""
     pool, per_slot = s.pool, tuning.RUNS_PER_SLOT
     pool.window_micros = max(tuning.WINDOW_MICROS, tuning.WINDOW_MICROS_PER_SLOT * s.slots)
-    finished, seconds = s.finished - pool.finished, s.now - pool.sized_at
-    flooded, pool.is_busy = (finished > x * seconds for x in (tuning.FLOOD_RATE, tuning.BUSY_RATE))
+    flooded = s.finished - pool.finished > tuning.FLOOD_RATE * (s.now - pool.sized_at)
     pool.finished, pool.sized_at = s.finished, s.now
     prompt = flooded and s.now < s.small_graph_at + tuning.MEMORY_SECONDS
     runs = (tuning.PROMPT_CLUSTER_RUNS if prompt else tuning.CLUSTER_RUNS) // max(1, s.slots)
     pool.runs_per_slot = max(per_slot[0], min(runs, per_slot[-1]))
-    unit = min(_backlog(s) // max(1, s.slots) // tuning.UNITS_PER_SLOT, tuning.UNIT_MICROS)
+    _size_units(s)
+
+
+def _size_units(s: Cluster) -> None:
+    """By the work that could start now, in the graphs that have large values."""
+    brief = runs = 0
+    for g in s.runnable.values():
+        if g.profile.bulky and not g.halted:
+            micros = (g.queues.count + len(g.roots) - g.queues.roots_taken) * g.profile.per_seed
+            brief += micros * (g.profile.per_seed < 2 * tuning.UNIT_MICROS)
+            runs += micros * g.tally.done // max(1, g.tally.work)
+    pool, parts = s.pool, max(1, s.slots) * tuning.UNITS_PER_SLOT
+    unit = min(brief // parts, tuning.UNIT_MICROS)
     pool.unit_micros = unit if unit >= tuning.WINDOW_MICROS // 2 else 0
-    if pool.unit_micros:
-        pool.runs_per_slot = max(pool.runs_per_slot, tuning.UNIT_RUNS_PER_SLOT)
-
-
-def _backlog(s: Cluster) -> int:
-    """The work that could start now, in graphs whose tasks are brief enough to form units."""
-    return sum(
-        (g.queues.count + len(g.roots) - g.queues.roots_taken) * g.profile.per_seed
-        for g in s.runnable.values()
-        if g.profile.bulky and g.profile.per_seed < 2 * tuning.UNIT_MICROS and not g.halted
-    )
+    runs = min(tuning.UNITS_PER_WINDOW * runs // parts, tuning.UNIT_RUNS_PER_SLOT)
+    pool.runs_per_slot = max(pool.runs_per_slot, runs)
+    pool.is_busy = s.slots >= tuning.BUSY_SLOTS and runs > 1
 
 
 def window(s: Cluster, w: Worker) -> int:

@@ -141,12 +141,7 @@ class WorkerSession(Party):
                 if kind is Finished:
                     cost += len(message.tasks)
                     if joined is not None and joined.graph == message.graph:
-                        joined.tasks += message.tasks
-                        joined.assignments += message.assignments
-                        joined.sizes += message.sizes
-                        joined.fingerprints += message.fingerprints
-                        joined.micros += message.micros
-                        joined.passed_on += message.passed_on
+                        joined.extend(message)
                         continue
                     joined = message
                 elif kind in _FOR_CORE:
