@@ -1230,3 +1230,22 @@ An independent tester read the old checks beside the new. No faults were planted
 | Workers with `TIDEGRAPH_SLOTS=1`, and the pods' 8 slots | As strict. So the older scripts do not run on the new default shape |
 
 That tester's own changes, which nobody else has judged: V65's test of a private attribute now must pass for a number, and is expected to fail only from `None`. N39's test of `SVC` must pass.
+## Units
+
+The issue on units orders that a unit is reported and remade as one, and that units work with retries.
+
+| Old | New | Why |
+|---|---|---|
+| `test_only_a_large_value_that_fits_is_passed_on` | A small one is passed on too. The limit of room is asserted as before | No inner value leaves its executor |
+| `test_a_slow_run_in_between_costs_no_value…` kept the reader in the batch | `test_a_unit_that_proves_slow_is_divided_and_loses_no_value`: the reader is freed too, and every value is stored and right | A slow unit must be divisible |
+| `test_a_crash_is_blamed_on_the_reader` had the maker reported as finished | It is reported as undone. The blame is the same | Reported as one |
+| Scenarios `crash_loses_inner_value`, `inner_value_of_a_reader_that_crashes` | `crash_undoes_unit` and the same second name. They now forbid running the ancestors again | Remade as one |
+| `test_an_inner_value_that_a_graph_should_not_have_excuses_no_failure` seeded inner values in a fragile graph | `test_a_unit_that_is_reported_in_part_excuses_no_failure`: the same graph and crash. It must now be answered, and the judge must still object if a unit is reported in part | Fragile graphs have units |
+| Three scenarios used `retries=1` to have every value stored | They add a timeout, which has that effect now. Their transcripts are unchanged | Units work with retries |
+
+## Unknown code, again
+
+| Old | New | Why |
+|---|---|---|
+| `test_shares_and_caps_hold_while_workers_fail` demanded that the hog's own function be preempted | The same with `side_effects=False`, and a second case that forbids preemption and keeps every other limit | Unknown code is never killed on a healthy worker |
+| The longer soak must reach every counter | Two new counters, of waiting for room and making way, are reached only by `test_room.py` | The soak's generator does not yet draw clusters that are too small. That is a gap |

@@ -90,7 +90,6 @@ async def _night(
     by_hand.cancel()
     status, tasks = await watcher.status(), sum(job.tasks for job in jobs)
     assert status.cluster.counters["tasks finished"] >= tasks
-    print(status.cluster.counters, status.driver.sent, status.driver.received, sorted(waits)[::8])
     return [
         figure("tasks", tasks),
         figure("seconds", wall),

@@ -96,7 +96,7 @@ class ScriptedClient(Party):
         return graph
 
     async def upload(self, compiled: CompiledGraph, micros: int) -> int:
-        """Submit a graph, to wait for a ``Start``. Each recipe only says how long its task takes."""
+        """Submit a graph, to wait for a ``Start``. A recipe only says how long its task takes."""
         graph = graph_id((await self.welcome).id, next(self._jobs))
         self.dialer.send([compiled.submit(graph, tentative=True), wire.Preamble(graph, b"")])
         await self.expect(Admitted)

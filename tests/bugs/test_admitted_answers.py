@@ -219,7 +219,7 @@ def test_a_graph_runs_one_version_of_a_module(rig, tmp_path, monkeypatch, is_ins
 
     rig.start(1)
     graph = {"first": (first,), "gate": (rig.diary.wait, "open", "first"), "last": (second, "gate")}
-    job = rig.client.submit(graph, list(graph), retries=1)  # so that no value stays in its executor
+    job = rig.client.submit(graph, list(graph), retries=1)
     rig.started("gate")
     module.write_text("VERSION = 'the new one'")
     rig.diary.open("open")

@@ -52,7 +52,8 @@ def storm(rig, rng):
 
 
 @pytest.mark.slow
-def test_shares_and_caps_hold_while_workers_fail(rig):
+@pytest.mark.parametrize("side_effects", [False, True])
+def test_shares_and_caps_hold_while_workers_fail(rig, side_effects):
     rig.start()
     rig.add_workers(SLOTS // 2, "--slots=2", link=True)
     clients = {name: analyst(rig, name) for name in ("hog", "small", "capped", "once")}
@@ -76,7 +77,7 @@ def test_shares_and_caps_hold_while_workers_fail(rig):
         return outcomes
 
     long = {("hog", i): (beat, record, 10 * STORM, i, calm) for i in range(2 * SLOTS)}
-    hog = clients["hog"].submit(long, list(long))
+    hog = clients["hog"].submit(long, list(long), side_effects=side_effects)
     time.sleep(2)  # for it to fill every slot
     with ThreadPoolExecutor() as pool:
         small = pool.submit(keep_submitting, "small", beat, 5, 0.0, 3)
@@ -91,7 +92,8 @@ def test_shares_and_caps_hold_while_workers_fail(rig):
     waits = [end - began for began, end, _ in small.result()]
     print(faults, f"{len(spans)} runs, {rig.count('preemptions')} preemptions, waits of {waits}")
 
-    assert rig.count("preemptions"), "nothing was tested"
+    assert rig.count("extra slots lent" if side_effects else "preemptions"), "nothing was tested"
+    assert not (side_effects and rig.count("preemptions"))
     assert len(rig.deaths()) == len(kills)
     assert not any(error for *_, error in small.result() + capped.result())
     assert max(waits) < PROMISED_SECONDS

@@ -40,6 +40,8 @@ ONLY_SCRIPTED = [
     "scheduler: results that could not be saved",
     "scheduler: saved results taken off workers",
     "scheduler: saved results damaged",
+    "scheduler: waits for room",  # in test_room.py, as is the next
+    "scheduler: graphs that made way",
 ]
 
 

@@ -9,11 +9,11 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.tasks import ABSENT
 from tidegraph.core.scheduler.policy import limits
-from tidegraph.core.scheduler.safety import orders
 from tidegraph.protocol.control import Assign
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.names import NONE_SIZE
 from tidegraph.protocol.scheduler_io import CancelRequested
+from tidegraph.protocol.worker_io import Execute
 from tidegraph.sim.checks.failures import check_failure
 from tidegraph.sim.checks.shares import Shares
 from tidegraph.sim.cluster.client import Client
@@ -310,8 +310,10 @@ def test_graphs_that_finish_buy_no_time_for_a_user_who_stays_over_the_cap(monkey
             world.run_for(5.0)
 
 
-def test_an_inner_value_that_a_graph_should_not_have_excuses_no_failure(monkeypatch) -> None:
-    monkeypatch.setattr(orders, "is_fragile", lambda _: False)
+@pytest.mark.parametrize("is_whole", [True, False])
+def test_a_unit_that_is_reported_in_part_excuses_no_failure(monkeypatch, is_whole) -> None:
+    if not is_whole:
+        monkeypatch.setattr(Execute, "unit_at", lambda _, at: range(at, at + 1))
     world = World(Conditions(audit_stride=1000))
     executor = world.add_worker(Machine("w0", "host")).executors[0]
     shape = [[], [0], [0, 1], [2], [3]]
@@ -321,10 +323,11 @@ def test_an_inner_value_that_a_graph_should_not_have_excuses_no_failure(monkeypa
         world.run_for(0.005)
         executor.finish()
     world.run_for(0.005)
-    assert job.passed_on
+    assert executor.batch.news.passed_on or job.passed_on
     executor.kill(crash=True)
-    with pytest.raises(Violation, match="unjustified"):
+    with nullcontext() if is_whole else pytest.raises(Violation, match="unjustified"):
         for _ in range(10):
             world.run_for(0.1)
             if executor.running():
                 executor.finish()
+    assert not is_whole or job.outcome == "answered"

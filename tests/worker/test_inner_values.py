@@ -1,5 +1,6 @@
-"""A large value with one reader stays in its executor, and nobody can tell."""
+"""A value whose readers are all in its unit stays in its executor, and nobody can tell."""
 
+import operator
 import os
 import sys
 import time
@@ -74,25 +75,25 @@ def test_anything_else_may_not(make):
     assert not exclusive_bytes(box)
 
 
-async def start(bench, dsk, inner):
-    """Run all of a graph in one batch. ``inner`` gives the reader of each inner value."""
+async def start(bench, dsk, inner, **terms):
+    """Run all of a graph in one batch. ``inner`` gives the last reader of each inner value."""
     bench.slot = Slot(0, bench.store, bench.executors, bench._post, ROOM)
     bench.slot.extend_lease(float("inf"))
-    await bench.call(lambda: np.ones(1).size)  # or starting up could take all of PASSING_SECONDS
+    await bench.call(lambda: np.ones(1).size)  # or starting up could take all of UNIT_SECONDS
     bench.news.clear()
     graph, keys = bench.load(dsk), list(dsk)
     columns = [[of[key] for key in keys] for of in (graph.tasks, graph.names, graph.inputs)]
     readers = {graph.names[key]: keys.index(reader) for key, reader in inner.items()}
-    order = Execute(0, 0, graph.id, *columns, inner=readers, bulky=True)
+    order = Execute(0, 0, graph.id, *columns, inner=readers, bulky=True, **terms)
     bench.slot.execute(order, graph.recipes, graph.preamble)
     return graph
 
 
 @on_loop
 @pytest.mark.parametrize(
-    ("size", "passed"), [(LARGE - 512, False), (LARGE, True), (ROOM, True), (ROOM + 1, False)]
+    ("size", "passed"), [(1, True), (LARGE, True), (ROOM, True), (ROOM + 1, False)]
 )
-async def test_only_a_large_value_that_fits_is_passed_on(size, passed):
+async def test_only_a_value_that_fits_is_passed_on(size, passed):
     async with Bench() as bench:
         graph = await start(bench, {"x": (np.ones, size, "u1"), "y": (len, "x")}, {"x": "y"})
         await bench.settled(2)
@@ -120,19 +121,62 @@ async def test_a_reader_cannot_change_what_its_maker_has_kept():
 
 
 @on_loop
-async def test_a_slow_run_in_between_costs_no_value_and_frees_the_runs_after_the_reader():
+async def test_a_unit_that_proves_slow_is_divided_and_loses_no_value():
     def slow():
         time.sleep(1.3)
         return np.ones(ITEMS)
 
-    dsk = {"a": (np.ones, ITEMS), "b": (slow,), "sum": (np.dot, "a", "b"), "later": (int,)}
+    dsk = {"a": (np.ones, ITEMS), "small": (np.ones, 3), "kept": (int, 7), "b": (slow,)}
+    dsk |= {"sum": (max, "a", "small", "b"), "later": (int,)}
     async with Bench() as bench:
-        graph = await start(bench, dsk, {"a": "sum", "b": "sum"})
-        await bench.settled(4)
-        assert bench.reported("skipped")[:1] == [graph.names["later"]]
-        assert graph.names["b"] in bench.store.memory  # it took too long to be risked
-        assert bench.reported("passed_on") == [graph.names["a"]]
-        assert bench.value(graph, "sum") == ITEMS
+        graph = await start(bench, dsk, dict.fromkeys(["a", "small", "b"], "sum"))
+        await bench.settled(6)
+        assert bench.reported("skipped") == [graph.names["later"], graph.names["sum"]]
+        assert graph.names["b"] in [news.current for news in bench.news]
+        assert not bench.reported("passed_on")
+        sums = [np.sum(bench.value(graph, key)) for key in ("a", "small", "kept", "b")]
+        assert sums == [ITEMS, 3, 7, ITEMS]
+
+
+def spoil_and_sum(array):
+    array += 1
+    return float(array.sum())
+
+
+@on_loop
+@pytest.mark.parametrize(
+    "make",
+    [np.zeros, lambda n: np.zeros((2, n // 2)).T, lambda n: np.zeros(2 * n)[::2]],
+    ids=["whole", "transposed", "strided"],
+)
+@pytest.mark.parametrize("count", [4, ITEMS])
+async def test_readers_of_one_value_see_it_just_as_if_it_were_stored(make, count):
+    dsk = {"x": (make, count), "first": (spoil_and_sum, "x")}
+    for name in "ab":  # an executor knows what a function does only once it has called it
+        dsk |= {name: (operator.getitem, "x", slice(None)), name * 2: (spoil_and_sum, name)}
+    dsk |= {"last": (spoil_and_sum, "x")}
+    marks = []
+    for inner in ({"x": "last", "a": "aa", "b": "bb"}, {}):
+        async with Bench() as bench:
+            graph = await start(bench, dsk, inner)
+            await (bench.settled(7) if inner else until(lambda: bench.reported("fingerprints")))
+            marks.append(bench.reported("fingerprints")[0])
+            if inner:
+                assert bench.reported("passed_on") == [graph.names[key] for key in inner]
+                assert {bench.value(graph, key) for key in ("first", "aa", "bb", "last")} == {count}
+    assert marks[0] == marks[1]
+
+
+@on_loop
+@pytest.mark.parametrize("retried", [False, True])
+async def test_an_error_undoes_its_unit_unless_that_was_ready_for_a_retry(retried):
+    dsk = {"x": (np.zeros, ITEMS), "y": (lambda array: spoil_and_sum(array) / 0, "x")}
+    async with Bench() as bench:
+        graph = await start(bench, dsk, {"x": "y"}, retried=retried)
+        await until(lambda: bench.news and bench.news[-1].raised)
+        assert bench.reported("undone") == [graph.names["x"]] * (not retried)
+        assert bench.reported("assignments") == [graph.names["x"]] * retried
+        assert not (retried and bench.value(graph, "x").any())
 
 
 @on_loop
@@ -142,7 +186,8 @@ async def test_a_crash_is_blamed_on_the_reader():
             bench, {"x": (np.ones, ITEMS), "y": (lambda _: os._exit(3), "x")}, {"x": "y"}
         )
         await until(bench.deaths)
-        assert bench.reported("assignments") == [graph.names["x"]]
+        assert not bench.reported("assignments")
+        assert bench.deaths()[0].undone == [graph.names["x"]]
         assert bench.deaths()[0].culprit == graph.names["y"]
 
 
@@ -181,6 +226,19 @@ def test_a_retry_never_sees_what_the_first_try_did_to_its_input(client, tmp_path
         return array.max()
 
     assert client.get(chain(tmp_path, spoil), "last", retries=1) == 111
+
+
+def test_a_retry_after_an_error_repeats_nothing_else(client, tmp_path):
+    def flaky(array):
+        if not (tmp_path / "tried").exists():
+            (tmp_path / "tried").touch()
+            raise OSError
+        return array.max()
+
+    before = client.status().cluster.counters.get("inner values", 0)
+    assert client.get(chain(tmp_path, flaky), "last", retries=1) == 11
+    assert (tmp_path / "starts").read_text().split() == [str(i) for i in range(1, 12)]
+    assert client.status().cluster.counters["inner values"] > before
 
 
 def test_a_timeout_names_the_reader(client, tmp_path):

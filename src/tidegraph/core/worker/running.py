@@ -56,7 +56,15 @@ from tidegraph.protocol.names import (
     SIDE_EFFECTS,
     SPLIT,
 )
-from tidegraph.protocol.worker_io import AddSlot, Execute, Executed, ExecutorDied, Overran, Upload
+from tidegraph.protocol.worker_io import (
+    UNIT_SECONDS,
+    AddSlot,
+    Execute,
+    Executed,
+    ExecutorDied,
+    Overran,
+    Upload,
+)
 
 TRIVIAL_BYTES: Final = 4096  # a run that needs no more than this does not queue for memory
 STARVED_AFTER: Final = 0.5
@@ -445,6 +453,10 @@ def _finish(w: WorkerState, slot: Slot, news: Executed) -> None:
     wanted = units.BATCH_MICROS if lane.bulky else BATCH_MICROS
     affordable = wanted * len(news.micros) // (sum(news.micros) + 1)
     lane.batch_limit = max(1, min(BATCH_RUNS, affordable))
+    if lane.bulky and max(news.micros) > 1e6 * UNIT_SECONDS:
+        for run in w.runs.values():  # its neighbours may be as slow, whatever was expected
+            if run.lane is lane:
+                run.micros = 0
     if lane.prompt and affordable >= len(news.micros):
         w.hurried = False  # that kept nobody waiting
     if uploads:

@@ -57,8 +57,10 @@ class Batch:
         """The inner values that the runs from this one on are to read."""
         return [name for name in self.news.passed_on if self.order.inner[name] >= position]
 
-    def may_go_on(self) -> bool:
-        is_early = self.seconds < (io.UNIT_SECONDS if self.held(self.next) else _BATCH_SECONDS)
+    def may_go_on(self, now: float) -> bool:
+        is_early = self.seconds < _BATCH_SECONDS
+        if self.held(self.next):
+            is_early = now < self.began + io.UNIT_SECONDS
         return is_early and self.next < self.allowed and not self.is_cut_short
 
 
@@ -146,7 +148,7 @@ class Executor:
         plan, tasks, starts = job.plan, batch.order.tasks, job.starts
         leased = worker.clock() < worker.lease_until
         owed = 0.0
-        while leased and batch.may_go_on():
+        while leased and batch.may_go_on(world.timeline.now):
             task = tasks[batch.next]
             if worker.dismissed:
                 raise Violation(f"{worker.name} started {plan} task {task} after its lease ended")

@@ -15,7 +15,7 @@ script says ``finish``. Tasks are numbered in the order written.
 """
 
 import re
-from typing import Final
+from typing import Any, Final
 
 from tidegraph.protocol.names import NONE_SIZE
 from tidegraph.sim.model.plans import Plan
@@ -85,7 +85,8 @@ class Sketch:
             "at_most_once": plan.at_most_once,
             "output": plan.outputs,
         }
-        amounts = {
+        amounts: dict[str, dict[int, Any]] = {
+            "timeout": plan.timeouts,
             "raises": plan.raises,
             "crashes": plan.crashes,
             "retries": plan.task_retries,

@@ -249,7 +249,8 @@ def _even_shares(s: Cluster, slots: Counter[User], runs: list[_Run]) -> None:
 
 
 def _not_anothers(s: Cluster, slots: Counter[User], user: User) -> int:
-    return s.slots - (slots.total() - slots[user])
+    lent = [len(runs) for (_, name), runs in s.pool.guests.items() if name == user.name]
+    return s.slots + sum(lent) - (slots.total() - slots[user])
 
 
 def _vacate(s: Cluster, w: Worker, g: Graph, run: Running) -> None:

@@ -42,8 +42,16 @@ def may_be_followed(g: Graph, task: int) -> bool:
 
 
 def has_units(g: Graph) -> bool:
-    """Whether its values are worth keeping in their executors. Separate calls fail one by one."""
-    return g.profile.bulky and not g.submit.separate
+    """Whether its values are worth keeping in their executors.
+
+    Not if it expects runs to be killed and tried again, since each would undo its whole unit.
+    """
+    expects_kills = _is_retried(g) and (g.submit.timeout or g.attempts.timeouts)
+    return g.profile.bulky and not (g.submit.separate or expects_kills)
+
+
+def _is_retried(g: Graph) -> bool:
+    return bool(g.submit.retries or g.attempts.retries)
 
 
 def has_sources(s: Cluster, g: Graph, task: int) -> bool:
@@ -74,7 +82,7 @@ def assign(s: Cluster, w: Worker, g: Graph, block: dict[int, int], terms: Terms)
     message = Assign(g.id, s.last_assignment + 1, list(block), [], [], [], [], [], [])
     message.needy, message.user = bool(g.needs), g.user.name
     message.hold, message.slots, message.extra, message.prompt, message.unit = terms
-    message.retried = bool(g.submit.retries or g.attempts.retries)
+    message.retried = _is_retried(g)
     if terms.slots or g.user.allotted:
         _allot(w, g.user, terms.slots)
     s.last_assignment += len(block)
