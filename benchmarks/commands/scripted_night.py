@@ -98,7 +98,7 @@ async def _night(
         figure("scheduler's us a task", 1e6 * processor / tasks, "<=", 5),
         figure("... in its core and log", 1e6 * stepping / tasks),
         figure("tasks an Assign", tasks / status.driver.sent["Assign"]),
-        figure("tasks a report", tasks / status.driver.received["Finished"]),
+        figure("tasks a batch", tasks / status.driver.received["Finished"]),
         figure("handed back, a task", status.cluster.counters.get("tasks handed back", 0) / tasks),
         figure("tasks a step", tasks / status.driver.steps),
         figure("small graph's p99, ms", 1e3 * percentile(waits or [wall], 99), "<=", 250),

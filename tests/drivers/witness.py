@@ -211,7 +211,8 @@ def _items(messages):
     """The messages, in a form that joining consecutive ``Finished`` reports does not change."""
     for message in messages:
         if isinstance(message, control.Finished):
-            graph, *columns = msgspec.structs.astuple(message)
+            graph, *columns, passed_on = msgspec.structs.astuple(message)
+            columns.append([task in passed_on for task in message.tasks])
             yield from (_encode(["Finished", graph, *row]) for row in zip(*columns, strict=True))
         else:
             yield _encode(message)

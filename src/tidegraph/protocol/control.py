@@ -360,21 +360,3 @@ WorkerMessage = (
     | Goodbye
     | Inventory
 )
-
-
-def gathered(reports: list[WorkerMessage]) -> list[WorkerMessage]:
-    """The same news, with each stretch of ``Finished`` reports as one for each graph."""
-    if len(reports) < 2:
-        return reports
-    fewer: list[WorkerMessage] = []
-    stretch: dict[int, Finished] = {}
-    for report in reports:
-        if type(report) is not Finished:
-            fewer.append(report)
-            stretch = {}
-            continue
-        if report.graph not in stretch:
-            stretch[report.graph] = Finished(report.graph, [], [], [], [], [])
-            fewer.append(stretch[report.graph])
-        stretch[report.graph].extend(report)
-    return fewer

@@ -49,6 +49,7 @@ class Worker(Machine):
         scenario, now = self.world.scenario, self.world.now
         self.id = number
         self._fleet, self._scheduler = fleet, fleet.scheduler
+        self._inner: dict[int, set[int]] = {}  # of each slot's latest batch
         self._core = WorkerCore(io.WorkerSettings(number, scenario.slots, scenario.memory))
         self._generations = [0] * scenario.slots
         self._batches: list[list[Run]] = [[] for _ in range(scenario.slots)]  # not yet reported
@@ -103,13 +104,16 @@ class Worker(Machine):
             return
         world, graph, seconds = self.world, self._fleet.graphs[order.graph], 0.0
         runs = self._batches[order.slot] = []
+        last_reader = -1
         slowness = 2 if world.scenario.one_core and self.outward.is_busy(world.now) else 1
         if graph.exchanges:
             self._fleet.parts |= dict.fromkeys(order.assignments, len(graph.exchanges[0].parts))
         made = {x: combine(self.values[y][0] for y in ys) for x, ys in order.gathers.items()}
         for task, name, inputs in zip(order.tasks, order.assignments, order.inputs, strict=True):
-            if seconds >= _BATCH_SECONDS or world.now >= self._lease_until:
+            limit = io.UNIT_SECONDS if len(runs) <= last_reader else _BATCH_SECONDS
+            if seconds >= limit or world.now >= self._lease_until:
                 break
+            last_reader = max(last_reader, order.inner.get(name, -1))
             made[name] = content(task, [made.get(x) or self.values[x][0] for x in inputs])
             took = slowness * graph.seconds[task]
             runs.append((name, graph.sizes[task], made[name], int(took * 1e6)))
@@ -118,10 +122,16 @@ class Worker(Machine):
             graph.started[task] = 1
         start, skipped = world.now + _HAND_OFF + self._imports, order.assignments[len(runs) :]
         self._imports = 0.0
+        self._inner[order.slot] = {name for name, at in order.inner.items() if at < len(runs)}
         world.usage[order.graph][int(start)] += int(seconds * 1e6)
         report = partial(self._report_runs, order.slot, order.generation)
         if seconds > _HARVEST_SECONDS and len(order.tasks) > 1:
-            world.at(start + _HARVEST_SECONDS, report, 1, skipped)
+            world.at(
+                start + _HARVEST_SECONDS,
+                report,
+                len(runs) - order.unit_at(len(runs) - 1).start,
+                skipped,
+            )
             skipped = []
         world.at(start + seconds, report, 0, skipped)
 
@@ -134,9 +144,12 @@ class Worker(Machine):
         done = len(batch) - unfinished
         runs, self._batches[slot] = batch[:done], batch[done:]
         names, sizes, contents, micros = ([run[i] for run in runs] for i in range(4))
-        self._hold({name: (value, size) for name, size, value, _ in runs})
+        inner = self._inner.get(slot, set())
+        self._hold({name: (value, size) for name, size, value, _ in runs if name not in inner})
         self.world.totals["busy seconds"] += sum(micros) / 1e6
-        return io.Executed(slot, self._generations[slot], names, sizes, contents, micros, skipped)
+        news = io.Executed(slot, self._generations[slot], names, sizes, contents, micros, skipped)
+        news.passed_on = [name for name in names if name in inner]
+        return news
 
     def _kill_executor(self, order: io.KillExecutor) -> None:
         self.world.at(self.world.now + _RESPAWN_SECONDS, self._respawn, order)

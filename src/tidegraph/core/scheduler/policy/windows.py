@@ -25,13 +25,14 @@ def size(s: Cluster) -> None:
 def _size_units(s: Cluster) -> None:
     """By the work that could start now, in the graphs that have large values."""
     brief = runs = 0
+    longest = min(tuning.UNIT_MICROS, tuning.SLOT_WAIT_MICROS * s.slots // max(1, len(s.accepting)))
     for g in s.runnable.values():
         if g.profile.bulky and not g.halted:
             micros = (g.queues.count + len(g.roots) - g.queues.roots_taken) * g.profile.per_seed
-            brief += micros * (g.profile.per_seed < 2 * tuning.UNIT_MICROS)
+            brief += micros * (g.profile.per_seed < longest)
             runs += micros * g.tally.done // max(1, g.tally.work)
     pool, parts = s.pool, max(1, s.slots) * tuning.UNITS_PER_SLOT
-    unit = min(brief // parts, tuning.UNIT_MICROS)
+    unit = min(brief // parts, longest)
     pool.unit_micros = unit if unit >= tuning.WINDOW_MICROS // 2 else 0
     runs = min(tuning.UNITS_PER_WINDOW * runs // parts, tuning.UNIT_RUNS_PER_SLOT)
     pool.runs_per_slot = max(pool.runs_per_slot, runs)
