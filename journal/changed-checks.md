@@ -1241,6 +1241,7 @@ The issue on units orders that a unit is reported and remade as one, and that un
 | `test_a_crash_is_blamed_on_the_reader` had the maker reported as finished | It is reported as undone. The blame is the same | Reported as one |
 | Scenarios `crash_loses_inner_value`, `inner_value_of_a_reader_that_crashes` | `crash_undoes_unit` and the same second name. They now forbid running the ancestors again | Remade as one |
 | `test_an_inner_value_that_a_graph_should_not_have_excuses_no_failure` seeded inner values in a fragile graph | `test_a_unit_that_is_reported_in_part_excuses_no_failure`: the same graph and crash. It must now be answered, and the judge must still object if a unit is reported in part | Fragile graphs have units |
+| `test_a_crash_excuses_one_change_and_only_if_it_lost_an_inner_value` | `test_a_crash_excuses_no_change_even_in_a_unit`. The judge's allowance for lost inner values is gone | Remade as one |
 | Three scenarios used `retries=1` to have every value stored | They add a timeout, which has that effect now. Their transcripts are unchanged | Units work with retries |
 
 ## Unknown code, again
@@ -1248,4 +1249,5 @@ The issue on units orders that a unit is reported and remade as one, and that un
 | Old | New | Why |
 |---|---|---|
 | `test_shares_and_caps_hold_while_workers_fail` demanded that the hog's own function be preempted | The same with `side_effects=False`, and a second case that forbids preemption and keeps every other limit | Unknown code is never killed on a healthy worker |
+| The scripts of C5 and of H38's light user need their own functions to be preempted | They pass `side_effects=False`. What they assert is the same | The same |
 | The longer soak must reach every counter | Two new counters, of waiting for room and making way, are reached only by `test_room.py` | The soak's generator does not yet draw clusters that are too small. That is a gap |

@@ -40,9 +40,8 @@ ONLY_SCRIPTED = [
     "scheduler: results that could not be saved",
     "scheduler: saved results taken off workers",
     "scheduler: saved results damaged",
-    "scheduler: waits for room",  # in test_room.py, as is the next
-    "scheduler: graphs that made way",
 ]
+IN_TEST_ROOM = ["scheduler: waits for room", "scheduler: graphs that made way"]
 
 
 def saved_results_in_trouble() -> run.Results:
@@ -72,7 +71,7 @@ def saved_results_in_trouble() -> run.Results:
 def test_a_longer_soak_reaches_every_move_rare_path_and_type_of_stale_message() -> None:
     results = sim.simulate(seed=0, transitions=20_000_000, jobs=min(8, os.cpu_count() or 1))
     assert not results.failures, sim.describe(results)
-    assert set(report.never_reached(results)) <= set(ONLY_SCRIPTED)
+    assert set(report.never_reached(results)) <= {*ONLY_SCRIPTED, *IN_TEST_ROOM}
 
 
 def test_a_scripted_run_reaches_what_no_random_run_does() -> None:

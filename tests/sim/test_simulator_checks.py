@@ -180,13 +180,12 @@ def test_a_lent_value_that_is_remade_the_same_is_not_unstable() -> None:
 
 @pytest.mark.parametrize(("size", "last"), [(4_000_000, 1), (4_000_000, 5), (9000, 5)])
 @pytest.mark.parametrize("crash", [False, True])
-def test_a_crash_excuses_one_change_and_only_if_it_lost_an_inner_value(size, last, crash) -> None:
-    """If values are large, the last task is given two inner ones, and task 1 is given none."""
+def test_a_crash_excuses_no_change_even_in_a_unit(size, last, crash) -> None:
+    """If values are large, the last task may be given inner ones, and task 1 is given none."""
     world = World(Conditions())
     executor = world.add_worker(Machine("w0", "host")).executors[0]
     shape = [[], [0], [1], [2], [2], [3, 4]]
     plan = Plan("pair", shape, [NEVER] * 6, [size] * 6, [0] * 6)
-    bystander = world.add_client().submit(Plan("other", [[]], [0.0], [8], [0], persist=True))
     world.run_for(0.1)
     job = world.add_client().submit(plan)
     for _ in range(last):
@@ -197,9 +196,7 @@ def test_a_crash_excuses_one_change_and_only_if_it_lost_an_inner_value(size, las
     if crash:
         executor.kill(crash=True)
     world.run_for(0.1)
-    lost = crash and size > 9000 and last == 5
-    assert (len(job.stranded), world.scheduler.losses(job.graph)) == ((2, 1) if lost else (0, 0))
-    assert not world.scheduler.losses(bystander.graph)
+    assert not world.scheduler.losses() and job.starts[0] == 1
 
 
 def _hoard(name: str) -> Plan:

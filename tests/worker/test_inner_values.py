@@ -79,7 +79,7 @@ async def start(bench, dsk, inner, **terms):
     """Run all of a graph in one batch. ``inner`` gives the last reader of each inner value."""
     bench.slot = Slot(0, bench.store, bench.executors, bench._post, ROOM)
     bench.slot.extend_lease(float("inf"))
-    await bench.call(lambda: np.ones(1).size)  # or starting up could take all of UNIT_SECONDS
+    await bench.call(lambda: spoil_and_sum(np.ones(1)))  # or imports could take all a unit's time
     bench.news.clear()
     graph, keys = bench.load(dsk), list(dsk)
     columns = [[of[key] for key in keys] for of in (graph.tasks, graph.names, graph.inputs)]

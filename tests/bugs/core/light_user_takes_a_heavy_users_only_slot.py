@@ -25,7 +25,7 @@ def scenario():
         for name in "ab":
             cluster.add_workers(1, "--machine", name)
         files = [cluster.user(name, "--weight", "12") for name in ("ada", "bob")]
-        ada, bob, cy = (tidegraph.Client(x, progress=False) for x in [*files, cluster.user("cy")])
+        ada, bob, cy = (tidegraph.Client(x, progress=False, side_effects=False) for x in [*files, cluster.user("cy")])
 
         def running():
             return sorted(x["user"] for x in cluster.status()["running"])

@@ -360,7 +360,7 @@ def _execute(w: WorkerState, slot: Slot, batch: dict[int, Run]) -> None:
             {k: v for run in runs if run.gathers for k, v in run.gathers.items()}
             if lane.directories
             else {},
-            units.inner_values(lane, batch) if lane.bulky else {},
+            units.inner_values(w, lane, batch) if lane.bulky else {},
             lane.bulky,
             lane.retried,
         )

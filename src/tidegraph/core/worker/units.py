@@ -72,12 +72,14 @@ def _count_off(waiting: dict[int, int], run: Run) -> list[int]:
     return ended
 
 
-def inner_values(lane: Lane, batch: dict[int, Run]) -> dict[int, int]:
+def inner_values(w: WorkerState, lane: Lane, batch: dict[int, Run]) -> dict[int, int]:
     """Each with the position of its last reader.
 
     Neither a result nor another run may wait for a run that could be long. So that joins a unit
     only as the next link of a chain. A side effect ends its unit, and so is never undone.
     """
+    if lane.directories and len(w.runs) <= sum([len(slot.batch) for slot in w.slots]):
+        return {}  # only a merge's report brings the next, in time to fetch its bundles meanwhile
     inner: dict[int, int] = {}
     waiting: dict[int, int] = {}
     brief, is_chain, previous = max(lane.unit, BATCH_MICROS), True, 0

@@ -58,8 +58,8 @@ class Block:
         self._empty_slots, self._cap = w.slots - load.runs + load.ahead, most
         self._most = min(s.pool.runs_per_slot * w.slots - load.runs, s.budget, most)
         self._window = window - load.micros
-        if not g.profile.bulky:  # it has no use for the part that is there for units
-            window = min(window, windows.plain_window(s, w))
+        if s.pool.unit_micros:
+            window = min(window, windows.largest_block(s, w, g))
             self._window = min(self._window, window)
         # A group not yet measured gets a few tasks to try; a graph not yet measured, two a slot.
         typical = g.profile.typical

@@ -30,7 +30,9 @@ def _is_due(s: Cluster, g: Graph) -> bool:
     if not 0 < g.queues.count + stretches.roots_left(g) <= tuning.PROMPT_TASKS or g.halted:
         return False
     own = (x for x in s.runnable.values() if x.user is g.user)
-    is_in_debt = g.user.share.clock > s.pool.share.front + tuning.HEAD_START_MICROS * s.slots
+    is_ending = len(g.state) - g.tally.done <= tuning.PROMPT_TASKS
+    credit = tuning.HEAD_START_MICROS * s.slots * is_ending
+    is_in_debt = g.user.share.clock > s.pool.share.front + credit
     return not (is_in_debt or any(x.submit.priority > g.submit.priority for x in own))
 
 

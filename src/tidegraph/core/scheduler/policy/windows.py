@@ -7,6 +7,7 @@ from dataclasses import replace
 
 from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Load, User, Worker
 
 
@@ -40,10 +41,16 @@ def _size_units(s: Cluster) -> None:
 
 
 def window(s: Cluster, w: Worker) -> int:
-    return max(plain_window(s, w), tuning.UNITS_PER_WINDOW * s.pool.unit_micros * w.slots)
+    return max(_plain_window(s, w), tuning.UNITS_PER_WINDOW * s.pool.unit_micros * w.slots)
 
 
-def plain_window(s: Cluster, w: Worker) -> int:
+def largest_block(s: Cluster, w: Worker, g: Graph) -> int:
+    """Of the part of a window that is there for units, a graph has only its share at a time."""
+    slots = min(w.slots, max(1.0, g.crew.share * s.slots)) * g.profile.bulky
+    return max(_plain_window(s, w), int(tuning.UNITS_PER_WINDOW * s.pool.unit_micros * slots))
+
+
+def _plain_window(s: Cluster, w: Worker) -> int:
     return max(s.pool.window_micros, int(3e6 * w.round_trip)) * w.slots
 
 
