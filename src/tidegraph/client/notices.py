@@ -21,6 +21,7 @@ _HARMLESS_KEYWORDS: Final = frozenset(
     {"num_workers", "pool", "chunksize", "optimize_graph", "traverse", "sync", "asynchronous"}
     | {"flush"}  # xarray passes this with every write
 )
+_ALWAYS_COMPARED: Final = "python", "dask", "numpy", "pandas", "xarray"  # others, once imported
 
 
 class VersionMismatchWarning(UserWarning):
@@ -87,7 +88,7 @@ def check_versions(reports: deque[dict[str, str]]) -> None:
         differences = [
             f"{name} is {ours} here but {theirs} there"
             for name, theirs in sorted(versions.items())
-            if name == "python" or name in sys.modules
+            if name in _ALWAYS_COMPARED or name in sys.modules
             if (ours := library_versions().get(name)) not in (None, theirs)
         ]
         if differences:

@@ -84,6 +84,9 @@ class History:
             size <= INLINE_BYTES and task not in self._read and not plan.persist
         )
 
+    def is_for_detached(self) -> bool:
+        return bool(self.job.plan.keep_seconds) or any(x.is_for_detached() for x in self.importers)
+
     def is_shared(self, task: int) -> bool:
         return self._read[task] + (task in self.job.plan.outputs and not self.job.plan.persist) > 1
 
@@ -483,7 +486,9 @@ class Witness:
         history = self.histories[assign.graph]
         plan = history.job.plan
         check(not (plan.malformed or plan.trespassing), "a graph should have been refused:", plan)
-        awaited = assign.graph in self.unattended and not plan.keep_seconds
+        awaited = (
+            assign.graph in self.unattended and not self.histories[assign.graph].is_for_detached()
+        )
         check(not awaited, "a graph goes on before its client has rejoined:", plan)
         check(not history.secure, "a job runs again, though its results are on disk:", plan)
         if history.job.closed and not history.changed:

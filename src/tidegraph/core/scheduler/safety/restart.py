@@ -59,8 +59,9 @@ def on_restarted(s: Cluster, restarted: Restarted) -> None:
     for w in s.workers.values():
         w.silent_ticks, w.running, w.retraction = 0, [], 0
         membership.on_link_changed(s, w, LinkChanged(w.id, up=False))
+    detached = _detached_and_their_sources(s)
     for g in s.graphs.values():
-        g.unattended = not g.submit.keep_seconds and bool(g.client)
+        g.unattended = g.id not in detached and bool(g.client)
         g.copies.saving, g.shelf.writing, g.shelf.retry_at = {}, False, 0.0
         g.copies.awaited_since = g.heard_at = s.now
         g.attempts.asking = []  # they ask again
@@ -179,3 +180,12 @@ def on_client_rejoined(s: Cluster, client: Client, rejoined: ClientRejoined) -> 
             s.tell_client(client.id, record.failure)
         elif graph not in s.graphs or s.graphs[graph].client != client.id:
             s.tell_client(client.id, GraphFailed(graph, Ending.UNKNOWN))
+
+
+def _detached_and_their_sources(s: Cluster) -> set[int]:
+    """These must not wait for a client, which may have gone for good."""
+    found: set[int] = set()
+    for g in reversed(s.graphs.values()):  # a source is older than its importers
+        if g.submit.keep_seconds or g.id in found:
+            found.update([g.id, *g.lending.sources])
+    return found
