@@ -2,6 +2,8 @@
 
 import os
 import resource
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import dask
@@ -106,3 +108,28 @@ def test_a_job_may_read_a_source_from_before_a_full_disk_once_it_is_mended(rig, 
     for value, job in jobs.items():
         assert client.job(job.id).result(PATIENCE) == (value + generations) * 2
         job.cancel()
+
+
+def test_a_restart_does_not_leave_a_jobs_source_waiting_for_its_sleeping_submitter(rig):
+    rig.start(2, AMPLE)
+    gate = f"while not os.path.exists({str(rig.folder / 'go')!r}): time.sleep(0.05)"
+    script = f"""
+import dask, os, signal, time, tidegraph
+@dask.delayed
+def first():
+    {gate}
+    return 20
+client = tidegraph.Client({str(rig.cluster_file)!r})
+source = client.persist(dask.delayed(abs)(first()) + 1, wait=False)
+later = client.persist(source + 0, wait=False)
+print(client.submit(later * 2, detach=True).id, flush=True)
+os.kill(os.getpid(), signal.SIGSTOP)
+"""
+    with subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE) as submitter:
+        try:
+            job = submitter.stdout.readline().decode().strip()
+            rig.restart()
+            (rig.folder / "go").touch()
+            assert rig.client.job(job).result(PATIENCE) == 42
+        finally:
+            submitter.kill()

@@ -47,7 +47,7 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
         backlog = g.crew.seconds_left / (crew + 1) / w.slots
         # Near its end, the part of a machine that a graph is still due is not worth a cut.
         ending = g.profile.bulky and crew + 1 > _due(s, g) and backlog < tuning.CUT_WORTHY_SECONDS
-        if ending or stretches.has_piled_up(s, w, g):
+        if (ending and not _is_crowded_out(s, g)) or stretches.has_piled_up(s, w, g):
             last_resorts[g] = -backlog
         else:
             tolls[g] = _toll(s, g, crew)
@@ -68,6 +68,13 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
         graphs = load_control.reorder(s, graphs)
     second = [g for g in own if g in tolls] + doubtful
     return [(g, g not in own) for g in graphs] + [(g, True) for g in second if idle]
+
+
+def _is_crowded_out(s: Cluster, g: Graph) -> bool:
+    """Whether others' long queues on its crew keep it so far behind that it is losing credit."""
+    floor = s.pool.share.front - tuning.HEAD_START_MICROS * s.slots
+    is_long = g.crew.seconds_left > tuning.CUT_WORTHY_SECONDS * g.crew.share * s.slots
+    return bool(s.pool.unit_micros) and is_long and g.user.share.clock < floor
 
 
 def _due(s: Cluster, g: Graph) -> float:

@@ -45,12 +45,8 @@ def window(s: Cluster, w: Worker) -> int:
 
 
 def largest_block(s: Cluster, w: Worker, g: Graph) -> int:
-    """Of the part of a window that is there for units, a graph has only its share at a time.
-
-    A new one takes up that much too, or all newcomers would settle on the first worker with room.
-    """
-    may_have_units = g.profile.bulky or not g.profile.typical
-    slots = min(w.slots, max(1.0, g.crew.share * s.slots)) * may_have_units
+    """Of the part of a window that is there for units, a graph has only its share at a time."""
+    slots = min(w.slots, max(1.0, g.crew.share * s.slots)) * g.profile.bulky
     return max(_plain_window(s, w), int(tuning.UNITS_PER_WINDOW * s.pool.unit_micros * slots))
 
 
