@@ -125,9 +125,8 @@ class Bench:
         await self.settled(len(keys))
 
     async def settled(self, runs):
-        while not self.deaths() and runs > len(
-            self.reported("assignments") + self.reported("skipped") + self.raised()
-        ):
+        ends = "assignments", "skipped", "undone"
+        while not self.deaths() and runs > len(sum(map(self.reported, ends), self.raised())):
             self._arrived.clear()
             await self._arrived.wait()
 

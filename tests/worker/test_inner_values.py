@@ -5,6 +5,7 @@ import os
 import sys
 import time
 import weakref
+from functools import partial
 
 import numpy as np
 import pytest
@@ -138,9 +139,8 @@ async def test_a_unit_that_proves_slow_is_divided_and_loses_no_value():
         assert sums == [ITEMS, 3, 7, ITEMS]
 
 
-def spoil_and_sum(array):
-    array += 1
-    return float(array.sum())
+# A named function would have the executor import this module, if it can, within the unit's time.
+spoil_and_sum = partial(lambda array: float(operator.iadd(array, 1).sum()))
 
 
 @on_loop
@@ -189,6 +189,45 @@ async def test_a_crash_is_blamed_on_the_reader():
         assert not bench.reported("assignments")
         assert bench.deaths()[0].undone == [graph.names["x"]]
         assert bench.deaths()[0].culprit == graph.names["y"]
+
+
+@on_loop
+@pytest.mark.parametrize("make", [np.ones, np.ma.ones], ids=["as it is", "copied"])
+async def test_a_lease_that_runs_out_divides_a_unit_and_blames_nobody(make, tmp_path):
+    def gated():
+        (tmp_path / "begun").touch()
+        while not (tmp_path / "open").exists():
+            time.sleep(0.001)
+        return make(ITEMS)
+
+    async with Bench() as bench:
+        graph = await start(bench, {"x": (gated,), "y": (np.sum, "x")}, {"x": "y"})
+        await until((tmp_path / "begun").exists)
+        bench.slot.extend_lease(0.0)
+        (tmp_path / "open").touch()
+        await until(lambda: bench.deaths() or bench.reported("assignments"))
+        assert not bench.deaths()
+        assert bench.reported("skipped") == [graph.names["y"]]
+        assert bench.value(graph, "x").sum() == ITEMS
+
+
+@on_loop
+@pytest.mark.parametrize("count", [3, 20, 60])
+@pytest.mark.parametrize("size", [LARGE - 500, 10 * LARGE])
+async def test_a_divided_unit_may_store_more_than_its_journal_maps(count, size):
+    def make(number):
+        return np.full(3, number), bytes([number]) * size
+
+    makers = {f"x{i}": (make, i) for i in range(count)}
+    dsk = makers | {"nothing": (time.sleep, 0), "last": (len, list(makers))}
+    async with Bench() as bench:
+        graph = await start(bench, dsk, dict.fromkeys(makers, "last"))
+        await until(lambda: bench.deaths() or bench.reported("assignments"))
+        assert not bench.deaths()
+        made = [key for key in makers if graph.names[key] in bench.reported("assignments")]
+        assert 0 < len(made) * size <= ROOM + size
+        for number, key in enumerate(made):
+            assert bench.value(graph, key)[1] == make(number)[1]
 
 
 @pytest.fixture(scope="module")

@@ -39,7 +39,7 @@ PASSED_ON: Final = 1 << 32  # in place of a spare
 ROWS_AT: Final = 256
 DATA_AT: Final = ROWS_AT + MOST_RUNS * ROW.size
 MAPPED: Final = 1 << 20
-"""One result may reach past this, through the descriptor. It ends its batch."""
+"""A result may reach past this, through the descriptor. Only a divided unit's values follow it."""
 
 _TICKETS_AT: Final = 0
 _FINISHED_AT: Final = 64
@@ -105,7 +105,9 @@ class Journal:
         return is_backed(self.fd, start, end)
 
     def read_overflow(self, room: memoryview, end: int) -> None:
-        """Take that result, and give its pages back."""
         while room:
             room = room[os.preadv(self.fd, [room], end - len(room)) :]
+
+    def free_overflow(self, end: int) -> None:
+        """Give the pages back, once every result in them has been read."""
         punch_hole(self.fd, MAPPED, end)

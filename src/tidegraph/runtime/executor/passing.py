@@ -100,8 +100,7 @@ class Passing:
     def take(self, value: int, is_only_indexed: bool) -> Any:
         """A reader's input. A part that it takes from an array is copied, as its result."""
         held = self.held[value]
-        if is_last := held.readers == 1 and not self._batch.retried:
-            self._forget(value)
+        is_last = self._is_given_away(held)
         if held.result is not None and (is_last or is_only_indexed):
             self._origins.admit_undecoded(held.result)
             return held.result
@@ -110,6 +109,15 @@ class Passing:
             return decode(parts[0] if is_last else bytearray().join(parts))
         assert held.encoded is not None
         return decode(held.encoded)
+
+    def let_go(self, inputs: list[int]) -> None:
+        """A run that has taken these is now sure to start. Until then, they can be stored."""
+        for value in inputs:
+            if (held := self.held.get(value)) and self._is_given_away(held):
+                self._forget(value)
+
+    def _is_given_away(self, held: Held) -> bool:
+        return held.readers == 1 and not self._batch.retried
 
     def count_off(self, inputs: list[int]) -> None:
         """A run that read these has finished."""
@@ -151,11 +159,13 @@ def _survey(box: list[Any]) -> tuple[list[Any], dict[int, int], int]:
         return [], {}, 0
     parts: list[Any] = []
     references: dict[int, int] = {}
-    pending, size = list(box), 0
+    pending, size, text = list(box), 0, 0
     while pending:
         part = pending.pop()
         kind = type(part)
         if _is_immutable(part, numpy):
+            atoms = part if kind is tuple else [part]
+            text += sum([len(atom) for atom in atoms if type(atom) in (bytes, str)])
             continue
         if id(part) in references:
             references[id(part)] += 1
@@ -181,7 +191,7 @@ def _survey(box: list[Any]) -> tuple[list[Any], dict[int, int], int]:
             return [], {}, 0
         if len(parts) > _MOST_PARTS:
             return [], {}, 0
-    return parts, references, size
+    return parts, references, size and size + text
 
 
 def _is_immutable(value: Any, numpy: Any) -> bool:

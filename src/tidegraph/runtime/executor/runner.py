@@ -238,6 +238,8 @@ class Runner:
                     selecting.forget()
                 if clock() > lease[0]:
                     break
+                if held:
+                    passing.let_go(sources)
                 stage = _RUNNING
                 result = call(recipe, inputs)
                 del inputs

@@ -430,6 +430,8 @@ class Slot:
             else:
                 break
             start = end
+        if start > MAPPED:
+            journal.free_overflow(start)
         out.end = start
         return results, passed
 
