@@ -235,6 +235,16 @@ CALLS = Family(
     """),
 )
 
+# Too slow for every path, so not one of the ``FAMILIES``.
+WIDE = Family(
+    _lines("""
+    fanned(lambda: <<$value|$table|twice($ndarray)>>)
+    fanned(lambda: $ndarray, np.s_[..., $slice])
+    annotated(lambda: fanned(lambda: $ndarray), retries=1)
+    """),
+    ["$call<<|.persist()>>"],
+)
+
 _CONVERSIONS = _lines("""
     delayed(read)(<<$array|$array.to_delayed().ravel().tolist()>>)
     delayed(read)(<<$frame|$frame.to_delayed()>>)

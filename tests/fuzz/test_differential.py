@@ -14,10 +14,15 @@ import pytest
 from tests.fuzz.pair import both_ways, disagreement
 from tests.fuzz.paths import PATHS
 from tests.fuzz.programs import alternatives, program_ending_in, programs
-from tests.fuzz.templates import FAMILIES
+from tests.fuzz.running import run
+from tests.fuzz.templates import FAMILIES, WIDE
 
 EXAMPLES = int(os.environ.get("FUZZ_EXAMPLES", "0"))
 SEED = os.environ.get("FUZZ_SEED", "0")
+_COUNT_INNER_VALUES = """
+import tidegraph
+result = tidegraph.get_client().status().cluster.counters["inner values"] > 100
+"""
 
 by_make_fuzz = pytest.mark.skipif(not EXAMPLES, reason="run by `make fuzz`")
 
@@ -32,7 +37,7 @@ def fuzz(family, path, examples, outcomes):
         report_multiple_bugs=False,
         suppress_health_check=list(hypothesis.HealthCheck),
     )
-    @hypothesis.given(programs(FAMILIES[family]))
+    @hypothesis.given(programs((FAMILIES | {"wide": WIDE})[family]))
     def agrees(source):
         hypothesis.note(source)
         expected, actual = outcomes(source)
@@ -75,3 +80,12 @@ def test_every_template(name, path):
 def test_many_programs(family, path):
     with both_ways(path) as outcomes:
         fuzz(family, path, EXAMPLES, outcomes)
+
+
+@pytest.mark.fuzz
+@by_make_fuzz
+def test_programs_with_wide_units():
+    with both_ways("shared-memory") as outcomes:
+        fuzz("wide", "shared-memory", 1 + EXAMPLES // 8, outcomes)
+        _, counted = outcomes(_COUNT_INNER_VALUES)
+    assert counted == run("result = True")

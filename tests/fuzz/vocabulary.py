@@ -5,7 +5,8 @@ import copy
 import dataclasses
 import decimal
 import itertools
-import operator  # noqa: F401
+import operator
+import time
 
 import dask
 import dask.array as da
@@ -226,6 +227,19 @@ def read(value):
     if isinstance(value, list | tuple | set | frozenset):
         return [read(item) for item in value]
     return read(value.contents) if isinstance(value, Box) else value
+
+
+def fanned(make, index=None):
+    """Enough brief tasks for wide units. Each value has several readers, and some are in pairs."""
+
+    def slowly(_large):
+        time.sleep(0.005)
+        return make()
+
+    values = [delayed(slowly)(delayed(bytes)(40_000)) for _ in range(80)]
+    copies = [delayed(scribble)(delayed(own)(value, 0)) for value in values]
+    parts = values if index is None else [delayed(operator.getitem)(x, index) for x in values]
+    return delayed(list)([*map(delayed(read), zip(values[1:], parts, copies, strict=False))])
 
 
 def fail(value, error):
