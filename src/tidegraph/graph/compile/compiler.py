@@ -21,7 +21,7 @@ from tidegraph.errors import GraphError
 from tidegraph.graph import once, writes
 from tidegraph.graph.answer import Answer, plan_answer
 from tidegraph.graph.collector import collector_paused
-from tidegraph.graph.compile.exchanges import exchange_calls, find_exchanges
+from tidegraph.graph.compile.exchanges import find_exchanges, find_parties
 from tidegraph.graph.compile.groups import group_chains, group_tasks
 from tidegraph.graph.compile.packed_keys import PackedKeys
 from tidegraph.graph.compile.recipe_writer import RecipeChunk, RecipeWriter, write_recipes
@@ -245,13 +245,13 @@ class CompiledGraph:
         self._annotate(scan, number, source.annotations)
         needs = _annotated(scan, number, source.annotations, "resources")
         if layered is None:
-            calls = exchange_calls(scan, nodes)
+            parties = find_parties(scan, nodes)
         else:
             self._flags[number[layered.stores]] |= WRITES
-            if calls := layered.exchanges:  # a merge is the first step of its task
+            if (parties := layered.exchanges).calls:  # a merge is the first step of its task
                 number = number.copy()
                 number[layered.chains.heads[nodes]] = np.arange(self.tasks)
-        self.exchanges = find_exchanges(calls, scan, number, edges, self._flags)
+        self.exchanges = find_exchanges(parties, scan, number, edges, self._flags)
         self._find_needs(needs)
         self.fusion = source.fusion
         self.ignored_annotations = source.ignored

@@ -4,50 +4,103 @@ A barrier is left to run as a task, which is slow but right, unless it reads not
 distinct tasks, and each of its readers only takes one part whose number is in the graph.
 """
 
+import functools
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Hashable
 from numbers import Integral
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from tidegraph.graph.dask.calls import Call, Computed, Name, find_calls
+from tidegraph.graph.dask.calls import Call, Computed, Name, Wanted, find_calls, name_of
 from tidegraph.graph.dask.scan import Scan
-from tidegraph.graph.edges import Edges, Indexes
+from tidegraph.graph.edges import Edges, Indexes, alike
 from tidegraph.protocol.jobs import Exchange
 from tidegraph.protocol.names import MOST_PARTS
 
 _MODULE: Final = "tidegraph.graph.exchange.pieces"
 BARRIER: Final = (_MODULE, "barrier")
 _TAKE: Final = (_MODULE, "take")
+_WORTH_SORTING: Final = 16  # tasks of one kind
 
 
 def is_exchange(name: Name) -> bool:
     return name in (BARRIER, _TAKE)
 
 
-def exchange_calls(scan: Scan, nodes: Indexes) -> list[Call]:
-    return find_calls(scan, nodes, is_exchange) if _MODULE in sys.modules else []
+class Merge(NamedTuple):
+    node: int
+    barrier: Hashable  # its key
+    part: int
+
+
+class Parties(NamedTuple):
+    """What may belong to exchanges."""
+
+    merges: list[Merge]
+    calls: list[Call]  # of barriers, and of the takes in any other tasks
+
+
+def find_parties(scan: Scan, nodes: Indexes) -> Parties:
+    if _MODULE not in sys.modules:
+        return Parties([], [])
+    merges, others = plain_merges(scan, nodes, is_exchange)
+    return Parties(merges, find_calls(scan, others, is_exchange))
+
+
+def plain_merges(scan: Scan, nodes: Indexes, wanted: Wanted) -> tuple[list[Merge], Indexes]:
+    """Those that need no search, since they are ``join(take(...), *literals)``, and the others."""
+    if _MODULE not in sys.modules or not scan.has_collections or len(nodes) < _WORTH_SORTING:
+        return [], nodes
+    from dask._task_spec import GraphNode, Task, TaskRef
+
+    take, merges = sys.modules[_MODULE].take, []
+    is_node = functools.cache(lambda form: issubclass(form, GraphNode | TaskRef))
+
+    def as_merge(node: int, task: Any) -> Merge | None:
+        if type(task) is not Task or task.kwargs or not task.args:
+            return None
+        first, *literals = task.args
+        if type(first) is not Task or first.func is not take or first.kwargs:
+            return None
+        if [*map(type, first.args)] != [TaskRef, int] or any(map(is_node, map(type, literals))):
+            return None
+        return Merge(node, first.args[0].key, first.args[1])
+
+    kinds = scan.kinds[nodes]
+    common = (kinds > 0) & (np.bincount(kinds)[kinds] >= _WORTH_SORTING)
+    for own in map(np.ndarray.tolist, alike(nodes[common], kinds[common])):
+        if as_merge(own[0], example := scan.tasks[own[0]]) and not wanted(name_of(example.func)):
+            merges += list(filter(None, map(as_merge, own, scan.tasks_of(own))))
+    return merges, nodes[~np.isin(nodes, [merge.node for merge in merges])]
 
 
 def find_exchanges(
-    calls: list[Call], scan: Scan, number: Indexes, edges: Edges, flags: NDArray[np.uint8]
+    parties: Parties, scan: Scan, number: Indexes, edges: Edges, flags: NDArray[np.uint8]
 ) -> list[Exchange]:
     """Also puts each barrier's edges in the order of its list. A flagged task is no barrier."""
-    if not calls:
+    if not (calls := parties.calls):
         return []
 
-    def task_of(item: Any) -> int:
-        node = scan.position(item.key) if isinstance(item, Computed) else None
+    @functools.cache
+    def task_at(key: Hashable) -> int:
+        node = scan.position(key)
         return -1 if node is None or node in scan.imports else int(number[node])
 
-    takes: dict[int, dict[int, list[Call]]] = defaultdict(dict)  # by barrier and merge
+    def task_of(item: Any) -> int:
+        return task_at(item.key) if isinstance(item, Computed) else -1
+
+    taken: dict[int, dict[int, int]] = defaultdict(dict)  # parts, by barrier and merge
+    for merge in parties.merges:
+        taken[task_at(merge.barrier)][number.item(merge.node)] = merge.part
+    takes: dict[tuple[int, int], list[Call]] = defaultdict(list)
     for call in calls:
-        if call.name == _TAKE:
-            by_merge = takes[task_of(call.arguments.get("splits"))]
-            by_merge.setdefault(task_of(Computed(call.key)), []).append(call)
+        if call.name == _TAKE and (barrier := task_of(call.arguments.get("splits"))) >= 0:
+            takes[barrier, task_at(call.key)].append(call)
+    for (barrier, reader), own in takes.items():
+        taken[barrier][reader] = _sole_part(own, scan)
 
     found, fan_out = [], edges.fan_out()
     for call in calls:
@@ -57,8 +110,8 @@ def find_exchanges(
         splits = list(map(task_of, listed)) if isinstance(listed, list | tuple) else []
         if flags[task] or not splits or sorted(splits) != sorted(edges.of(task)):
             continue
-        parts = [_sole_part(takes[task][merge], scan) for merge in sorted(takes[task])]
-        if len(parts) == fan_out[task] and min(parts) >= 0:
+        parts = [part for _, part in sorted(taken[task].items())]
+        if len(parts) == fan_out[task] and min(parts) >= 0 and max(parts) < MOST_PARTS:
             edges.inputs[edges.bounds[task] : edges.bounds[task + 1]] = splits
             found.append(Exchange(task, parts))
     barriers = {exchange.barrier for exchange in found}
@@ -73,7 +126,7 @@ def _sole_part(takes: list[Call], scan: Scan) -> int:
     if uses != len(takes) or not all(isinstance(part, Integral) for part in parts):
         return -1
     first, *others = {int(part) for part in parts}  # type: ignore[arg-type]
-    return first if first < MOST_PARTS and not others else -1
+    return -1 if others else first
 
 
 def _mentions(item: Any) -> Counter[Hashable]:

@@ -8,10 +8,10 @@ import numpy as np
 from tidegraph.errors import GraphError
 from tidegraph.graph import writes
 from tidegraph.graph.answer import Answer, plan_answer
-from tidegraph.graph.compile.exchanges import BARRIER, is_exchange
+from tidegraph.graph.compile.exchanges import BARRIER, Parties, is_exchange, plain_merges
 from tidegraph.graph.compile.grid_stores import as_one_store, calls_of, is_constant
 from tidegraph.graph.dask import adapter
-from tidegraph.graph.dask.calls import Call, Name, Wanted, find_calls
+from tidegraph.graph.dask.calls import Name, Wanted, find_calls
 from tidegraph.graph.dask.layers.chains import Chains, reachable
 from tidegraph.graph.dask.layers.layered_scan import Irregular, LayeredScan
 from tidegraph.graph.dask.layers.nodes import LayeredGraph
@@ -34,7 +34,7 @@ class Layered(NamedTuple):
     sizes: Indexes
     files: FileWrites | None
     stores: Indexes
-    exchanges: list[Call]
+    exchanges: Parties
 
 
 def order_layers(read: Layered) -> tuple[Indexes, Edges, Indexes]:
@@ -81,7 +81,8 @@ def read_layers(dsk: Any, keys: Any, finalize_locally: bool, is_special: Wanted)
         return None
 
     listed = needed[: graph.firsts[0]].nonzero()[0]
-    calls = find_calls(scan, listed, is_wanted)
+    merges, others = plain_merges(scan, listed, is_wanted)
+    calls = find_calls(scan, others, is_wanted)
     exchanges = [call for call in calls if is_exchange(call.name)]
     calls = [call for call in calls if not is_exchange(call.name)]
     stores, loads = [np.array(scan.find([call.key for call in calls]), np.int64)], [listed]
@@ -110,5 +111,5 @@ def read_layers(dsk: Any, keys: Any, finalize_locally: bool, is_special: Wanted)
         planned = np.union1d(np.concatenate(loads), scan.find([call.key for call in calls]))
         if (files := writes.duties_if_safe(calls, scan, planned)) is None:
             return None
-    sizes = estimate_sizes(scan, dsk)
-    return Layered(source, answer, chains, roots, sizes, files, written, exchanges)
+    sizes, parties = estimate_sizes(scan, dsk), Parties(merges, exchanges)
+    return Layered(source, answer, chains, roots, sizes, files, written, parties)
