@@ -10,6 +10,7 @@ from typing import Any, Final
 import dask.config
 
 from tidegraph.client import mark_hooks
+from tidegraph.client.building import build_quickly
 from tidegraph.client.exchanges import use_exchanges
 from tidegraph.client.file_savers import protect_files
 from tidegraph.client.kept_marks import keep_marks
@@ -30,6 +31,7 @@ def claim(claimant: object, settings: dict[str, Any]) -> None:
             _originals.setdefault(name, dask.config.set({name: value}))
         keep_argument_order(True)
         use_exchanges(True)
+        build_quickly(True)
         keep_marks(True)
         mark_hooks.hooks.activate(True)  # in case Dask was half imported the first time
         protect_files(True)
@@ -46,5 +48,6 @@ def withdraw(claimant: object) -> None:
                 _originals.pop(name).__exit__(None, None, None)  # type: ignore[no-untyped-call]
         keep_argument_order(bool(_originals))
         use_exchanges(bool(_originals))
+        build_quickly(bool(_originals))
         keep_marks(bool(_originals))
         protect_files(bool(_originals))
