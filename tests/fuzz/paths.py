@@ -20,11 +20,24 @@ PATHS = {
     "sockets": Path({"share_memory": False}, {}),
     "small-exchanges": Path(
         {"share_memory": False},
-        {"graph.rewrites.layer.PIECES_PER_TASK": 0, "graph.rewrites.rechunk._FEWEST_POOLS": 4},
+        {
+            "graph.rewrites.layer.PIECES_PER_TASK": 0,
+            "graph.rewrites.rechunk._FEWEST_POOLS": 4,
+            "graph.compile.exchanges._WORTH_SORTING": 2,
+        },
         ["array", "xarray"],
     ),
     "layers": Path(
-        {}, {"graph.dask.layers.selection._FEWEST_TASKS": 0}, ["array", "xarray", "mixed"]
+        {},
+        {
+            "graph.dask.layers.selection._FEWEST_TASKS": 0,
+            "graph.dask.layers.spreading._FEWEST_CHUNKS": 2,
+            "graph.dask.layers.spreading._FEWEST_REPEATS": 2,
+            "graph.compile.recipe_writer._FIRST_CHUNK": 1,
+            "graph.compile.recipe_writer.FEWEST_ALIKE": 2,
+            "graph.compile.chain_writer.FEWEST_ALIKE": 2,
+        },
+        ["array", "xarray", "mixed"],
     ),
 }
 

@@ -119,3 +119,12 @@ def test_an_aggregation_is_sent_once_for_all_its_cohorts():
     ]
     assert 0 < b"".join(filter(None, sent)).count(b"preserves_dtype") < 3
     assert Run(compile_graph(*graph)).answer[0].tolist() == (np.arange(100) * 4 + 1.5).tolist()
+
+
+def test_an_xarray_result_of_one_chunk_is_not_sent_with_its_whole_graph():
+    xr = pytest.importorskip("xarray")
+    mean = xr.DataArray(da.arange(400.0, chunks=2), name="a").mean()
+    run = Run(compile_graph(*Arguments([mean], True).graph()))
+    assert run.answer[0].identical(mean.compute(scheduler="sync"))
+    sent = *run.recipes, *run.blobs.values(), *run.interpreter._preamble
+    assert b"HighLevelGraph" not in b"".join(sent)

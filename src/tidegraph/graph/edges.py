@@ -14,6 +14,12 @@ def as_array(column: Indexes) -> "array[int]":
     return array("i", column.astype(np.intc).tobytes())
 
 
+def taken(items: Any, nodes: Indexes) -> list[Any]:
+    """These of a scan's keys or tasks, which are a list or else have a ``take`` of their own."""
+    found = map(items.__getitem__, nodes.tolist()) if type(items) is list else items.take(nodes)
+    return list(found)
+
+
 def alike(nodes: Indexes, kinds: Indexes) -> list[Indexes]:
     """The nodes of each of these kinds, in order."""
     order = kinds.argsort(kind="stable")

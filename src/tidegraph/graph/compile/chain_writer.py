@@ -25,7 +25,7 @@ from tidegraph.graph.dask.layers.chains import Chains
 from tidegraph.graph.dask.layers.grid import Grid
 from tidegraph.graph.dask.layers.layered_scan import LayeredScan
 from tidegraph.graph.dask.translate import Translator
-from tidegraph.graph.edges import Edges, Indexes, alike
+from tidegraph.graph.edges import Edges, Indexes, alike, taken
 from tidegraph.graph.order.streaming import Mask
 from tidegraph.graph.recipes import instructions as op
 from tidegraph.graph.recipes.blobs import encode_names
@@ -56,7 +56,7 @@ class ChainWriter(RecipeWriter):
 
         several = (np.diff(bounds[: count + 1]) > 1).nonzero()[0]
         own = Edges(bounds, np.arange(len(parts))).of_each(several)
-        keys, texts = self._scan.keys_of(parts[own.inputs]), written[own.inputs].tolist()
+        keys, texts = taken(self._scan.keys, parts[own.inputs]), written[own.inputs].tolist()
         side_places, dumps = iter(places.tolist()), marshal.dumps
         rows = several, own.bounds[:-1], own.bounds[:-1] + sides.counts[several], own.bounds[1:] - 1
         for task, start, first, last in zip(*(row.tolist() for row in rows), strict=True):

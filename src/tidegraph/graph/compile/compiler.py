@@ -67,10 +67,12 @@ def compile_graph(dsk: Any, keys: Any, *, finalize_locally: bool = True) -> "Com
     concatenation is left to ``Answer.assemble``; turn it off to persist. A graph has no tasks if
     nothing is asked of it, and must then not be submitted.
     """
-    with collector_paused():
+    with collector_paused(building=not isinstance(dsk, Mapping)):
         if (compiled := _compile_layers(dsk, keys, finalize_locally)) is not None:
             return compiled
         source = adapter.materialize(dsk, keys)
+        if finalize_locally:
+            source = adapter.with_finalizers_apart(source, keys)
         finalizers = adapter.finalizers(source, keys) if finalize_locally else {}
         wanted, answer = plan_answer(keys, finalizers)
         # Annotations and marked functions speak of single tasks, which fusing would blur.

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from tidegraph.graph.dask.calls import Call, Computed, Name, Wanted, find_calls, name_of
 from tidegraph.graph.dask.scan import Scan
-from tidegraph.graph.edges import Edges, Indexes, alike
+from tidegraph.graph.edges import Edges, Indexes, alike, taken
 from tidegraph.protocol.jobs import Exchange
 from tidegraph.protocol.names import MOST_PARTS
 
@@ -71,9 +71,9 @@ def plain_merges(scan: Scan, nodes: Indexes, wanted: Wanted) -> tuple[list[Merge
 
     kinds = scan.kinds[nodes]
     common = (kinds > 0) & (np.bincount(kinds)[kinds] >= _WORTH_SORTING)
-    for own in map(np.ndarray.tolist, alike(nodes[common], kinds[common])):
+    for own in alike(nodes[common], kinds[common]):
         if as_merge(own[0], example := scan.tasks[own[0]]) and not wanted(name_of(example.func)):
-            merges += list(filter(None, map(as_merge, own, scan.tasks_of(own))))
+            merges += list(filter(None, map(as_merge, own.tolist(), taken(scan.tasks, own))))
     return merges, nodes[~np.isin(nodes, [merge.node for merge in merges])]
 
 

@@ -8,7 +8,7 @@ import pickle
 from collections.abc import Hashable, Sequence
 from typing import Any, Final
 
-from tidegraph.graph.edges import Indexes
+from tidegraph.graph.edges import Indexes, taken
 
 _BLOCK: Final = 8192  # keys
 
@@ -18,7 +18,7 @@ class PackedKeys:
 
     def __init__(self, keys: Sequence[Hashable], nodes: Indexes) -> None:
         self._blocks: list[bytes | list[Hashable]] = [
-            _pack(list(map(keys.__getitem__, nodes[first : first + _BLOCK].tolist())))
+            _pack(taken(keys, nodes[first : first + _BLOCK]))
             for first in range(0, len(nodes), _BLOCK)
         ]
 

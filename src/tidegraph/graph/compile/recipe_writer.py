@@ -10,7 +10,7 @@ import numpy as np
 from tidegraph.errors import GraphError
 from tidegraph.graph.collector import collector_paused
 from tidegraph.graph.dask.scan import Scan
-from tidegraph.graph.edges import Indexes, alike
+from tidegraph.graph.edges import Indexes, alike, taken
 from tidegraph.graph.order.streaming import Mask
 from tidegraph.graph.recipes import blobs
 from tidegraph.graph.recipes import instructions as op
@@ -56,7 +56,7 @@ def write_recipes(
         preamble, new_blobs = writer.pool.flush()
         while named < first + len(recipes):
             block = nodes[named : named + blobs.NAMES_PER_BLOCK]
-            names = blobs.encode_names(scan.keys_of(block))
+            names = blobs.encode_names(taken(scan.keys, block))
             new_blobs.append((blobs.names_blob_id(named), names))
             named += len(block)
         lengths = np.fromiter(map(len, recipes), "<i4", count := len(recipes))
@@ -134,17 +134,17 @@ class RecipeWriter:
         for own in alike(nodes[common], kinds[common]):
             from tidegraph.graph.dask.columns import Columns  # which imports Dask
 
-            chosen = [node for node in own.tolist() if node not in self._unusual]
-            if tasks := scan.tasks_of(chosen):
+            chosen = own[~np.fromiter(map(self._unusual.__contains__, own.tolist()), bool)]
+            if tasks := taken(scan.tasks, chosen):
                 expressions = Columns(self.pool, scan.inlined, self._read_objects).tasks(tasks)
                 written.update(self._marshalled(chosen, expressions))
         return written
 
     def _marshalled(
-        self, nodes: list[int], expressions: Iterable[Any]
+        self, nodes: Indexes, expressions: Iterable[Any]
     ) -> Iterator[tuple[int, bytes]]:
-        keys = self._scan.keys_of(np.array(nodes))
-        for node, key, expression in zip(nodes, keys, expressions, strict=True):
+        keys = taken(self._scan.keys, nodes)
+        for node, key, expression in zip(nodes.tolist(), keys, expressions, strict=True):
             body = self._passed_on(node, expression) if type(key) is str else expression
             try:
                 recipe = marshal.dumps((op.EXPRESSION, body), MARSHAL)

@@ -2,6 +2,7 @@
 
 import sys
 from collections.abc import Hashable, Iterable, Mapping
+from types import MethodType
 from typing import Any, Final, NamedTuple
 
 from tidegraph.errors import GraphError
@@ -12,6 +13,7 @@ from tidegraph.graph.dask.scan import reads
 Annotations = Mapping[str, Mapping[Hashable, Any]]
 
 HONOURED: Final = frozenset({"retries", "at_most_once", "timeout", "resources", "priority"})
+_JOINS: Final = ("finalize-hlgfinalizecompute-", "finalize-compositefinalizecompute-")
 
 
 class Source(NamedTuple):
@@ -157,6 +159,30 @@ def _delayed_annotations(delayed: list[Any]) -> Annotations:
     return found
 
 
+def with_finalizers_apart(source: Source, keys: Any) -> Source:
+    """Undo Dask's fusion of an xarray object's finalizer with the making of its only chunk.
+
+    It is a method of that object, so its recipe would hold a pickle of the whole graph.
+    """
+    if not source.is_expression:
+        return source
+    from dask._task_spec import Alias, Task, _execute_subgraph
+
+    replacements: dict[Hashable, dict[Hashable, Any]] = {}
+    for key in flatten_keys(keys):
+        if type(alias := source.graph.get(key)) is not Alias or not str(key).startswith(_JOINS):
+            continue
+        if type(fused := source.graph.get(alias.target)) is not Task or not fused.has_subgraph():
+            continue
+        steps = dict(fused.args[0])
+        last = steps.pop(fused.args[1])
+        if type(last) is Task and type(last.func) is MethodType and len(last.dependencies) == 1:
+            (chunk,), name = last.dependencies, alias.target
+            made = Task(name, _execute_subgraph, steps, chunk, *fused.args[2:])
+            replacements[name] = {name: made, key: last.substitute({chunk: name}, key=key)}
+    return source.replacing(replacements) if replacements else source
+
+
 def finalizers(source: Source, keys: Any) -> dict[Hashable, tuple[Any, list[Hashable]]]:
     """The requested tasks that only join a collection's chunks, and the keys that they read.
 
@@ -177,7 +203,7 @@ def finalizers(source: Source, keys: Any) -> dict[Hashable, tuple[Any, list[Hash
 
 
 def _only_joins(name: str, task: Any) -> bool:
-    if name.startswith(("finalize-hlgfinalizecompute-", "finalize-compositefinalizecompute-")):
+    if name.startswith(_JOINS):
         return not task.has_subgraph()
     function = task.func
     return getattr(function, "__name__", "") == "_concat" and function.__module__.startswith("dask")

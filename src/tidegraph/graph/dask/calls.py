@@ -14,7 +14,7 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 
 from tidegraph.graph.dask.scan import Scan, reads
-from tidegraph.graph.edges import Indexes
+from tidegraph.graph.edges import Indexes, taken
 from tidegraph.graph.probing import peek
 
 Name = tuple[str, str]  # a module, and a qualified name
@@ -127,7 +127,7 @@ def _suspect_tasks(scan: Scan, nodes: Indexes, wanted: Wanted) -> Iterator[tuple
         yield node, convert_legacy_task(scan.keys[node], scan.tasks[node], all_keys)
     for first in range(0, len(others), _BLOCK):
         block = others[first : first + _BLOCK]
-        tasks = scan.tasks_of(block)
+        tasks = taken(scan.tasks, np.array(block))
         if len(block) < _BLOCK or _are_intricate(tasks) or not innocent(block):
             for node, task in zip(block, tasks, strict=True):
                 if isinstance(task, Task) and calls_a_suspect(task):

@@ -10,7 +10,17 @@ from itertools import repeat
 from operator import attrgetter, is_
 from typing import Any, Final
 
-from dask._task_spec import Alias, DataNode, GraphNode, List, Task, TaskRef, Tuple, _identity_cast
+from dask._task_spec import (
+    Alias,
+    DataNode,
+    GraphNode,
+    List,
+    Task,
+    TaskRef,
+    Tuple,
+    _execute_subgraph,
+    _identity_cast,
+)
 
 from tidegraph.graph.dask.scan import reads
 from tidegraph.graph.recipes import instructions as op
@@ -41,11 +51,12 @@ class Columns:
 
     def tasks(self, tasks: Column) -> Column:
         needs = _each("dependencies", tasks)
-        if (most := max(map(len, needs))) > _MOST_PARTS:
+        if max(map(len, needs)) > _MOST_PARTS:
             return [UNSETTLED] * len(tasks)
-        inputs = list(map(reads, tasks) if most > 1 else map(list, needs))
-        if (inlined := self._inlined) and most > 1:
-            inputs = [[key for key in keys if key not in inlined] for keys in inputs]
+        inlined = self._inlined
+        inputs = [list(keys.difference(inlined)) for keys in needs]
+        if max(map(len, inputs)) > 1:
+            inputs = [[key for key in reads(task) if key not in inlined] for task in tasks]
         try:
             found = self._items(tasks, inputs)
         except RecursionError:
@@ -89,7 +100,7 @@ class Columns:
         if mixed := _by_shape(shapes, self._calls, tasks, inputs):
             return mixed
         length, names, is_cast = shapes[0]
-        if length > _MOST_PARTS or any(map(Task.has_subgraph, tasks)):
+        if length > _MOST_PARTS or any(map(is_, functions, repeat(_execute_subgraph))):
             return [UNSETTLED] * count
         parts = [self._items(column, inputs) for column in zip(*arguments, strict=True)]
         if type(tasks[0]) is not Task:

@@ -40,20 +40,16 @@ _FEW: Final = 16  # one node in this many may be read singly before a dict is wo
 def reads(node: Any) -> list[Hashable]:
     """The keys that a Dask task reads. Sorting keeps neighbouring chunks together."""
     keys = node.dependencies
+    if len(keys) == 2:  # often a name and a chunk, which cannot be compared
+        one, other = keys
+        if (type(one) is str) != (type(other) is str):
+            return [one, other] if type(one) is str else [other, one]
     if len(keys) > 1:
         try:
             return sorted(keys)
         except TypeError:
-            return _sorted_by_kind(keys)
+            return sorted(keys, key=repr)
     return list(keys)
-
-
-def _sorted_by_kind(keys: Any) -> list[Hashable]:
-    names = [key for key in keys if type(key) is str]
-    try:
-        return sorted(names) + sorted(keys.difference(names))
-    except (TypeError, AttributeError):
-        return sorted(keys, key=repr)
 
 
 class Unfinished(Exception):
@@ -102,12 +98,6 @@ class Scan:
     @property
     def kind_count(self) -> int:
         return len(self._kind_numbers) + 1
-
-    def keys_of(self, nodes: Indexes) -> list[Any]:
-        return list(map(self.keys.__getitem__, nodes.tolist()))
-
-    def tasks_of(self, nodes: list[int]) -> list[Any]:
-        return list(map(self.tasks.__getitem__, nodes))
 
     def position(self, key: Hashable) -> int | None:
         """The node that computes a key."""
@@ -170,7 +160,7 @@ class Scan:
             nodes = slice(first, first + _BLOCK)
             keys, tasks = self.keys[nodes], self.tasks[nodes]
             if (block := reader.read(first, keys, tasks)) is None:
-                singly += len(keys)
+                singly += sum(type(task).__name__ != "DataNode" for task in tasks)
                 if self._index is table and singly * _FEW > len(self.keys):
                     self._index = self._make_dict()
                 block = self._read_singly(first, keys, tasks)

@@ -189,16 +189,17 @@ class _Walk:
     def _take(self, task: int) -> None:
         """Number a task whose inputs are numbered, then each eager reader that this completes."""
         missing, untried, bounds = self._missing, self._untried, self._woken_bounds
+        done, number, stalled, woken = self._done, self._order.append, self._stalled, self._woken
         ready = [task]
         while ready:
             task = ready.pop()
-            self._done[task] = True
-            self._order.append(task)
-            if task in self._stalled:
-                self._near.extend(self._stalled.pop(task))
-            for reader in self._woken[bounds[task] : bounds[task + 1]]:
-                missing[reader] -= 1
-                if not missing[reader]:
+            done[task] = True
+            number(task)
+            if task in stalled:
+                self._near.extend(stalled.pop(task))
+            for reader in woken[bounds[task] : bounds[task + 1]]:
+                left = missing[reader] = missing[reader] - 1
+                if not left:
                     ready.append(reader)
                 elif untried[reader] and self._scarce[task]:
                     untried[reader] = False

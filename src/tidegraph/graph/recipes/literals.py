@@ -9,6 +9,7 @@ import enum
 import functools
 import marshal
 import pickle
+import sys
 import types
 from collections.abc import Callable, Sequence
 from operator import is_
@@ -343,6 +344,7 @@ class _Pickler(ValuePickler):
         self._refused = refused  # generators, by id
         self._pool = pool
         self._root = root
+        self._is_floxs = _is_floxs(root)
         # Functions and classes that are pickled by value may refer to each other in cycles, and
         # have their globals in common only within one pickle.
         self._whole = whole
@@ -369,8 +371,10 @@ class _Pickler(ValuePickler):
             return load_shared, (self._pool.share(obj.array),)
         elif isinstance(obj, enum.Enum) and type(obj).__reduce_ex__ is enum.Enum.__reduce_ex__:
             return type(obj), (obj._value_,)  # some Pythons use ``getattr``, which is unknown code
-        elif _is_aggregation(obj) and _is_floxs(self._root):
+        elif self._is_floxs and _is_aggregation(obj):
             return load_shared, (self._pool.share(obj),)
+        elif self._is_floxs and _is_cohort(obj):  # pandas' own pickle would take a second pass
+            return type(obj), (obj.to_numpy(copy=True),)
         elif randomness.is_generator(obj):
             self._pool.meet(obj)
             if id(obj) in self._refused:
@@ -392,6 +396,11 @@ def _placed(value: Any, expression: list[Any]) -> list[Any]:
 
 def _is_aggregation(value: Any) -> bool:
     return type(value).__name__ == "Aggregation" and type(value).__module__ == "flox.aggregations"
+
+
+def _is_cohort(value: Any) -> bool:
+    is_index = type(value) is sys.modules["pandas"].Index
+    return is_index and value.name is None and is_plain(value.values) and value.dtype.kind == "i"
 
 
 def _is_floxs(function: Any) -> bool:

@@ -63,6 +63,9 @@ class Cells:
             index.append(coordinate)
         return (self.name, *reversed(index))
 
+    def take(self, cells: Indexes) -> Iterator[tuple[Any, ...]]:
+        return zip([self.name] * len(cells), *self.coordinates(cells), strict=True)
+
     def coordinates(self, cells: Indexes) -> list[list[int]]:
         """Of these cells, along each axis."""
         return [axis.tolist() for axis in np.unravel_index(cells, self.shape)] if self.shape else []
@@ -131,6 +134,9 @@ class Grid:
         given: dict[Any, Any] = dict(zip(self.reads, self.reads_of(key), strict=True))
         given.update(zip(self.entries, self.entries_of(key), strict=True))
         return self.template.substitute(given, key=key)
+
+    def take(self, cells: Indexes) -> Iterator[Any]:
+        return map(self.__getitem__, cells.tolist())
 
     def reads_of(self, key: tuple[Any, ...]) -> list[Hashable]:
         return [_at(read, key) if varies(read) else read for read in self.reads]

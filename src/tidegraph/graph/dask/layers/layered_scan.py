@@ -1,7 +1,7 @@
 """A scan in which the edges of blockwise layers come from arithmetic."""
 
 import itertools
-from collections.abc import Hashable, Iterable
+from collections.abc import Hashable
 from typing import Any
 
 import numpy as np
@@ -12,7 +12,7 @@ from tidegraph.graph.dask.key_table import objects
 from tidegraph.graph.dask.layers.grid import Grid, varies
 from tidegraph.graph.dask.layers.nodes import Column, LayeredDict, LayeredGraph, LayeredIndex
 from tidegraph.graph.dask.scan import Scan
-from tidegraph.graph.edges import Indexes, alike
+from tidegraph.graph.edges import Indexes
 
 
 class Irregular(Exception):
@@ -32,28 +32,6 @@ class LayeredScan(Scan):
         """A literal is inlined only if the whole layer reads it, so that one recipe serves."""
         return read in self.inlined
 
-    def keys_of(self, nodes: Indexes) -> list[Any]:
-        graph, keys = self.graph, np.empty(len(nodes), object)
-        numbers = self.grid_numbers(nodes)
-        for places in alike(np.arange(len(nodes)), numbers):
-            own = nodes[places]
-            found: Iterable[Any]
-            if 0 <= (number := numbers.item(places[0])) < len(graph.grids):
-                cells = graph.grids[number].cells
-                index = cells.coordinates(own - graph.firsts[number])
-                found = zip([cells.name] * len(own), *index, strict=True)
-            else:
-                found = map(
-                    (self._listed_keys if number < 0 else self.keys).__getitem__, own.tolist()
-                )
-            keys[places] = objects(found, len(own))
-        return list(keys.tolist())
-
-    def tasks_of(self, nodes: list[int]) -> list[Any]:
-        if max(nodes, default=0) < len(self._listed_tasks):
-            return list(map(self._listed_tasks.__getitem__, nodes))
-        return super().tasks_of(nodes)
-
     def grid_numbers(self, nodes: Indexes) -> Indexes:
         """It is -1 for a listed node, and one past the last for a key outside the graph."""
         return np.searchsorted(self.graph.firsts, nodes, "right") - 1
@@ -71,7 +49,6 @@ class LayeredScan(Scan):
             inputs.append(self._inputs_of(grid))
             counts.append(np.full(len(grid), len(grid.reads)))
             kinds.append(np.full(len(grid), self._kind(grid.template.func, grid.cells.name)))
-        self._listed_keys, self._listed_tasks = self.keys, self.tasks
         lazy: Any = (
             Column(self.keys, [g.cells for g in graph.grids]),
             Column(self.tasks, graph.grids),

@@ -11,9 +11,9 @@ from typing import Any, Final, Self
 
 import numpy as np
 
-from tidegraph.graph.dask.key_table import KeyTable, Objects
+from tidegraph.graph.dask.key_table import KeyTable, Objects, objects
 from tidegraph.graph.dask.layers.grid import Cells, Grid
-from tidegraph.graph.edges import Indexes, alike
+from tidegraph.graph.edges import Indexes, alike, taken
 
 _WHOLE: Final = frozenset({int, np.int64})
 
@@ -37,6 +37,16 @@ class Column:
             return self._outside[node - self._firsts[-1]]
         grid = bisect_right(self._firsts, node) - 1
         return self._grids[grid][int(node) - self._firsts[grid]]
+
+    def take(self, nodes: Indexes) -> Iterable[Any]:
+        parts, firsts = [self._listed, *self._grids, self._outside], [0, *self._firsts]
+        numbers, items = np.searchsorted(self._firsts, nodes, "right"), np.empty(len(nodes), object)
+        if not numbers.any():
+            return taken(self._listed, nodes)
+        for places in alike(np.arange(len(nodes)), numbers):
+            part = numbers.item(places[0])
+            items[places] = objects(taken(parts[part], nodes[places] - firsts[part]), len(places))
+        return iter(items.tolist())
 
     def __setitem__(self, node: int, item: Any) -> None:
         """Only for a key that is outside the graph."""

@@ -8,7 +8,7 @@ import numpy as np
 
 from tidegraph.graph.dask import adapter
 from tidegraph.graph.dask.scan import Scan
-from tidegraph.graph.edges import Indexes
+from tidegraph.graph.edges import Indexes, taken
 
 _COMBINES: Final = re.compile(r"-(partial|aggregate|reduce|cohort)")  # in Dask's and flox's names
 _LARGEST: Final = 1 << 40
@@ -29,7 +29,9 @@ def estimate_sizes(scan: Scan, expression: Any) -> Indexes:
     by_kind = [0, *(sizes.get(key[0], 0) if type(key) is tuple and key else 0 for key in keys)]
     found: Indexes = np.array(by_kind)[scan.kinds]
     literals = list(scan.literals)
-    found[literals] = [_literal_bytes(value) for value in scan.tasks_of(literals)]
+    found[literals] = [
+        _literal_bytes(value) for value in taken(scan.tasks, np.array(literals, int))
+    ]
     return found
 
 
