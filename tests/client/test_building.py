@@ -34,7 +34,9 @@ def spelled(array):
         return task.key, task.func, [x.key if type(x) is TaskRef else x for x in task.args]
 
     layer = array.dask.layers[array.name]
-    return array.name, array.chunks, [repr((key, parts(task))) for key, task in layer.items()]
+    indexes = {key: repr(task) for key, task in layer.items() if type(key) is str}
+    tasks = [repr((key, parts(task))) for key, task in layer.items() if key not in indexes]
+    return array.name, array.chunks, tasks, indexes
 
 
 @pytest.mark.parametrize("name", QUICK | OTHERS)

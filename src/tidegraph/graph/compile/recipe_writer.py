@@ -1,6 +1,7 @@
 """Write a graph's recipes, a chunk at a time, in task order."""
 
 import marshal
+from array import array
 from collections.abc import Hashable, Iterable, Iterator
 from functools import cached_property
 from typing import TYPE_CHECKING, Any, Final, NamedTuple
@@ -59,11 +60,12 @@ def write_recipes(
             names = blobs.encode_names(taken(scan.keys, block))
             new_blobs.append((blobs.names_blob_id(named), names))
             named += len(block)
-        lengths = np.fromiter(map(len, recipes), "<i4", count := len(recipes))
-        data, code = np.frombuffer(bytearray().join(recipes), np.uint8), writer.pool.code
-        data[(lengths.cumsum() - lengths)[private[nodes[first : first + count]]]] |= op.PRIVATE
+        lengths, count = array("i", map(len, recipes)), len(recipes)
+        data, code = bytearray().join(recipes), writer.pool.code
+        if len(flagged := private[nodes[first : first + count]].nonzero()[0]):
+            np.frombuffer(data, np.uint8)[(np.cumsum(lengths) - lengths)[flagged]] |= op.PRIVATE
         found = new_blobs, preamble, code.harmless, frozenset(code.libraries)
-        yield RecipeChunk(first, count, data.tobytes(), lengths.tobytes(), *found)
+        yield RecipeChunk(first, count, bytes(data), lengths.tobytes(), *found)
         first += count
         size = min(2 * count, _MAX_CHUNK)
 

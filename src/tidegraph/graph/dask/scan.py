@@ -30,6 +30,7 @@ if TYPE_CHECKING:
 
 _NUMBERS: Final = frozenset({int, float, bool})
 _USUAL_KEYS: Final = frozenset({str, tuple})
+_DATA: Final = frozenset({"DataNode", "ndarray"})  # kinds of node that have no keys to look up
 _POPULAR: Final = 8  # readers of a literal, from which it is sent to them instead of being a task
 _INLINED_BYTES: Final = 1 << 18
 _BLOCK: Final = 4096  # nodes, whose objects should all fit in the processor's cache
@@ -160,7 +161,7 @@ class Scan:
             nodes = slice(first, first + _BLOCK)
             keys, tasks = self.keys[nodes], self.tasks[nodes]
             if (block := reader.read(first, keys, tasks)) is None:
-                singly += sum(type(task).__name__ != "DataNode" for task in tasks)
+                singly += sum(type(task).__name__ not in _DATA for task in tasks)
                 if self._index is table and singly * _FEW > len(self.keys):
                     self._index = self._make_dict()
                 block = self._read_singly(first, keys, tasks)

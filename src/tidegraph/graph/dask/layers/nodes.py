@@ -122,11 +122,17 @@ class LayeredIndex(KeyTable):
     def find(self, keys: Objects) -> Indexes:
         found = super().find(keys) if self._graph.listed else np.full(len(keys), -1)
         if len(missed := (found < 0).nonzero()[0]):
-            for own in alike(missed, _names(keys[missed].tolist())):
-                if (nodes := self._find_in_one_grid(sought := keys[own].tolist())) is None:
-                    singly = map(self._graph.grid_node, sought)
-                    nodes = np.array([-1 if node is None else node for node in singly])
-                found[own] = nodes
+            nodes = self._find_in_one_grid(keys[missed].tolist())
+            found[missed] = self._find_in_grids(keys[missed]) if nodes is None else nodes
+        return found
+
+    def _find_in_grids(self, keys: Objects) -> Indexes:
+        found = np.empty(len(keys), np.int64)
+        for own in alike(np.arange(len(keys)), _names(keys.tolist())):
+            if (nodes := self._find_in_one_grid(sought := keys[own].tolist())) is None:
+                singly = map(self._graph.grid_node, sought)
+                nodes = np.array([-1 if node is None else node for node in singly])
+            found[own] = nodes
         return found
 
     def _find_in_one_grid(self, keys: list[Any]) -> Indexes | None:
