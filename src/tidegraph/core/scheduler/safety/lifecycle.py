@@ -77,6 +77,7 @@ def remove_client(s: Cluster, client: Client) -> None:
     for g in s.graphs.values():
         if g.client == client.id:
             g.client = 0
+            s.must_sync = True  # or a restart would keep the graph for a client that has ended
             if g.unattended:  # it may still have to make what another graph imports
                 g.unattended = False
                 s.unblocked[g.id] = g
