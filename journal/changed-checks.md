@@ -1251,3 +1251,12 @@ The issue on units orders that a unit is reported and remade as one, and that un
 | `test_shares_and_caps_hold_while_workers_fail` demanded that the hog's own function be preempted | The same with `side_effects=False`, and a second case that forbids preemption and keeps every other limit | Unknown code is never killed on a healthy worker |
 | The scripts of C5 and of H38's light user need their own functions to be preempted | They pass `side_effects=False`. What they assert is the same | The same |
 | The longer soak must reach every counter | Two new counters, of waiting for room and making way, are reached only by `test_room.py` | The soak's generator does not yet draw clusters that are too small. That is a gap |
+
+## Scenes that no longer set themselves
+
+| Test | Change | Why |
+|---|---|---|
+| T9's `update_in_place_is_still_applied_twice.py` | It watches the chunks' files, to time its kill | The asynchronous read that it used now waits for the write, so the kill came after it |
+| H35's `emptied_storage_without_the_clusters_folder.py` | It removes the folder until it is gone | The scheduler now keeps a mirror there, and could add a file during the removal |
+| `test_a_running_task_has_no_moment_in_which_to_read_a_new_file` | The task's first sign is a folder | Closing a file waits for the worker, which the test could freeze first |
+| `test_faults_within_the_lease_do_not_add_up` | It sets `client_wait` to nothing | With an hour's wait, it no longer caught the seeded bug that it is there for |

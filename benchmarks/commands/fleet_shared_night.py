@@ -129,6 +129,7 @@ def _slots_of(cluster_file: str) -> int:
 @options.many("--chunks", options.size, "32MB,4MB", "The usual size of chunk, and the small one.")
 @options.one("--rows", int, "360", "Of a map, which has twice as many columns.")
 @options.one("--begin-at", float, "0", "The Unix time given to fleet-machine as --preempt-from.")
+@click.option("--issued", type=Path, help="Away from the scheduler: a folder of users' files.")
 @click.option("--floor", is_flag=True, help="Afterwards, estimate the tasks' own time.")
 @options.repeats(1)
 @census_port
@@ -146,6 +147,7 @@ def fleet_shared_night(
     chunks: list[int],
     rows: int,
     begin_at: float,
+    issued: Path | None,
     floor: bool,
     repeats: int,
     port: int | None,
@@ -170,7 +172,8 @@ def fleet_shared_night(
             stack.enter_context(join(where, dask, tls, workers, known))
             known["slots"] = workers * slots if dask else _slots_of(where)
             *files, by_hand = [
-                dask or add_user(where, folder, f"analyst-{n}") for n in range(users + 1)
+                dask or (str(issued / f"{name}.json") if issued else add_user(where, folder, name))
+                for name in (f"analyst-{n}" for n in range(users + 1))
             ]
             crowd = Crowd(stack, known["engine"], files, tls, seed)
             crowd.rehearse(["anomaly"], known["slots"])

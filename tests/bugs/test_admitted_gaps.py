@@ -80,19 +80,19 @@ def test_a_running_task_has_no_moment_in_which_to_read_a_new_file(lab):
     issued = lab.shell.folder / "bob.json"
 
     def look():
-        (signs / "started").write_text(str(os.getppid()))
+        (signs / f"started-{os.getppid()}").mkdir()  # a file would wait for the worker
         while not (signs / "go").exists():
             time.sleep(0.01)
         read = None
         with contextlib.suppress(OSError):
             read = issued.read_bytes()
-        (signs / "looked").mkdir()  # beginning a file would wait for the worker
+        (signs / "looked").mkdir()
         return read
 
     with lab.client("eve") as eve:
         job = eve.submit({"look": (look,)}, "look")
-        started = signs / "started"
-        worker = psutil.Process(int(eventually(lambda: started.exists() and started.read_text())))
+        (started,) = eventually(lambda: os.listdir(signs))
+        worker = psutil.Process(int(started.removeprefix("started-")))
         worker.suspend()  # so that the task wins the race
         try:
             write_issued(add_user(lab.shell.cluster_file, "bob"), issued, lab.shell.cluster_file)

@@ -108,12 +108,13 @@ class Cluster:
 
     # Processes.
 
+    client_wait = SchedulerConfig.client_wait
+
     def start_scheduler(self):
         async def serve():
             log = LogSettings(self.folder / "logs")
-            config = SchedulerConfig(
-                self.file, "scheduler:1", tls=False, log=log, state_dir=self.state_dir
-            )
+            options = {"state_dir": self.state_dir, "client_wait": self.client_wait}
+            config = SchedulerConfig(self.file, "scheduler:1", tls=False, log=log, **options)
             async with scheduler_process.scheduler(config) as driver:
                 await driver.stopped
 

@@ -344,6 +344,7 @@ def test_a_seed_runs_the_same_way_each_time(tmp_path_factory, caplog, durable):
 @pytest.mark.parametrize("seed", seeds(2, 2 * len(nemesis.REPEATABLE)))
 def test_faults_within_the_lease_do_not_add_up(virtual, seed):
     fault = nemesis.REPEATABLE[seed // 2 % len(nemesis.REPEATABLE)]
+    virtual.client_wait = 0.0  # so that a client has only its lease
 
     async def run():
         await (analysts := Analysts(virtual, (3, [1, 5000]), lanes=1)).start()

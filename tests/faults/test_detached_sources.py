@@ -131,5 +131,6 @@ os.kill(os.getpid(), signal.SIGSTOP)
             rig.restart()
             (rig.folder / "go").touch()
             assert rig.client.job(job).result(PATIENCE) == 42
+            rig.client.job(job).cancel()
         finally:
             submitter.kill()

@@ -34,7 +34,7 @@ STAGES: dict[str, Tests | Command] = {
     "dask-versions": Command("bash .ci/dask-versions"),
     "smoke": Command("make smoke"),
     "soak": Command("make soak TRANSITIONS=30000000 CORES=12", fills_slack=True),
-    "core-mutants": Command("make core-mutants CORES=4"),
+    "core-mutants": Command("make core-mutants CORES=8"),
     "driver-mutants": Command("make driver-mutants CORES=4", needs_packages=True),
     "docs": Command("make docs"),
     "demo": Command("make demo"),

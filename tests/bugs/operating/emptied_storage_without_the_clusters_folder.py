@@ -29,7 +29,8 @@ def shows_bug():
         for worker in workers:
             worker.kill()
         (root,) = storage.iterdir()
-        shutil.rmtree(root)
+        while root.exists():  # the scheduler may be adding to its mirror there
+            shutil.rmtree(root, ignore_errors=True)
         if CONTROL:
             root.mkdir(0o700)
         if "--restart" in sys.argv:

@@ -8,14 +8,15 @@ The control reads it with `from_zarr`. That is noticed, and the graph fails loud
 """
 
 import sys
+from pathlib import Path
 
 import dask
 import dask.array as da
+import numcodecs
 import numpy as np
 import kit
 from kit.writers import Cluster, main
 import zarr
-from zarr.core.sync import sync
 
 SIZE = 20_000
 Z = None
@@ -30,8 +31,9 @@ def read(at, source):
 
 
 def so_far(stop):
-    """Indexing the array would wait for the write."""
-    return sync(Z.async_array.getitem(slice(stop)))
+    """From the chunks' files, since reading the array would wait for the write."""
+    chunks = [Path(Z.store.root, "c", str(n)).read_bytes() for n in range(stop // 10)]
+    return np.frombuffer(b"".join(map(numcodecs.Zstd().decode, chunks)), int)
 
 
 def check(folder):

@@ -108,7 +108,11 @@ class Block:
     def take_roots(self, stealing: bool) -> None:
         g, w = self.g, self.w
         fitting = int(tuning.BLOCK_MEMORY_SHARE * w.memory_limit) // max(1, g.profile.root_bytes)
-        self.seeds = min(self.seeds, max(2 * w.slots, fitting))
+        most = max(2 * w.slots, fitting)
+        if load := g.loads.get(w.id):  # earlier blocks' roots, if no readers came with them
+            most = min(most, 2 * most - load.runs + load.ahead * tuning.FAMILY // 2)
+            self.s.pool.held_back |= most <= 0
+        self.seeds = min(self.seeds, most)
         if tuning.FAMILY * len(g.profile.estimates) <= len(g.state):
             # Its kinds are few, and will soon be measured. Until then a root may be a load, though
             # the others were constants, and what is loaded stays where it is.

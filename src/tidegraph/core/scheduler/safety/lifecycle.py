@@ -77,11 +77,11 @@ def remove_client(s: Cluster, client: Client) -> None:
     for g in s.graphs.values():
         if g.client == client.id:
             g.client = 0
-            s.must_sync = True  # or a restart would keep the graph for a client that has ended
             if g.unattended:  # it may still have to make what another graph imports
                 g.unattended = False
                 s.unblocked[g.id] = g
             if not (g.submit.keep_seconds and g.admitted and g.fully_arrived):
+                s.must_sync = True  # or a restart would keep it for a client that has ended
                 close(s, g)
 
 
@@ -454,6 +454,12 @@ def on_revoked(s: Cluster, graph: int) -> None:
         s.fail(g, Ending.CANCELLED)
     elif (record := s.detached.get(graph)) is not None:
         record.expires = s.now
+
+
+def excuse_stall(s: Cluster, seconds: float) -> None:
+    """Nobody could collect a result meanwhile, so that time does not count towards its expiry."""
+    for record in s.detached.values():
+        record.expires += seconds * (record.expires > s.now - seconds)
 
 
 def tend_detached(s: Cluster) -> None:
