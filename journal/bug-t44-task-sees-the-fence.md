@@ -23,3 +23,19 @@ Nor can a listing by compiled code be seen coming.
 **Cost.** A `stat` for each listing in a graph that writes. A walk over the tasks that come after writes, when a graph is compiled.
 
 What is left is ours, and is T88 in the known issues. Refusing every program in a graph that has more to write would refuse ordinary right ones.
+
+## T88 is narrowed, and is not closed
+
+A task now raises if the output that it captures from a program has the fence's name, which nothing else has. That refuses a right program that lists everything and filters it in Python.
+A program that only counts or copies what it finds, and compiled code, are still silent. These were weighed, and none was built:
+
+| Rule | Why not |
+|---|---|
+| Refuse a task during which the folder is listed, by inotify | `ls` and `ls -A` make the same calls. So does Arrow reading a data set, which is ordinary and right |
+| Make the fence unreadable, so that `tar` and `rsync` fail | So do `find -name` and `grep -r`, which are right. A count stays silent |
+| Move it up while the program runs | It is then in another folder. A frozen task could put it back after its graph had ended |
+| Remove it before any follower, and let the next writer make it again | It holds the claim that keeps another cluster's writer out between two writes, and the notes that let a write be repeated |
+| Filter `getdents64` with seccomp | Complete where it works, but it needs a supervisor that may write into every executor, and Docker's default forbids the calls for that |
+
+It is not a limit of every parallel system: Dask keeps no fence, and lists as a serial run does. It is the price of stopping frozen writers and other clusters with nothing but names.
+The way to close it is a fence that lasts for one write, with claims and notes kept by the scheduler, which gives up turns between clusters.

@@ -44,4 +44,6 @@ It costs a digest and a round trip to the scheduler for each file that a task fe
 
 The tests are the four from `test_an_old_copy_on_a_workers_own_disk_is_refused_until_cleared`.
 
-The bounds are ours, and are T89 in the known issues. Closing them needs every fetch in the saved state, with no limit.
+**How T89 ended.** Those two bounds were ours. Each client's writes and fetches are now in the ledger until it and its graphs have gone, and a task waits for the sync, as for a file that it begins.
+Nothing is forgotten: readers are given 10,000 at a time. Keeping only the fetches would not do, since a fetch is compared with those that knew the same last write.
+After two million entries a client's tasks raise at each fetch, which bounds the scheduler's memory. Workers no longer repeat their reports, and logs no longer go with disuse. The wait for the sync was not timed.

@@ -40,4 +40,8 @@ This refuses some right programs: those whose divisions happen to agree, as when
 
 The rule costs one walk of the expression for each seeded draw and each `persist`, a look at each task of an array or bag that becomes a frame, and 256 bytes hashed for each chunk of text in a result.
 
-The part about large exchanges is ours, since a scheduler that ran Dask's own tasks would have their name. It is V66 in the known issues.
+The part about large exchanges is ours, since a scheduler that ran Dask's own tasks would have their name. It was V66.
+
+**How V66 ended.** The limit of 10,000 pieces is gone, so such a frame has the serial divisions. Dask's own tasks are built only when divisions are chosen, also if the frame was persisted meanwhile, which then keeps its recipe.
+That is the graph that any of Dask's schedulers would have built, at the cost given above: 34 s for a permutation of 400 chunks. `divisions=` avoids it.
+Refusing `map_partitions` and `reset_index` would have refused ordinary programs. Building the name only for those would not do, since the divisions may have been chosen and used before either is called.

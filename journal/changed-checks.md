@@ -1260,3 +1260,14 @@ The issue on units orders that a unit is reported and remade as one, and that un
 | H35's `emptied_storage_without_the_clusters_folder.py` | It removes the folder until it is gone | The scheduler now keeps a mirror there, and could add a file during the removal |
 | `test_a_running_task_has_no_moment_in_which_to_read_a_new_file` | The task's first sign is a folder | Closing a file waits for the worker, which the test could freeze first |
 | `test_faults_within_the_lease_do_not_add_up` | It sets `client_wait` to nothing | With an hour's wait, it no longer caught the seeded bug that it is there for |
+
+## V65, V66, T88 and T89
+
+These have yet to be judged by a tester.
+
+| Old check | New check | Why |
+|---|---|---|
+| Four expected failures of V65, V66 and T89 | They must pass, unchanged | They are closed |
+| T88's test was expected to fail | It must pass, by the error. A twin whose program does the counting is expected to fail | Only that part is closed |
+| The `large exchange` form of `test_set_index_chooses_the_serial_divisions_or_seeded_draws_raise` demanded the error | It demands the serial divisions, as do two new forms | The name is now worked out |
+| `test_a_reader_is_told_if_it_may_have_missed_something`: a log forgets after 10,000 writes, and says so | It forgets nothing, and says so when it is full or is another log | T89 |

@@ -26,6 +26,7 @@ from tests.support.tasks import count_run, runs
 from tidegraph import ClusterError, GraphError, TaskError, wait
 from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.graph.dask.collections import Arguments
+from tidegraph.protocol.write_log import MOST_WRITES
 
 pytestmark = pytest.mark.slow
 
@@ -304,7 +305,6 @@ def test_an_annotated_task_starts_at_most_once(client, tmp_path, way):
     expect(runs(tally) <= 1, "it started twice")
 
 
-@open_bug("V65: a helper in a module finds no stand-ins among its caller's globals")
 def test_a_modules_helper_sees_its_callers_global(client, tmp_path, monkeypatch):
     code = "import sys\ndef scale(): return sys._getframe(1).f_globals.get('SCALE', 1) * 1"
     (tmp_path / "peeking.py").write_text(code)
@@ -315,10 +315,7 @@ def test_a_modules_helper_sees_its_callers_global(client, tmp_path, monkeypatch)
         expect(client.submit(task).result() == 3, "it took the default")
 
 
-@pytest.mark.parametrize(
-    "before",
-    [1, pytest.param(None, marks=open_bug("V65: it looks like a cache being filled"))],
-)
+@pytest.mark.parametrize("before", [1, None, [1]], ids=["1", "None", "list"])
 def test_a_kept_function_sees_a_private_setting_of_a_large_matrix(client, monkeypatch, before):
     matrix = pytest.importorskip("scipy.sparse").csr_array(np.ones((800, 500)))
     matrix._scale = before
@@ -348,9 +345,14 @@ def test_a_module_that_seeds_numpy_may_fit_a_model_that_is_not_random(rig, tmp_p
         raise
 
 
-@open_bug("T88: the fence stays while its graph has more to write there")
-def test_a_program_between_two_writes_to_one_folder_sees_no_fence(client, tmp_path):
+@pytest.mark.parametrize(
+    "counts_itself", [False, pytest.param(True, marks=open_bug("T88: its output has no name"))]
+)
+def test_a_program_between_two_writes_to_one_folder_sees_no_fence(client, tmp_path, counts_itself):
     def count_hidden(_):
+        if counts_itself:
+            program = "ls -A | grep .tidegraph- | wc -l"
+            return np.array([int(subprocess.check_output(program, shell=True, cwd=tmp_path))])
         return np.array([subprocess.check_output(["ls", "-A", tmp_path]).count(b".tidegraph-")])
 
     array = zarr.create_array(tmp_path, shape=2, chunks=1, dtype=int)
@@ -361,7 +363,6 @@ def test_a_program_between_two_writes_to_one_folder_sees_no_fence(client, tmp_pa
         expect(array[1] == 0, "it is listed")
 
 
-@open_bug("V66: the serial name of so large an exchange is not worked out")
 def test_partitions_end_where_they_would_serially_after_a_large_exchange(client):
     import dask.dataframe as dd
 
@@ -376,7 +377,6 @@ def test_partitions_end_where_they_would_serially_after_a_large_exchange(client)
         expect(first_length() == serial, "it has other rows")
 
 
-@open_bug("T89: the scheduler does not save what tasks have fetched")
 def test_a_cached_file_has_one_version_across_a_restart(rig, tmp_path):
     def read(where):
         reading = rig.client.submit(lambda own: own.cat(str(path)), cache, resources={where: 1})
@@ -392,3 +392,25 @@ def test_a_cached_file_has_one_version_across_a_restart(rig, tmp_path):
     path.write_bytes(b"new")
     with contextlib.suppress(*LOUD):
         expect(read("y") == b"old", "two tasks read two versions")
+
+
+def test_a_cached_file_has_one_version_after_many_others(rig, tmp_path):
+    def read(where):
+        reading = rig.client.submit(lambda own: own.cat(str(path)), cache, resources={where: 1})
+        return reading.result(PATIENCE)
+
+    def fetch_others():
+        from tidegraph.graph.recipes import cached_copies
+
+        cached_copies._ask({}, dict.fromkeys(range(MOST_WRITES + 1), (0.0, 1)))
+
+    rig.start(0)
+    for resource in "xy":
+        rig.add_worker(f"--resources={resource}=1")
+    cache = fsspec.filesystem("simplecache", target_protocol="file", skip_instance_cache=True)
+    (path := tmp_path / "a").write_bytes(b"old")
+    assert read("x") == b"old"
+    rig.client.submit(fetch_others).result(PATIENCE)
+    path.write_bytes(b"new")
+    with pytest.raises(TaskError, match="tasks could read both versions"):
+        read("y")

@@ -11,6 +11,8 @@ import abc, sys
 class Plugin: pass
 class Shape(abc.ABC): pass
 def setting(name): return getattr(sys.modules["__main__"], name, None)
+def callers(name): return sys._getframe(1).f_globals.get(name, 1)
+def functions(function, name): return function.__globals__.get(name, 1)
 def heirs(kind): return [x.__name__ for x in kind.__subclasses__()]
 """
 
@@ -19,6 +21,7 @@ import abc, collections, dataclasses, functools, inspect, json, sys, threading, 
 from typing import ClassVar
 import library, tidegraph
 LIMIT, LOCK, this = 5, threading.Lock(), sys.modules[__name__]
+UNSET = None
 class Model(abc.ABC): pass
 class Ocean(Model): pass
 class Land(Model): pass
@@ -76,6 +79,8 @@ SERIAL = [
     "bool(Mine), library.heirs(library.Plugin)",
     "library.heirs(Mine.__base__)",
     "isinstance(Land(), library.Shape), isinstance(Ocean(), library.Shape)",
+    "library.callers('UNSET') is None, library.callers('NO'), library.callers('json').__name__",
+    "library.callers('a'), len(__import__('pandas').DataFrame({'LIMIT': [1]}).query('LIMIT > 0'))",
     "Second.count, Second.names, SEEN",
 ]
 
@@ -89,6 +94,8 @@ REFUSED = {
     "getattr(this, 'LIMIT', 1)": "the global LIMIT",
     "vars(sys.modules['__main__']).get('LIMIT')": "the global LIMIT",
     "inspect.getmembers(sys.modules[__name__], inspect.isclass)": "the global",
+    "library.callers('LIMIT') * 2": "the global LIMIT",
+    "library.functions(memo, 'LIMIT') * 2": "the global LIMIT",
     "library.setting('LIMIT')": "any global LIMIT of the script",
     "len(Ocean.__base__.__subclasses__())": "Model's subclass Land",
     "library.heirs(Model)": "Model's subclass Land",

@@ -24,7 +24,7 @@ from tests.rewrites.comparing import exchanging
 from tests.support.waiting import eventually
 from tidegraph import GraphError
 
-UNKNOWN = {"narrow", "bag and frame", "rows", "assigned, persisted", "large exchange", "computed"}
+UNKNOWN = {"narrow", "bag and frame", "rows", "assigned, persisted", "computed"}
 UNKNOWN |= {"frame's array", "frame's bag", "optimized, persisted", "frame's delayeds"}
 UNKNOWN |= {"frame's persisted array", "doubt persisted twice"}
 SCRAMBLED = np.random.default_rng(0).permutation(4000)
@@ -187,6 +187,10 @@ def own(partition):
         pytest.param(lambda: frame("u").assign(t=numbers().persist()).persist(), id="one assigned"),
         pytest.param(lambda: assigned(numbers().persist()).persist(), id="assigned, persisted"),
         pytest.param(lambda: column(scrambled_widely()), id="large exchange"),
+        pytest.param(
+            lambda: (column(scrambled_widely()).persist() + 1).persist(), id="large, kept"
+        ),
+        pytest.param(lambda: column(crossed(numbers(20).persist())).persist(), id="kept twice"),
         pytest.param(lambda: column(frame("t").persist().t.to_dask_array()), id="frame's array"),
         pytest.param(
             lambda: frame("t").persist().to_bag(format="dict").to_dataframe(), id="frame's bag"

@@ -21,7 +21,7 @@ from tidegraph.errors import GraphError
 from tidegraph.graph.recipes import module_caches, settings
 from tidegraph.graph.recipes.environment import Environment
 from tidegraph.graph.recipes.sources import Editions
-from tidegraph.values import heirs
+from tidegraph.values import heirs, scripts
 
 Module = ModuleType | str | os.PathLike[str]
 """A module or package, its name, or its path."""
@@ -40,7 +40,7 @@ def describe(
     imported = list(sys.modules)
     cleared = module_caches.cleared(_own_with_submodules(len(imported), imported[-1]))
     named: dict[str, Any] = {"client": client, "cleared": cleared, "heirs": heirs.in_script()}
-    named["packages"] = _packages(len(imported), imported[-1])
+    named |= {"packages": _packages(len(imported), imported[-1]), "globals": scripts.roll_call()}
     if not address.startswith(("127.", "[::1]", "localhost:")):
         return Environment((), cwd, digest, settings=captured, **named)
     candidates, order = _search_path(tuple(sys.path), cwd)

@@ -115,10 +115,10 @@ def _lower_shuffle(original: Any, shuffle: Any) -> Any:
 def _shuffle_layer(original: Any, shuffle: Any) -> Any:
     if not installed_is_known():
         return original(shuffle)
-    from tidegraph.graph.dask.serial_names import wants_dasks_own
+    from tidegraph.graph.dask.serial_names import wants_token
     from tidegraph.graph.rewrites.shuffle import can_exchange, shuffle_layer
 
-    is_ours = can_exchange(shuffle) and not wants_dasks_own(shuffle)
+    is_ours = can_exchange(shuffle) and not wants_token.get()
     return shuffle_layer(shuffle) if is_ours else original(shuffle)
 
 

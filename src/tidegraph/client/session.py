@@ -70,7 +70,7 @@ class Session:
                     self._unsynced.append(message)
 
     def _tell_writes(self) -> None:
-        if cached_copies.own.count != self._writes_told and self.ended is None:
+        while cached_copies.own.count != self._writes_told and self.ended is None:
             writes = cached_copies.own_since(self._writes_told)
             self._writes_told = writes.count
             self.dialer.send([writes])

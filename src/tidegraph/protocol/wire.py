@@ -216,11 +216,12 @@ class CacheWrites(Record):
 
     written: dict[int, float]  # when, by a digest of the path
     count: int = 0
-    is_whole: bool = True  # or else others have been forgotten
+    is_whole: bool = True  # or else some may have been missed
     client: int = 0  # a worker fills in these two
-    request: int = 0  # or it wants no answer
+    request: int = 0
     # Of files that were fetched: the last write that was known, and a digest of what came.
     fetched: dict[int, tuple[float, int]] = {}
+    has_more: bool = False  # ask again
 
 
 class Uploaded(Record):

@@ -17,11 +17,15 @@ from xxhash import xxh3_128
 from tidegraph.values import arrays, definitions, randomness
 from tidegraph.values.foreign import reduce_foreign
 
-_IMMUTABLE_TYPE: Final = 1 << 8
-_CACHING: Final = frozenset({"pandas", "xarray", "scipy", "dask"})  # in private attributes
-_NO_CACHES: Final = frozenset(
-    {"_variables", "_variable", "_coords", "_attrs", "_name", "_encoding", "_shape"}
-)
+_CACHES: Final = {
+    "pandas": "_cache",
+    "xarray": "_cache",
+    "scipy": "_has_sorted_indices _has_canonical_format _transform _vertex_to_simplex "
+    "_vertex_neighbor_vertices",
+    "dask": "_cached_keys _cached_dict _dims _to_dict _all_external_keys",
+}
+"""The attributes that these libraries fill when an object is read. Any other change counts."""
+
 _CONTAINERS: Final = (dict, list, tuple, set)
 _ATOMS: Final = frozenset({int, float, bool, str, bytes, type(None)})
 _ATTEMPTS: Final = (1 << 18, True), (1 << 27, False), (math.inf, True)
@@ -50,7 +54,7 @@ class Digest:
                     continue
             break
         self.functions, self.has_graph = reader.functions, reader.has_graph
-        self.size, self.buffers = reader.sink.size, reader.sink.buffers
+        self.size = reader.sink.size
 
 
 def ids_within(value: Any, of_objects: float) -> set[int]:
@@ -68,7 +72,6 @@ class _TooLarge(Exception):
 class _Sink:
     def __init__(self, of_objects: float) -> None:
         self.state = xxh3_128()
-        self.buffers: set[bytes] = set()  # a digest of each
         self._for_objects, self.size = of_objects, 0
 
     def write(self, data: Any) -> None:
@@ -80,8 +83,7 @@ class _Sink:
 
     def add(self, buffer: pickle.PickleBuffer) -> None:
         self.size += len(data := buffer.raw())
-        self.buffers.add(digest := xxh3_128(data).digest())
-        self.state.update(digest)
+        self.state.update(xxh3_128(data).digest())
 
 
 class _Reader(pickle.Pickler):
@@ -121,40 +123,26 @@ class _Reader(pickle.Pickler):
 
 
 class _Outward(_Reader):
-    """Sees all but cached properties and some libraries' caches, which are filled but not changed.
-
-    So its ``buffers`` are those libraries' numbers and text, as a whole digest's are arrays.
-    """
-
-    def __init__(self, sink: _Sink) -> None:
-        super().__init__(sink, reads_arrays=False)
+    """Sees all but cached properties and some libraries' caches."""
 
     def reducer_override(self, obj: Any) -> Any:
         kind = type(obj)
         if (reduced := super().reducer_override(obj)) is not NotImplemented:
             return reduced
         is_standard = str(kind.__module__).partition(".")[0] in sys.stdlib_module_names
-        if is_standard or kind.__flags__ & _IMMUTABLE_TYPE or issubclass(kind, _CONTAINERS):
+        if is_standard or issubclass(kind, _CONTAINERS) or kind in self.dispatch_table:
             return NotImplemented
-        caches = any(str(x.__module__).partition(".")[0] in _CACHING for x in kind.__mro__)
-        hooks = "__getstate__", "__reduce__", "__reduce_ex__"
-        if not caches and any(getattr(kind, x) is not getattr(object, x) for x in hooks):
-            return NotImplemented
-        state: Any = object.__getstate__(obj)
-        parts = state if type(state) is tuple else (state,)
-        items = [item for part in parts for item in (part or {}).items()]
-        self.sink.buffers.update(
-            xxh3_128(marshal.dumps(item, 2)).digest()
-            for item in items
-            if caches and item[1] is not None and type(item[1]) in _ATOMS
-        )
-        public = [
-            (name, value)
-            for name, value in items
-            if not (caches and name[:1] == "_")
-            or (name in _NO_CACHES and (type(value) is not dict or value))
-            if value is not None
-            and type(getattr(kind, name, None)) is not functools.cached_property
-        ]
-        axes = obj.axes if caches and "_mgr" in getattr(obj, "__dict__", ()) else ()
-        return int, (), (public, [(list(x.names), getattr(x, "_range", None)) for x in axes])
+        if type(reduced := obj.__reduce_ex__(5)) is str or len(reduced) < 3:
+            return reduced
+        packages = {str(x.__module__).partition(".")[0] for x in kind.__mro__}
+        caches = [name for x in packages for name in _CACHES.get(x, "").split()]
+
+        def matters(name: Any, value: Any) -> bool:
+            if caches and (name in caches or value is None or (type(value) is dict and not value)):
+                return False
+            return type(getattr(kind, str(name), None)) is not functools.cached_property
+
+        parts = reduced[2] if type(reduced[2]) is tuple else (reduced[2],)
+        state = [[y for y in x.items() if matters(*y)] if type(x) is dict else x for x in parts]
+        state = [x for x in state if x is not None and (type(x) is not list or x)]
+        return *reduced[:2], state, *reduced[3:]

@@ -18,6 +18,8 @@ import weakref
 from collections.abc import Callable
 from typing import Any, Final, NamedTuple
 
+import msgspec
+
 from tidegraph.values import classes, digests, unsent
 
 _SCRIPT: Final = secrets.token_hex(8)  # this process's
@@ -28,6 +30,12 @@ _MOST_ITEMS: Final = 1000
 _LONGEST_TEXT: Final = 4096
 _ERA: Final = 8  # bytes
 _MOST_SEARCHED: Final = 1 << 20  # bytes of a result's objects, for a global among them
+
+_NO_HELPERS: Final = frozenset({"tidegraph", "cloudpickle", "tblib", "dask", "numba", "pandas"})
+"""These look only for a name that they need, and raise if it is missing."""
+
+of_script = b""
+"""The running graph's ``roll_call``."""
 
 _Look = list[Any] | bytes | None  # all of a plain value, a digest of another, or else nothing
 _Maker = Callable[[], Any] | None
@@ -57,8 +65,6 @@ class Global:
         self._outward: bytes | None = None
         self.holders: Callable[[], object] = lambda: None  # what kept data that may name it holds
         self._is_same: Callable[[Any], bool] = lambda _: False
-        self._buffers: set[bytes] = set()
-        self._atoms: set[bytes] = set()
         self._era = 0
 
     def look(self) -> bytes:
@@ -76,12 +82,9 @@ class Global:
             if digest.value is None:
                 self._era += not is_same
             elif digest.value != self.stamp[_ERA:]:
-                outward = digests.Digest(value, outward=True)
-                is_filled = self._buffers <= digest.buffers and self._atoms <= outward.buffers
-                is_read = is_filled and self._outward and self._outward == outward.value
-                self._outward, self._atoms = outward.value, outward.buffers
-                self._era += not (is_same and is_read)
-            self.size, self._buffers = digest.size, digest.buffers
+                before, self._outward = self._outward, digests.Digest(value, outward=True).value
+                self._era += not (is_same and before and before == self._outward)
+            self.size = digest.size
             self._is_same, self.has_graph = _recogniser(value), digest.has_graph
             self.stamp = self._era.to_bytes(_ERA) + (digest.value or b"")
         return self.stamp
@@ -292,6 +295,49 @@ def _fill(function: Any, definition: tuple[str, int, bool, dict[str, bytes], Any
     unsent.add_stand_ins(function)
     look = (_whole_look if number else _look)(_state(function), [])  # a closure is often large
     _copies[function] = number, look, _labels(function)
+
+
+def roll_call() -> bytes:
+    """The script's globals. Each is a module's name, a constant that ``is`` can tell, or blank."""
+    constants = (bool, type(None))
+    named = {
+        name: x if type(x) in constants else x.__name__ if type(x) is types.ModuleType else ""
+        for name, x in list(vars(sys.modules["__main__"]).items())
+        if type(name) is str and name[:2] != "__" and name.isidentifier()
+    }
+    return _SCRIPT.encode() + msgspec.msgpack.encode(named)
+
+
+def watch_for_helpers() -> None:
+    """In an executor. Code that reaches for a copy's globals finds all the script's names there."""
+
+    def reach(own: Any, holder: Any) -> Any:
+        named = own.__get__(holder)
+        if (sent := named.get(_SENT)) and (caller := sys._getframe().f_back):
+            package = str(of_frames.__get__(caller).get("__name__")).partition(".")[0]
+            is_helper = package not in _NO_HELPERS and package not in sys.stdlib_module_names
+            if is_helper and of_script.startswith(sent.script.encode()):
+                _add_the_rest(named)
+        return named
+
+    of_frames = vars(types.FrameType)["f_globals"]
+    for kind, name in ((types.FrameType, "f_globals"), (types.FunctionType, "__globals__")):
+        (attributes,) = gc.get_referents(vars(kind))
+        attributes[name] = property(functools.partial(reach, attributes[name]))
+    sys._clear_type_cache()
+
+
+def _add_the_rest(named: dict[str, Any]) -> None:
+    rest = _decoded(of_script)
+    for name in rest.keys() - named.keys():
+        if type(value := rest[name]) is str:
+            value = sys.modules.get(value) or unsent.stand_in(name)
+        named[name], named[_SENT].looks[name] = value, _look(value, [])
+
+
+@functools.lru_cache(maxsize=1)
+def _decoded(called: bytes) -> Any:
+    return msgspec.msgpack.decode(called[len(_SCRIPT) :])
 
 
 def _whole_look(value: Any, met: list[Any]) -> _Look:

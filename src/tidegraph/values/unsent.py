@@ -39,9 +39,10 @@ class Refusing:
 
     @property  # type: ignore[misc]
     def __class__(self) -> Any:
-        """For ``isinstance``. Picklers must still be able to pass it on."""
+        """For ``isinstance``. Picklers pass it on, and pandas looks at a column's namesake."""
         package = str(sys._getframe(1).f_globals.get("__name__")).partition(".")[0]
-        return Refusing if package in ("tidegraph", "cloudpickle") else self._refuse()
+        is_query = package == "pandas" and sys._getframe(1).f_code.co_name == "_resolve_name"
+        return Refusing if is_query or package in ("tidegraph", "cloudpickle") else self._refuse()
 
     def _refuse(self, *_: Any, **__: Any) -> NoReturn:
         raise RuntimeError(self._reason)
@@ -111,6 +112,10 @@ def add_stand_ins(function: Any) -> None:
         named |= rest.stand_ins | named
 
 
+def stand_in(name: str) -> Refusing:
+    return Refusing(_reason(f"the global {name}"))
+
+
 def _reason(what: str) -> str:
     return (
         f"{what} was not sent to this task, which has only the globals that its functions name "
@@ -132,7 +137,7 @@ class _Globals:
 
     @functools.cached_property
     def stand_ins(self) -> dict[str, Any]:
-        return {name: Refusing(_reason(f"the global {name}")) for name in self._names}
+        return {name: stand_in(name) for name in self._names}
 
     def view(self, named: dict[str, Any]) -> "_View":
         view = _View(self.stand_ins | named)

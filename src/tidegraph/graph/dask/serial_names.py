@@ -42,7 +42,9 @@ _jobs_of_frames: Final = weakref.WeakSet[Any]()
 wants_token: Final = ContextVar("wants_token", default=False)
 """True while ``from_graph`` is to raise ``Named``, so that Dask keeps no such expression."""
 
-_MOST_PIECES: Final = 10_000  # of exchanges, for each of which Dask would make a task
+_MANY_PIECES: Final = 10_000
+"""Dask makes a task for each piece, so a name behind more is learnt only to choose divisions."""
+
 _NOTES: Final = frozenset({"_serial_name", "_serial_token"})
 _NO_TOKEN: Final = "?"
 _recipes: Final = itertools.count()
@@ -106,6 +108,7 @@ class _Frame:
         self.heirs = weakref.WeakSet[_Frame]()  # whose keys wait for this one's name
         self.origin: _Origin | None = None  # what its own keys wait for
         self.doubt = ""
+        self.is_slow = False  # to name: see ``_MANY_PIECES``
         # The frame without its data, and the data without keeping the frame.
         blank = {"layer": dict.fromkeys(self.keys), "name_prefix": uuid.uuid4().hex}
         self.stand_in = source.substitute_parameters(blank)
@@ -145,7 +148,7 @@ class _Frame:
             if origin:
                 with _unless_gone():  # the frame may need nothing of what cannot be read
                     frame._name_after(origin)
-                frame.origin = None
+                frame.origin, frame.is_slow = None, False
             pending.pop()
         if handles and not self._digests:
             self._digests = list(handles[0].key.owner.get(*self._digesting(handles)))
@@ -179,11 +182,12 @@ class _Frame:
 
     def resolve_if_ready(self) -> None:
         """So that a loop of persists does not keep all its expressions."""
-        if all(frame._is_ready() for frame in self.behind()):
+        if not self.is_slow and all(frame._is_ready() for frame in self.behind()):
             self.resolve()
 
     def _is_ready(self) -> bool:
-        return not self._handles and ((asked := self._asked) is None or asked.done())
+        asked = self._asked
+        return not (self.is_slow or self._handles) and (asked is None or asked.done())
 
     def _name_after(self, origin: _Origin) -> None:
         expression, sources, fuses = origin
@@ -191,7 +195,8 @@ class _Frame:
             source._await_digests()
             if not source._digests:  # it could not be read
                 return
-        expression = _replaced(expression, {x.stand_in._name: x.named_serially() for x in sources})
+        twins = {x.stand_in._name: x.named_serially() for x in sources}
+        expression = _replaced(expression, twins | _with_tokens(_local_in(expression)))
         self.keys = (expression.fuse() if fuses else expression).__dask_keys__()
 
     def _await_digests(self) -> None:
@@ -218,12 +223,14 @@ class _Recipe:
         self._kind = type(made_from)
         self._arguments = [getattr(made_from, name) for name in ("name", *rest)]
 
-    def has_small_exchanges(self) -> bool:
-        return 0 < sum(x.pieces for x in self._exchanges().values()) <= _MOST_PIECES
+    def pieces(self) -> int:
+        """Of its exchanges, and its index's."""
+        steps = () if self._index is None else self._index.expr.walk()
+        shuffles = [x for x in steps if type(x).__name__ == "TaskShuffle"]
+        of_index = sum(x.frame.npartitions * x.npartitions for x in shuffles)
+        return int(of_index + sum(x.pieces for x in self._exchanges().values()))
 
     def doubt(self, made_from: Any) -> str:
-        if sum(x.pieces for x in self._exchanges().values()) > _MOST_PIECES:
-            return f"came from an exchange of over {_MOST_PIECES:,} pieces"
         of_index = "" if self._index is None else doubt_about(self._index.expr)
         return of_index or _doubt_about_tasks(made_from.dask)
 
@@ -231,11 +238,9 @@ class _Recipe:
         tasks = {name: getattr(layer, "mapping", None) for name, layer in self._layers.items()}
         return {name: each for name, each in tasks.items() if hasattr(each, "dasks_own")}
 
-    def token(self, kept: dict[str, Any], is_wanted_now: bool) -> str | None:
-        """Dask's own tasks for exchanges are slow to make, so they are not made just in case."""
+    def token(self, kept: dict[str, Any]) -> str | None:
         layers = self._layers | kept
-        if is_wanted_now and self.has_small_exchanges():
-            layers |= {name: each.dasks_own() for name, each in self._exchanges().items()}
+        layers |= {name: each.dasks_own() for name, each in self._exchanges().items()}
         graph, build = HighLevelGraph(layers, self._needs), self._build
         if self._index is not None:
             build = functools.partial(build, index=_with_serial_tasks(self._index))
@@ -274,9 +279,8 @@ def _has_other_tasks(index: Any) -> bool:
     )
 
 
-def wants_dasks_own(shuffle: Any) -> bool:
-    """Whether its tasks are being made only for their token."""
-    return wants_token.get() and shuffle.frame.npartitions * shuffle.npartitions <= _MOST_PIECES
+def _local_in(expression: Any) -> list[Any]:
+    return [x for x in expression.find_operations(_from_graph()) if vars(x).get("_is_local")]
 
 
 def _is_local(expression: Any) -> bool:
@@ -313,13 +317,14 @@ class _FromChunks(_Frame):
         self._places = {name: [key for key in x if key in needed] for name, x in kept.items()}
         super().__init__(source, [kept[x][key] for x, keys in self._places.items() for key in keys])
         self._recipe, self._token = recipe, ""
+        self.is_slow = recipe.pieces() > _MANY_PIECES
 
     def token(self) -> str:
         """Empty if its chunks cannot be read."""
         self.resolve(self._handles)
         self._await_digests()
         if self._digests:
-            self._token = self._token or self._serial_token(is_wanted_now=True)
+            self._token = self._token or self._serial_token()
         return self._token
 
     def computable(self, source: Any) -> Any:
@@ -331,7 +336,7 @@ class _FromChunks(_Frame):
         return twin
 
     def named_serially(self, handles: list[Persisted] | None = None) -> Any:
-        self._token = self._token or self._serial_token(is_wanted_now=False)
+        self._token = self._token or self._serial_token()
         *blank, _ = self.stand_in.operands
         twin = _from_graph()(*blank, self.prefix, _determ_token=self._token)
         if twin.operands[0] is blank[0]:
@@ -341,7 +346,7 @@ class _FromChunks(_Frame):
     def _digester(self) -> Callable[[Any], str]:
         return _token_of_items if self._recipe.is_bag else digest_of
 
-    def _serial_token(self, *, is_wanted_now: bool) -> str:
+    def _serial_token(self) -> str:
         digests, is_bag = iter(self._digests), self._recipe.is_bag
         kept = {
             name: {
@@ -349,7 +354,7 @@ class _FromChunks(_Frame):
             }
             for name, keys in self._places.items()
         }
-        return self._recipe.token(kept, is_wanted_now) or str(self.stand_in.deterministic_token)
+        return self._recipe.token(kept) or str(self.stand_in.deterministic_token)
 
 
 def _kept_layers(collection: Any) -> dict[str, Any]:
@@ -376,9 +381,9 @@ def note_made_from(
             continue
         noted["_doubt"] = recipe.doubt(made_from)
         if not any(_kept_layers(made_from).values()):
-            if not (recipe.has_small_exchanges() or _has_other_tasks(index)):
+            if not (recipe.pieces() or _has_other_tasks(index)):
                 continue
-            noted["_serial_token"] = functools.cache(lambda: recipe.token({}, True))
+            noted["_serial_token"] = functools.cache(lambda: recipe.token({}))
             noted["_is_local"] = index is None or _is_local(index.expr)
         elif recipe.is_bag or _has_other_tasks(index):
             noted["_serial_token"] = _FromChunks(source, made_from, recipe).token
@@ -463,20 +468,21 @@ def note_persisted(given: Any, optimized: Any, persisted: Any) -> None:
             other.resolve_if_ready()
             if source is given:  # whose own name is not the serial one
                 frame.prefix = key_split(f"{other.prefix}-{source.deterministic_token}")
-        local = [x for x in optimized.find_operations(_from_graph()) if vars(x).get("_is_local")]
-        if not (sources or local):
+        if not ((local := _local_in(optimized)) or sources):
             return
+        frame.is_slow = sum(vars(x)["_serial_recipe"].pieces() for x in local) > _MANY_PIECES
         # The order of fused steps depends on their names, so they are fused once those are known.
         plain = _replaced(optimized, {}, unfuse=True)
         leaves = sum(not step.dependencies() for step in plain.walk())
         fuses = plain is not optimized and plain.fuse()._name == optimized._name
         stand_ins = {source._name: other.stand_in for source, other in sources}
-        expression = _replaced(plain if fuses else optimized, stand_ins | _with_tokens(local))
+        stand_ins |= {} if frame.is_slow else _with_tokens(local)
+        expression = _replaced(plain if fuses else optimized, stand_ins)
         for _, other in sources:
             other.heirs.add(frame)
         frame.origin = _Origin(expression, [other for _, other in sources], fuses)
         if not sources:
-            return frame.resolve()
+            return frame.resolve_if_ready()
         later = _in_background()
         if leaves > len(sources):
             later(weakref.WeakSet([frame]))  # so that it can let go of its other inputs sooner

@@ -74,15 +74,12 @@ def hear(writes: CacheWrites, *, trusting: bool) -> None:
     """Unless ``trusting``, a gap in the news makes every temporary copy count as old."""
     global _era, _news
     with _changing:
-        if is_full := len(_written) > _MOST_KNOWN:
-            _written.clear()
-        for table in (_own_writes, _first, _compared):
-            if len(table) > _MOST_KNOWN:
-                table.clear()
+        if len(_compared) > _MOST_KNOWN:
+            _compared.clear()
         _first.update(writes.fetched)
         if writes.written:
-            own.fetched.clear()  # a later client would be told of those, but not of these writes
-        if is_full or not (writes.is_whole or trusting):
+            own.forget_fetches()  # a later client would be told of those, but not of these writes
+        if not (writes.is_whole or trusting):
             _era += 1
             _checked.clear()
         for name, when in writes.written.items():
@@ -90,13 +87,18 @@ def hear(writes: CacheWrites, *, trusting: bool) -> None:
             _written[name] = _news, when
 
 
-def _ask(written: dict[int, float], fetches: dict[int, tuple[float, int]] | None = None) -> None:
+def _ask(written: dict[int, float], fetches: dict[int, tuple[float, int]] | None = None) -> bool:
+    """False if the scheduler had no room for these fetches."""
     global _count, is_behind
     with _asking:
-        if (ask := exchange) is not None and (written or fetches or is_behind):
+        while (ask := exchange) is not None and (written or fetches or is_behind):
             answer = ask(CacheWrites(written, _count, fetched=fetches or {}))
             hear(answer, trusting=not _count)
-            _count, is_behind = answer.count, False
+            _count, is_behind = answer.count, answer.has_more
+            if fetches and not answer.fetched:
+                return False
+            written, fetches = {}, {}
+    return True
 
 
 def _name(file_system: Any, path: str) -> int:
@@ -197,7 +199,10 @@ def fetched(cache: Any, paths: list[str], copies: list[str], infos: list[dict[st
                 digest = int(hashlib.file_digest(file, xxh3_64).hexdigest(), 16)
             when = max(when, _own_writes.get(name, 0.0), _own_writes.get(of_all, 0.0))
             fetches[name ^ of_all], places[name ^ of_all] = (when, digest), (path, copy)
-    _ask({}, fetches)
+    if not _ask({}, fetches):
+        for _, copy in places.values():
+            Path(copy).unlink(missing_ok=True)
+        raise GraphError("this client has put too many files in fsspec's caches: open a new one")
     with _changing:
         firsts = {key: _first.get(key, fetch) for key, fetch in fetches.items()}
         changed = [places[k] for k, x in fetches.items() if x != firsts[k] and x[0] == firsts[k][0]]

@@ -37,6 +37,7 @@ class Environment(msgspec.Struct, array_like=True, frozen=True):
     heirs: tuple[tuple[str, str, tuple[str, ...]], ...] = ()  # see ``values.heirs``
     unfinished: tuple[Unfinished, ...] = ()
     packages: str = ""  # that the client has imported, with spaces between: see ``worker.warming``
+    globals: bytes = b""  # from ``values.scripts.roll_call``
 
 
 def pack_preamble(recipes_preamble: bytes, environment: Environment) -> bytes:

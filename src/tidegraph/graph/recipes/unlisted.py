@@ -4,17 +4,20 @@ A listing by descriptor has everything, since that is how ``shutil.rmtree`` empt
 One that seems empty can be removed.
 
 Nothing can be hidden from another program. So a task that starts one first takes away the fences
-whose writes all come before it. A write that is repeated after that may change nothing.
+whose writes all come before it. A write that is repeated after that may change nothing. If
+one must stay, and the program's output names it, the task raises.
 """
 
 import contextlib
 import functools
+import itertools
 import os
 import shutil
 import sys
 from collections.abc import Iterator
 from typing import Any, Self
 
+from tidegraph.errors import GraphError
 from tidegraph.graph.recipes import fencing
 from tidegraph.graph.recipes.library_hooks import Hooks
 
@@ -50,7 +53,21 @@ def install() -> None:
         "subprocess": ["Popen.__init__"],
         "os": ["system", "posix_spawn", "posix_spawnp", "fwalk"],
     }
-    Hooks({name: dict.fromkeys(own, _start) for name, own in starters.items()}).activate(True)
+    hooks: dict[str, Any] = {name: dict.fromkeys(own, _start) for name, own in starters.items()}
+    hooks["subprocess"]["Popen.communicate"] = _listen
+    Hooks(hooks).activate(True)
+
+
+def _listen(original: Any, *args: Any, **named: Any) -> Any:
+    output, errors = original(*args, **named)
+    for fence in itertools.islice(fencing.current().by_folder.values(), 1 if output else 0):
+        name = os.path.basename(fence)  # which they all have
+        if (name if isinstance(output, str) else name.encode()) in output:
+            raise GraphError(
+                f"a program listed {name}, a hidden folder that this graph needs until its writes "
+                "there are done. Leave such names out, or run the program after compute()"
+            )
+    return output, errors
 
 
 def _start(original: Any, *args: Any, **named: Any) -> Any:

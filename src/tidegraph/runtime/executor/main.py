@@ -21,7 +21,7 @@ from tidegraph.runtime.executor.journal import Journal
 from tidegraph.runtime.executor.messages import PID, Descriptors, Start
 from tidegraph.runtime.executor.notices import notices
 from tidegraph.runtime.executor.runner import Runner
-from tidegraph.values import heirs, makers, randomness, unsent
+from tidegraph.values import heirs, makers, randomness, scripts, unsent
 
 _WORKERS_SIGNALS: Final = (signal.SIGHUP, signal.SIGINT, signal.SIGTERM)
 
@@ -87,6 +87,7 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
     unused_draws.install(runner._claim)
     once.forbid()
     unsent.stand_for_the_script()
+    scripts.watch_for_helpers()
     heirs.watch()
     cache_downloads.install()
     storage_errors.install()

@@ -263,6 +263,7 @@ class ModuleSwitcher:
             classes=(),
             heirs=(),
             packages="",
+            globals=b"",
             cleared=reloads(environment.cleared),
         )
         modules = self._recent.pop(environment, None)

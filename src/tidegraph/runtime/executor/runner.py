@@ -74,6 +74,7 @@ from tidegraph.values import (
     heirs,
     origins,
     randomness,
+    scripts,
     streams,
 )
 from tidegraph.values.classes import Namespace
@@ -380,7 +381,7 @@ class Runner:
             graph.opened, graph.environment = (interpreter, modules), environment
         self._switcher.switch(graph.opened[1])
         self._settings.switch(graph.environment.settings, graph.opened[1])
-        heirs.of_imported = graph.environment.heirs
+        heirs.of_imported, scripts.of_script = graph.environment.heirs, graph.environment.globals
         if graph.environment.cleared:
             module_caches.follow(graph.environment.cleared, graph.opened[1].cleared)
         if len(graph.changed) < len(graph.environment.classes):

@@ -49,6 +49,7 @@ from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.inbox import Inbox
 from tidegraph.runtime.scheduler.jobs.registry import Jobs
 from tidegraph.runtime.scheduler.sessions.begun import BegunFiles
+from tidegraph.runtime.scheduler.sessions.cache_writes import CacheLogs
 from tidegraph.runtime.scheduler.sessions.context import Context
 from tidegraph.runtime.scheduler.sessions.members import Members
 from tidegraph.runtime.scheduler.sessions.outbox import Outbox
@@ -177,6 +178,7 @@ class Driver:
             self._shelves,
             self.turns,
             self.files,
+            CacheLogs(self.inbox.note),
             workers,
             self.status,
             self.logged.save_names,
@@ -215,6 +217,7 @@ class Driver:
                 await self._restore_graphs(recovered)
             self.turns.restore(recovered.ledger)
             self.files.restore(recovered.ledger)
+            self._context.cache_logs.restore(recovered.ledger)
             for user, draws in recovered.ledger.draws.items():
                 for draw in draws.values():
                     self.graphs.first_to_draw(user, draw)
@@ -489,6 +492,7 @@ class Driver:
 
     def _announce_if_ended(self, client: int) -> None:
         if client not in self.members.clients and not self.graphs.has_any_of(client):
+            self._context.cache_logs.forget(client)
             for worker in self.members.workers.values():
                 worker.client_ended(client)
 

@@ -1,7 +1,6 @@
-"""What each client and its tasks have written through fsspec's caches. It is not saved."""
+"""What each client and its tasks have written and fetched through fsspec's caches."""
 
 import secrets
-from collections import OrderedDict
 from collections.abc import Callable
 from typing import Final
 
@@ -9,30 +8,44 @@ from msgspec.structs import replace
 
 from tidegraph.protocol.wire import CacheWrites
 from tidegraph.protocol.write_log import WriteLog
+from tidegraph.runtime.scheduler.state.ledger import Cached, Ledger
 
-_MOST_LOGS: Final = 256  # a detached graph outlives its client, so they go only with disuse
+MOST_CACHED: Final = 2_000_000
+"""For one client. Its tasks' later fetches raise."""
 
 
 class CacheLogs:
-    def __init__(self) -> None:
+    def __init__(self, note: Callable[[Cached], None]) -> None:
         self.listeners: dict[int, Callable[[], None]] = {}  # by client
-        self._logs: OrderedDict[int, WriteLog] = OrderedDict()
+        self._note = note
+        self._logs: dict[int, WriteLog] = {}
         self.get = self._logs.get
 
-    def of(self, client: int) -> WriteLog:
+    def restore(self, ledger: Ledger) -> None:
+        for client, saved in ledger.cached.items():
+            self._of(client).add(CacheWrites(saved.written, fetched=saved.fetched))
+
+    def forget(self, client: int) -> None:
+        self._logs.pop(client, None)
+
+    def _of(self, client: int) -> WriteLog:
         if client not in self._logs:
-            self._logs[client] = WriteLog(1 + secrets.randbits(62))
-            if len(self._logs) > _MOST_LOGS:
-                self._logs.popitem(last=False)
-        self._logs.move_to_end(client)
+            self._logs[client] = WriteLog(1 + secrets.randbits(62), MOST_CACHED)
         return self._logs[client]
 
-    def add_from_worker(self, writes: CacheWrites) -> CacheWrites | None:
+    def add(self, client: int, writes: CacheWrites) -> WriteLog:
+        new = (log := self._of(client)).add(writes)
+        if new.written or new.fetched:
+            self._note(Cached(client, new.written, new.fetched))
+        return log
+
+    def add_from_worker(self, writes: CacheWrites) -> CacheWrites:
         """Gives the answer, which leaves out the asker's own."""
-        log = self.of(writes.client)
-        news = log.since(writes.count, with_fetches=False) if writes.request else None
-        log.add(writes)
+        news = self._of(writes.client).since(writes.count, with_fetches=False)
+        log = self.add(writes.client, writes)
         if listener := self.listeners.get(writes.client):
             listener()
-        first = {name: log.fetched[name][1] for name in writes.fetched if name in log.fetched}
-        return news and replace(news, count=log.count, request=writes.request, fetched=first)
+        known = () if log.is_full else writes.fetched  # a write may have gone unrecorded
+        first = {name: log.fetched[name] for name in known}
+        count = news.count if news.has_more else log.count
+        return replace(news, count=count, request=writes.request, fetched=first)

@@ -154,15 +154,14 @@ class ClientSession(Party):
         if max(len(writes.written), len(writes.fetched)) > MOST_WRITES:
             raise ProtocolError("too many writes in one message")
         self._tell_writes()
-        (log := self._context.cache_logs.of(self.id)).add(writes)
-        self._writes_told = log.count
+        self._writes_told = self._context.cache_logs.add(self.id, writes).count
 
     def _tell_writes(self) -> None:
         log = self._context.cache_logs.get(self.id)
-        if log is not None and log.count != self._writes_told:
+        while log is not None and log.count != self._writes_told:
             if (news := log.since(self._writes_told)).written or news.fetched:
                 self.send([news])
-            self._writes_told = log.count
+            self._writes_told = news.count
 
     def _tell_writes_if_room(self) -> None:
         if self.stream.backlog < WINDOW:

@@ -35,6 +35,7 @@ class Context:
     shelves: Shelves
     turns: Turns
     files: BegunFiles
+    cache_logs: CacheLogs
     workers: Mapping[int, Party]
     status: Callable[[], StatusReport]
     save_names: Callable[[int, int, bytes], None]  # a piece of a graph's keys, for the event log
@@ -42,4 +43,3 @@ class Context:
     received: defaultdict[type, int] = field(default_factory=lambda: defaultdict(int))
     worker_counters: Counter[str] = field(default_factory=Counter)
     preloaded: list[str] = field(default_factory=list)  # the longest list that a worker has sent
-    cache_logs: CacheLogs = field(default_factory=CacheLogs)

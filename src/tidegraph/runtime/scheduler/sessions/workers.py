@@ -184,8 +184,7 @@ class WorkerSession(Party):
             case Draw():
                 self._judge(message)
             case CacheWrites():
-                if news := self._context.cache_logs.add_from_worker(message):
-                    self.send([news])
+                self._note_caching(message)
             case FileNews():
                 self._context.files.heard(self, message)
             case SetAside():
@@ -208,6 +207,17 @@ class WorkerSession(Party):
         context.inbox.post(
             partial(context.state.once_synced_or_lapsed, partial(self.send, [first]))
         )
+
+    def _note_caching(self, writes: CacheWrites) -> None:
+        """A task goes on from a write or a fetch only once a restart would know of it."""
+        context, client = self._context, writes.client
+        send = partial(self.send, [context.cache_logs.add_from_worker(writes)])
+        if not (client in context.core.clients or context.graphs.has_any_of(client)):
+            context.cache_logs.forget(client)
+        if writes.written or writes.fetched:
+            context.inbox.post(partial(context.state.once_synced_or_lapsed, send))
+        else:
+            send()
 
     def _keep(self, upload: Uploaded) -> None:
         if len(upload.assignments) != len(upload.values):

@@ -73,6 +73,14 @@ class Drew(_Entry):
     draw: Draw
 
 
+class Cached(_Entry):
+    """As in ``CacheWrites``."""
+
+    client: int
+    written: dict[int, float] = {}
+    fetched: dict[int, tuple[float, int]] = {}
+
+
 class FileEntry(_Entry):
     """A file that a run has begun. See ``sessions.begun``."""
 
@@ -105,6 +113,7 @@ Entry = (
     | Heard
     | TurnNote
     | Drew
+    | Cached
     | FileEntry
     | FileEnded
 )
@@ -122,6 +131,7 @@ class Ledger(msgspec.Struct):
     doubts: dict[str, DoubtBegan] = {}
     draws: dict[str, dict[int, Draw]] = {}  # by user, and then by name
     files: dict[bytes, FileEntry] = {}
+    cached: dict[int, Cached] = {}  # by client
 
     def enter(self, entry: Entry) -> None:
         match entry:
@@ -146,6 +156,10 @@ class Ledger(msgspec.Struct):
                 draws[entry.draw.name] = entry.draw
                 if len(draws) > 2 * MOST_DRAWS:
                     self.draws[entry.user] = dict(list(draws.items())[MOST_DRAWS:])
+            case Cached():
+                saved = self.cached.setdefault(entry.client, Cached(entry.client))
+                saved.written |= entry.written
+                saved.fetched |= entry.fetched
             case FileEntry():
                 self.files[entry.key] = entry
             case FileEnded():
@@ -162,6 +176,7 @@ class Ledger(msgspec.Struct):
         self.clients = {n: entry for n, entry in self.clients.items() if n in core.clients}
         self.graphs = {n: g for n, g in self.graphs.items() if views.owner(core, n) is not None}
         clients = {*self.clients, *map(client_of, self.graphs)}
+        self.cached = {n: saved for n, saved in self.cached.items() if n in clients}
         self.draws = {
             user: {name: draw for name, draw in draws.items() if client_of(draw.graph) in clients}
             for user, draws in self.draws.items()
