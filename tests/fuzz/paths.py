@@ -31,8 +31,9 @@ PATHS = {
         {},
         {
             "graph.dask.layers.selection._FEWEST_TASKS": 0,
-            "graph.dask.layers.spreading._FEWEST_CHUNKS": 2,
-            "graph.dask.layers.spreading._FEWEST_REPEATS": 2,
+            "graph.dask.layers.tabulating._FEWEST_CHUNKS": 2,
+            "graph.dask.layers.tables._FEWEST_ALIKE": 0,
+            "graph.dask.layers.tabulating._FEWEST_REPEATS": 2,
             "graph.compile.recipe_writer._FIRST_CHUNK": 1,
             "graph.compile.recipe_writer.FEWEST_ALIKE": 2,
             "graph.compile.chain_writer.FEWEST_ALIKE": 2,

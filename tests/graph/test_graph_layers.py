@@ -15,12 +15,13 @@ from dask.highlevelgraph import HighLevelGraph
 from tests.fuzz.observing import first_difference, observe
 from tests.graph.serial_runner import Run
 from tidegraph import Client, GraphError, LocalCluster, at_most_once
+from tidegraph.client import building
 from tidegraph.graph import once
-from tidegraph.graph.compile import layered
+from tidegraph.graph.compile import layered, recipe_writer
 from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.graph.dask import releases
 from tidegraph.graph.dask.collections import Arguments
-from tidegraph.graph.dask.layers import selection
+from tidegraph.graph.dask.layers import selection, tables, tabulating
 from tidegraph.graph.exchange import pieces
 from tidegraph.protocol.names import WRITES
 
@@ -35,6 +36,18 @@ def no_marks_from_other_tests(monkeypatch):
 @pytest.fixture
 def any_size(monkeypatch):
     monkeypatch.setattr(selection, "_FEWEST_TASKS", 0)
+
+
+@pytest.fixture
+def tabulated(monkeypatch, any_size):
+    monkeypatch.setattr(tabulating, "_FEWEST_CHUNKS", 2)
+    monkeypatch.setattr(tabulating, "_FEWEST_REPEATS", 2)
+    monkeypatch.setattr(tables, "_FEWEST_ALIKE", 0)
+    monkeypatch.setattr(recipe_writer, "_FIRST_CHUNK", 2)
+    before = building._hooks.active
+    building.build_quickly(True)
+    yield
+    building.build_quickly(before)
 
 
 def compiled(*collections):
@@ -104,6 +117,10 @@ PROGRAMS = {
     "points": lambda x: x.vindex[[1, 5], [7, 2]],
     "overlap": lambda x: x.map_overlap(np.cumsum, depth=1, boundary="reflect", axis=0),
     "roots side by side": lambda x: x + (da.from_array(DATA, (3, 4)) @ da.eye(12, 4)),
+    "divided": lambda x: x.rechunk(((1, 2, 3, 1, 1, 1, 3), (4, 2, 2, 4)))[1:].sum(1),
+    "a tree on two axes": lambda x: x.rechunk(1)[None].var((1, 2), split_every={1: 5, 2: 2}),
+    "slices of popular literals": lambda x: (y := da.from_array(DATA, 6)).rechunk(1) + x + y,
+    "one chunk by two names": lambda x: da.concatenate([x, x])[:12] * x[:, :],
     "long chain": lambda x: [x := x[::-1] + 1 for _ in range(40)][-1],
 }
 
@@ -116,6 +133,26 @@ def test_answers_and_loads_are_dasks_to_the_bit(any_size, name, inline):
     assert by_layers(graph)
     (answer,) = Run(graph).answer
     assert answer.tobytes() == array.compute(scheduler="sync").tobytes()
+
+
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_tables_give_dasks_answers_and_loads_without_making_their_tasks(tabulated, name):
+    building.build_quickly(False)
+    expected = PROGRAMS[name](loaded()).compute(scheduler="sync")
+    building.build_quickly(True)
+    array = PROGRAMS[name](loaded())
+    assert by_layers(graph := compiled(array))
+    assert Run(graph).answer[0].tobytes() == expected.tobytes()
+    found = [getattr(layer, "mapping", None) for layer in array.dask.layers.values()]
+    assert not any("tasks" in vars(x) for x in found if type(x) is tables.Tables)
+
+
+def test_a_late_layer_of_a_known_function_still_counts_its_literal_chunks_as_inputs():
+    weights = da.from_array(np.arange(2.0), 1)
+    x = da.random.default_rng(0).random((300, 2), chunks=1)
+    late = weights - (weights - x).cumsum(0)[::-1]
+    assert by_layers(graph := compiled(late))
+    assert np.array_equal(Run(graph).answer[0], late.compute(scheduler="sync"))
 
 
 def test_a_slice_is_fused_into_its_load(any_size):

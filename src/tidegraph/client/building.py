@@ -17,29 +17,41 @@ def _uncollected(original: Any, *arguments: Any, **keywords: Any) -> Any:
         return original(*arguments, **keywords)
 
 
-def _take(original: Any, *arguments: Any) -> Any:
+def _tabulated(name: str, /, *arguments: Any, **keywords: Any) -> Any:
     if not installed_is_known():
-        return original(*arguments)
-    from tidegraph.graph.dask.layers import spreading
+        return None
+    from tidegraph.graph.dask.layers import tabulating  # which imports Dask's arrays
 
-    return spreading.repeated_take(inspect.unwrap(original), *arguments) or original(*arguments)
+    return getattr(tabulating, name)(*arguments, **keywords)
+
+
+def _take(original: Any, *arguments: Any) -> Any:
+    return _tabulated("repeated_take", inspect.unwrap(original), *arguments) or original(*arguments)
+
+
+def _slice(original: Any, *arguments: Any) -> Any:
+    return _tabulated("sliced", *arguments) or original(*arguments)
 
 
 @collector_paused(building=True)
 def _rechunk(original: Any, array: Any, chunks: Any) -> Any:
-    if not installed_is_known():
-        return original(array, chunks)
-    from tidegraph.graph.dask.layers import spreading
-
-    divided = spreading.divided(array, chunks)
+    divided = _tabulated("divided", array, chunks)
     return original(array, chunks) if divided is None else divided
+
+
+@collector_paused(building=True)
+def _reduce(original: Any, *arguments: Any, **keywords: Any) -> Any:
+    reduced = _tabulated("reduced", original, *arguments, **keywords)
+    return original(*arguments, **keywords) if reduced is None else reduced
 
 
 _hooks: Final = Hooks(
     {
+        "dask.array._reductions_generic": {"partial_reduce": _reduce},
         "dask.array._shuffle": {"_shuffle": _take},
         "dask.array.rechunk": {"_compute_rechunk": _rechunk},
-        "dask.array.reductions": {"partial_reduce": _uncollected},
+        "dask.array.slicing": {"slice_with_newaxes": _slice},
+        "flox.cohorts": {"find_group_cohorts": _uncollected},
         "flox.dask": {"dask_groupby_agg": _uncollected},
     }
 )

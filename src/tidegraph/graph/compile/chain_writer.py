@@ -24,6 +24,7 @@ from tidegraph.graph.dask.key_table import Objects, objects
 from tidegraph.graph.dask.layers.chains import Chains
 from tidegraph.graph.dask.layers.grid import Grid
 from tidegraph.graph.dask.layers.layered_scan import LayeredScan
+from tidegraph.graph.dask.layers.tables import Form, Table
 from tidegraph.graph.dask.translate import Translator
 from tidegraph.graph.edges import Edges, Indexes, alike, taken
 from tidegraph.graph.order.streaming import Mask
@@ -40,9 +41,12 @@ class ChainWriter(RecipeWriter):
     def __init__(self, chains: Chains, private: Mask) -> None:
         super().__init__(chains.scan, set(), private)
         self._chains = chains
+        self._repeating = np.zeros(len(private), bool)
+        self._repeating[list(chains.scan.repeats)] = True
         self._runs: dict[int, list[int]] = {}  # of slices in this batch, by their last steps
         self._met: set[int] = set()  # grids, by number
         self._templates: dict[int, list[bytes]] = {}  # their recipes, split at their entries
+        self._forms: dict[int, Objects] = {}  # a table's recipe for each form, or b"" once met
 
     def write(self, nodes: Indexes) -> list[bytes]:
         steps = self._with_slices_merged(self._chains.steps(nodes))
@@ -77,25 +81,35 @@ class ChainWriter(RecipeWriter):
         """Their recipes, and how many tasks have all of theirs: large literals end it early."""
         scan, written = self._scan, np.full(len(parts), None)
         numbers = scan.grid_numbers(parts)
-        is_cell = (
-            (numbers >= 0) & (numbers < len(scan.graph.grids)) & ~np.isin(parts, list(self._runs))
-        )
+        is_cell = (numbers >= 0) & (numbers < len(scan.graph.grids))
+        if self._runs:
+            is_cell &= ~np.isin(parts, list(self._runs))
         for places in alike(is_cell.nonzero()[0], numbers[is_cell]):
-            if found := self._write_cells(numbers.item(places[0]), parts[places]):
-                written[places] = objects(found, len(places))
+            if (found := self._write_cells(numbers.item(places[0]), parts[places])) is not None:
+                written[places] = found
+        if scan.repeats:
+            for at in (self._repeating[parts] & written.astype(bool)).nonzero()[0].tolist():
+                written[at] = self.wrapped(parts.item(at), written[at])
         rest, done, count = (~written.astype(bool)).nonzero()[0], 0, len(bounds) - 1
         while done < len(rest):
-            found = super().write(parts[rest[done:]])
-            written[rest[done : done + len(found)]] = objects(found, len(found))
-            done += len(found)
+            more = super().write(parts[rest[done:]])
+            written[rest[done : done + len(more)]] = objects(more, len(more))
+            done += len(more)
             if self.pool.pending_bytes > MAX_BLOB_BYTES:
                 count = int(bounds.searchsorted(rest[done - 1], "right"))
                 rest = rest[: rest.searchsorted(bounds[count])]
         return written, count
 
-    def _write_cells(self, number: int, nodes: Indexes) -> list[bytes] | None:
+    def _write_together(self, nodes: Indexes) -> dict[int, bytes]:
+        """Not cells, whose edges follow their templates, and not the keys in their tasks."""
+        return super()._write_together(nodes[nodes < self._scan.graph.firsts[0]])
+
+    def _write_cells(self, number: int, nodes: Indexes) -> Objects | None:
         """Fill in the grid's template, unless its entries are more than indexes."""
         scan, grid = self._scan, self._scan.graph.grids[number]
+        if isinstance(grid, Table):
+            forms = self._forms.get(number)
+            return None if forms is None else forms[grid.forms[nodes - scan.graph.firsts[number]]]
         if number not in self._met:  # an object is shared from its second use on
             return None
         if grid.entries and len(nodes) < FEWEST_ALIKE:
@@ -105,17 +119,15 @@ class ChainWriter(RecipeWriter):
             if (expressions := indexes(values)) is None:
                 return None
             entries.append(list(map(marshal.dumps, expressions, repeat(MARSHAL))))
-        start, *pieces = self._template(number, nodes.item(0))
+        start, *pieces = self._template(grid, number, nodes.item(0))
         columns: list[Iterable[bytes]] = [repeat(start, len(nodes))]
         for piece in pieces:
             columns += entries[int.from_bytes(piece[:2])], repeat(piece[2:], len(nodes))
         filled = map(self.fitted, map(b"".join, zip(*columns, strict=True)))
-        recipes = filled if pieces else columns[0]
-        return list(map(self.wrapped, nodes.tolist(), recipes) if scan.repeats else recipes)
+        return objects(filled if pieces else columns[0], len(nodes))
 
-    def _template(self, number: int, node: int) -> list[bytes]:
+    def _template(self, grid: Grid, number: int, node: int) -> list[bytes]:
         if number not in self._templates:
-            grid = self._scan.graph.grids[number]
             holes = [_HOLE + entry.to_bytes(2) for entry in range(len(grid.entries))]
             self.begin(node)
             try:
@@ -132,14 +144,27 @@ class ChainWriter(RecipeWriter):
         if not 0 <= (number := bisect_right(scan.graph.firsts, node) - 1) < len(scan.graph.grids):
             return super()._write_slowly(node, call)
         grid = scan.graph.grids[number]
+        if isinstance(grid, Table):
+            return self.wrapped(node, self._write_form(grid, number, node))
         if number in self._met and not grid.entries:
-            return self.wrapped(node, self._template(number, node)[0])
+            return self.wrapped(node, self._template(grid, number, node)[0])
         self._met.add(number)
         self.begin(node)
         entries = [self._translator.expression(x, {}) for x in grid.entries_of(scan.keys[node])]
         return self.wrapped(node, self.fitted(self._translated(grid, entries)))
 
-    def _translated(self, grid: Grid, entries: list[Any]) -> bytes:
+    def _write_form(self, table: Table, number: int, node: int) -> bytes:
+        """The second recipe of each form serves for the rest."""
+        if number not in self._forms:
+            self._forms[number] = np.full(len(table.parts), None)
+        forms, cell = self._forms[number], node - self._scan.graph.firsts[number]
+        if not (recipe := forms[form := table.forms[cell]]):
+            self.begin(node)
+            recipe = self.fitted(self._translated(table.form_of(cell), []))
+            forms[form] = b"" if forms[form] is None else recipe
+        return bytes(recipe)
+
+    def _translated(self, grid: Grid | Form, entries: list[Any]) -> bytes:
         """The grid's recipe, given the expressions of its entries."""
         scan = self._scan
         scope: dict[Hashable, Any] = dict(zip(grid.entries, entries, strict=True))

@@ -7,12 +7,13 @@ import numpy as np
 
 from tidegraph.graph.dask.calls import Call, Computed, Wanted, calls_in
 from tidegraph.graph.dask.layers.grid import Axis, Entry, Grid, varies
+from tidegraph.graph.dask.layers.tables import Table
 from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.writes import zarr_cells
 from tidegraph.graph.writes.zarr_identity import is_zarr
 
 
-def calls_of(grid: Grid, scan: Scan, wanted: Wanted) -> list[Call]:
+def calls_of(grid: Grid | Table, scan: Scan, wanted: Wanted) -> list[Call]:
     """Those of its template. An argument that differs between cells is an ``Entry`` or computed."""
 
     def lookup(key: Hashable) -> Any:
@@ -30,9 +31,9 @@ def is_constant(argument: Any) -> bool:
     return not isinstance(argument, Computed | Entry)
 
 
-def as_one_store(grid: Grid, stores: list[Call]) -> Call | None:
+def as_one_store(grid: Grid | Table, stores: list[Call]) -> Call | None:
     """A store of the whole array, if the grid's stores to a Zarr array share none of its cells."""
-    if len(stores) != 1:
+    if len(stores) != 1 or isinstance(grid, Table):
         return None
     target, index, region = map(stores[0].arguments.get, ("out", "index", "region"))
     axes = tuple(Axis(axis) if length > 1 else 0 for axis, length in enumerate(grid.cells.shape))

@@ -79,7 +79,9 @@ class Scan:
         self._size = len(self._graph)
         self._index: dict[Hashable, int] | KeyTable
         self._outside: dict[Hashable, int] = {}
-        self._aliases: dict[int, int] = {}
+        self._aliases: dict[int, int] = {}  # as they are read, and likewise in columns:
+        self._alias_columns: list[tuple[Indexes, Indexes]] = []
+        self._targets: Indexes | None = None  # what each node stands for, if any is an alias
         self._kind_numbers: dict[tuple[int, Hashable], int] = {}
         # Numbers need not be looked up unless some key could equal one.
         self._never_keys = ATOMS - {str}
@@ -90,7 +92,7 @@ class Scan:
         self._adopt(self._read())
         if self.futures:
             self._take_in_futures()
-        if self._aliases:
+        if self._aliases or self._alias_columns:
             self._skip_aliases()
         if self.literals and self.has_collections:
             self._inline_popular_literals()
@@ -103,24 +105,23 @@ class Scan:
     def position(self, key: Hashable) -> int | None:
         """The node that computes a key."""
         node = self._index.get(key)
-        return None if node is None else self._aliases.get(node, node)
+        return node if node is None or self._targets is None else self._targets.item(node)
 
     def find(self, keys: list[Hashable]) -> list[int]:
         """The nodes that compute these keys, which must all exist."""
         if isinstance(self._index, KeyTable):
             with contextlib.suppress(TypeError):
-                found: list[int] = self._index.find(objects(keys, len(keys))).tolist()
-                if -1 not in found:
-                    return list(map(self._aliases.get, found, found))
+                if ((found := self._index.find(objects(keys, len(keys)))) >= 0).all():
+                    return list((found if self._targets is None else self._targets[found]).tolist())
         nodes = []
         for key in keys:
             try:
-                node = self._index.get(key)
+                node = self.position(key)
             except TypeError:
                 node = None
             if node is None:
                 raise GraphError(f"{key!r} is not a key of the graph", key)
-            nodes.append(self._aliases.get(node, node))
+            nodes.append(node)
         return nodes
 
     def require_futures(self, needed: NDArray[np.bool_]) -> None:
@@ -134,10 +135,15 @@ class Scan:
 
     def literal_objects(self) -> dict[Hashable, Any]:
         """The literals that are more than a number or a string, by key."""
-        nodes = {node: node for node in self.literals if type(self.tasks[node]) not in ATOMS}
-        if nodes:
-            nodes |= {alias: node for alias, node in self._aliases.items() if node in nodes}
-        return {self.keys[alias]: self.tasks[node] for alias, node in nodes.items()}
+        return self._by_key([n for n in self.literals if type(self.tasks[n]) not in ATOMS])
+
+    def _by_key(self, literals: list[int]) -> dict[Hashable, Any]:
+        """Their values, under their own keys and those of their aliases."""
+        names = literals
+        if literals and self._targets is not None:
+            aliases = np.isin(self._targets, literals, kind="table").nonzero()[0]
+            names, literals = aliases.tolist(), self._targets[aliases].tolist()
+        return {self.keys[a]: self.tasks[node] for a, node in zip(names, literals, strict=True)}
 
     def _make_dict(self) -> dict[Hashable, int]:
         return dict(zip(self.keys, range(len(self.keys)), strict=True))
@@ -333,20 +339,22 @@ class Scan:
 
     def _skip_aliases(self) -> None:
         """Fusion leaves an alias for every task that it renames. Each would copy a value."""
-        aliases = np.fromiter(self._aliases, np.int64)
-        target = np.arange(len(self.keys))
-        target[aliases] = list(self._aliases.values())
+        singly = _column(list(self._aliases)), _column(list(self._aliases.values()))
+        aliases, targets = map(np.concatenate, zip(singly, *self._alias_columns, strict=True))
+        self._aliases, self._alias_columns = {}, []
+        self._targets = target = np.arange(len(self.keys), dtype=np.int32)
+        target[aliases] = targets
         for _ in range(len(aliases).bit_length()):  # each round halves every chain
             further = target[target[aliases]]
             if (further == target[aliases]).all():
                 break
             target[aliases] = further
-        self._aliases = dict(zip(self._aliases, target[aliases].tolist(), strict=True))
         edges = self.edges
-        edges.inputs = target[edges.inputs]
+        edges.inputs = target[edges.inputs].astype(edges.inputs.dtype, copy=False)
         # An alias that still leads to an alias is on a cycle. Ordering reports it, if it matters.
-        looping = sorted(self._aliases.keys() & self._aliases.values())
-        if looping:
+        is_alias = np.zeros(len(target), bool)
+        is_alias[aliases] = True
+        if len(looping := np.unique(target[aliases][is_alias[target[aliases]]])):
             edges.counts[looping] = 1
             inputs = np.insert(edges.inputs, edges.bounds[looping], looping)
             self.edges = Edges.from_counts(edges.counts, inputs)
@@ -356,18 +364,15 @@ class Scan:
         edges = self.edges
         inlined = np.zeros(len(edges), bool)
         readers = edges.fan_out()
-        for node in self.literals.intersection((readers > 1).nonzero()[0].tolist()):
+        literals = _column(list(self.literals))
+        for node in literals[readers[literals] > 1].tolist():
             value = self.tasks[node]  # ``draws`` must see each task that is given a generator
             is_random = is_generator(value) or is_bare(value)
             if is_random or (readers[node] >= _POPULAR and _is_small(value)):
                 inlined[node] = True
-                self.inlined[self.keys[node]] = self.tasks[node]
-        if not self.inlined:
-            return
-        for alias, node in self._aliases.items():
-            if inlined[node]:
-                self.inlined[self.keys[alias]] = self.tasks[node]
-        self.edges = edges.keeping(~inlined[edges.inputs] | self._edges_to_keep())
+        self.inlined = self._by_key(inlined.nonzero()[0].tolist())
+        if self.inlined:
+            self.edges = edges.keeping(~inlined[edges.inputs] | self._edges_to_keep())
 
     def _edges_to_keep(self) -> NDArray[np.bool_]:
         """Even if they lead to an inlined literal. A flat call has no place to hold one."""

@@ -11,8 +11,10 @@ from tidegraph.graph.dask.blocks import Block
 from tidegraph.graph.dask.key_table import objects
 from tidegraph.graph.dask.layers.grid import Grid, varies
 from tidegraph.graph.dask.layers.nodes import Column, LayeredDict, LayeredGraph, LayeredIndex
+from tidegraph.graph.dask.layers.tables import Table
 from tidegraph.graph.dask.scan import Scan
-from tidegraph.graph.edges import Indexes
+from tidegraph.graph.edges import Edges, Indexes
+from tidegraph.graph.probing import peek
 
 
 class Irregular(Exception):
@@ -45,10 +47,18 @@ class LayeredScan(Scan):
         listed = self._read_blocks(self._table)
         self.has_collections = True
         inputs, counts, kinds = [listed.inputs], [np.diff(listed.edge_bounds)], [listed.kinds]
-        for grid in graph.grids:
-            inputs.append(self._inputs_of(grid))
-            counts.append(np.full(len(grid), len(grid.reads)))
-            kinds.append(np.full(len(grid), self._kind(grid.template.func, grid.cells.name)))
+        for grid, first in zip(graph.grids, graph.firsts, strict=False):
+            kind = np.full(
+                len(grid), self._kind(peek(grid.template, "func", None), grid.cells.name)
+            )
+            if isinstance(grid, Table):
+                edges = self._edges_of(grid, first)
+                kind[edges.counts == 0] = 0
+            else:
+                edges = Edges(np.arange(len(grid) + 1) * len(grid.reads), self._inputs_of(grid))
+            inputs.append(edges.inputs)
+            counts.append(edges.counts)
+            kinds.append(kind)
         lazy: Any = (
             Column(self.keys, [g.cells for g in graph.grids]),
             Column(self.tasks, graph.grids),
@@ -62,6 +72,16 @@ class LayeredScan(Scan):
             np.pad(listed.slot_bounds.astype(np.int32), (0, cells), "edge"),
             np.concatenate(kinds, dtype=np.int32),
         )
+
+    def _edges_of(self, table: Table, first: int) -> Edges:
+        nodes = np.concatenate([self._array(each.name, each.shape) for each in table.sources])
+        edges = Edges(table.edges.bounds, nodes[table.edges.inputs])
+        if (edges.inputs < 0).any():
+            raise Irregular(table.cells.name)
+        if table.is_alias is None or not len(aliases := table.is_alias.nonzero()[0]):
+            return edges
+        self._alias_columns.append((first + aliases, edges.inputs[aliases]))
+        return edges.keeping(~table.is_alias)
 
     def _inputs_of(self, grid: Grid) -> Indexes:
         inputs = np.empty((len(grid), len(grid.reads)), np.int64)
@@ -94,5 +114,8 @@ class LayeredScan(Scan):
         kept = super()._edges_to_keep()
         bounds = self.edges.bounds[self.graph.firsts].tolist()
         for grid, (start, end) in zip(self.graph.grids, itertools.pairwise(bounds), strict=True):
-            kept[start:end] = np.tile([not self.is_inlined(r) for r in grid.reads], len(grid))
+            if isinstance(grid, Table):
+                kept[start:end] = True
+            else:
+                kept[start:end] = np.tile([not self.is_inlined(r) for r in grid.reads], len(grid))
         return kept

@@ -1,13 +1,13 @@
 """Number the nodes of a graph that has grids.
 
 First come the *listed* tasks, which Dask has already made, then each grid's cells, and last any
-keys that are outside the graph.
+keys that are outside the graph. Here a table counts as a grid.
 """
 
 from bisect import bisect_right
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from itertools import accumulate, count
-from typing import Any, Final, Self
+from typing import TYPE_CHECKING, Any, Final, Self
 
 import numpy as np
 
@@ -15,13 +15,16 @@ from tidegraph.graph.dask.key_table import KeyTable, Objects, objects
 from tidegraph.graph.dask.layers.grid import Cells, Grid
 from tidegraph.graph.edges import Indexes, alike, taken
 
+if TYPE_CHECKING:
+    from tidegraph.graph.dask.layers.tables import Table
+
 _WHOLE: Final = frozenset({int, np.int64})
 
 
 class Column:
     """Acts as a list with an item for each node, but makes those of grids only when asked."""
 
-    def __init__(self, listed: list[Any], grids: Sequence[Cells | Grid]) -> None:
+    def __init__(self, listed: list[Any], grids: "Sequence[Cells | Grid | Table]") -> None:
         self._listed = listed
         self._grids = grids
         self._outside: list[Any] = []
@@ -61,7 +64,7 @@ class Column:
 class LayeredGraph(Mapping[Any, Any]):
     """The same mapping as Dask would have made, before its culling and low-level fusion."""
 
-    def __init__(self, listed: dict[Any, Any], grids: list[Grid]) -> None:
+    def __init__(self, listed: dict[Any, Any], grids: "list[Grid | Table]") -> None:
         self.listed = listed
         self.grids = grids
         self.firsts = list(accumulate(map(len, grids), initial=len(listed)))  # and then the end

@@ -23,6 +23,7 @@ from tidegraph.graph.dask.fusion import Fusion
 from tidegraph.graph.dask.layers.grid import Grid, is_regular
 from tidegraph.graph.dask.layers.nodes import LayeredGraph
 from tidegraph.graph.dask.layers.overlaps import overlap_tasks
+from tidegraph.graph.dask.layers.tables import Table, Tables
 
 _FEWEST_TASKS: Final = 1000  # before layers are fused
 _SMALLEST_SHARE: Final = 1 / 64  # of a graph; if less is needed, it is quicker for Dask to cull it
@@ -55,15 +56,17 @@ def layered_source(expression: Any) -> adapter.Source | None:
         fused = fuse_roots(fused, keys=keys)
     owners: list[tuple[Any, Any]] = []  # each layer, with its keys
     listed: dict[Hashable, Any] = {}
-    grids = []
+    grids: list[Grid | Table] = []
     for layer in fused.layers.values():
-        own: Any = layer
+        own: Any
         if is_regular(layer):
             grids.append(Grid(layer))
             own = grids[-1].cells
+        elif type(own := _tasks_of(layer)) is Tables and own.are_repetitive:
+            grids += own.tables
         elif isinstance(layer, Blockwise) and layer.output_blocks is None:
             return None  # it may be vast, and Dask would cull it before making its tasks
-        elif not _add_tasks(listed, own := _tasks_of(layer)):
+        elif not _add_tasks(listed, own.tasks if type(own) is Tables else own):
             return None
         owners.append((layer, own))
     graph = LayeredGraph(listed, grids)
