@@ -148,9 +148,9 @@ def test_tables_give_dasks_answers_and_loads_without_making_their_tasks(tabulate
 
 
 def test_a_late_layer_of_a_known_function_still_counts_its_literal_chunks_as_inputs():
-    weights = da.from_array(np.arange(2.0), 1)
-    x = da.random.default_rng(0).random((300, 2), chunks=1)
-    late = weights - (weights - x).cumsum(0)[::-1]
+    weights = da.from_array(np.arange(400.0), 200)
+    x = da.random.default_rng(0).random((300, 400), chunks=(1, 200))
+    late = weights - (weights - x).cumsum(0)[-20:]
     assert by_layers(graph := compiled(late))
     assert np.array_equal(Run(graph).answer[0], late.compute(scheduler="sync"))
 

@@ -5,7 +5,7 @@ compiler reads the columns, and the tasks are made only if something else asks f
 """
 
 import functools
-from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import Any, Final, NamedTuple
@@ -40,7 +40,7 @@ class Table:
     make: Callable[[Any, list[Any], Any], Any]  # Dask's task, from a key, its reads and its part
     is_alias: NDArray[np.bool_] | None = None  # by cell; the others all call one function
     listing: Indexes | None = None  # the cells that Dask has, in its order, if not just all
-    literals: dict[Hashable, Any] = field(default_factory=dict)  # Dask's nodes, which tasks read
+    literals: dict[Any, Any] = field(default_factory=dict)  # Dask's nodes, which tasks read
 
     def __len__(self) -> int:
         return len(self.cells)
