@@ -121,6 +121,18 @@ def test_an_aggregation_is_sent_once_for_all_its_cohorts():
     assert Run(compile_graph(*graph)).answer[0].tolist() == (np.arange(100) * 4 + 1.5).tolist()
 
 
+@pytest.mark.parametrize("func", ["nanmean", "argmax", "count"])
+def test_each_cohort_keeps_its_own_groups(func):
+    flox = pytest.importorskip("flox")
+    data = da.random.default_rng(0).random((2, 6, 60), chunks=(1, 3, 4))
+    labels = np.broadcast_to(np.arange(60) // 3 % 12, (60,) if func == "argmax" else (6, 60))
+    results = [
+        flox.groupby_reduce(x, labels, func=func, method="cohorts")[0] for x in (data, -data)
+    ]
+    found = Run(compile_graph(*Arguments(results, True).graph())).answer
+    assert all(map(np.array_equal, found, dask.compute(*results, scheduler="sync")))
+
+
 def test_an_xarray_result_of_one_chunk_is_not_sent_with_its_whole_graph():
     xr = pytest.importorskip("xarray")
     mean = xr.DataArray(da.arange(400.0, chunks=2), name="a").mean()

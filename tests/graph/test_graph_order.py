@@ -7,7 +7,9 @@ import pytest
 
 from tests.graph.serial_runner import columns
 from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.graph.dask.collections import Arguments
 from tidegraph.graph.edges import Edges
+from tidegraph.graph.order import repeating, streaming
 from tidegraph.graph.order.streaming import peak_held
 
 
@@ -38,6 +40,33 @@ def test_reductions_stream(outputs):
 
     # Ten times the data makes each tree of partial results two levels taller, and no more.
     assert peak(300) <= peak(30) + 30
+
+
+REPEATING = {
+    "each row by itself": lambda u, v, w: [(u - u.mean(1)[:, None]).std(1), (u * v).sum(1)],
+    "three reductions": lambda u, v, w: [(u * u).mean(), (v * v).mean(), (u * v).mean()],
+    "shared weights": lambda u, v, w: [(u * w[:1]).sum(1), (u * v).sum(1), v.max(1)],
+}
+UNREPEATING = {
+    "a second pass": lambda u, v, w: [(u - u.mean()).max(), u.min()],
+    "neighbours": lambda u, v, w: [(u[1:] - u[:-1]).sum(), u.sum()],
+}
+
+
+@pytest.mark.parametrize("name", REPEATING | UNREPEATING)
+def test_walking_one_of_each_part_holds_what_walking_all_would(monkeypatch, name):
+    fields = [da.full((4100, 2), n, chunks=1) for n in range(3)]
+    graph, found = Arguments((REPEATING | UNREPEATING)[name](*fields), True).graph(), []
+    monkeypatch.setattr(streaming, "_LONG_WALK", np.inf)
+    whole = compile_graph(*graph)
+    monkeypatch.setattr(streaming, "_LONG_WALK", 0)
+    reorder = repeating.reorder
+    monkeypatch.setattr(repeating, "reorder", lambda *x: found.append(reorder(*x)) or found[-1])
+    columns(by_parts := compile_graph(*graph))
+    assert (found[0] is not None) == (name in REPEATING)
+    assert peak_held(by_parts._edges) <= peak_held(whole._edges) + 2
+    if name == "each row by itself":
+        assert by_parts._nodes.tolist() == whole._nodes.tolist()
 
 
 def names(graph, keys):

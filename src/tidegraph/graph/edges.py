@@ -94,3 +94,18 @@ class Edges:
         result = self.of_each(nodes)
         result.inputs = number[result.inputs]
         return result, number
+
+
+def reachable(edges: Edges, roots: list[int], most: float = np.inf) -> NDArray[np.bool_]:
+    """These nodes and their ancestors. The search may stop once it has found more than ``most``."""
+    reached = np.zeros(len(edges), bool)
+    places = np.empty(len(edges), np.int64)
+    fresh: Indexes = np.array(roots, np.int64)
+    while len(fresh) and most >= 0:
+        places[fresh] = numbers = np.arange(len(fresh))
+        fresh = fresh[places[fresh] == numbers]  # once each
+        reached[fresh] = True
+        most -= len(fresh)
+        fresh = edges.of_each(fresh).inputs
+        fresh = fresh[~reached[fresh]]
+    return reached

@@ -12,14 +12,14 @@ from tidegraph.graph.compile.exchanges import BARRIER, Parties, is_exchange, pla
 from tidegraph.graph.compile.grid_stores import as_one_store, calls_of, is_constant
 from tidegraph.graph.dask import adapter
 from tidegraph.graph.dask.calls import Name, Wanted, find_calls
-from tidegraph.graph.dask.layers.chains import Chains, reachable
+from tidegraph.graph.dask.layers.chains import Chains
 from tidegraph.graph.dask.layers.layered_scan import Irregular, LayeredScan
 from tidegraph.graph.dask.layers.nodes import LayeredGraph
 from tidegraph.graph.dask.layers.selection import layered_source
 from tidegraph.graph.dask.layers.sizes import estimate_sizes
 from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.dask.transposes import inline_transposes
-from tidegraph.graph.edges import Edges, Indexes
+from tidegraph.graph.edges import Edges, Indexes, reachable
 from tidegraph.graph.order.delaying import delay
 from tidegraph.graph.order.numbering import order_tasks
 from tidegraph.graph.writes.file_writes import FileWrites

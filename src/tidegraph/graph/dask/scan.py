@@ -8,7 +8,9 @@ Everything else is converted by Dask, so that it means exactly what it means the
 """
 
 import contextlib
+import functools
 import importlib
+import re
 import sys
 from collections.abc import Hashable, Mapping
 from typing import TYPE_CHECKING, Any, Final, cast
@@ -31,6 +33,7 @@ if TYPE_CHECKING:
 _NUMBERS: Final = frozenset({int, float, bool})
 _USUAL_KEYS: Final = frozenset({str, tuple})
 _DATA: Final = frozenset({"DataNode", "ndarray"})  # kinds of node that have no keys to look up
+_OF_A_COHORT: Final = re.compile(r"groupby-cohort-|groupby_.*-partial-\d+$")
 _POPULAR: Final = 8  # readers of a literal, from which it is sent to them instead of being a task
 _INLINED_BYTES: Final = 1 << 18
 _BLOCK: Final = 4096  # nodes, whose objects should all fit in the processor's cache
@@ -271,11 +274,16 @@ class Scan:
         """Kind 0 is for nodes that call nothing."""
         numbers = self._kind_numbers
         name = initial if isinstance(initial, str) else None
+        if name and name.startswith("groupby"):  # flox has names and partials for every cohort
+            function = function.func if type(function) is functools.partial else function
+            name = name.partition("-")[0] if _OF_A_COHORT.match(name) else name
         return numbers.setdefault((id(function), name), len(numbers) + 1)
 
     def _read_other(self, node: int, key: Any, task: Any, inputs: list[int]) -> int:
         """Add the inputs of anything but a flat call, and return its kind."""
-        if type(task) in ATOMS and (type(task) in self._never_keys or task not in self._graph):
+        if (form := type(task)) is np.ndarray or (
+            form in ATOMS and (form in self._never_keys or task not in self._graph)
+        ):
             self.literals.add(node)
             return 0
         spec = sys.modules.get("dask._task_spec") or importlib.import_module("dask._task_spec")

@@ -19,6 +19,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tidegraph.graph.edges import Edges, Indexes, as_array
+from tidegraph.graph.order import repeating
 
 _FEW_READERS: Final = 8
 _HANDFUL: Final = 16  # of values, which any cluster can hold
@@ -28,6 +29,7 @@ _PLAIN_PEAK_SHARE: Final = 16
 _LONG_WALK: Final = 1 << 15  # tasks
 _CLEARLY: Final = 1.03
 _LOW_HALF: Final = 0xFFFFFFFF  # two numbers in one word sort far faster than two columns
+_HUB, _SCARCE, _EAGER = 1, 2, 4  # a task's traits
 
 Mask = NDArray[np.bool_]
 
@@ -41,18 +43,27 @@ def reorder(edges: Edges, sizes: Indexes | None, *, thorough: bool) -> Indexes |
     fan_out = edges.fan_out()
     if fan_out.max() <= 1:
         return None
-    hubs = _hubs(fan_out)
+    hubs = shared = _hubs(fan_out)
     if sizes is not None:
-        hubs |= _trifles(edges, sizes)
+        hubs = shared | _trifles(edges, sizes)
     tolerable = _HANDFUL if thorough else max(_HANDFUL, len(edges) // _PLAIN_PEAK_SHARE)
     if peak_held(edges) <= tolerable:
         return _follow_sole_inputs(edges, hubs)
-    walk = _Walk(edges, fan_out, hubs)
-    if not thorough and len(edges) > _LONG_WALK:
+    traits, is_long = _traits(edges, fan_out, hubs), len(edges) > _LONG_WALK
+    order = repeating.reorder(edges, traits, shared, _walk) if thorough and is_long else None
+    if order is not None:
+        return order
+    walk = _Walk(edges, traits)
+    if is_long and not thorough:
         simple = _follow_sole_inputs(edges, hubs)
         if _outdoes(walk, _held(edges, simple), edges, fan_out):
             return simple
     return walk.run(len(edges))
+
+
+def _walk(edges: Edges, traits: Indexes) -> tuple[Indexes, Indexes]:
+    order = (walk := _Walk(edges, traits)).run(len(edges))
+    return order, order[walk.seeds].repeat(np.diff(walk.seeds, append=len(order)))
 
 
 def peak_held(edges: Edges) -> int:
@@ -122,6 +133,8 @@ def _merges_that_would_wait(edges: Edges, fan_out: Indexes) -> list[int]:
     Running one before the other side is ready frees no bytes, and would send them to disk twice.
     """
     counts, readers, inputs = edges.counts, edges.readers(), edges.inputs
+    if counts.max() <= _FEW_READERS:
+        return []
     pieces = np.zeros(len(edges), bool)
     pieces[readers[(counts[readers] == 1) & (fan_out[inputs] > _FEW_READERS)]] = True
     whole = np.bincount(readers[pieces[inputs]], minlength=len(edges)) == counts
@@ -140,17 +153,27 @@ def _merges_that_would_wait(edges: Edges, fan_out: Indexes) -> list[int]:
     return waiting
 
 
+def _traits(edges: Edges, fan_out: Indexes, hubs: Mask) -> Indexes:
+    count, readers, inputs = len(edges), edges.readers(), edges.inputs
+    # A reader is eager if it helps to release something: it is one of the few readers of an
+    # input, or a piece of its only input. The products of an outer product are neither.
+    ordinary = edges.counts - np.bincount(readers[hubs[inputs]], minlength=count)
+    scarce = (fan_out <= _FEW_READERS) & ~hubs
+    eager = ordinary == 1
+    eager[readers[scarce[inputs]]] = True
+    eager[_merges_that_would_wait(edges, fan_out)] = False
+    return hubs * np.int8(_HUB) | scarce * np.int8(_SCARCE) | eager * np.int8(_EAGER)
+
+
 class _Walk:
     """Take tasks in post-order, but after each one finish whatever it has brought within reach."""
 
-    def __init__(self, edges: Edges, fan_out: Indexes, hubs: Mask) -> None:
+    def __init__(self, edges: Edges, traits: Indexes) -> None:
         count, readers, inputs = len(edges), edges.readers(), edges.inputs
-        # A reader is eager if it helps to release something: it is one of the few readers of an
-        # input, or a piece of its only input. The products of an outer product are neither.
-        ordinary = np.bincount(readers[~hubs[inputs]], minlength=count)
-        scarce = (fan_out <= _FEW_READERS) & ~hubs
-        eager = (ordinary == 1) | (np.bincount(readers[scarce[inputs]], minlength=count) > 0)
-        eager[_merges_that_would_wait(edges, fan_out)] = False
+        hubs, scarce, eager = (traits & trait > 0 for trait in (_HUB, _SCARCE, _EAGER))
+        may_be_far = hubs & (edges.counts > 0)
+        awaited = np.full(count, -1)
+        awaited[readers[may_be_far[inputs]]] = inputs[may_be_far[inputs]]
         kept = eager[readers]
         readers, inputs = readers[kept], inputs[kept]
         # The last reader listed runs first. Among a few, that is the side branch, which releases
@@ -164,7 +187,8 @@ class _Walk:
         self._bounds, self._inputs = as_array(edges.bounds), as_array(edges.inputs)
         self._woken_bounds, self._woken = as_array(woken.bounds), as_array(woken.inputs)
         self._scarce = scarce.tobytes()
-        self._hubs = hubs.tobytes()
+        self._hubs, self._may_be_far = hubs.tobytes(), may_be_far.tobytes()
+        self._awaited = as_array(awaited)  # one such input of each task, or -1
         self._stalled: dict[int, list[int]] = {}  # by the hub that they wait for
         self._far: dict[int, Callable[[bytearray], Any]] = {}  # gets what each hub still lacked
         self._missing = as_array(edges.counts)
@@ -172,18 +196,27 @@ class _Walk:
         self._done = bytearray(count)
         self._near: deque[int] = deque()
         self._order: list[int] = []
+        self.seeds: list[int] = []  # the places in that at which it went back to the post-order
 
     def run(self, at_least: int) -> Indexes:
         """Carry on until this many tasks are numbered, and give all that are."""
         done, near, order = self._done, self._near, self._order
-        task = 0
+        missing, awaited = self._missing, self._awaited
+        task, far = 0, -1  # a hub that has been found far since a task was last numbered
         while len(order) < at_least:
             if not near:
+                self.seeds.append(len(order))
                 self._take(task := done.index(False, task))
+                far = -1
             elif not done[reader := near.popleft()]:
+                hub = awaited[reader] if missing[reader] == 1 else -1
+                if hub >= 0 and (hub == far or (not done[hub] and self._is_far(hub))):
+                    far = hub  # which is all that it lacks, and will wake it
+                    continue
                 for step in self._detour(reader):
                     if not done[step]:
                         self._take(step)
+                far = -1
         return np.fromiter(order, np.int64, len(order))
 
     def _take(self, task: int) -> None:
@@ -217,7 +250,7 @@ class _Walk:
 
     def _lacking(self, reader: int, is_far: Callable[[int], bool]) -> tuple[list[int], bool]:
         """A task and its unnumbered ancestors, and whether they are few enough to be all there."""
-        done, bounds, hubs = self._done, self._bounds, self._hubs
+        done, bounds, hubs = self._done, self._bounds, self._may_be_far
         steps = [reader]
         for task in steps:
             start, end = bounds[task], bounds[task + 1]

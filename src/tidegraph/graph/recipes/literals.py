@@ -9,15 +9,14 @@ import enum
 import functools
 import marshal
 import pickle
-import sys
 import types
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from operator import is_
 from typing import Any, Final, NamedTuple
 
 from xxhash import xxh3_128
 
-from tidegraph.graph.recipes import blobs, draws, entangled, known_code
+from tidegraph.graph.recipes import blobs, cohorts, draws, entangled, known_code
 from tidegraph.graph.recipes import instructions as op
 from tidegraph.graph.recipes.interpreter import has_state, load_copy, load_shared
 from tidegraph.values import nans, randomness, sharing
@@ -65,6 +64,7 @@ class LiteralPool:
         self._sizes: dict[int, int] = {}  # of what is too large for a page, by id
         self._grouped: set[int] = set()
         self._groups: dict[tuple[int, ...], int] = {}  # references, by their members' ids
+        self._models: dict[Hashable, Any] = {}  # of flox's partials
         self._allowance = entangled.Allowance()
         self.users = draws.Users()
         self.generators: dict[int, list[Any]] = {}  # the random ones in a literal, by its id
@@ -280,6 +280,8 @@ class LiteralPool:
 
     def _encode(self, value: object, refused: frozenset[int] = frozenset()) -> bytes | Parts:
         self._met[id(value)] = value
+        if cohorts.is_floxs(value) and (variant := self._variant(value)):
+            return pickle.dumps(variant, 5)
         self._encoding.append([])
         encoded = encode(
             value, None, _Pickler, (self, value, isinstance(value, _DEFINITIONS), refused)
@@ -289,6 +291,17 @@ class LiteralPool:
         if len(encoded) > _PAGED_BYTES and not is_plain(value):  # an array is never repeated
             self._sizes[id(value)] = len(encoded)
         return encoded
+
+    def _variant(self, function: Any) -> cohorts.Variant | None:
+        name, common, own = cohorts.take_apart(function)
+        if (model := self._models.get(name)) is None:
+            model = self._models[name] = functools.partial(function.func, **common)
+            for cohort in own:
+                self.code.meet(function.keywords[cohort])
+        if model is function:
+            return None
+        reference = self.share(model)
+        return None if id(model) in self.generators else cohorts.Variant(reference, own)
 
     def _put(self, encoded: bytes | Parts) -> int:
         data = bytes(encoded)
@@ -344,7 +357,7 @@ class _Pickler(ValuePickler):
         self._refused = refused  # generators, by id
         self._pool = pool
         self._root = root
-        self._is_floxs = _is_floxs(root)
+        self._is_floxs = cohorts.is_floxs(root)
         # Functions and classes that are pickled by value may refer to each other in cycles, and
         # have their globals in common only within one pickle.
         self._whole = whole
@@ -371,10 +384,8 @@ class _Pickler(ValuePickler):
             return load_shared, (self._pool.share(obj.array),)
         elif isinstance(obj, enum.Enum) and type(obj).__reduce_ex__ is enum.Enum.__reduce_ex__:
             return type(obj), (obj._value_,)  # some Pythons use ``getattr``, which is unknown code
-        elif self._is_floxs and _is_aggregation(obj):
+        elif self._is_floxs and cohorts.is_aggregation(obj):
             return load_shared, (self._pool.share(obj),)
-        elif self._is_floxs and _is_cohort(obj):  # pandas' own pickle would take a second pass
-            return type(obj), (obj.to_numpy(copy=True),)
         elif randomness.is_generator(obj):
             self._pool.meet(obj)
             if id(obj) in self._refused:
@@ -392,21 +403,6 @@ def _empty(value: Any) -> list[Any] | None:
 def _placed(value: Any, expression: list[Any]) -> list[Any]:
     place = literal_place(value)
     return expression if place is None else [op.PLACED, place, expression]
-
-
-def _is_aggregation(value: Any) -> bool:
-    return type(value).__name__ == "Aggregation" and type(value).__module__ == "flox.aggregations"
-
-
-def _is_cohort(value: Any) -> bool:
-    is_index = type(value) is sys.modules["pandas"].Index
-    return is_index and value.name is None and is_plain(value.values) and value.dtype.kind == "i"
-
-
-def _is_floxs(function: Any) -> bool:
-    """It makes three partials for each cohort, whose pickles would be mostly one aggregation."""
-    is_partial = type(function) is functools.partial
-    return is_partial and str(getattr(function.func, "__module__", "")).startswith("flox.")
 
 
 def _is_large(value: Any) -> bool:

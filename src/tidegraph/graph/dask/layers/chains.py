@@ -205,16 +205,3 @@ def _examples(scan: Scan) -> list[Any]:
 def _is_getter(task: Any) -> bool:
     function = task[0] if type(task) is tuple else peek(task, "func", None)
     return any(function is getter for getter in GETTERS)
-
-
-def reachable(edges: Edges, roots: list[int]) -> NDArray[np.bool_]:
-    reached = np.zeros(len(edges), bool)
-    places = np.empty(len(edges), np.int64)
-    fresh: Indexes = np.array(roots, np.int64)
-    while len(fresh):
-        places[fresh] = numbers = np.arange(len(fresh))
-        fresh = fresh[places[fresh] == numbers]  # once each
-        reached[fresh] = True
-        fresh = edges.of_each(fresh).inputs
-        fresh = fresh[~reached[fresh]]
-    return reached

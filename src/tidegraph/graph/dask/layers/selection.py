@@ -27,6 +27,7 @@ from tidegraph.graph.dask.layers.tables import Table, Tables
 
 _FEWEST_TASKS: Final = 1000  # before layers are fused
 _SMALLEST_SHARE: Final = 1 / 64  # of a graph; if less is needed, it is quicker for Dask to cull it
+_TASK_COST: Final = 8  # nodes that we read while a table's task is made, for Dask to cull
 _INDEXES: Final = ("shuffle-taker-", "shuffle-sorter-")
 
 
@@ -70,7 +71,9 @@ def layered_source(expression: Any) -> adapter.Source | None:
             return None
         owners.append((layer, own))
     graph = LayeredGraph(listed, grids)
-    if not _has_usual_keys(graph) or not _needs_at_least(graph, keys, len(graph) * _SMALLEST_SHARE):
+    unmade = _TASK_COST * sum(len(grid) for grid in grids if type(grid) is Table)
+    enough = (len(graph) - unmade) * _SMALLEST_SHARE
+    if not _has_usual_keys(graph) or not _needs_at_least(graph, keys, enough):
         return None
     marks: dict[str, dict[Hashable, Any]] = {}
     for layer, own in owners:
