@@ -37,8 +37,14 @@ def inline_transposes(graph: Mapping[Any, Any], scan: Scan) -> dict[Hashable, di
         return {}
     is_likely = np.array(likely)[scan.kinds]
     inlined: dict[int, dict[Any, Any]] = defaultdict(dict)
-    pairs = np.stack((edges.inputs, edges.readers()), 1)[is_likely[edges.inputs]]
-    for source, reader in pairs.tolist():
+    # Only a reader of one of the view's own inputs matters, or of a literal that was inlined.
+    views, readers = (x[is_likely[edges.inputs]] for x in (edges.inputs, edges.readers()))
+    viewed = edges.of_each(views)
+    pairs = readers[viewed.readers()] << 32 | viewed.inputs
+    is_shared = np.isin(pairs, edges.readers() << 32 | edges.inputs)
+    suspect = viewed.counts == 0
+    suspect[viewed.readers()[is_shared | (scan.kinds[viewed.inputs] == 0)]] = True
+    for source, reader in zip(views[suspect].tolist(), readers[suspect].tolist(), strict=True):
         view, task = task_at(source), task_at(reader)
         if isinstance(task, Task) and _transposes(view) and view.dependencies & task.dependencies:
             names = [key for key in task.dependencies if scan.position(key) == source]

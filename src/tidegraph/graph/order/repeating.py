@@ -68,13 +68,13 @@ def _tops(edges: Edges) -> Mask | None:
     lowest = np.arange(count + 1)
     np.minimum.at(lowest, finder, np.arange(count))
     is_large = np.arange(count) - _ends(lowest)[:count] >= _BRANCH
-    tops, fresh = np.zeros(count, bool), is_large
+    tops = np.zeros(count, bool)
     for _ in range(_BRANCH):
-        fresh = readers[fresh[edges.inputs]]
-        if tops[fresh].all():
+        above = readers[(is_large | tops)[edges.inputs]]
+        if tops[above].all():
             return tops
-        tops[fresh] = True
-        if np.count_nonzero(fresh := tops) > count * _ASIDE:
+        tops[above] = True
+        if np.count_nonzero(tops) > count * _ASIDE:
             break
     return None
 

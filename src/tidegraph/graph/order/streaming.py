@@ -162,7 +162,7 @@ def _traits(edges: Edges, fan_out: Indexes, hubs: Mask) -> Indexes:
     eager = ordinary == 1
     eager[readers[scarce[inputs]]] = True
     eager[_merges_that_would_wait(edges, fan_out)] = False
-    return hubs * np.int8(_HUB) | scarce * np.int8(_SCARCE) | eager * np.int8(_EAGER)
+    return np.asarray(hubs * np.int8(_HUB) | scarce * np.int8(_SCARCE) | eager * np.int8(_EAGER))
 
 
 class _Walk:

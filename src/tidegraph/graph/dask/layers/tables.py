@@ -5,7 +5,7 @@ compiler reads the columns, and the tasks are made only if something else asks f
 """
 
 import functools
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import Any, Final, NamedTuple
@@ -20,6 +20,11 @@ from tidegraph.graph.dask.layers.nodes import Column
 from tidegraph.graph.edges import Edges, Indexes
 
 _FEWEST_ALIKE: Final = 4  # cells for each form, or else the tasks are quicker to compile singly
+
+
+def crossed(columns: Iterable[Any], shape: Sequence[int]) -> Indexes:
+    """The cell at each combination of these coordinates, one from each axis."""
+    return np.asarray(np.ravel_multi_index(np.ix_(*columns), shape)).ravel()
 
 
 class Form(NamedTuple):

@@ -23,8 +23,8 @@ from dask.highlevelgraph import HighLevelGraph
 from dask.tokenize import tokenize
 
 from tidegraph.graph.dask.layers.grid import Cells
-from tidegraph.graph.dask.layers.tables import Table, Tables
-from tidegraph.graph.edges import Edges, Indexes
+from tidegraph.graph.dask.layers.tables import Table, Tables, crossed
+from tidegraph.graph.edges import Edges
 
 Chunks = tuple[tuple[int, ...], ...]
 
@@ -51,14 +51,10 @@ def _whole(chunks: int, part: Any) -> _Along:
     return _Along(np.arange(chunks), np.zeros(chunks, np.int64), [part])
 
 
-def _crossed(columns: Iterable[Any], shape: Sequence[int]) -> Indexes:
-    return np.asarray(np.ravel_multi_index(np.ix_(*columns), shape)).ravel()
-
-
 def _table(cells: Cells, source: Cells, axes: Sequence[_Along], make: Any) -> Table:
     """Each cell reads one chunk, and is made from a part for each axis."""
-    olds = _crossed((axis.olds for axis in axes), source.shape)
-    forms = _crossed((axis.variants for axis in axes), [len(axis.parts) for axis in axes])
+    olds = crossed((axis.olds for axis in axes), source.shape)
+    forms = crossed((axis.variants for axis in axes), [len(axis.parts) for axis in axes])
     parts = list(product(*(axis.parts for axis in axes)))
     return Table(cells, [source], Edges(np.arange(len(olds) + 1), olds), forms, parts, make)
 
@@ -150,7 +146,7 @@ def reduced(
 
     make = functools.partial(_combine, func, sorted(split_every)[:0:-1])
     table = _table(_cells(sample.name, chunks), _cells(x.name, x.chunks), axes, make)
-    offsets = [_crossed(map(range, counts), x.numblocks) for counts in table.parts]
+    offsets = [crossed(map(range, counts), x.numblocks) for counts in table.parts]
     blocks = Edges.from_counts(np.array(list(map(len, offsets))), np.concatenate(offsets))
     firsts, table.edges = table.edges.inputs, blocks.of_each(table.forms)
     table.edges.inputs += firsts.repeat(table.edges.counts)
