@@ -28,11 +28,6 @@ def _load(reference: int, cohorts: dict[str, tuple[list[int], str]]) -> Any:
     return functools.partial(model, **indexes)
 
 
-def is_floxs(function: Any) -> bool:
-    is_partial = type(function) is functools.partial and not function.args
-    return is_partial and str(getattr(function.func, "__module__", "")).startswith("flox.")
-
-
 def is_aggregation(value: Any) -> bool:
     return type(value).__name__ == "Aggregation" and type(value).__module__ == "flox.aggregations"
 

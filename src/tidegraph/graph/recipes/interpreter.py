@@ -361,6 +361,11 @@ def has_state(function: types.FunctionType) -> bool:
     return bool(function.__closure__) or not ATOMS.issuperset(map(type, defaults))
 
 
+def is_floxs(function: Any) -> bool:
+    is_partial = type(function) is functools.partial and not function.args
+    return is_partial and str(getattr(function.func, "__module__", "")).startswith("flox.")
+
+
 def _selects(function: Any) -> bool:
     chunks = sys.modules.get("dask.array.chunk")
     return function is operator.getitem or function is getattr(chunks, "getitem", None)
@@ -383,6 +388,8 @@ def _is_constant(value: Any, closures: bool) -> bool:
         return all(_is_constant(item, closures) for item in value)
     if kind is types.BuiltinFunctionType:  # which includes bound methods, such as ``[].pop``
         return value.__self__ is None or isinstance(value.__self__, types.ModuleType | type)
+    if closures and is_floxs(value):  # whose aggregation is state of its own
+        return True
     if kind is functools.partial:
         return _is_constant((value.func, value.args, *value.keywords.values()), closures)
     if kind is slice:

@@ -18,7 +18,7 @@ from xxhash import xxh3_128
 
 from tidegraph.graph.recipes import blobs, cohorts, draws, entangled, known_code
 from tidegraph.graph.recipes import instructions as op
-from tidegraph.graph.recipes.interpreter import has_state, load_copy, load_shared
+from tidegraph.graph.recipes.interpreter import has_state, is_floxs, load_copy, load_shared
 from tidegraph.values import nans, randomness, sharing
 from tidegraph.values.arrays import is_plain
 from tidegraph.values.codec import SCALARS, Parts, SuppliedPickler, ValuePickler, Verbatim, encode
@@ -280,7 +280,7 @@ class LiteralPool:
 
     def _encode(self, value: object, refused: frozenset[int] = frozenset()) -> bytes | Parts:
         self._met[id(value)] = value
-        if cohorts.is_floxs(value) and (variant := self._variant(value)):
+        if is_floxs(value) and (variant := self._variant(value)):
             return pickle.dumps(variant, 5)
         self._encoding.append([])
         encoded = encode(
@@ -357,7 +357,7 @@ class _Pickler(ValuePickler):
         self._refused = refused  # generators, by id
         self._pool = pool
         self._root = root
-        self._is_floxs = cohorts.is_floxs(root)
+        self._is_floxs = is_floxs(root)
         # Functions and classes that are pickled by value may refer to each other in cycles, and
         # have their globals in common only within one pickle.
         self._whole = whole

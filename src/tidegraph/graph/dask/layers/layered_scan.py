@@ -9,8 +9,9 @@ from numpy.typing import NDArray
 
 from tidegraph.graph.dask.blocks import Block
 from tidegraph.graph.dask.key_table import objects
+from tidegraph.graph.dask.layers.column import Column
 from tidegraph.graph.dask.layers.grid import Grid, varies
-from tidegraph.graph.dask.layers.nodes import Column, LayeredDict, LayeredGraph, LayeredIndex
+from tidegraph.graph.dask.layers.nodes import LayeredDict, LayeredGraph, LayeredIndex
 from tidegraph.graph.dask.layers.tables import Table
 from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.edges import Edges, Indexes

@@ -4,67 +4,24 @@ First come the *listed* tasks, which Dask has already made, then each grid's cel
 keys that are outside the graph. Here a table counts as a grid.
 """
 
-from bisect import bisect_right
-from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Hashable, Iterator, Mapping
 from itertools import accumulate, count
-from typing import TYPE_CHECKING, Any, Final, Self
+from typing import Any, Final
 
 import numpy as np
 
-from tidegraph.graph.dask.key_table import KeyTable, Objects, objects
-from tidegraph.graph.dask.layers.grid import Cells, Grid
-from tidegraph.graph.edges import Indexes, alike, taken
-
-if TYPE_CHECKING:
-    from tidegraph.graph.dask.layers.tables import Table
+from tidegraph.graph.dask.key_table import KeyTable, Objects
+from tidegraph.graph.dask.layers.grid import Grid
+from tidegraph.graph.dask.layers.tables import Table
+from tidegraph.graph.edges import Indexes, alike
 
 _WHOLE: Final = frozenset({int, np.int64})
-
-
-class Column:
-    """Acts as a list with an item for each node, but makes those of grids only when asked."""
-
-    def __init__(self, listed: list[Any], grids: "Sequence[Cells | Grid | Table]") -> None:
-        self._listed = listed
-        self._grids = grids
-        self._outside: list[Any] = []
-        self._firsts = list(accumulate(map(len, grids), initial=len(listed)))
-
-    def __len__(self) -> int:
-        return self._firsts[-1] + len(self._outside)
-
-    def __getitem__(self, node: int) -> Any:
-        if node < self._firsts[0]:
-            return self._listed[node]
-        if node >= self._firsts[-1]:
-            return self._outside[node - self._firsts[-1]]
-        grid = bisect_right(self._firsts, node) - 1
-        return self._grids[grid][int(node) - self._firsts[grid]]
-
-    def take(self, nodes: Indexes) -> Iterable[Any]:
-        parts, firsts = [self._listed, *self._grids, self._outside], [0, *self._firsts]
-        numbers, items = np.searchsorted(self._firsts, nodes, "right"), np.empty(len(nodes), object)
-        if not numbers.any():
-            return taken(self._listed, nodes)
-        for places in alike(np.arange(len(nodes)), numbers):
-            part = numbers.item(places[0])
-            items[places] = objects(taken(parts[part], nodes[places] - firsts[part]), len(places))
-        return iter(items.tolist())
-
-    def __setitem__(self, node: int, item: Any) -> None:
-        """Only for a key that is outside the graph."""
-        assert node >= self._firsts[-1]
-        self._outside[node - self._firsts[-1]] = item
-
-    def __iadd__(self, outside: Iterable[Any]) -> Self:
-        self._outside += outside
-        return self
 
 
 class LayeredGraph(Mapping[Any, Any]):
     """The same mapping as Dask would have made, before its culling and low-level fusion."""
 
-    def __init__(self, listed: dict[Any, Any], grids: "list[Grid | Table]") -> None:
+    def __init__(self, listed: dict[Any, Any], grids: list[Grid | Table]) -> None:
         self.listed = listed
         self.grids = grids
         self.firsts = list(accumulate(map(len, grids), initial=len(listed)))  # and then the end

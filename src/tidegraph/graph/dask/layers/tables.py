@@ -15,8 +15,8 @@ from dask._task_spec import Alias, Task, convert_legacy_task
 from numpy.typing import NDArray
 
 from tidegraph.graph.collector import collector_paused
+from tidegraph.graph.dask.layers.column import Column
 from tidegraph.graph.dask.layers.grid import Axis, Cells
-from tidegraph.graph.dask.layers.nodes import Column
 from tidegraph.graph.edges import Edges, Indexes
 
 _FEWEST_ALIKE: Final = 4  # cells for each form, or else the tasks are quicker to compile singly
