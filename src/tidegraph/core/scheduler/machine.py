@@ -50,10 +50,9 @@ class SchedulerCore(Cluster):
         if now > self.tick_at + self.tick_seconds:
             self.last_before_stall = self.last_assignment
             self.excusing_until = now + self.tick_seconds
-            stimuli = list(stimuli)
-            if io.Restarted not in map(type, stimuli):
-                lifecycle.excuse_stall(self, now - self.tick_at)
         self._record(stimuli)
+        if now > self.tick_at + self.tick_seconds:  # never after a restart, which sets the tick
+            lifecycle.excuse_stall(self, now - self.tick_at)
         self._act()
         return self._flush()
 
