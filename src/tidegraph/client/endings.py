@@ -85,6 +85,8 @@ def explain(
             return JobCancelled(f"job {job} was cancelled from elsewhere")
         case Ending.SOURCE_LOST:
             return GraphLost(f"the persisted data behind {key!r} has failed or been freed")
+        case Ending.NAME_TAKEN:
+            return KeyError("another dataset has taken that name meanwhile")
         case Ending.UNKNOWN:
             return GraphLost(f"there is no job {job}")
 

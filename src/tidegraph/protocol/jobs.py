@@ -35,6 +35,15 @@ class Exchange(Record):
     parts: list[int]  # of each merge, in task order
 
 
+class Publication(Record):
+    """Makes a detached job stand for a dataset. See ``core.scheduler.safety.publishing``."""
+
+    name: str
+    outputs: dict[int, list[int]]  # that it keeps, by persisted graph
+    readers: dict[str, int] = {}  # the scheduler's driver fills in each one's ``Principal.serial``
+    replaces: bool = False  # any of its user's that has the name
+
+
 class Submit(Record):
     graph: int  # ``graph_id(client, job)``, with ``job`` growing
     tasks: int
@@ -59,6 +68,7 @@ class Submit(Record):
     in_order: bool = False  # its tasks' order shows priorities, so roots start lowest first
     tentative: bool = False  # nothing is assigned before a ``Start``
     awaited: bool = False  # with ``persist``: nothing need read it before it is complete
+    publication: Publication | None = None
 
 
 class Structure(Record):
@@ -151,6 +161,7 @@ class Ending(enum.IntEnum):
     UNFETCHABLE = 16  # the workers that suit ``task``, such as ``amount``, cannot take its inputs
     RESULTS_DAMAGED = 17  # an earlier release saved them, so they cannot be made again
     OTHER_LIBRARIES = 18  # only workers with those are left, and ``task`` may not be repeated
+    NAME_TAKEN = 30  # by another of its user's datasets
 
 
 class GraphFailed(Record):

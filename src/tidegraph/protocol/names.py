@@ -106,5 +106,9 @@ def fencing_token(origin: int, assignment: int) -> int:
     return origin << 48 | assignment
 
 
+LONGEST_DATASET_NAME: Final = 200
+MOST_READERS: Final = 1000
+
+
 class Record(msgspec.Struct, array_like=True, tag=True, gc=False):
     """Base of everything sent or logged. Nobody changes a record after building it."""

@@ -75,6 +75,19 @@ class RunView(msgspec.Struct):
     seconds: float
 
 
+class DatasetView(msgspec.Struct):
+    name: str
+    user: str
+    readers: list[str]
+    graph: int  # the detached job that stands for it
+    size: int  # of its persisted chunks
+    is_lost: bool
+
+    @property
+    def users(self) -> list[str]:
+        return [self.user, *self.readers]
+
+
 class ClusterView(msgspec.Struct):
     now: float
     workers: list[WorkerView]
@@ -84,6 +97,7 @@ class ClusterView(msgspec.Struct):
     counters: dict[str, int]
     dormant_graphs: int = 0  # not among ``graphs``: only their recipes are kept, for later ones
     running: list[RunView] = []  # the oldest first
+    datasets: list[DatasetView] = []
 
 
 class TaskView(msgspec.Struct, tag=True):

@@ -14,11 +14,20 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.model.tasks import DONE, TASK_TABLE
 from tidegraph.core.scheduler.policy import cuts, resources, stretches
+from tidegraph.core.scheduler.safety import publishing
 from tidegraph.protocol.control import Release, Replicate, Running, SchedulerMessage, Status
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import NO_WORKER, client_of
 from tidegraph.protocol.resources import fit_to_show
-from tidegraph.protocol.views import ClusterView, GraphView, RunView, TaskView, UserView, WorkerView
+from tidegraph.protocol.views import (
+    ClusterView,
+    DatasetView,
+    GraphView,
+    RunView,
+    TaskView,
+    UserView,
+    WorkerView,
+)
 
 _INPUTS_EXAMINED: Final = 10_000
 _INPUTS_SHOWN: Final = 5
@@ -70,7 +79,21 @@ def status(s: Cluster) -> ClusterView:
         counters,
         len(s.graphs) - len(shown),
         running,
+        datasets(s),
     )
+
+
+def datasets(s: Cluster) -> list[DatasetView]:
+    return [
+        DatasetView(name, user, list(x.readers), x.graph, x.size, x.graph not in s.graphs)
+        for (user, name), x in publishing.listed(s).items()
+    ]
+
+
+def borrows(s: Cluster, graph: int) -> bool:
+    """Whether it reads another user's dataset."""
+    g = s.graphs.get(graph)
+    return g is not None and any(x.user is not g.user for x in g.lending.sources.values())
 
 
 def progress(s: Cluster, graph: int) -> GraphView | None:

@@ -183,6 +183,8 @@ def _audit_claims(g: Graph) -> None:
     ties = [importer.lending for importer in lending.importers.values()]
     claimed = [tie.imports[task] for tie in ties for task in tie.claiming]
     claims = Counter([output for source, output in claimed if source is g])
+    for dataset in filter(None, (x.submit.publication for x in lending.importers.values())):
+        claims.update(dataset.outputs[g.id])
     check(claims == Counter(lending.claims), "claims on outputs:", lending.claims, claims)
     check(
         lending.retired or lending.released <= lending.unwanted,

@@ -26,6 +26,11 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
     lossy = world.lossy or losses > 0
     failures = job.raised[task] + job.overran[task]
     history = scheduler.witness.histories[job.graph]
+    if failure.ending is Ending.SOURCE_LOST and plan.publishes:
+        sources = [world.jobs[source.name] for source in plan.publishes]
+        return any(x.removed and (x.failure is not None or job.orphan) for x in sources)
+    if failure.ending is Ending.SOURCE_LOST and plan.lender and job.orphan:
+        return True
     if history.secure and not (job.cancelled or job.spool_failed):
         return False
     match failure.ending:

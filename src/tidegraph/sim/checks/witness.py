@@ -125,6 +125,7 @@ class History:
         plan, known = self.job.plan, {} if known is None else known
         wanted: set[int] = set()
         for other in self.importers:
+            wanted.update(other.keeps(plan))
             imports = other.job.plan.imports
             tasks = imports if again and not other.job.removed else other.awaited_imports(known)
             wanted.update(imports[task][1] for task in tasks if imports[task][0] is plan)
@@ -144,9 +145,16 @@ class History:
         is_output = task in self.job.plan.outputs
         return task not in self.fingerprints if is_output else self.unread[task] > 0
 
+    def keeps(self, source: Plan) -> list[int]:
+        """As a dataset."""
+        job = self.job
+        return [] if job.removed or job.leaving else job.plan.publishes.get(source, [])
+
     def awaits_import(self, source: Plan, output: int) -> bool:
         imports = self.job.plan.imports
-        return any(imports[task] == (source, output) for task in self.awaited_imports({}))
+        return output in self.keeps(source) or any(
+            imports[task] == (source, output) for task in self.awaited_imports({})
+        )
 
     def awaited_imports(self, known: dict[int, set[int]]) -> set[int]:
         """``known`` has the answers so far, or a chain of closed graphs would take for ever."""

@@ -1,6 +1,7 @@
 """One client's session, keeping to ``protocol.jobs``."""
 
 from array import array
+from collections.abc import Callable
 from itertools import chain
 from typing import Any, Final
 
@@ -15,7 +16,7 @@ from tidegraph.protocol.scheduler_io import (
 from tidegraph.sim.checks.oracle import Oracle
 from tidegraph.sim.model.network import Network
 from tidegraph.sim.model.nodes import ClientNode, Hangup, SchedulerNode
-from tidegraph.sim.model.plans import Datum, Job, Plan
+from tidegraph.sim.model.plans import READER, Datum, Job, Plan
 from tidegraph.sim.model.timeline import check
 
 _DIRECT_PATIENCE, _RELAY_PATIENCE = 4.0, 10.0
@@ -45,6 +46,7 @@ class Client(ClientNode):
         self._network = network
         self._oracle = oracle
         self.subscriptions: dict[int, Subscription] = {}
+        self.sequels: dict[Plan, Callable[[], None]] = {}  # for when it is persisted or published
         scheduler.clients[self.id] = self
         caps = self.world.conditions.slot_cap, self.world.conditions.memory_cap
         scheduler.post(ClientJoined(self.id, user, weight, *caps))
@@ -68,6 +70,7 @@ class Client(ClientNode):
                 [output for other, output in plan.imports.values() if other is source],
             )
             for source in plan.sources()
+            if not plan.publishes
         ]
         submit = jobs.Submit(
             job.graph,
@@ -90,6 +93,8 @@ class Client(ClientNode):
             ],
             tentative=tentative,
         )
+        if kept := {self.world.jobs[x.name].graph: tasks for x, tasks in plan.publishes.items()}:
+            submit.publication = jobs.Publication(plan.name, kept, {READER: 0})
         job.tentative = subscription.tentative = tentative
         self.up.send([submit])
         if plan.is_small:
@@ -208,6 +213,7 @@ class Client(ClientNode):
         job = subscription.job
         if job.plan.persist:
             job.outcome = "persisted"
+            self._go_on(job)
             return
         if outputs.request != subscription.request:
             return
@@ -230,6 +236,10 @@ class Client(ClientNode):
             self._fetch(subscription, outputs, holder, names, relay=False)
         if not wanted:
             self._gathered(subscription, outputs)
+
+    def _go_on(self, job: Job) -> None:
+        if sequel := self.sequels.pop(job.plan, None):
+            sequel()
 
     def _read_shelf(self, subscription: Subscription, name: int) -> None:
         job, g = subscription.job, self.scheduler.core.graphs.get(subscription.job.graph)
@@ -272,6 +282,9 @@ class Client(ClientNode):
         ]
         self._oracle.check_run(job, job.answer, final=True)
         job.outcome = "answered"
+        if job.plan.publishes:  # which lasts until it expires
+            self._conclude(job, job.outcome)
+            self._go_on(job)
         self.close(job)
 
     def _try_again(self, subscription: Subscription, outputs: jobs.Outputs) -> None:

@@ -193,7 +193,8 @@ class Scheduler(JudgedScheduler):
                     sender = self.clients[client]
                     self.shares.note_submission(self.jobs[graph], sender.user, sender.weight)
                 self._graphs[graph] = self.core.graphs[graph]
-                sources = self.jobs[graph].plan.sources()
+                plan = self.jobs[graph].plan
+                sources = [*plan.sources(), *filter(None, [plan.lender])]
                 self.jobs[graph].orphan = any(self.world.jobs[s.name].removed for s in sources)
             case io.FromClient(_, [jobs.Close(graph)]):
                 self.jobs[graph].closed = True

@@ -4,6 +4,7 @@ Each run turns on a random few of the features, rather than a little of all of t
 everything in it mostly fails its graphs early, and reaches nothing deep.
 """
 
+from functools import partial
 from math import exp, log
 from random import Random
 from typing import Final
@@ -12,7 +13,7 @@ from tidegraph.protocol.names import NONE_SIZE
 from tidegraph.protocol.scheduler_io import SchedulerSettings
 from tidegraph.sim.cluster.client import Client
 from tidegraph.sim.cluster.world import World
-from tidegraph.sim.generate import exchanges, shapes
+from tidegraph.sim.generate import datasets, exchanges, shapes
 from tidegraph.sim.model.environment import Conditions
 from tidegraph.sim.model.nodes import Machine
 from tidegraph.sim.model.plans import Job, Plan
@@ -310,7 +311,10 @@ class Workload:
                 last = max(last, attach)
             last = max(last, time + upload)
             time += rng.choice((0.0, 0.3, 1.5)) * span * rng.random()
+        sharing = Random(hash(rng.getstate()[1]))
         for plan in self.plans:
+            if plan.persist and sharing.random() < 0.3:
+                shared.sequels[plan] = partial(datasets.publish, world, sharing, shared, plan, time)
             if plan.persist and rng.random() < 0.3:
                 last = max(last, time)
                 world.outside.after(time, self._free, world, shared, plan)

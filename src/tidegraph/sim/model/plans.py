@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
+from typing import Final
 from zlib import crc32
 
 import numpy as np
@@ -36,6 +37,8 @@ class Plan:
     appetite: dict[int, int] = field(default_factory=dict)  # bytes used while it runs
     leaks: dict[int, int] = field(default_factory=dict)  # bytes left behind in its executor
     imports: "dict[int, tuple[Plan, int]]" = field(default_factory=dict)
+    publishes: "dict[Plan, list[int]]" = field(default_factory=dict)  # outputs, by source
+    lender: "Plan | None" = None  # the dataset, of another user, that its imports are from
     exchanges: dict[int, dict[int, int]] = field(default_factory=dict)  # each merge's part
     skew: int = 1  # how many times larger than the others the pieces of every third part are
     retries: int = 0
@@ -87,7 +90,7 @@ class Plan:
         )
 
     def sources(self) -> "list[Plan]":
-        return list(dict.fromkeys(source for source, _ in self.imports.values()))
+        return list(dict.fromkeys([*(x for x, _ in self.imports.values()), *self.publishes]))
 
     def is_random(self) -> bool:
         return bool(self.random) or any(source.is_random() for source in self.sources())
@@ -95,6 +98,10 @@ class Plan:
     def content(self, task: int, choice: int, inputs: Iterable[int]) -> int:
         """What a task computes from its inputs that are not None. Integers hash alike anywhere."""
         return hash((self.salt, task, choice, *inputs))
+
+
+READER: Final = "reader"
+"""The user to whom every dataset is lent."""
 
 
 class Datum:

@@ -25,6 +25,15 @@ class Detached:
     failure: GraphFailed | None
 
 
+@dataclass
+class Dataset:
+    """See ``safety.publishing``."""
+
+    graph: int
+    readers: dict[str, int]
+    size: int
+
+
 class Cluster:
     # The simulator substitutes a subclass that counts each move.
     state_column = StateColumn
@@ -65,6 +74,7 @@ class Cluster:
         self.clients: dict[int, Client] = {}
         self.graphs: dict[int, Graph] = {}
         self.detached: dict[int, Detached] = {}
+        self.datasets: dict[tuple[str, str], Dataset] = {}  # by user and name
         self.footprint = 0
 
         # Graphs that safety has something left to do for, by what that is.

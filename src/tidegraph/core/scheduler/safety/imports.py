@@ -71,6 +71,8 @@ def on_source_removed(s: Cluster, g: Graph, source: Graph) -> None:
             s.fail(g, Ending.SOURCE_LOST, call)
     elif lost:
         s.fail(g, Ending.SOURCE_LOST, lost[0])
+    elif g.submit.publication:
+        s.fail(g, Ending.SOURCE_LOST)
 
 
 def claim(g: Graph, tasks: Iterable[int]) -> None:
@@ -86,13 +88,16 @@ def unclaim(s: Cluster, g: Graph, tasks: Iterable[int]) -> None:
     for task in tasks:
         if task in g.lending.claiming:
             g.lending.claiming.remove(task)
-            source, output = g.lending.imports[task]
-            source.lending.claims[output] -= 1
-            if source.id in s.graphs:
-                release_unclaimed(s, source, [output])
-                if source.closed and source.running and source.state[output] < DONE:
-                    source.repairs.pruning = True
-                    s.schedule_review(source, output)
+            end_claim(s, *g.lending.imports[task])
+
+
+def end_claim(s: Cluster, source: Graph, output: int) -> None:
+    source.lending.claims[output] -= 1
+    if source.id in s.graphs:
+        release_unclaimed(s, source, [output])
+        if source.closed and source.running and source.state[output] < DONE:
+            source.repairs.pruning = True
+            s.schedule_review(source, output)
 
 
 def on_finished(s: Cluster, g: Graph, tasks: list[int]) -> None:

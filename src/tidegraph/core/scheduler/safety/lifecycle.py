@@ -17,6 +17,7 @@ from tidegraph.core.scheduler.safety import (
     ingest,
     keeping,
     pruning,
+    publishing,
     repair,
     shelving,
 )
@@ -105,11 +106,14 @@ def on_submit(s: Cluster, client: Client, submit: Submit) -> None:
     g.submitted_at, g.installed = s.now, client.environment
     g.copies.doubled = submit.persist and bool(s.settings.checkpoint_seconds)
     s.counters["graphs submitted"] += 1
+    if submit.publication:
+        publishing.claim(s, g, submit.publication)
     for listed in submit.imports:
         require(len(listed.tasks) == len(listed.source_tasks) > 0, "ragged imports")
         require(min(listed.tasks) >= 0 and max(listed.tasks) < submit.tasks, "a stray import")
         source = s.graphs.get(listed.source)
-        if source is None or source.user is not g.user or not source.submit.persist or source is g:
+        is_open = source is not None and publishing.may_import(g, source, listed.source_tasks)
+        if source is None or not is_open or not source.submit.persist or source is g:
             s.fail(g, Ending.SOURCE_LOST, listed.tasks[0])
             return
         known = min(listed.source_tasks) >= 0 and max(listed.source_tasks) < source.submit.tasks
@@ -146,7 +150,7 @@ def _admit(s: Cluster, g: Graph) -> None:
 def admit_waiting(s: Cluster) -> None:
     """Let large graphs in while memory lasts, the least served user's first."""
     while s.admitting:
-        # A source always goes before its importers, being older and the same user's.
+        # A source always goes before its importers, being older and the same user's, or done.
         g = min(s.admitting.values(), key=lambda g: g.user.share.clock)
         if s.footprint + g.footprint > s.settings.memory_budget and _room_will_come(s):
             return
@@ -336,6 +340,9 @@ def _announce(s: Cluster, g: Graph) -> None:
     ):
         keeping.end_for_room(s, g, Ending.OVER_CAP, g.user.memory_cap)  # it could not be, later
         return
+    new = None if g.reported else g.submit.publication
+    if new and not publishing.take_name(s, g, new, close):
+        return
     g.announce, g.reported = False, True
     s.must_sync = True
     s.admission_due = True
@@ -413,6 +420,8 @@ def _remove(s: Cluster, g: Graph) -> None:
                 if (others := [watcher for watcher in watchers if watcher[0] is not g])
             }
     imports.unclaim(s, g, sorted(g.lending.claiming))
+    if g.submit.publication:
+        publishing.on_removed(s, g, g.submit.publication)
     imports.end_holds(s, g)
     for source in g.lending.sources.values():
         imports.release_unrepeatable(s, source)

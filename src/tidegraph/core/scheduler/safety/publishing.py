@@ -1,0 +1,89 @@
+"""Datasets: names under which persisted outputs outlive their client, and may be lent to others.
+
+A dataset is a tiny detached job, which carries the pickled collection. It *claims* the outputs, as
+an importer does, but for as long as it lives. So they stay their owner's, are remade if lost, and
+are saved as any detached job's sources are. It takes its name as it is announced, which is synced,
+and gives it up by being closed. If it fails after that, its record says that the dataset is lost.
+"""
+
+from collections.abc import Callable, Iterable
+from typing import Final
+
+from msgspec.structs import replace
+
+from tidegraph.core.scheduler.model.cluster import Cluster, Dataset
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.safety import imports
+from tidegraph.core.scheduler.safety.ingest import require
+from tidegraph.protocol.jobs import Ending, Publication
+from tidegraph.protocol.names import LONGEST_DATASET_NAME, MOST_READERS, OUTPUT
+
+_REFUSAL_SECONDS: Final = 3600.0  # for its client to hear why it never had its name
+
+
+def claim(s: Cluster, g: Graph, publication: Publication) -> None:
+    is_plain = not (g.submit.persist or g.submit.imports)
+    require(is_plain and g.submit.keep_seconds > 0, "an odd dataset")
+    names = publication.name, *publication.readers
+    is_short = max(map(len, names)) <= LONGEST_DATASET_NAME
+    require(is_short and len(publication.readers) <= MOST_READERS, "an absurd dataset")
+    for name, outputs in publication.outputs.items():
+        if not _may_publish(g, s.graphs.get(name), outputs):
+            s.fail(g, Ending.SOURCE_LOST)
+            return
+    for name, outputs in publication.outputs.items():
+        source = g.lending.sources[name] = s.graphs[name]
+        source.lending.importers[g.id] = g
+        for output in outputs:
+            source.lending.claims[output] = source.lending.claims.get(output, 0) + 1
+
+
+def _may_publish(g: Graph, source: Graph | None, outputs: list[int]) -> bool:
+    if source is None or source.user is not g.user or source.submit.separate:
+        return False
+    flags, is_done = source.flags, source.submit.persist and source.reported
+    return is_done and all(0 <= x < len(flags) and flags[x] & OUTPUT for x in outputs)
+
+
+def take_name(
+    s: Cluster, g: Graph, publication: Publication, close: Callable[[Cluster, Graph], None]
+) -> bool:
+    """Or else fail."""
+    s.datasets = listed(s)
+    if old := s.datasets.get(key := (g.user.name, publication.name)):
+        if old.graph not in s.graphs:
+            s.detached[old.graph].expires = s.now
+        elif publication.replaces:
+            close(s, s.graphs[old.graph])
+        else:
+            s.fail(g, Ending.NAME_TAKEN)
+            return False
+    sizes = (x.size[t] for x in g.lending.sources.values() for t in publication.outputs[x.id])
+    s.datasets[key] = Dataset(g.id, publication.readers, sum(sizes))
+    return True
+
+
+def on_removed(s: Cluster, g: Graph, publication: Publication) -> None:
+    if not g.reported:
+        g.submit = replace(g.submit, keep_seconds=min(g.submit.keep_seconds, _REFUSAL_SECONDS))
+    for source in g.lending.sources.values():
+        for output in publication.outputs[source.id]:
+            imports.end_claim(s, source, output)
+
+
+def listed(s: Cluster) -> dict[tuple[str, str], Dataset]:
+    """The lost ones too."""
+    return {key: x for key, x in s.datasets.items() if x.graph in s.graphs or x.graph in s.detached}
+
+
+def is_lent(source: Graph, outputs: Iterable[int], may_read: Callable[[Publication], bool]) -> bool:
+    """Whether each of these is in some dataset that the asker may read."""
+    unlent = set(outputs)
+    for g in source.lending.importers.values():
+        if (publication := g.submit.publication) and g.reported and not (g.closed or g.failure):
+            unlent.difference_update(publication.outputs[source.id] * may_read(publication))
+    return not unlent
+
+
+def may_import(g: Graph, source: Graph, outputs: list[int]) -> bool:
+    return source.user is g.user or is_lent(source, outputs, lambda x: g.user.name in x.readers)
