@@ -11,7 +11,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from chaos import analyst, history, tasks
+from chaos import analyst, history, lending, tasks
 from chaos.checks.liveness import RECOVERY
 from chaos.cluster import LEASE, Cluster
 from chaos.history import (
@@ -207,8 +207,11 @@ class Run:
             await asyncio.sleep(2)  # which is also time for workers to act on the last releases
             status = await asyncio.to_thread(self._observer.status)
             view = status.cluster
-            for graph in (graph for graph in view.graphs if graph.detached):  # rightly still there
-                await asyncio.to_thread(self._cancel, graph.graph)
+            for dataset in view.datasets:  # rightly still there, as are detached jobs
+                await asyncio.to_thread(lending.give_back, self._observer, dataset.name)
+            for graph in view.graphs:
+                if graph.detached and not graph.name.startswith("dataset "):
+                    await asyncio.to_thread(self._cancel, graph.graph)
             leftovers = [f"graph {graph.graph}, {graph.state}" for graph in view.graphs]
             leftovers += ["a dormant graph"] * view.dormant_graphs
             leftovers += [f"work for worker {w.worker}" for w in view.workers if w.assigned]

@@ -1,5 +1,7 @@
-"""The work of analysts who use futures, resources, loops of persists and detached jobs."""
+"""The work of those who use futures, resources, loops of persists, datasets and detached jobs."""
 
+import contextlib
+import getpass
 import itertools
 import time
 from collections.abc import Callable
@@ -16,6 +18,7 @@ from tidegraph import (
     Client,
     Future,
     FutureCancelled,
+    GraphLost,
     SchedulerUnavailable,
     TaskError,
     as_completed,
@@ -224,6 +227,34 @@ def _detached(kind: str) -> Callable[[Random, Effects], Workload]:
     return make
 
 
+def _published(rng: Random, effects: Effects) -> Workload:
+    """Another user persists a row, lends it and closes. This client then reads it."""
+    salt, width, absence = rng.getrandbits(40), rng.randint(2, 8), 3 * rng.random()
+    size, name = rng.choice([_KEPT_BYTES, 300_000]), f"row of {effects.job}"
+
+    def connect() -> Client:
+        modules = [Path(__file__).parent]
+        return Client(CLUSTER_FILE, modules=modules, progress=False, default=False, user="lender")
+
+    def run(client: Client, accept: Accept) -> Any:
+        with contextlib.closing(connect()) as lender:
+            row = [delayed(tasks.mix)(salt + i, size, 0.05) for i in range(width)]
+            lender.publish_dataset(row, name=name, readers=getpass.getuser())
+        time.sleep(absence)
+        try:
+            lent = _insisting(lambda: client.get_dataset(name, owner="lender"))
+        except KeyError as error:  # which only a lost state excuses
+            raise GraphLost(str(error)) from error
+        answer = client.compute(delayed(tasks.mix)(salt, 16, 0.05, *lent), *lent)
+        with contextlib.closing(connect()) as lender, contextlib.suppress(KeyError):
+            lender.unpublish_dataset(name)
+        return answer
+
+    known = [tasks.mix(salt + i, size, 0) for i in range(width)]
+    expected = tasks.digest([tasks.mix(salt, 16, 0, *known), *known]).hex()
+    return Workload(run, {"expected": expected, "span": 0.05 * (width + 1) + absence})
+
+
 # How often each kind is chosen, and what makes it.
 KINDS: dict[str, tuple[float, Callable[[Random, Effects], Workload]]] = {
     "calls": (4, _calls),
@@ -233,6 +264,7 @@ KINDS: dict[str, tuple[float, Callable[[Random, Effects], Workload]]] = {
     "calls at most once": (2, _calls_once),
     "resources": (2, _equipped),
     "loop of persists": (1, _loop),
+    "published dataset": (2, _published),
     "detached": (1, _detached("medium values")),
     "detached, random": (2, _detached("random")),
     "detached, writing": (1, _detached("writing")),

@@ -16,7 +16,7 @@ import numpy as np
 from dask.base import compute
 from dask.delayed import delayed
 
-from chaos import shapes, tasks
+from chaos import lending, shapes, tasks
 from chaos.shapes import Shape
 from tidegraph import Client, at_most_once
 
@@ -240,6 +240,23 @@ def _persisted(rng: Random, effects: Effects) -> Workload:
     return Workload(run, {"expected": tasks.digest(answers).hex(), "work": work, "span": waits})
 
 
+def _published(rng: Random, effects: Effects) -> Workload:
+    """Another user's persisted row, which this client reads once they have gone."""
+    salt, width, absence = rng.getrandbits(40), rng.randint(2, 8), 2 * rng.random()
+    size, mix = rng.choice([9000, 300_000]), delayed(tasks.mix)
+
+    def run(client: Client, accept: Accept) -> Any:
+        row = [mix(salt + i, size, 0.05) for i in range(width)]
+        lent = lending.borrow(client, effects.job, row, absence)
+        answer = client.compute(mix(salt, 16, 0.05, *lent), *lent)
+        lending.give_back(client, effects.job)
+        return answer
+
+    known = [tasks.mix(salt + i, size, 0) for i in range(width)]
+    expected = tasks.digest([tasks.mix(salt, 16, 0, *known), *known]).hex()
+    return Workload(run, {"expected": expected, "span": 0.05 * (width + 1) + absence})
+
+
 def _persisted_random(rng: Random, effects: Effects) -> Workload:
     """Three graphs read the same persisted random values, and must all see the same."""
     count, wait = rng.randint(1, 8), rng.random()
@@ -272,6 +289,7 @@ KINDS: dict[str, tuple[float, Callable[[Random, Effects], Workload]]] = {
     "holding the GIL": (0.2, _gil),
     "dask.array": (5, _dask_array),
     "persisted": (3, _persisted),
+    "published": (3, _published),
     "persisted random": (3, _persisted_random),
     "writing": (7, _writing),
     "at most once": (5, _once),

@@ -15,8 +15,7 @@ _BY_ADVICE: Final = {
     "task, or in a module that the task imports": "run run_on_scheduler register_plugin "
     "register_worker_plugin register_worker_callbacks WorkerPlugin SchedulerPlugin PipInstall",
     "Use Client(..., modules=[...])": "upload_file UploadDirectory",
-    "Use submit(..., detach=True), and later client.job(id)": "publish_dataset get_dataset "
-    "list_datasets unpublish_dataset datasets",
+    "Use publish_dataset, get_dataset, list_datasets and unpublish_dataset": "datasets",
     "Close this client and open another, whose tasks run in fresh processes": "restart "
     "restart_workers",
     "The scheduler moves and copies values by itself, so leave this out": "rebalance replicate amm",

@@ -142,3 +142,14 @@ def test_a_jobs_page_and_its_report_show_where_the_time_goes(browser, fresh):
     assert browser.find_elements("css selector", "img, button") == []
     assert browser.execute_script("return performance.getEntriesByType('resource')") == []
     assert browser.get_log("browser") == []
+
+
+def test_a_dataset_shows_only_to_its_owner_and_readers(browser, fresh):
+    fresh.open()
+    with fresh.client("ada") as ada:
+        ada.publish_dataset(anomaly=1, readers="eve")
+        ada.publish_dataset(secret=2)
+        browser.get(f"{fresh.url}#token={fresh.token('eve')}")
+        shows(browser, "datasets", r"anomaly\s+ada\s+eve")
+        shows(browser, "graphs-title", "Your graphs")
+        assert "secret" not in fresh.get("/api/overview", fresh.token("eve")).text

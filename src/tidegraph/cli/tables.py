@@ -13,7 +13,7 @@ from tidegraph.cli.messages import printable
 from tidegraph.protocol.job_ids import format_job_id
 from tidegraph.protocol.reports import JobSummary, Usage
 from tidegraph.protocol.resources import format_resources
-from tidegraph.protocol.views import ClusterView, GraphView, RunView
+from tidegraph.protocol.views import ClusterView, DatasetView, GraphView, RunView
 from tidegraph.protocol.wire import StatusReport
 
 ROWS: Final = 20
@@ -56,6 +56,7 @@ def print_status(report: StatusReport, keys: TaskKeys, everything: bool) -> None
     for title, rows in (
         ("Graphs", [_graph(graph, driver.origin) for graph in cluster.graphs]),
         ("Running", [_run(run, driver.origin, keys) for run in cluster.running]),
+        ("Datasets", [_dataset(dataset, driver.origin) for dataset in cluster.datasets]),
         ("Users", _users(cluster)),
         ("Workers", _workers(cluster)),
         ("Recently gone", _deaths(cluster)),
@@ -108,7 +109,7 @@ def _console() -> Console:
 
 def _table(rows: list[_Row]) -> Table:
     columns = [
-        Column(name, justify="left" if name in _WORDS else "right", overflow="fold")
+        Column(name, justify="left" if name in {*_WORDS, "readers"} else "right", overflow="fold")
         for name in rows[0]
     ]
     table = Table(*columns, box=None, pad_edge=False, header_style="dim")
@@ -130,6 +131,17 @@ def _graph(graph: GraphView, origin: int) -> _Row:
         "slot time": _duration(graph.busy_seconds),
         "at risk": _at_risk(graph),
         "age": _duration(graph.age),
+    }
+
+
+def _dataset(dataset: DatasetView, origin: int) -> _Row:
+    return {
+        "name": dataset.name,
+        "user": dataset.user,
+        "readers": ", ".join(dataset.readers) or "nobody else",
+        "state": "lost" if dataset.is_lost else "kept",
+        "size": amount(dataset.size),
+        "job": format_job_id(origin, dataset.graph),
     }
 
 

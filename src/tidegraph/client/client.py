@@ -15,6 +15,7 @@ from tidegraph import unsupported
 from tidegraph.client import calls, current, dask_defaults, kept_classes, notices, submission
 from tidegraph.client.call_state import Held
 from tidegraph.client.connection import TICK, Connection, Patience
+from tidegraph.client.datasets import Publishing
 from tidegraph.client.environment import Module, archive_modules
 from tidegraph.client.futures import waiting
 from tidegraph.client.futures.dispatcher import Dispatcher
@@ -53,7 +54,7 @@ _PLAIN: Final = (list, tuple, set, frozenset)
 _NO_ADDRESSES: Final = "pass the path of the file that `tidegraph scheduler` wrote, as Client(path)"
 
 
-class Client:
+class Client(Publishing):
     """Runs Dask graphs and collections on a cluster. Any number of threads may share one.
 
     ``cluster`` is a ``LocalCluster`` or the path of a cluster file. By default it is the file named

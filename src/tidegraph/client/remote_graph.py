@@ -195,7 +195,7 @@ class RemoteGraph:
 
     def retire(self) -> None:
         """Nothing more will be read from this persisted graph, but its failure still matters."""
-        if self.failure is None:
+        if self.failure is None and self.graph:
             self.session.send(Retire(self.graph))
 
     def abandon(self) -> None:

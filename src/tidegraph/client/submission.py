@@ -27,10 +27,10 @@ from tidegraph.graph.recipes.environment import (
 )
 from tidegraph.graph.writes import reads
 from tidegraph.protocol.job_ids import parse_job_id
-from tidegraph.protocol.jobs import Attach
+from tidegraph.protocol.jobs import Attach, Publication
 from tidegraph.protocol.names import SMALL_GRAPH, graph_id
 from tidegraph.protocol.views import GraphView
-from tidegraph.protocol.wire import AskProgress, Description, RecipeChunk
+from tidegraph.protocol.wire import DATASET_BLOB, AskProgress, Description, RecipeChunk
 from tidegraph.values.classes import OfScript
 from tidegraph.values.codec import SuppliedPickler, decode, encode
 from tidegraph.version import environment_of, library_versions
@@ -55,6 +55,7 @@ class Options:
     separate: bool = False  # a batch of futures' calls
     keep_seconds: float = 0.0  # set if it is detached
     name: str = ""
+    dataset: tuple[Publication, bytes] | None = None  # with its pickle
     is_asked_for: bool = True
     began: float = field(default_factory=time.monotonic, compare=False)  # before compiling
 
@@ -84,10 +85,12 @@ def launch(
     blobs = {MODULES_BLOB: options.archive} if options.archive else {}
     if options.keep_seconds:
         blobs[_PLAN_BLOB] = _pickle_plan(plan)
+    if options.dataset:
+        blobs[DATASET_BLOB] = options.dataset[1]
     patience = Patience()
     session = connection.session(patience, linked=refusable)
-    _check_sources(compiled, session)
-    if options.keep_seconds and not session.has_disk:
+    check_sources(compiled.owners, session)
+    if options.keep_seconds and not (session.has_disk or options.dataset):
         notices.warn_of_no_disk()
     described = surroundings or environment.describe(
         session.address, options.archive, connection.editions, connection.name_in(session)
@@ -140,6 +143,7 @@ def launch(
                 environment=_versions_of(first.libraries | options.libraries),
             )
             submit.tentative = True
+            submit.publication = options.dataset[0] if options.dataset else None
             connection.post(remote.open, submit, _description(remote.graph, compiled, options))
         while patient and not remote.accepted.is_set() and patience.wait(remote.accepted, session):
             pass
@@ -212,9 +216,9 @@ def _pickle_plan(plan: Plan) -> bytes:
         raise GraphError(f"a detached job's arguments cannot be pickled: {error}") from error
 
 
-def _check_sources(compiled: CompiledGraph, session: Session) -> None:
+def check_sources(owners: Iterable[object], session: Session) -> None:
     """A persisted graph's number means something else to every other scheduler."""
-    for source in compiled.owners:
+    for source in owners:
         assert isinstance(source, PersistedOutputs | Held)
         if (failure := source.failure()) is not None:
             raise failure

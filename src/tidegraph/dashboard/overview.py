@@ -1,7 +1,7 @@
 """The document that the page polls for.
 
 It is made at most once a second, however many ask. The part that everyone may see is encoded
-then, and only the list of graphs is chosen for each viewer.
+then, and only the graphs and datasets are chosen for each viewer.
 """
 
 import math
@@ -14,7 +14,7 @@ import msgspec
 from tidegraph.dashboard.history import CHART_SECONDS, RATE_SECONDS, History
 from tidegraph.net.auth.credentials import Principal
 from tidegraph.protocol.job_ids import format_job_id
-from tidegraph.protocol.views import ClusterView, WorkerView
+from tidegraph.protocol.views import ClusterView, DatasetView, WorkerView
 from tidegraph.runtime.scheduler.driver import Driver
 
 _FRESH_SECONDS: Final = 1.0
@@ -29,16 +29,20 @@ class Overview:
         self._made_at = -math.inf
         self._cluster = msgspec.Raw()
         self._graphs: list[dict[str, Any]] = []
+        self._datasets: list[DatasetView] = []
 
     def seen_by(self, principal: Principal) -> bytes:
         if time.monotonic() - self._made_at >= _FRESH_SECONDS:
             self._refresh()
         graphs = [graph for graph in self._graphs if principal.may_watch(graph["user"])]
-        return _encode({"viewer": principal.name, "graphs": graphs, "cluster": self._cluster})
+        datasets = [x for x in self._datasets if any(map(principal.may_watch, x.users))]
+        own = {"viewer": principal.name, "graphs": graphs, "datasets": datasets}
+        return _encode(own | {"cluster": self._cluster})
 
     def _refresh(self) -> None:
         report = self._driver.status()
         cluster, process = report.cluster, report.driver
+        self._datasets = cluster.datasets
         self._graphs = [
             msgspec.structs.asdict(graph) | {"job": format_job_id(process.origin, graph.graph)}
             for graph in cluster.graphs

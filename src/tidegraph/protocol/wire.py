@@ -18,13 +18,16 @@ from tidegraph.protocol.names import Record
 from tidegraph.protocol.reports import Explanation, History, JobReport
 from tidegraph.protocol.targets import Targets
 from tidegraph.protocol.turns import Caution, Exposure, Risk, Writer
-from tidegraph.protocol.views import ClusterView, GraphView, TaskView
+from tidegraph.protocol.views import ClusterView, DatasetView, GraphView, TaskView
 
 PIECE_BYTES: Final = 1 << 20
 """The most data in a piece of a blob or of a relay, and a good size for other bulk messages."""
 
 ITEM_BYTES: Final = 4 << 20
 """The hard limit on one recipe, preamble or upload. Large things belong in blobs."""
+
+DATASET_BLOB: Final = 3
+"""The one blob of a dataset's job that its readers may pull."""
 
 MISSING: Final = -1
 """The size given for a blob or a value that its supposed holder cannot supply."""
@@ -150,6 +153,7 @@ class Preamble(Record):
     owner: str = ""
     late: bool = False
     age: float = 0.0  # seconds since it was submitted, as it is sent to a worker
+    borrows: bool = False  # it reads another user's dataset
 
 
 class RecipeChunk(Record):
@@ -366,6 +370,12 @@ class AskStatus(Query):
     """Answered with a ``StatusReport``, which lists only their own graphs to an analyst."""
 
 
+class AskDatasets(Query):
+    """Answered with ``Datasets``, or refused if one of these is no user's name."""
+
+    users: list[str]
+
+
 class AskWhy(Query):
     """Answered with a ``TaskView``."""
 
@@ -455,6 +465,12 @@ class KeyBlobs(msgspec.Struct, tag=True):
     blobs: list[int]
 
 
+class Datasets(msgspec.Struct, tag=True):
+    """Those that the asker may open."""
+
+    datasets: list[DatasetView]
+
+
 class DriverView(msgspec.Struct):
     """What the scheduler's process knows and its core does not."""
 
@@ -497,6 +513,7 @@ class Answer(Record):
         | GraphView
         | TaskView
         | KeyBlobs
+        | Datasets
         | TurnView
         | JobReport
         | History
@@ -560,6 +577,7 @@ ClientToScheduler = (
     | AskProgress
     | AskSaved
     | AskStatus
+    | AskDatasets
     | AskWhy
     | AskKeyBlobs
     | AskReport

@@ -284,7 +284,7 @@ def _fill(function: Any, definition: tuple[str, int, bool, dict[str, bytes], Any
         set_state(function, (attributes, slots | {"__globals__": {}}))
         named["__builtins__"] = builtins  # in place of its dictionary
         return
-    if is_value:
+    if is_value and of_script.startswith(script.encode()):  # and not a published dataset's
         _bring_up_to_date(sent, stamps)
     _, looks, known = named.setdefault(_SENT, _Sent(script, {}, {}))
     for name, value in sent.items():

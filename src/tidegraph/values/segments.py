@@ -13,10 +13,12 @@ Two rules make that safe with readers in other processes:
 * The first bytes are a stamp that names the value. Recycling erases it, and a reader checks it
   after taking its lock, so a late reader finds nothing instead of the wrong value.
 
-Executors are not trusted, and may keep a descriptor for ever. Three more rules limit that:
+Executors are not trusted, and may keep a descriptor for ever. Four more rules limit that:
 
 * A segment is used again only for the client that it has been used for. So a task can read or
   spoil no value but its own client's.
+* A descriptor for reading can be opened again for writing, and a segment may have the end of an
+  earlier value. So a task that reads another user's dataset is given only copies of those.
 * A segment is sealed against shrinking, which would kill a worker that has it mapped.
 * A task can stamp its own segments as it likes, and a descriptor's number is soon used again. So a
   holder names the inode too, and a reader in another process checks that.
@@ -284,6 +286,20 @@ def fill_segment(
     os.pwrite(fd, _STAMP.pack(epoch, value, size), 0)
 
 
+def copy_of(segment: Segment) -> int:
+    """A descriptor of a new file, with only its stamp and its value."""
+    own, end = unshrinkable_memory(_NAME), _HEADER + segment.size
+    try:
+        done = 0
+        while done < end and (more := os.sendfile(own, segment.fd, done, end - done)):
+            done += more
+        os.ftruncate(own, _extent(segment.size))
+    except OSError:
+        os.close(own)
+        raise
+    return own
+
+
 def is_filled(fd: int, size: int) -> bool:
     """Whether a spare can hold a value of the size that an executor claims."""
     return size > 0 and is_backed(fd, 0, _HEADER + size)
@@ -405,6 +421,9 @@ class SegmentPool:
         if writable:
             return os.dup(fd)
         return os.open(f"/proc/self/fd/{fd}", os.O_RDONLY | os.O_NONBLOCK)
+
+    def is_own(self, client: int, fd: int) -> bool:
+        return self._used_for.get(fd) == client
 
     def lend(self, client: int, count: int) -> list[Spare]:
         """Up to ``count`` spares for an executor. Each comes back by ``hold`` or ``take_back``."""

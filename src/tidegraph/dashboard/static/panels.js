@@ -17,13 +17,14 @@ const GRAPH_ORDER = ["rolling back", "running", "arriving", "queued", "done"];
 
 const slotTime = (seconds) => `${duration(seconds)} of slot time`;
 
-export function drawOverview({ viewer, graphs, cluster }, workers) {
+export function drawOverview({ viewer, graphs, datasets, cluster }, workers) {
   const { address, uptime, memory } = cluster;
   show("scheduler", `${address} · up ${duration(uptime)} · ${bytes(memory)}`);
   show("viewer", viewer || "administrator");
   show("graphs-title", viewer ? "Your graphs" : "Graphs");
   drawTotals(cluster, workers);
   drawGraphs(graphs);
+  drawDatasets(datasets);
   drawUsers(cluster);
   drawMap(workers);
   drawTrouble(cluster, workers);
@@ -100,6 +101,18 @@ function drawGraphs(graphs) {
     ];
   };
   show("graphs", ...table(columns, graphs, cells));
+}
+
+function drawDatasets(datasets) {
+  const columns = { Dataset: "td.grow", Owner: "td", "Also read by": "td.prose", Size: "td.number" };
+  const cells = (dataset) => [
+    name(dataset.name),
+    name(dataset.user),
+    dataset.readers.length ? name(dataset.readers.join(", ")) : el("span.dim", "nobody"),
+    dataset.is_lost ? el("span.badge.costly", "lost") : bytes(dataset.size),
+  ];
+  byId("datasets-title").hidden = !datasets.length;
+  show("datasets", datasets.length > 0 && table(columns, datasets, cells));
 }
 
 export function drawHistory({ jobs, usage }) {

@@ -39,7 +39,7 @@ class TooBig(str):
 class Graph:
     def __init__(self, preamble: Preamble) -> None:
         self.preamble = preamble.data
-        self.owner = preamble.owner
+        self.owner, self.borrows = preamble.owner, preamble.borrows
         self.submitted = clock() - preamble.age
         self.late = False  # as in ``Preamble``
         self.replicas: set[int] = set()

@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from typing import Final
 
 from tidegraph.runtime.executor.messages import MOST_ATTACHED, SegmentAt
-from tidegraph.values.segments import Segment, SegmentPool, Spare
+from tidegraph.values.segments import Segment, SegmentPool, Spare, copy_of
 
 _NOTHING: Final[dict[int, int]] = {}
 
@@ -20,7 +20,9 @@ class Handover:
     def __init__(self, pool: SegmentPool) -> None:
         self.pinned: list[Segment] = []  # what the executor may read, even if it is deleted
         self.starved = False  # the worker has run out of descriptors
+        self.borrows = False  # its batch's graph reads another user's dataset
         self._pool = pool
+        self._to_copy: dict[int, Segment] = {}  # one at a time, when it asks
         self._inputs: dict[int, None] = {}  # named to the executor, and not yet sent
         self._spares: list[Spare] = []  # likewise
         self._needs_spares = False  # many executors never make a large value
@@ -33,6 +35,10 @@ class Handover:
     def begin_batch(self, client: int, spares: list[Spare]) -> dict[int, int]:
         """Once the batch's inputs have been pinned."""
         self._spares = spares
+        for segment in self.pinned if self.borrows else ():
+            if not self._pool.is_own(client, segment.fd):
+                self._inputs.pop(segment.fd, None)
+                self._to_copy[segment.fd] = segment
         return self.more(client) if self._inputs or self._needs_spares else _NOTHING
 
     def more(self, client: int, wanted: int = -1) -> dict[int, int]:
@@ -49,13 +55,17 @@ class Handover:
         return opened
 
     def input(self, client: int, fd: int) -> dict[int, int]:
-        if fd not in self._inputs or not (opened := self._open(client, [fd], writable=False)):
+        if not (fd in self._inputs or fd in self._to_copy) or not (
+            opened := self._open(client, [fd], writable=False)
+        ):
             return {}
-        del self._inputs[fd]
+        self._inputs.pop(fd, None)
+        self._to_copy.pop(fd, None)
         return opened
 
     def end_batch(self) -> None:
         self._inputs.clear()
+        self._to_copy.clear()
         self._spares = []
         self.pinned.clear()
 
@@ -63,7 +73,8 @@ class Handover:
         opened = {}
         for fd in fds:
             try:
-                opened[fd] = self._pool.open_for(client, fd, writable)
+                lent = self._to_copy.get(fd)
+                opened[fd] = copy_of(lent) if lent else self._pool.open_for(client, fd, writable)
             except OSError:  # an executor that needs it ends, as in a crash
                 self.starved = True
         return opened

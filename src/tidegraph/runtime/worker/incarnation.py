@@ -210,7 +210,9 @@ class Incarnation:
 
     def _client_of(self, value: int) -> int:
         graph = graph_of(self._core.core, value)
-        return UNKNOWN_CLIENT if graph is None else client_of(graph)
+        known = self._graphs.get(graph or 0)
+        may_be_lent = known is not None and known.borrows and not known.includes(value)
+        return UNKNOWN_CLIENT if graph is None or may_be_lent else client_of(graph)
 
     def _start(self, errand: Coroutine[Any, Any, None]) -> None:
         task = self._loop.create_task(errand)
@@ -327,7 +329,8 @@ class Incarnation:
         slot = self._slots[execute.slot]
         self._batches[execute.slot] = execute
         client = slot.client
-        slot.execute(execute, self._recipes, graph.preamble, graph.late, graph.submitted)
+        about = graph.preamble, graph.late, graph.submitted, graph.borrows
+        slot.execute(execute, self._recipes, *about)
         sampled = self._sample.executors[execute.slot] if self._sample else 0
         if slot.client != client and sampled > self._limit // 32 // len(self._slots):
             self._sample = None  # or the core could blame this client for the last one's memory

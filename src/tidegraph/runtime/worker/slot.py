@@ -142,6 +142,7 @@ class Slot:
         preamble: bytes,
         late: bool = False,
         submitted: float = math.inf,
+        borrows: bool = False,
     ) -> None:
         executor = self._executor
         if execute.generation != self.generation or executor is None or executor.child.dying:
@@ -152,6 +153,7 @@ class Slot:
         if (executor.client != client or executor.retired) and not (executor := self._take(client)):
             return
         executor.open_graph(graph, preamble)
+        executor.handover.borrows = borrows
         wanted = set(chain.from_iterable(inputs))
         wanted.update(*execute.gathers.values())
         wanted.difference_update(assignments, execute.gathers, (0,))

@@ -30,6 +30,7 @@ from tidegraph.protocol.jobs import (
 from tidegraph.protocol.names import CHUNK_ITEMS, graph_id, split_graph_id
 from tidegraph.protocol.scheduler_io import ClientLeft, ClientRejoined, FromClient, RecipesSpooled
 from tidegraph.protocol.wire import (
+    DATASET_BLOB,
     AskRelease,
     AskTurn,
     AskTurnHeld,
@@ -51,7 +52,7 @@ from tidegraph.protocol.wire import (
 )
 from tidegraph.protocol.write_log import MOST_WRITES
 from tidegraph.runtime.scheduler.inbox import MESSAGE_COST
-from tidegraph.runtime.scheduler.sessions import absence, queries
+from tidegraph.runtime.scheduler.sessions import absence, queries, sharing
 from tidegraph.runtime.scheduler.sessions.context import Context
 from tidegraph.runtime.scheduler.sessions.outbox import WINDOW, Delivery, Party
 from tidegraph.runtime.scheduler.state.ledger import GraphEntry, Heard
@@ -146,9 +147,12 @@ class ClientSession(Party):
         self._context.inbox.post(FromClient(self.id, [message]), cost)
 
     def _is_anothers(self, graph: int) -> bool:
-        """The core knows users by name, but a name can be given to other credentials."""
-        data = self._context.graphs.get(graph)
-        return data is not None and not self.principal.may_read(data.owner.id)
+        return sharing.is_anothers(self._context, self, graph)
+
+    def asker_of(self, pull: PullBlob) -> Principal:
+        is_lent = pull.blob == DATASET_BLOB and sharing.may_open(self._context, self, pull.graph)
+        data = self._context.graphs.get(pull.graph)
+        return data.owner if is_lent and data else self.principal
 
     def _add_writes(self, writes: CacheWrites) -> None:
         if max(len(writes.written), len(writes.fetched)) > MOST_WRITES:
@@ -183,9 +187,7 @@ class ClientSession(Party):
         if not self._last_graph < submit.graph < graph_id(self.id + 1, 0):
             raise ProtocolError("a graph's id is not this client's next")
         self._last_graph = submit.graph
-        for listed in submit.imports:
-            if self._is_anothers(listed.source):
-                listed.source = 0  # as if there were no such graph
+        sharing.vet(self._context, self, submit)
         about = submit.graph, submit.tasks, self.principal, self.user
         data = self._context.graphs.create(*about)
         data.unconfirmed = True

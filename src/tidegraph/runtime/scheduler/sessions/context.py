@@ -40,6 +40,7 @@ class Context:
     status: Callable[[], StatusReport]
     save_names: Callable[[int, int, bytes], None]  # a piece of a graph's keys, for the event log
     client_left: Callable[[int], None]  # called once the core has heard
+    analysts: dict[str, int] = field(default_factory=dict)  # each one's ``Principal.serial``
     received: defaultdict[type, int] = field(default_factory=lambda: defaultdict(int))
     worker_counters: Counter[str] = field(default_factory=Counter)
     preloaded: list[str] = field(default_factory=list)  # the longest list that a worker has sent

@@ -232,6 +232,7 @@ class Members:
                     UserChanged(user.name, user.weight, user.slots, user.memory)
                 )
         self._users_stamp, self._users = stamp, users
+        self._context.analysts = {x.name: x.serial for x in users}
         for worker in self.workers.values():
             self._send_roster(worker)
         for client in list(self.clients.values()):

@@ -72,6 +72,10 @@ class Party(Session):
         self._pulls.append(pull)
         self.room_made()
 
+    def asker_of(self, pull: PullBlob) -> Principal:
+        """Whose rights count for this."""
+        return self.principal
+
     def deliver(self, delivery: "Delivery") -> None:
         self._deliveries[delivery] = None
         self.room_made()
@@ -94,7 +98,7 @@ class Party(Session):
 
     def _answer_pull(self) -> None:
         try:
-            self.send([self._outbox.graphs.piece(self._pulls[0], self.principal)])
+            self.send([self._outbox.graphs.piece(self._pulls[0], self.asker_of(self._pulls[0]))])
         except OSError as error:
             self._read_errors += 1
             if self._read_errors < READ_TRIES:

@@ -13,6 +13,7 @@ from tidegraph.protocol.views import GraphView, TaskView
 from tidegraph.protocol.wire import (
     Answer,
     AskCancel,
+    AskDatasets,
     AskDrain,
     AskHistory,
     AskKeyBlobs,
@@ -22,11 +23,13 @@ from tidegraph.protocol.wire import (
     AskStatus,
     AskStory,
     AskWhy,
+    Datasets,
     KeyBlobs,
     Query,
     StatusReport,
 )
 from tidegraph.runtime.scheduler.jobs.archive import Unavailable
+from tidegraph.runtime.scheduler.sessions import sharing
 from tidegraph.runtime.scheduler.sessions.context import Context
 from tidegraph.runtime.scheduler.sessions.outbox import Party
 from tidegraph.runtime.scheduler.storage.graphs import GraphData
@@ -168,7 +171,7 @@ async def _answer_slowly(
 
 def _look_up(
     context: Context, client: Party, query: Query
-) -> StatusReport | GraphView | TaskView | KeyBlobs | None:
+) -> StatusReport | GraphView | TaskView | KeyBlobs | Datasets | None:
     core = context.core
     view: GraphView | TaskView | None
     match query:
@@ -177,7 +180,12 @@ def _look_up(
             cluster, may_watch = report.cluster, client.principal.may_watch
             cluster.graphs = [graph for graph in cluster.graphs if may_watch(graph.user)]
             cluster.running = [run for run in cluster.running if may_watch(run.user)]
+            cluster.datasets = [x for x in cluster.datasets if any(map(may_watch, x.users))]
             return report
+        case AskDatasets(users=users):
+            if unknown := sharing.strangers(context, users):
+                raise _Refused(f"this cluster has no user {unknown[0][:200]!r}")
+            return Datasets(sharing.open_to(context, client))
         case AskSaved(graph=graph):
             return _obstacle_to_saving(context, client, graph)
         case AskKeyBlobs(graph=graph):

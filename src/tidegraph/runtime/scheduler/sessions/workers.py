@@ -276,7 +276,9 @@ class WorkerSession(Party):
                     data.briefed.add(self.id)
                     self._served.add(client_of(data.id))
                     age = views.age(self._context.core, data.id)
-                    outgoing.append(msgspec.structs.replace(data.preamble, age=age))
+                    borrows = views.borrows(self._context.core, data.id)
+                    preamble = msgspec.structs.replace(data.preamble, age=age, borrows=borrows)
+                    outgoing.append(preamble)
                     data.warned.discard(self.id)
                 if data.late and self.id not in data.warned:
                     data.warned.add(self.id)

@@ -1,0 +1,251 @@
+"""Publish collections by name, and open them. See ``core.scheduler.safety.publishing``.
+
+A dataset is a pickle in which each persisted chunk is only its graph and its task.
+"""
+
+# mypy: allow-untyped-calls
+
+import contextlib
+import dataclasses
+from collections import defaultdict
+from collections.abc import Hashable, Iterable
+from contextvars import ContextVar
+from typing import Any, Final
+
+from dask._expr import Expr
+from dask.core import flatten
+
+from tidegraph.client import submission
+from tidegraph.client.connection import Connection, Patience
+from tidegraph.client.futures.future import Future
+from tidegraph.client.job import Job, PersistedOutputs, Plan
+from tidegraph.client.remote_graph import RemoteGraph
+from tidegraph.client.session import Session
+from tidegraph.errors import ClusterError, GraphError, GraphLost
+from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.graph.dask.collections import is_frame, unpack_by_kind
+from tidegraph.graph.dask.persisted import FutureKey, Persisted, PersistedKey
+from tidegraph.graph.recipes.environment import checked_for_this_python, for_this_python
+from tidegraph.protocol.jobs import Attach, Close, GraphFailed, Publication
+from tidegraph.protocol.names import LONGEST_DATASET_NAME, LONGEST_TIMEOUT, MOST_READERS
+from tidegraph.protocol.views import DatasetView
+from tidegraph.protocol.wire import DATASET_BLOB, AskDatasets, AskSaved, Datasets
+from tidegraph.values.classes import OfScript
+from tidegraph.values.codec import SuppliedPickler, decode, encode
+
+_NO_DEFAULT: Final = object()
+_opening: Final = ContextVar["_Published"]("opening")
+
+
+class Publishing:
+    """The methods of a ``Client`` that are about datasets."""
+
+    _connection: Connection
+
+    def publish_dataset(
+        self,
+        *values: Any,
+        name: str | None = None,
+        override: bool = False,
+        readers: str | Iterable[str] = (),
+        **named: Any,
+    ) -> None:
+        """Keep each keyword's value, or ``values`` as ``name``, until it is unpublished.
+
+        Its persisted chunks outlive this client, and count against your cap. It is private, unless
+        ``readers`` names users. It is then persisted first, so that they get nothing that it was
+        made from. A name that you have used raises ``KeyError``, unless you ``override`` it.
+        """
+        if bool(values) != (name is not None) or not (values or named) or name in named:
+            raise TypeError("publish as publish_dataset(NAME=x), or publish_dataset(x, name=NAME)")
+        if name is not None:
+            named[name] = values if values[1:] else values[0]
+        users = [readers] if isinstance(readers, str) else list(dict.fromkeys(readers))
+        for text in (*named, *users):
+            if not (isinstance(text, str) and text.isprintable() and text):
+                raise ValueError(f"a dataset's or a reader's name must be text, and not {text!r}")
+        if max(map(len, (*named, *users))) > LONGEST_DATASET_NAME or len(users) > MOST_READERS:
+            most = f"{LONGEST_DATASET_NAME} characters, and a dataset {MOST_READERS} readers"
+            raise ValueError(f"a name may have {most}")
+        user, known = self._datasets(users)
+        for x in known:
+            if x.user == user and x.name in named and not (override or x.is_lost):
+                raise KeyError(f"dataset {x.name!r} already exists: give override=True")
+        packed = {key: _pack(self, key, value, bool(users)) for key, value in named.items()}
+        for key, (keys, pickled) in packed.items():
+            outputs = defaultdict[int, list[int]](list)
+            for graph, task in sorted({(x.graph, x.task) for x in keys}):
+                outputs[graph].append(task)
+            publication = Publication(key, dict(outputs), dict.fromkeys(users, 0), bool(override))
+            _publish(self, publication, pickled)
+
+    def get_dataset(
+        self, name: str, default: Any = _NO_DEFAULT, *, owner: str | None = None
+    ) -> Any:
+        """What was published, with its chunks still on the cluster, or else ``KeyError``.
+
+        **Opening another user's runs their code as you**, so you must name its ``owner``.
+        """
+        connection = self._connection
+        while True:
+            session = connection.session(Patience())
+            try:
+                found = self._find(name, owner)
+            except KeyError:
+                if default is _NO_DEFAULT:
+                    raise
+                return default
+            if found.is_lost:
+                why = "its job was cancelled, or its chunks were lost and could not be made again"
+                raise GraphLost(f"dataset {name!r} is lost: {why}")
+            if (labelled := connection.pull(session, found.graph, DATASET_BLOB)) is not None:
+                break
+            if found in self._datasets()[1] and session.ended is None:  # or else it has just gone
+                raise ClusterError(f"the scheduler cannot read dataset {name!r} from its disk")
+        pickled = checked_for_this_python(labelled, f"dataset {name!r}", "this client")
+        classes, value = decode(pickled)
+        if found.user == session.user:
+            decode(classes)
+        token = _opening.set(_Published(self, session, found))
+        try:
+            return decode(bytearray(value))
+        finally:
+            _opening.reset(token)
+
+    def list_datasets(self, *, owner: str | None = None) -> tuple[str, ...]:
+        """The names of your own, or of those that ``owner`` lets you read."""
+        user, known = self._datasets([] if owner is None else [owner])
+        return tuple(x.name for x in known if x.user == (user if owner is None else owner))
+
+    def unpublish_dataset(self, name: str) -> None:
+        """Free one of your own, once the jobs that are reading it have done so."""
+        graph = self._find(name, None, may_be_anothers=False).graph
+        origin = self._connection.session(Patience()).origin
+
+        async def close(session: Session) -> None:
+            if session.origin == origin:  # or else the number may be another job's
+                session.send(Attach(graph), Close(graph))
+                await session.ask(AskSaved, graph)
+
+        self._connection.call(close, Patience())
+
+    def _datasets(self, users: Iterable[str] = ()) -> tuple[str, list[DatasetView]]:
+        """Who this is, and what they may open. Raises if one of those is no user."""
+        answer = self._connection.ask(AskDatasets, list(map(str, users)))
+        if not isinstance(answer.result, Datasets):
+            raise ValueError(answer.error)
+        return self._connection.session(Patience()).user, answer.result.datasets
+
+    def _find(self, name: str, owner: str | None, may_be_anothers: bool = True) -> DatasetView:
+        user, known = self._datasets([] if owner is None else [owner])
+        by_owner = {x.user: x for x in known if x.name == name}
+        if found := by_owner.get(user if owner is None else owner):
+            return found
+        if owner is not None:
+            raise KeyError(f"{owner} has no dataset {name!r} that you may read")
+        advice = ""
+        if others := may_be_anothers and " or ".join(f"owner={x!r}" for x in by_owner):
+            advice = f". To open another user's, which runs their code, give {others}"
+        raise KeyError(f"you have no dataset {name!r}{advice}")
+
+
+def _pack(client: Any, name: str, value: Any, is_shared: bool) -> tuple[list[PersistedKey], bytes]:
+    """The keys keep their chunks until the dataset does."""
+    session = client._connection.session(Patience())
+
+    def is_lasting(key: Any) -> bool:
+        owner = getattr(key, "owner", None)
+        if isinstance(owner, _Published):
+            return bool(owner.user == session.user)
+        return isinstance(owner, PersistedOutputs)
+
+    def pickle() -> tuple[list[Any], bytes]:
+        try:
+            return (keys := list[Any]()), bytes(encode(value, None, _Pickler, (keys,)))
+        except Exception as error:
+            raise GraphError(f"dataset {name!r} cannot be pickled: {error}") from error
+
+    keys, pickled = pickle()
+    is_lazy = is_shared and not all(map(_is_only_chunks, unpack_by_kind(value)[0]))
+    if is_lazy or not all(map(is_lasting, keys)):
+        with contextlib.suppress(TypeError):  # a future, as below
+            value = client.persist(value)
+        keys, pickled = pickle()
+    if not all(map(is_lasting, keys)):
+        raise GraphError(
+            f"dataset {name!r} holds a future, which ends with its client, or another user's "
+            "chunks. Publish its result(), or a collection that you have persisted"
+        )
+    owners: dict[int, Any] = {id(key.owner): key.owner for key in keys}
+    submission.check_sources(owners.values(), session)
+    for owner in owners.values():
+        owner.job.wait()
+    return keys, for_this_python(bytes(encode([bytes(encode(OfScript())), pickled])))
+
+
+def _is_only_chunks(collection: Any) -> bool:
+    if is_frame(collection):
+        if type(source := collection.expr).__name__ != "FromGraph":
+            return False
+        graph, keys = source.operand("layer"), source.operand("keys")
+    else:
+        graph, keys = collection.__dask_graph__(), list(flatten(collection.__dask_keys__()))
+    return len(graph) == len(keys) and all(type(graph.get(key)) is Persisted for key in keys)
+
+
+def _publish(client: Any, publication: Publication, pickled: bytes) -> None:
+    options = client._options(0, None, None, False, 0, (), f"dataset {publication.name}")
+    changes = {"archive": b"", "keep_seconds": LONGEST_TIMEOUT, "dataset": (publication, pickled)}
+    job = client._start({"publish": True}, "publish", dataclasses.replace(options, **changes))
+    try:
+        job.wait()
+    except Exception:
+        if isinstance(job._remote.failure, GraphFailed):
+            with contextlib.suppress(ClusterError):  # its record expires anyway
+                job.cancel()
+        raise
+
+
+class _Pickler(SuppliedPickler):
+    def __init__(self, keys: list[Any], *arguments: Any) -> None:
+        self._keys = keys
+        super().__init__(*arguments)
+
+    def reducer_override(self, obj: Any) -> Any:
+        if isinstance(obj, Future | FutureKey):
+            self._keys.append(None)
+            return tuple, ()
+        key: Any = obj.key if isinstance(obj, Persisted) else obj
+        if isinstance(key, PersistedKey):
+            self._keys.append(key)
+            return _reopen, (key is obj, key.graph, key.task)
+        if isinstance(obj, Expr):  # under its old name, Dask would give any old one that is alive
+            return type(obj), tuple(obj.operands)
+        return super().reducer_override(obj)
+
+
+def _reopen(is_key: bool, graph: int, task: int) -> Any:
+    return (PersistedKey if is_key else Persisted)(graph, task, _opening.get())
+
+
+class _Published(PersistedOutputs):
+    """Stands for chunks that a dataset keeps, so it keeps and frees nothing itself."""
+
+    def __init__(self, client: Any, session: Session, dataset: DatasetView) -> None:
+        self.user = dataset.user
+        plan = Plan.of(compile_graph({}, []), None)
+        job = _Opened(client, client._connection, RemoteGraph.empty(session), plan, None)
+        job.label = f"dataset {dataset.name} of {dataset.user}"
+        super().__init__(job)
+
+    def failure(self) -> Exception | None:
+        if self.job._connection.session(Patience()).origin != self.cluster[1]:
+            return GraphLost("the dataset was lost: the scheduler was restarted without its state")
+        return None
+
+
+class _Opened(Job):
+    label = ""
+
+    def _key(self, task: int) -> Hashable:
+        return self.label
