@@ -21,6 +21,7 @@ from dask.array.core import Array
 from dask.array.slicing import _slice_1d, new_blockdim
 from dask.highlevelgraph import HighLevelGraph
 from dask.tokenize import tokenize
+from dask.utils import cached_cumsum
 
 from tidegraph.graph.dask.layers.grid import Cells
 from tidegraph.graph.dask.layers.tables import Table, Tables, crossed
@@ -64,7 +65,12 @@ def _cells(name: str, chunks: Iterable[Any]) -> Cells:
 
 
 def _are_known(chunks: Iterable[Any]) -> bool:
-    return all(set(map(type, sizes)) == {int} for sizes in chunks)
+    return all(type(_total(sizes)) is int for sizes in chunks)
+
+
+def _total(sizes: tuple[int, ...]) -> Any:
+    """Dask remembers it, which matters to a loop that takes one chunk after another."""
+    return cached_cumsum(sizes, initial_zero=True)[-1]
 
 
 def _cut(key: Any, reads: list[Any], index: Any) -> Any:
@@ -90,11 +96,11 @@ def sliced(name: str, source: str, chunks: Chunks, index: Any) -> tuple[Tables, 
             axes.append(_whole(len(sizes), part))
             new.append(sizes)
             continue
-        parts = _slice_1d(sum(sizes), sizes, part)
+        parts = _slice_1d(_total(sizes), sizes, part)
         if type(part) is slice:
             ends = ((each.start, each.stop, each.step) for each in parts.values())
             axes.append(_along(list(parts), ends, slice))
-            new.append(new_blockdim(sum(sizes), sizes, part))
+            new.append(new_blockdim(_total(sizes), sizes, part))
         else:
             axes.append(_Along(list(parts), [0], list(parts.values())))
     if len(cells := _cells(name, new)) < _FEWEST_CHUNKS:
