@@ -32,6 +32,7 @@ PATHS = {
         {
             "graph.dask.layers.selection._FEWEST_TASKS": 0,
             "graph.dask.layers.tabulating._FEWEST_CHUNKS": 2,
+            "client.building._FEWEST_COHORTS": 1,
             "graph.order.streaming._LONG_WALK": 0,
             "graph.order.streaming._HANDFUL": 2,
             "graph.dask.layers.tables._FEWEST_ALIKE": 0,

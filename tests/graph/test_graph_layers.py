@@ -147,6 +147,39 @@ def test_tables_give_dasks_answers_and_loads_without_making_their_tasks(tabulate
     assert not any("tasks" in vars(x) for x in found if type(x) is tables.Tables)
 
 
+LABELS = {
+    "periods": np.arange(400) // 37,
+    "months": np.arange(400) // 9 % 12,
+    "very uneven": np.repeat(np.arange(10), [1, 2, 250, 3, 8, 32, 33, 65, 2, 4]),
+}
+
+
+@pytest.mark.parametrize("labels", LABELS)
+@pytest.mark.parametrize(
+    ("func", "width", "axes"), [("var", 4, 1), ("argmax", 200, 1), ("sum", 5, 1), ("sum", 4, 2)]
+)
+def test_cohorts_are_floxs_to_dask_and_give_its_answers(tabulated, labels, func, width, axes):
+    flox = pytest.importorskip("flox")
+    assert flox.__version__.startswith(releases.KNOWN_FLOX), "compare it with layers/cohorts.py"
+    x = da.from_array(np.random.default_rng(0).random((3, 2, 400)), (2, 1, 2))
+    by = np.broadcast_to(LABELS[labels], x.shape[-axes:])
+
+    def build(quickly):
+        building.build_quickly(quickly)
+        with dask.config.set(split_every=width):
+            result, _ = flox.groupby_reduce(x, by, func=func, method="cohorts", engine="numpy")
+        (layer,) = [own for name, own in result.dask.layers.items() if "-cohorts-" in name]
+        return result, layer.mapping
+
+    (theirs, their_tasks), (ours, our_tasks) = build(False), build(True)
+    assert Run(compiled(ours)).answer[0].tobytes() == theirs.compute(scheduler="sync").tobytes()
+    assert (type(our_tasks) is tables.Tables and "tasks" not in vars(our_tasks)) == (axes == 1)
+    assert len(our_tasks) == len(their_tasks)
+    assert [task[1] for task in our_tasks.values()] == [task[1] for task in their_tasks.values()]
+    with dask.annotate(retries=1):
+        assert len((graph := compiled(ours)).task_retries) == graph.tasks
+
+
 def test_a_late_layer_of_a_known_function_still_counts_its_literal_chunks_as_inputs():
     weights = da.from_array(np.arange(400.0), 200)
     x = da.random.default_rng(0).random((300, 400), chunks=(1, 200))

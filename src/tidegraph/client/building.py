@@ -1,11 +1,21 @@
 """While a client is open, Dask builds large layers with less overhead, and the same outcome."""
 
 import inspect
+import sys
+from contextvars import ContextVar
+from functools import partial
 from typing import Any, Final
 
+import dask.config
+
 from tidegraph.graph.collector import collector_paused
-from tidegraph.graph.dask.releases import installed_is_known
+from tidegraph.graph.dask.releases import KNOWN_FLOX, installed_is_known
 from tidegraph.graph.recipes.library_hooks import Hooks
+
+_FEWEST_COHORTS: Final = 8
+
+_cohorts: Final[ContextVar[Any]] = ContextVar("cohorts", default=None)
+"""Within one of flox's reductions that is being made as tables."""
 
 
 def build_quickly(wanted: bool) -> None:
@@ -45,6 +55,30 @@ def _reduce(original: Any, *arguments: Any, **keywords: Any) -> Any:
     return original(*arguments, **keywords) if reduced is None else reduced
 
 
+@collector_paused(building=True)
+def _group(original: Any, *arguments: Any, **keywords: Any) -> Any:
+    is_known = installed_is_known() and sys.modules["flox"].__version__.startswith(KNOWN_FLOX)
+    is_long = len(keywords.get("chunks_cohorts") or ()) >= _FEWEST_COHORTS
+    is_watched = dask.config.get("array_plugins", None)  # which would see the layer unfilled
+    if is_watched or not (is_known and is_long and keywords.get("method") == "cohorts"):
+        return original(*arguments, **keywords)
+    from tidegraph.graph.dask.layers.cohorts import Cohorts
+
+    before = _cohorts.set(cohorts := Cohorts())
+    try:
+        result, groups = original(*arguments, **keywords)
+    finally:
+        _cohorts.reset(before)
+    cohorts.fill(result.dask)
+    return result, groups
+
+
+def _noted(name: str, original: Any, /, *arguments: Any, **keywords: Any) -> Any:
+    if (cohorts := _cohorts.get()) is None:
+        return original(*arguments, **keywords)
+    return getattr(cohorts, name)(original, *arguments, **keywords)
+
+
 _hooks: Final = Hooks(
     {
         "dask.array._reductions_generic": {"partial_reduce": _reduce},
@@ -52,6 +86,7 @@ _hooks: Final = Hooks(
         "dask.array.rechunk": {"_compute_rechunk": _rechunk},
         "dask.array.slicing": {"slice_with_newaxes": _slice},
         "flox.cohorts": {"find_group_cohorts": _uncollected},
-        "flox.dask": {"dask_groupby_agg": _uncollected},
+        "flox.dask": {"dask_groupby_agg": _group, "subset_to_blocks": partial(_noted, "subset")},
+        "flox.dask_array_ops": {"_tree_reduce": partial(_noted, "tree")},
     }
 )

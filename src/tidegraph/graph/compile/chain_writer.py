@@ -108,8 +108,7 @@ class ChainWriter(RecipeWriter):
         """Fill in the grid's template, unless its entries are more than indexes."""
         scan, grid = self._scan, self._scan.graph.grids[number]
         if isinstance(grid, Table):
-            forms = self._forms.get(number)
-            return None if forms is None else forms[grid.forms[nodes - scan.graph.firsts[number]]]
+            return self._write_table(grid, number, nodes)
         if number not in self._met:  # an object is shared from its second use on
             return None
         if grid.entries and len(nodes) < FEWEST_ALIKE:
@@ -125,6 +124,26 @@ class ChainWriter(RecipeWriter):
             columns += entries[int.from_bytes(piece[:2])], repeat(piece[2:], len(nodes))
         filled = map(self.fitted, map(b"".join, zip(*columns, strict=True)))
         return objects(filled if pieces else columns[0], len(nodes))
+
+    def _write_table(self, table: Table, number: int, nodes: Indexes) -> Objects:
+        """The second recipe of each form serves for the rest."""
+        if number not in self._forms:
+            self._forms[number] = np.full(len(table.parts), None)
+        known, cells = self._forms[number], nodes - self._scan.graph.firsts[number]
+        written = known[forms := table.forms[cells]]
+        new = (~written.astype(bool)).nonzero()[0]
+        for at, form in zip(new.tolist(), forms[new].tolist(), strict=True):
+            if not (recipe := known[form]):
+                self.begin(node := nodes.item(at))
+                try:
+                    made = table.form_of(cells.item(at))
+                    self.pool.share(made.template.func)
+                    recipe = self.fitted(self._translated(made, []))
+                except Exception as error:
+                    raise self.unpicklable(node, error) from error
+                known[form] = b"" if known[form] is None else recipe
+            written[at] = recipe
+        return written
 
     def _template(self, grid: Grid, number: int, node: int) -> list[bytes]:
         if number not in self._templates:
@@ -144,25 +163,13 @@ class ChainWriter(RecipeWriter):
         if not 0 <= (number := bisect_right(scan.graph.firsts, node) - 1) < len(scan.graph.grids):
             return super()._write_slowly(node, call)
         grid = scan.graph.grids[number]
-        if isinstance(grid, Table):
-            return self.wrapped(node, self._write_form(grid, number, node))
+        assert isinstance(grid, Grid)
         if number in self._met and not grid.entries:
             return self.wrapped(node, self._template(grid, number, node)[0])
         self._met.add(number)
         self.begin(node)
         entries = [self._translator.expression(x, {}) for x in grid.entries_of(scan.keys[node])]
         return self.wrapped(node, self.fitted(self._translated(grid, entries)))
-
-    def _write_form(self, table: Table, number: int, node: int) -> bytes:
-        """The second recipe of each form serves for the rest."""
-        if number not in self._forms:
-            self._forms[number] = np.full(len(table.parts), None)
-        forms, cell = self._forms[number], node - self._scan.graph.firsts[number]
-        if not (recipe := forms[form := table.forms[cell]]):
-            self.begin(node)
-            recipe = self.fitted(self._translated(table.form_of(cell), []))
-            forms[form] = b"" if forms[form] is None else recipe
-        return bytes(recipe)
 
     def _translated(self, grid: Grid | Form, entries: list[Any]) -> bytes:
         """The grid's recipe, given the expressions of its entries."""

@@ -7,6 +7,7 @@ import dask
 
 OLDEST_DASK: Final = (2025, 4)
 NEWEST_DASK: Final = (2027, 1)
+KNOWN_FLOX: Final = "0.11."
 
 
 def is_known(version: str) -> bool:

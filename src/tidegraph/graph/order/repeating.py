@@ -41,7 +41,7 @@ def reorder(edges: Edges, traits: Indexes, shared: Mask, walk: Walk) -> Indexes 
     sizes, traits = np.diff(starts, append=count), traits[tasks]
     firsts = starts.repeat(sizes)
     places = np.arange(count) - firsts
-    marks = _sums(places << 8 | traits, starts)
+    marks = _sums((places + 1) << 8 | traits, starts)
     marks += _sums((places[inner.readers()] + 1) << 32 | places[inner.inputs], inner.bounds[starts])
     _, models, kinds = np.unique(marks, return_index=True, return_inverse=True)
     twins = starts[models][kinds].repeat(sizes) + places
@@ -101,10 +101,11 @@ def _ends(links: Indexes) -> Indexes:
 
 
 def _sums(numbers: Indexes, starts: Indexes) -> NDArray[Any]:
-    """A hash of each stretch. Were two to collide, the scheduler would check the order anyway."""
-    mixed = (numbers + 1).astype(np.uint64)
+    """A hash of each stretch, in place. A collision could not get past the scheduler."""
+    mixed = numbers.view(np.uint64)
     for mixer in _MIXERS:
         mixed *= mixer
         mixed ^= mixed >> np.uint64(31)
-    totals = np.concatenate((np.zeros(1, np.uint64), mixed.cumsum()))
+    totals = np.zeros(len(mixed) + 1, np.uint64)
+    mixed.cumsum(out=totals[1:])
     return np.diff(totals[starts], append=totals[-1:])

@@ -63,12 +63,17 @@ def layered_source(expression: Any) -> adapter.Source | None:
         if is_regular(layer):
             grids.append(Grid(layer))
             own = grids[-1].cells
-        elif type(own := _tasks_of(layer)) is Tables and own.are_repetitive:
-            grids += own.tables
         elif isinstance(layer, Blockwise) and layer.output_blocks is None:
             return None  # it may be vast, and Dask would cull it before making its tasks
-        elif not _add_tasks(listed, own.tasks if type(own) is Tables else own):
-            return None
+        else:
+            if type(own := _tasks_of(layer)) is Tables:
+                # An annotation speaks of Dask's own keys.
+                is_annotated = adapter.HONOURED & {*get_annotations(), *(layer.annotations or ())}
+                in_columns = own.are_repetitive and not is_annotated
+                grids += own.tables * in_columns
+                own = own.listed if in_columns else own.tasks
+            if not _add_tasks(listed, own):
+                return None
         owners.append((layer, own))
     graph = LayeredGraph(listed, grids)
     unmade = _TASK_COST * sum(len(grid) for grid in grids if type(grid) is Table)

@@ -19,6 +19,8 @@ from tidegraph.graph.dask.layers.column import Column
 from tidegraph.graph.dask.layers.grid import Axis, Cells
 from tidegraph.graph.edges import Edges, Indexes
 
+Layer = dict[Any, Any]
+
 _FEWEST_ALIKE: Final = 4  # cells for each form, or else the tasks are quicker to compile singly
 
 
@@ -97,20 +99,25 @@ class Table:
 class Tables(Mapping[Any, Any]):
     """To Dask, the dict that it would have made for this layer."""
 
-    def __init__(self, *tables: Table) -> None:
-        self.tables = tables
+    def __init__(
+        self, *tables: Table, listed: Any = None, dasks_own: Callable[[], Layer] | None = None
+    ) -> None:
+        """A layer that also has ``listed`` tasks must say how to make that dict."""
+        self.tables, self.listed, self._dasks_own = tables, listed or {}, dasks_own
 
     @property
     def are_repetitive(self) -> bool:
-        return all(len(table.parts) * _FEWEST_ALIKE <= len(table) for table in self.tables)
+        forms = sum(len(table.parts) for table in self.tables)
+        return forms * _FEWEST_ALIKE <= sum(map(len, self.tables))
 
     @functools.cached_property
     def tasks(self) -> dict[Any, Any]:
         with collector_paused(building=True):
-            return functools.reduce(dict.__ior__, map(Table.dasks_own, self.tables))
+            parts = [self._dasks_own()] if self._dasks_own else map(Table.dasks_own, self.tables)
+            return functools.reduce(dict.__ior__, parts)
 
     def __len__(self) -> int:
-        return sum(table.size for table in self.tables)
+        return sum(table.size for table in self.tables) + len(self.listed)
 
     def __iter__(self) -> Iterator[Any]:
         return iter(self.tasks)

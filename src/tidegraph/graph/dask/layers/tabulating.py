@@ -34,7 +34,7 @@ _FEWEST_REPEATS: Final = 4
 _ALL: Final = slice(None)
 
 
-class _Along(NamedTuple):
+class Along(NamedTuple):
     """The new chunks along one axis."""
 
     olds: Any  # the first old chunk that each reads
@@ -42,17 +42,17 @@ class _Along(NamedTuple):
     parts: list[Any]
 
 
-def _along(olds: Any, parts: Iterable[Hashable], spell: Callable[..., Any]) -> _Along:
+def _along(olds: Any, parts: Iterable[Hashable], spell: Callable[..., Any]) -> Along:
     distinct: dict[Any, int] = {}
     variants = [distinct.setdefault(part, len(distinct)) for part in parts]
-    return _Along(olds, variants, [spell(*part) for part in distinct])
+    return Along(olds, variants, [spell(*part) for part in distinct])
 
 
-def _whole(chunks: int, part: Any) -> _Along:
-    return _Along(np.arange(chunks), np.zeros(chunks, np.int64), [part])
+def whole(chunks: int, part: Any) -> Along:
+    return Along(np.arange(chunks), np.zeros(chunks, np.int64), [part])
 
 
-def _table(cells: Cells, source: Cells, axes: Sequence[_Along], make: Any) -> Table:
+def table_of(cells: Cells, source: Cells, axes: Sequence[Along], make: Any) -> Table:
     """Each cell reads one chunk, and is made from a part for each axis."""
     olds = crossed((axis.olds for axis in axes), source.shape)
     forms = crossed((axis.variants for axis in axes), [len(axis.parts) for axis in axes])
@@ -93,7 +93,7 @@ def sliced(name: str, source: str, chunks: Chunks, index: Any) -> tuple[Tables, 
         sizes = (1,) if part is None else next(old)
         shape.append(len(sizes))
         if part is None or part == _ALL:
-            axes.append(_whole(len(sizes), part))
+            axes.append(whole(len(sizes), part))
             new.append(sizes)
             continue
         parts = _slice_1d(_total(sizes), sizes, part)
@@ -102,11 +102,11 @@ def sliced(name: str, source: str, chunks: Chunks, index: Any) -> tuple[Tables, 
             axes.append(_along(list(parts), ends, slice))
             new.append(new_blockdim(_total(sizes), sizes, part))
         else:
-            axes.append(_Along(list(parts), [0], list(parts.values())))
+            axes.append(Along(list(parts), [0], list(parts.values())))
     if len(cells := _cells(name, new)) < _FEWEST_CHUNKS:
         return None
     # A new axis is one of length 1 in the source too, whose keys do not show it.
-    table = _table(cells, Cells(source, tuple(shape)), axes, _cut_or_alias)
+    table = table_of(cells, Cells(source, tuple(shape)), axes, _cut_or_alias)
     table.sources = [_cells(source, chunks)]
     table.is_alias = np.array(list(map(_takes_all, table.parts)))[table.forms]
     return Tables(table), new
@@ -135,12 +135,12 @@ def reduced(
     axes, chunks = [], []
     for axis, sizes in enumerate(x.chunks):
         if axis not in split_every:
-            axes.append(_whole(len(sizes), 1))
+            axes.append(whole(len(sizes), 1))
             chunks.append(sizes)
             continue
         olds = np.arange(0, len(sizes), split_every[axis])
         counts, variants = np.unique(np.diff(olds, append=len(sizes)), return_inverse=True)
-        axes.append(_Along(olds, variants, counts.tolist()))
+        axes.append(Along(olds, variants, counts.tolist()))
         chunks += [(1,) * len(olds)] * bool(keepdims)
     count = math.prod(map(len, chunks))
     if count < _FEWEST_CHUNKS or count != math.prod(len(axis.olds) for axis in axes):
@@ -150,14 +150,20 @@ def reduced(
     sample = Array({}, x.name, [sizes[:1] for sizes in x.chunks], meta=x._meta)
     sample = step(func, sample, split_every, keepdims, *rest, **named)
 
-    make = functools.partial(_combine, func, sorted(split_every)[:0:-1])
-    table = _table(_cells(sample.name, chunks), _cells(x.name, x.chunks), axes, make)
-    offsets = [crossed(map(range, counts), x.numblocks) for counts in table.parts]
+    cells, source = _cells(sample.name, chunks), _cells(x.name, x.chunks)
+    layer = Tables(combining(cells, source, axes, func, sorted(split_every)))
+    graph = HighLevelGraph.from_collections(sample.name, layer, dependencies=[x])
+    return Array(graph, sample.name, chunks, meta=sample._meta)
+
+
+def combining(cells: Cells, source: Cells, axes: list[Along], func: Any, over: list[int]) -> Table:
+    """The parts say how many chunks are read along each axis."""
+    table = table_of(cells, source, axes, functools.partial(_combine, func, over[:0:-1]))
+    offsets = [crossed(map(range, counts), source.shape) for counts in table.parts]
     blocks = Edges.from_counts(np.array(list(map(len, offsets))), np.concatenate(offsets))
     firsts, table.edges = table.edges.inputs, blocks.of_each(table.forms)
     table.edges.inputs += firsts.repeat(table.edges.counts)
-    graph = HighLevelGraph.from_collections(sample.name, Tables(table), dependencies=[x])
-    return Array(graph, sample.name, chunks, meta=sample._meta)
+    return table
 
 
 def _combine(func: Any, inner: list[int], _: Any, reads: list[Any], counts: Any) -> Any:
@@ -190,11 +196,11 @@ def repeated_take(
     corner = [0] * len(sizes)
     picks = [made[names[1], *corner[:axis], n, *corner[axis + 1 :]] for n in range(len(sample))]
     olds = np.array([pick.args[0].key[axis + 1] for pick in picks])
-    axes = [_whole(len(along), None) for along in sizes]
-    axes[axis] = _Along(olds[models], models, picks)
+    axes = [whole(len(along), None) for along in sizes]
+    axes[axis] = Along(olds[models], models, picks)
     new = (*sizes[:axis], tuple(map(len, indexer)), *sizes[axis + 1 :])
     make = functools.partial(_pick, axis)
-    table = _table(_cells(names[1], new), _cells(names[0], chunks), axes, make)
+    table = table_of(_cells(names[1], new), _cells(names[0], chunks), axes, make)
     table.listing = np.moveaxis(np.arange(len(table)).reshape(table.cells.shape), axis, 0).ravel()
     table.literals = {key: index for key, index in made.items() if type(index) is not Task}
     return new, Tables(table)
@@ -215,10 +221,10 @@ def divided(array: Any, chunks: Any) -> Any:
     axes, wholes = zip(*found, strict=True)
     token, source = tokenize(array, chunks), _cells(array.name, array.chunks)
     cells = _cells(f"rechunk-merge-{token}", chunks)
-    splits = _table(Cells(f"rechunk-split-{token}", (len(cells),)), source, axes, _cut)
-    whole = functools.reduce(np.logical_and.outer, wholes).ravel()
-    splits.listing = (~whole).nonzero()[0]
-    reads = np.where(whole, splits.edges.inputs, len(source) + np.arange(len(cells)))
+    splits = table_of(Cells(f"rechunk-split-{token}", (len(cells),)), source, axes, _cut)
+    is_whole = functools.reduce(np.logical_and.outer, wholes).ravel()
+    splits.listing = (~is_whole).nonzero()[0]
+    reads = np.where(is_whole, splits.edges.inputs, len(source) + np.arange(len(cells)))
     edges, forms = Edges(splits.edges.bounds, reads), np.zeros(len(cells), np.int8)
     merges = Table(cells, [source, splits.cells], edges, forms, [None], _alias, forms == 0)
     layer = Tables(merges, splits)
@@ -226,7 +232,7 @@ def divided(array: Any, chunks: Any) -> Any:
     return Array(graph, cells.name, chunks, meta=array)
 
 
-def _pieces(old: tuple[int, ...], new: tuple[int, ...]) -> tuple[_Along, Any] | None:
+def _pieces(old: tuple[int, ...], new: tuple[int, ...]) -> tuple[Along, Any] | None:
     """With whether each is the whole of its old chunk."""
     sizes = np.array(new)
     old_ends, ends = np.cumsum(old), sizes.cumsum()
