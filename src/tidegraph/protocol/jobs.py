@@ -69,6 +69,8 @@ class Submit(Record):
     tentative: bool = False  # nothing is assigned before a ``Start``
     awaited: bool = False  # with ``persist``: nothing need read it before it is complete
     publication: Publication | None = None
+    retry_seconds: float = 0.0  # for which it is kept, if a task fails: see ``Retry``
+    keep_going: bool = False  # with that: it first does all that depends on no failed task
 
 
 class Structure(Record):
@@ -115,6 +117,21 @@ class Close(Record):
     """Cancel or free a graph. A persisted one lasts until its importers have gone too."""
 
     graph: int
+
+
+class Retry(Record):
+    """Have a graph go on, if it is still in the suspension that ``GraphFailed`` named."""
+
+    graph: int
+    suspension: int
+
+
+class Marks(Record):
+    """How a suspended graph has left its targets, for whichever client retries it."""
+
+    graph: int
+    suspension: int
+    marks: dict[str, tuple[int, int]]
 
 
 class Admitted(Record):
@@ -164,6 +181,10 @@ class Ending(enum.IntEnum):
     NAME_TAKEN = 30  # by another of its user's datasets
 
 
+MOST_FAILURES: Final = 10_000
+"""Even with ``keep_going``, a graph stops once so many of its tasks have failed."""
+
+
 class GraphFailed(Record):
     graph: int
     ending: Ending
@@ -172,6 +193,10 @@ class GraphFailed(Record):
     amount: int = 0
     # Of a ``SOURCE_LOST``, the call that failed first. Of an ``UNSTABLE``, what changed first.
     cause: "GraphFailed | None" = None
+    others: "list[GraphFailed]" = []  # further tasks that failed
+    # Counted from 1, if the graph is kept for a ``Retry``. It is sent again without, when it goes.
+    suspension: int = 0
+    marks: dict[str, tuple[int, int]] = {}
 
 
 # Only for a graph of separate calls, which is never sent ``Outputs``.
@@ -224,6 +249,12 @@ class Found(Record):
     holders: list[Peer | None]  # none for a ``None``, or while every holder is silent
 
 
+class MakeRoom(Record):
+    """Room is short, so keep none of these calls' values only for the sake of a retry."""
+
+    graph: int
+
+
 class Forget(Record):
     """Cancel these calls, or release their values once no other graph is reading them."""
 
@@ -231,5 +262,7 @@ class Forget(Record):
     tasks: list[int]
 
 
-ClientMessage = Submit | Structure | Start | Locate | Attach | Retire | Close | Find | Forget
-JobMessage = Admitted | Outputs | GraphFailed | Made | CallFailed | Found
+ClientMessage = (
+    Submit | Structure | Start | Locate | Attach | Retire | Close | Find | Forget | Retry | Marks
+)
+JobMessage = Admitted | Outputs | GraphFailed | Made | CallFailed | Found | MakeRoom

@@ -25,6 +25,8 @@ class GraphView(msgspec.Struct, tag=True):
     unmet_needs: list[dict[str, float]] = []  # resources that ready tasks wait for, and nobody has
     saved: bool = False  # a detached job's results are on disk
     unsaved: str = ""  # why a finished detached job's results could not be put on disk
+    failed_tasks: int = 0
+    retry_seconds: float = 0.0  # for which it can still be retried, if it has failed
     # The scheduler's driver fills these in.
     name: str = ""
     fraction: float | None = None  # of its slot time, once that can be estimated
@@ -98,6 +100,7 @@ class ClusterView(msgspec.Struct):
     dormant_graphs: int = 0  # not among ``graphs``: only their recipes are kept, for later ones
     running: list[RunView] = []  # the oldest first
     datasets: list[DatasetView] = []
+    failed: list[GraphView] = []  # not among ``graphs``: they are kept only for a retry
 
 
 class TaskView(msgspec.Struct, tag=True):

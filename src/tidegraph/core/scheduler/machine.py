@@ -31,6 +31,7 @@ from tidegraph.core.scheduler.safety import (
     rollback,
     shelving,
     storage,
+    suspending,
 )
 from tidegraph.core.scheduler.safety.ingest import MalformedError
 from tidegraph.core.scheduler.tuning import DRAIN_SECONDS
@@ -195,6 +196,8 @@ class SchedulerCore(Cluster):
             self.admission_due |= bool(self.admitting)
             for g in self.graphs.values():
                 repair.look_again_at_lingering(self, g)
+                if g.setback.failures:
+                    suspending.tick(self, g)
                 if g.copies.awaited and g.failure is None:
                     doubling.tick(self, g)
                 if g.lending.holding and not self.returning:
@@ -262,6 +265,7 @@ class SchedulerCore(Cluster):
                 self.repairing[g.id] = g  # behind the others
                 continue
             self.changed[g.id] = g
+            self.changed.update((n, x) for n, x in g.lending.sources.items() if x.setback.report)
             if g.closed and g.failure is None and g.lending.importers:
                 repairs.pruning = False
                 self.unblocked[g.id] = g
@@ -305,6 +309,8 @@ def _on_finished(s: Cluster, g: Graph, results: Results) -> None:
         if g.state[task] == DONE:
             repair.do_without(s, g, task)
     policy.observe(s, g, results)
+    if g.setback.failures:
+        s.changed[g.id] = g
 
 
 def _on_pong(s: Cluster, w: Worker, pong: control.Pong) -> None:
@@ -362,6 +368,8 @@ _REQUESTS: Final[dict[type, Callable[[Cluster, Graph, Any], None]]] = {
     jobs.Find: calls.on_find,
     jobs.Forget: calls.on_forget,
     jobs.Retire: lifecycle.on_retire,
+    jobs.Retry: suspending.on_retry,
+    jobs.Marks: suspending.on_marks,
     jobs.Close: lambda s, g, _: lifecycle.close(s, g),
 }
 

@@ -59,7 +59,7 @@ def status(s: Cluster) -> ClusterView:
     graphs = {g.id: _graph_view(s, g) for g in shown}
     users = {user.name: _user_view(user) for user in s.users.values()}
     for graph in graphs.values():
-        users[graph.user].graphs += 1
+        users[graph.user].graphs += graph.state != "failed"
         users[graph.user].held_bytes += graph.held_bytes
     running = [RunView(g.id, x.task, g.user.name, w.id, x.seconds) for w, g, x in s.running()]
     running.sort(key=lambda run: -run.seconds)
@@ -73,13 +73,14 @@ def status(s: Cluster) -> ClusterView:
     return ClusterView(
         s.now,
         workers,
-        list(graphs.values()),
+        [graph for graph in graphs.values() if graph.state != "failed"],
         list(users.values()),
         list(s.deaths.values()),
         counters,
         len(s.graphs) - len(shown),
         running,
         datasets(s),
+        [graph for graph in graphs.values() if graph.state == "failed"],
     )
 
 
@@ -162,7 +163,9 @@ def explain(s: Cluster, graph: int, task: int) -> TaskView | None:
     state = g.state[task]
     reason = _REASONS[state]
     if state < tasks.AHEAD:
-        if g.repairs.fenced:
+        if task in g.setback.failures or g.setback.is_suspended:
+            reason = "it or another task has failed, and it waits for its job to be retried"
+        elif g.repairs.fenced:
             reason = "its graph is rolling back a value that changed when it was recomputed"
         elif g.collecting:
             reason = "its graph's outputs were announced, and the client has not asked again"
@@ -209,6 +212,8 @@ class GraphWatch:
         g = self._g
         if g.failure is not None:
             return "cancelled" if g.failure.ending is Ending.CANCELLED else "failed"
+        if g.setback.is_suspended:
+            return "failed"
         present = self._s.graphs.get(g.id) is g
         if g.complete:
             if present and g.collecting and not g.submit.keep_seconds:
@@ -271,6 +276,8 @@ class GraphWatch:
 def _graph_view(s: Cluster, g: Graph) -> GraphView:
     if not g.running:
         state = "arriving" if g.admitted else "queued"
+    elif g.setback.report is not None:
+        state = "failed"
     elif g.deferred:
         state = "queued"
     elif g.repairs.fenced:
@@ -303,6 +310,8 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
         unmet_needs=fit_to_show(resources.unmet(s, g)) if g.queues.needy else [],
         saved=g.shelf.saved,
         unsaved=g.shelf.problem,
+        failed_tasks=len(g.setback.failures),
+        retry_seconds=max(0.0, g.setback.expires - s.now) if g.setback.report else 0.0,
     )
 
 

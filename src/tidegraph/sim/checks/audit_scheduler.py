@@ -158,7 +158,7 @@ def _audit_graph(s: Cluster, g: Graph, runs: Holdings, values: Holdings) -> None
                 loads[worker].add(1, now == AHEAD, g.charged[task])
         elif now == UNCHECKED:
             check(task in reviews, "nobody will check task", task)
-        elif now == PARKED and task not in reviews:
+        elif now == PARKED and task not in reviews and task not in g.setback.failures:
             _audit_parked(s, g, task)
 
     if needed != g.needed.tolist():

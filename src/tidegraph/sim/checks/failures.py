@@ -15,7 +15,23 @@ _TIMES_FULL: Final = 10
 
 
 def check_failure(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) -> None:
-    check(_is_justified(scheduler, job, failure), "an unjustified failure of", job.plan, failure)
+    for one in (failure, *failure.others):
+        check(_is_justified(scheduler, job, one), "an unjustified failure of", job.plan, one)
+
+
+def check_suspension(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) -> None:
+    """With ``keep_going``, each task that depends on none of the failures must have finished."""
+    plan, history = job.plan, scheduler.witness.histories[job.graph]
+    check(plan.retry_seconds and not history.announced, "a graph should have ended:", plan)
+    check_failure(scheduler, job, failure)
+    stopped = {one.task for one in (failure, *failure.others)}
+    is_deprived = not stopped.isdisjoint(plan.imports)
+    for task, inputs in enumerate(plan.inputs) if plan.keep_going else ():
+        if not stopped.isdisjoint(inputs) or (task in plan.imports and is_deprived):
+            stopped.add(task)
+        ran = task in history.fingerprints or task in stopped or task in plan.exchanges
+        ran |= task in plan.imports and task not in plan.outputs
+        check(ran, "a graph has stopped with this left to do:", plan, task)
 
 
 def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) -> bool:
@@ -84,10 +100,11 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
             refused = failure.amount > budget and not witness.histories[job.graph].admitted
             return job.spool_failed or (full and not history.announced) or refused
         case Ending.CANCELLED:
-            return job.cancelled or (job.closed and job.spooled < len(plan.inputs))
+            return job.cancelled or (job.closed and (job.spooled < len(plan.inputs) or plan.keep_going))
         case Ending.SOURCE_LOST:
             source = world.jobs[plan.imports[task][0].name]
             lost = source.removed and (source.failure is not None or job.orphan)
+            lost |= bool(source.suspensions)
             read = history.has_yet_to_read(task)
             return (lost and (read or lossy or history.changed)) or plan.trespassing
     return False

@@ -136,6 +136,8 @@ class History:
 
     def has_work(self) -> bool:
         """Once it is closed, it makes only what its importers wait for."""
+        if self.job.is_suspended:
+            return False
         if self.outputs_left and self.job.closed:
             return not self.wanted_once_closed(again=False) <= self.fingerprints.keys()
         return bool(self.outputs_left)
@@ -262,6 +264,12 @@ class Witness:
             own = [h for h in left if self.user(h) == user]
             capped = job.failure is not None and job.failure.ending == jobs.Ending.OVER_CAP
             self.respites[user] += capped or self.bytes_of(own, living=True) <= cap
+
+    def note_retry(self, job: Job) -> None:
+        """Each task has all its tries again."""
+        history, job.is_suspended, self.irrevocable = self.histories[job.graph], False, "a retry"
+        for counts in (history.raised, history.crashed):
+            counts.update({task: -count for task, count in counts.items()})
 
     def note_status(self, worker: int, status: control.Status) -> None:
         if status == control.Status.FULL:
@@ -433,13 +441,15 @@ class Witness:
             known = self._scheduler.ledgers[worker].runs.keys() & order.assignments
             if worker in self._returned and not known:
                 return  # they are strays
-            if self._is_suspect(worker) and all(map(self._may_speculate, order.assignments)):
+            is_silent = self._is_suspect(worker) and not self.histories[order.graph].job.is_suspended
+            if is_silent and all(map(self._may_speculate, order.assignments)):
                 self._judge_supersession(worker, order)
             else:
                 history = self.histories[order.graph]
                 unwanted = history.job.closed and history.wanted_once_closed(
                     again=False
                 ).isdisjoint(self.runs[name][1] for name in known)
+                unwanted |= history.job.is_suspended
                 check(history.changed or unwanted, "a rollback, but nothing changed:", order)
                 self._tickets.update(dict.fromkeys(order.assignments, order.ticket))
         elif type(order) is control.PeersSilent:
@@ -498,6 +508,7 @@ class Witness:
             assign.graph in self.unattended and not self.histories[assign.graph].is_for_detached()
         )
         check(not awaited, "a graph goes on before its client has rejoined:", plan)
+        check(not history.job.is_suspended, "a failed graph goes on unasked:", plan)
         check(not history.secure, "a job runs again, though its results are on disk:", plan)
         if history.job.closed and not history.changed:
             wanted = history.wanted_once_closed(again=True).issuperset(assign.tasks)
@@ -787,7 +798,9 @@ class Witness:
                 continue
             self._judge_hand_over(name, workers)
             remote = all(self._is_suspect(x) or self.may_be_isolated(x) for x in workers)
-            if (
+            if history.job.is_suspended and not self.holders(name):
+                self.write_offs += 1  # it has made way
+            elif (
                 ((remote and self._may_speculate(name)) or self._may_make_way(history))
                 and not self.holders(name)
                 and history.may_lose_values()

@@ -22,6 +22,7 @@ from tidegraph.sim.model.timeline import check
 _DIRECT_PATIENCE, _RELAY_PATIENCE = 4.0, 10.0
 _FIRST_PAUSE: Final = 0.02
 _LONGEST_PAUSE: Final = 2.0
+_LONGEST_WAIT: Final = 5.0
 
 
 class Subscription:
@@ -34,7 +35,7 @@ class Subscription:
         self.values: dict[int, Datum] = {}  # by assignment, from any announcement
         self.announcement: jobs.Outputs | None = None
         self.retired = self.admitted = self.tentative = False
-        self.fetching = self.request = 0
+        self.fetching = self.request = self.suspension = 0
         self.pause = _FIRST_PAUSE
 
 
@@ -92,6 +93,8 @@ class Client(ClientNode):
                 jobs.Exchange(x, list(parts.values())) for x, parts in plan.exchanges.items()
             ],
             tentative=tentative,
+            retry_seconds=plan.retry_seconds,
+            keep_going=plan.keep_going,
         )
         if kept := {self.world.jobs[x.name].graph: tasks for x, tasks in plan.publishes.items()}:
             submit.publication = jobs.Publication(plan.name, kept, {READER: 0})
@@ -194,8 +197,22 @@ class Client(ClientNode):
                     self._upload(subscription)
             elif type(message) is jobs.Outputs:
                 self._announced(subscription, message)
+            elif message.suspension:
+                self._suspended(subscription, message)
             else:
                 self._failed(subscription.job, message)
+
+    def _suspended(self, subscription: Subscription, failure: jobs.GraphFailed) -> None:
+        """A user who has had enough leaves it to expire, or closes it."""
+        job = subscription.job
+        check(failure in job.suspensions, "a client was told of the wrong failure:", failure)
+        if failure.suspension > subscription.suspension:
+            subscription.suspension = number = failure.suspension
+            if number <= len(job.plan.retry_pauses):
+                retry = jobs.Retry(job.graph, number)
+                self.after(job.plan.retry_pauses[number - 1], self.up.send, [retry])
+            elif job.plan.retry_seconds > _LONGEST_WAIT:
+                self.after(1.0, self.close, job)
 
     def _failed(self, job: Job, failure: jobs.GraphFailed) -> None:
         if failure.ending == jobs.Ending.UNKNOWN:

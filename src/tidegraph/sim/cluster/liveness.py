@@ -112,7 +112,7 @@ def await_jobs(world: World, last_fault: float) -> None:
         for job, before in zip(jobs, starts_before, strict=True):
             repeats = max(map(int.__sub__, job.starts, before))
             check(repeats <= _MOST_REPEATS, "a task runs again and again in", job.plan)
-            allowed += _critical_path(world, job, before)
+            allowed += _critical_path(world, job, before) + sum(job.plan.retry_pauses)
         if world.now - start > allowed:
             stuck = [job.plan for job in world.jobs.values() if not job.outcome]
             raise Violation(f"{stuck} did not end within {allowed:.0f} s of the last fault")
@@ -261,7 +261,8 @@ def _may_hold_roots(world: World, g: Graph) -> bool:
 
 
 def _runnable(world: World, g: Graph, plan: Plan) -> list[int]:
-    if not g.running or world.scheduler.jobs[g.id].tentative:
+    job = world.scheduler.jobs[g.id]
+    if not g.running or job.tentative or job.is_suspended:
         return []
     roots_held = _may_hold_roots(world, g)
 
@@ -278,6 +279,7 @@ def _runnable(world: World, g: Graph, plan: Plan) -> list[int]:
         for task in range(g.spooled)
         if g.state[task] < DONE
         and task not in g.lending.imports
+        and task not in g.setback.failures
         and not (roots_held and g.state[task] == ROOT)
         and all(map(exists, plan.inputs[task]))
     ]

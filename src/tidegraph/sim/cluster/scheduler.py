@@ -3,6 +3,8 @@
 from collections import Counter
 from typing import Any, Final
 
+from msgspec.structs import replace
+
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.plan import Cut
 from tidegraph.protocol import control, jobs
@@ -11,7 +13,7 @@ from tidegraph.protocol.names import NONE_SIZE, split_graph_id
 from tidegraph.sim.checks.audit_scheduler import audit_scheduler
 from tidegraph.sim.checks.audit_views import audit_views
 from tidegraph.sim.checks.deadlines import ROUNDS_PER_LEASE, Deadlines, scheduler_duties
-from tidegraph.sim.checks.failures import check_failure
+from tidegraph.sim.checks.failures import check_failure, check_suspension
 from tidegraph.sim.checks.judged import JudgedScheduler
 from tidegraph.sim.checks.oracle import Oracle
 from tidegraph.sim.checks.shares import Shares
@@ -204,6 +206,10 @@ class Scheduler(JudgedScheduler):
                 self.witness.note_shelf(stimulus)
             case io.FromClient(_, [jobs.Retire(graph)]):
                 self.jobs[graph].retired = True
+            case io.FromClient(client, [jobs.Retry(graph, number)]):
+                job, g = self.jobs[graph], self.core.graphs[graph]
+                if job.is_suspended and number == len(job.suspensions) and g.client == client:
+                    self.witness.note_retry(job)
             case io.FromClient(_, [jobs.Attach(graph)]):
                 job = self.jobs[graph]
                 job.sought_early = job.spooled < len(job.starts)
@@ -276,6 +282,12 @@ class Scheduler(JudgedScheduler):
             gone = [self.jobs[x] for x in self._graphs if x not in self.core.graphs]
         for job in gone:
             job.leaving = True
+        for g in self._graphs.values():
+            job, report = self.jobs[g.id], g.setback.report
+            if report is not None and report.suspension > len(job.suspensions):
+                check_suspension(self, job, report)
+                job.suspensions.append(report)
+                job.is_suspended, self.witness.irrevocable = True, "a suspension"
         for instruction in instructions:
             if type(instruction) is io.ToWorker:
                 self._to_worker(instruction.worker, instruction.messages)
@@ -402,7 +414,10 @@ class Scheduler(JudgedScheduler):
         for g in gone:
             job = self.jobs[g.id]
             self.witness.note_removal(job)
-            if g.failure is not None:
+            if g.failure is not None and job.is_suspended:
+                told = replace(job.suspensions[-1], suspension=0)
+                check(g.failure == told, "a suspended graph ends with another failure:", g.failure)
+            elif g.failure is not None:
                 check_failure(self, job, g.failure)
                 if not g.closed:
                     self.witness.irrevocable = "a failure"

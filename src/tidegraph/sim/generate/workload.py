@@ -59,6 +59,7 @@ _USERS: Final = ("ada", "bo", "cy")
 _SLOW_SECONDS: Final = 12.0
 _MOST_SLOW_TASKS: Final = 40
 _EXCHANGE_CHANCE: Final = 0.2
+_RETRY_CHANCE: Final = 0.12
 _FOREVER: Final = 1 << 30
 
 
@@ -117,6 +118,11 @@ class Workload:
             extra = ("persist" in self.features) + (self.theme == "hogs")
             for _ in range(rng.choice(counts) + extra):
                 self.plans.append(self._plan())
+        retrying = Random(hash(rng.getstate()[1]) + 2)
+        if retrying.random() < _RETRY_CHANCE and self.theme != "shares":
+            self.features.append("retry")
+            for plan in self.plans:
+                _add_retries(retrying, plan)
         self.tasks = sum(len(plan.inputs) for plan in self.plans)
         self.conditions = self._conditions()
 
@@ -373,6 +379,15 @@ class Workload:
         job = world.jobs[plan.name]
         if (client := _submitter(world, job)) and job.outcome == "abandoned":
             self._add_client(world, client.user).attach(job)
+
+
+def _add_retries(rng: Random, plan: Plan) -> None:
+    plan.retry_seconds = plan.keep_seconds or rng.choice((4.0, 30.0, 30.0))
+    plan.keep_going = rng.random() < 0.5
+    plan.retry_pauses = tuple(rng.choice((0.0, 0.0, 0.5, 5.0)) for _ in range(rng.choice((1, 6))))
+    runs = [x for x in range(len(plan.inputs)) if x not in plan.exchanges]
+    for task in rng.sample(runs, min(len(runs), rng.randint(1, 3))):
+        plan.raises[task] = plan.task_retries.get(task, plan.retries) + rng.choice((1, 1, 2))
 
 
 def _submitter(world: World, job: Job) -> Client | None:

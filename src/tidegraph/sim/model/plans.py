@@ -46,6 +46,9 @@ class Plan:
     priority: int = 0
     persist: bool = False
     keep_seconds: float = 0.0
+    retry_seconds: float = 0.0
+    keep_going: bool = False
+    retry_pauses: tuple[float, ...] = ()  # its user retries each failure after the next of these
     speculate: bool = True
     harmless: bool = True  # no task has side effects, other than those listed above
     versions: dict[str, str] = field(default_factory=dict)  # its client's
@@ -148,6 +151,8 @@ class Job:
         self.passed_on: set[int] = set()  # values that were never stored
         self.lent: set[int] = set()  # values given to another graph's task, or kept once done
         self.failure: GraphFailed | None = None
+        self.suspensions: list[GraphFailed] = []
+        self.is_suspended = False
         self.leaving = False  # this step has removed it, which is judged after the step's orders
         self.removed = False
         self.removed_at = NEVER

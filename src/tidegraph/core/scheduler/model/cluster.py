@@ -178,7 +178,8 @@ class Cluster:
     ) -> None:
         """Doom a graph. The gate ignores it from now on, and it is removed as soon as can be.
 
-        Among separate calls, only the task that is named is doomed.
+        Among separate calls, only the task that is named is doomed. A suspended graph has failed
+        already, and keeps that cause.
         """
         failure = GraphFailed(g.id, ending, task, assignment, amount, cause)
         if g.submit.separate and g.running and task >= 0 and task not in g.lending.imports:
@@ -187,7 +188,7 @@ class Cluster:
                 self.tell_client(g.client, CallFailed(g.id, failure))
                 self.schedule_review(g, task)
         elif g.failure is None:
-            g.failure = failure
+            g.failure = g.setback.summary() if g.setback.is_suspended else failure
             self.changed[g.id] = g
 
     def sources(self, g: Graph, task: int) -> list[int]:

@@ -21,6 +21,7 @@ from dataclasses import dataclass, field
 from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 
 from tidegraph.core.scheduler.model.columns import Ints, Mask, StateColumn, ints, view
 from tidegraph.core.scheduler.model.parties import NEVER, Load, Share, User
@@ -114,6 +115,22 @@ class Attempts:
     asking: list[tuple[int, int]] = field(default_factory=list)  # for a grant, with assignments
     interrupted: set[int] = field(default_factory=set)
     losable_writes: bool = False  # a write has returned a value, so remaking that would repeat it
+
+
+@dataclass(eq=False)
+class Setback:
+    """Failed tasks that a user may yet have run again. See ``safety.suspending``."""
+
+    failures: dict[int, GraphFailed] = field(default_factory=dict)  # by the task that waits
+    is_final: bool = False  # one of those is ``at_most_once``
+    is_suspended: bool = False
+    report: GraphFailed | None = None  # once its runs have been cancelled, and its client told
+    count: int = 0  # of its suspensions
+    expires: float = 0.0
+
+    def summary(self) -> GraphFailed:
+        first, *others = self.failures.values()
+        return replace(first, others=others)
 
 
 @dataclass(eq=False)
@@ -240,6 +257,7 @@ class Graph:
         self.copies = Copies()
         self.repairs = Repairs()
         self.attempts = Attempts(dict(submit.task_retries), dict(submit.task_timeouts))
+        self.setback = Setback()
         self.lending = Lending()
         self.shelf = Shelf()
         self.barriers: dict[int, Barrier] = {}
@@ -264,7 +282,12 @@ class Graph:
     def complete(self) -> bool:
         """Whether it may be called done. A detached job is not, until its results are safe."""
         safe = self.reported or not (self.submit.keep_seconds or self.copies.awaited)
-        return self.running and not (self.tally.outputs_left or self.lending.pruned) and safe
+        lacking = self.tally.outputs_left or self.lending.pruned or self.setback.failures
+        return self.running and not lacking and safe
+
+    @property
+    def has_work(self) -> bool:
+        return bool(self.tally.outputs_left) and not self.setback.is_suspended
 
     @property
     def pruning(self) -> bool:
@@ -342,6 +365,7 @@ class Graph:
         return (
             awaits_client
             or self.deferred
+            or self.setback.is_suspended
             or self.repairs.fenced
             or self.pruning
             or bool(self.failure)

@@ -92,7 +92,7 @@ def reconsider(s: Cluster, g: Graph) -> None:
         else:
             queues.split_ticks = 0
     is_served = any(x in queues.environments for x in s.pool.environments)
-    if is_served or not (g.tally.outputs_left and s.accepting):
+    if is_served or not (g.has_work and s.accepting):
         queues.unsuited_ticks = 0
     elif not any(w.environment in queues.environments for w in s.workers.values()):
         bind(s, g)
@@ -113,7 +113,7 @@ def pace_drains(s: Cluster) -> None:
     bound = [
         g.queues.environments
         for g in s.graphs.values()
-        if g.tally.outputs_left and not (commands.is_confirmed(g) or g.failure)
+        if g.has_work and not (commands.is_confirmed(g) or g.failure)
         if any(_conflicts(g.queues.versions or {}, s.environments[x]) for x in staying)
         if commands.unrepeatable(g) >= 0
     ]

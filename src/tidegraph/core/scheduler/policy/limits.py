@@ -13,6 +13,7 @@ from tidegraph.core.scheduler.policy import (
     generations,
     guards,
     guests,
+    leftovers,
     resources,
     room,
     suiting,
@@ -129,6 +130,7 @@ def unstoppable_allowed(s: Cluster, user: User) -> int:
 
 def enforce(s: Cluster) -> None:
     """Once a tick."""
+    leftovers.tick(s)
     held: Counter[User] = Counter(dict.fromkeys(s.users.values(), 0))
     for g in s.graphs.values():
         held[g.user] += g.tally.held_bytes
@@ -158,7 +160,7 @@ def enforce(s: Cluster) -> None:
             for g in s.graphs.values():
                 if g.user is user and g.failure is None:
                     cuts.let_all_go(s, g)
-                    _spare_workers(s, [g])
+            _spare_workers(s, [g for g in s.graphs.values() if g.user is user and not g.failure])
     _relieve_full_cluster(s, held)
 
 
@@ -180,7 +182,7 @@ def _spare_workers(s: Cluster, graphs: Iterable[Graph]) -> bool:
     saved = [g for g in graphs if g.shelf.saved and g.tally.held_bytes and g.failure is None]
     for g in saved:
         commands.free_workers(s, g)
-    return bool(saved) or any(freed)
+    return leftovers.make_way(s, graphs) or bool(saved) or any(freed)
 
 
 def _enforce_cap(s: Cluster, user: User) -> None:

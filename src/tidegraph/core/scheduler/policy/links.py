@@ -76,7 +76,7 @@ def _choose_isolated(s: Cluster, able: list[Worker]) -> set[int]:
     if not failing or len(failing) > tuning.ISOLATED_SHARE * len(able):
         return set()
     # Relaying small values costs less than the slots would. A new graph's may prove large, though.
-    profiles = [g.profile for g in s.graphs.values() if g.running and g.tally.outputs_left]
+    profiles = [g.profile for g in s.graphs.values() if g.running and g.has_work]
     if any(x.typical for x in profiles) and not any(x.bulky for x in profiles):
         return set()
     kinds = {(w.environment, w.memory_limit, *w.resources.items()): w for w in sound}.values()

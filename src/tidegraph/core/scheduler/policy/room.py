@@ -27,8 +27,9 @@ _GOLDEN: Final = 0.6180339887
 def reconsider(s: Cluster) -> None:
     s.pool.room_at = s.now + tuning.ROOM_SECONDS
     capacity = _capacity(s)
-    free = capacity - sum([g.tally.held_bytes for g in s.graphs.values()])
-    unfinished = [g for g in s.graphs.values() if g.tally.outputs_left and g.failure is None]
+    live = [g for g in s.graphs.values() if not g.setback.is_suspended]  # the others make way
+    free = capacity - sum([g.tally.held_bytes for g in live])
+    unfinished = [g for g in live if g.tally.outputs_left and g.failure is None]
     is_tight = sum([_most_growth(g) for g in unfinished]) > free
     needs = {g: _growth(s, g) for g in unfinished if is_tight and g.profile.bulky}
     large = [g for g, need in needs.items() if need > tuning.SLIGHT_ROOM_SHARE * capacity]

@@ -173,7 +173,7 @@ def _deal_from_the_front(s: Cluster, w: Worker, g: Graph, available: int) -> Non
         held = (view(state)[beyond] == DONE) & (view(g.holder)[beyond] != NO_WORKER)
         if view(g.size)[beyond][held].sum() <= _plenty(s, g):
             allowed = queues.roots_allowed = front.start + lead
-    if allowed <= front.start:
+    if allowed <= front.start and not g.setback.failures:  # or the oldest may never run
         s.counters["roots held back"] += 1
         s.pool.held_back = True
         return

@@ -43,6 +43,7 @@ from tidegraph.core.scheduler.safety.reports import on_too_big
 from tidegraph.core.scheduler.safety.rollback import begin_again, unrepeatable
 from tidegraph.core.scheduler.safety.shelving import free_workers
 from tidegraph.core.scheduler.safety.storage import await_larger_worker, delete_packs
+from tidegraph.core.scheduler.safety.suspending import free_room, suspended
 from tidegraph.protocol.control import Cancel, PeersSilent, Preempt, Retract, Running, TryLink
 from tidegraph.protocol.names import NO_WORKER, SIDE_EFFECTS
 
@@ -56,6 +57,7 @@ __all__ = [
     "drain",
     "end_for_room",
     "end_holds",
+    "free_room",
     "free_workers",
     "has_sources",
     "has_units",
@@ -68,6 +70,7 @@ __all__ = [
     "may_write_off",
     "on_too_big",
     "pin",
+    "suspended",
     "unpin",
     "unrepeatable",
     "withhold",

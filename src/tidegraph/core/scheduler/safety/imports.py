@@ -35,7 +35,11 @@ def importable(source: Graph, task: int) -> bool:
         and bool(source.flags[task] & OUTPUT)
         and task not in source.lending.dropped
         and task not in source.copies.awaited
-        and (not source.lending.withheld or task in source.lending.sealed)
+        and (
+            not source.lending.withheld
+            or task in source.lending.sealed
+            or source.setback.is_suspended
+        )
         and not (source.repairs.fenced or source.lending.doubted or source.failure)
     )
 

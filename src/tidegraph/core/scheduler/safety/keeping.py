@@ -103,7 +103,7 @@ def is_confirmed(g: Graph) -> bool:
 
 def may_be_ended(g: Graph) -> bool:
     """Whether it has work that can be given up for lack of room."""
-    if g.failure is not None or not g.running:
+    if g.failure is not None or g.setback.is_suspended or not g.running:
         return False
     return bool(_unfinished_calls(g)) if g.submit.separate else not is_confirmed(g)
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tidegraph.core.scheduler.model.cluster import Cluster, Detached
 from tidegraph.core.scheduler.model.columns import ints, view
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import Client, User
+from tidegraph.core.scheduler.model.parties import NEVER, Client, User
 from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
 from tidegraph.core.scheduler.safety import (
     calls,
@@ -20,6 +20,7 @@ from tidegraph.core.scheduler.safety import (
     publishing,
     repair,
     shelving,
+    suspending,
 )
 from tidegraph.core.scheduler.safety.ingest import MalformedError, require
 from tidegraph.core.scheduler.tuning import PATIENT_TICKS
@@ -98,6 +99,7 @@ def on_submit(s: Cluster, client: Client, submit: Submit) -> None:
     require(0 < submit.tasks <= _MAX_ITEMS and 0 <= submit.edges <= _MAX_ITEMS, "an absurd size")
     require(0 < submit.groups <= _MAX_GROUPS, "an absurd number of groups")
     require(0 <= submit.keep_seconds < float("inf"), "an absurd time to keep results")
+    require(0 <= submit.retry_seconds < float("inf"), "an absurd time to keep a failed graph")
     require(submit.persist or not submit.separate, "separate calls that are not persisted")
     timeouts = [submit.timeout, *(seconds for _, seconds in submit.task_timeouts)]
     require(all(0 <= seconds <= LONGEST_TIMEOUT for seconds in timeouts), "an absurd timeout")
@@ -129,7 +131,7 @@ def on_submit(s: Cluster, client: Client, submit: Submit) -> None:
                 repair.reclaim_output(s, source, output)
     if _is_small(g):
         _admit(s, g)
-        if any(other.tally.outputs_left and not _is_small(other) for other in s.graphs.values()):
+        if any(other.has_work and not _is_small(other) for other in s.graphs.values()):
             s.small_graph_at = s.now
     else:
         s.admitting[g.id] = g
@@ -152,8 +154,12 @@ def admit_waiting(s: Cluster) -> None:
     while s.admitting:
         # A source always goes before its importers, being older and the same user's, or done.
         g = min(s.admitting.values(), key=lambda g: g.user.share.clock)
-        if s.footprint + g.footprint > s.settings.memory_budget and _room_will_come(s):
-            return
+        if s.footprint + g.footprint > s.settings.memory_budget:
+            kept = [x for x in suspending.suspended(s) if x.id not in g.lending.sources]
+            if kept and g.footprint <= s.settings.memory_budget:
+                suspending.give_up(s, max(kept, key=lambda x: x.footprint))
+            if _room_will_come(s):
+                return
         del s.admitting[g.id]
         if g.footprint > s.settings.memory_budget:
             s.fail(g, Ending.NO_SPACE, amount=g.footprint)
@@ -177,6 +183,8 @@ def _room_will_come(s: Cluster) -> bool:
 
 def _will_advance(s: Cluster, g: Graph) -> bool:
     """Not if it waits for its client, or for a resource, worker or storage that may never come."""
+    if g.setback.is_suspended:
+        return g.failure is not None
     if any(load.runs for load in g.loads.values()):
         return True
     if not g.fully_arrived:
@@ -267,6 +275,8 @@ def on_locate(s: Cluster, g: Graph, locate: Locate) -> None:
 def _announce_again(s: Cluster, g: Graph) -> None:
     if g.submit.separate:
         calls.report_again(s, g)
+    if g.setback.report is not None:
+        s.tell_client(g.client, g.setback.report)
     s.detached.pop(g.id, None)  # it is being collected, so its time starts again when announced
     g.announce = True
     s.changed[g.id] = g
@@ -276,7 +286,7 @@ def _announce_again(s: Cluster, g: Graph) -> None:
 
 
 def close(s: Cluster, g: Graph) -> None:
-    if g.lending.importers and not g.fully_arrived:
+    if g.setback.failures or (g.lending.importers and not g.fully_arrived):
         s.fail(g, Ending.CANCELLED)
     elif not g.closed:
         pruning.begin(s, g)
@@ -318,6 +328,8 @@ def settle(s: Cluster) -> None:
             continue
         if g.failure is not None or (g.lending.retired and not g.lending.importers):
             _remove(s, g)
+        elif g.setback.failures:
+            suspending.settle(s, g)
         elif s.returning:
             postponed[g.id] = g
         elif g.running and not g.tally.outputs_left and not g.repairs.fenced and g.announce:
@@ -428,11 +440,13 @@ def _remove(s: Cluster, g: Graph) -> None:
     g.lending.watchers.clear()  # they would hold a cycle of columns until a full collection
 
     if g.failure is not None and not g.closed:
+        told = g.setback.report is not None
         s.counters[f"graphs failed: {g.failure.ending.name.lower()}"] += 1
         s.tell_client(g.client, g.failure)
         s.must_sync = True
         if g.submit.keep_seconds:
-            s.detached[g.id] = Detached(g.user, s.now + g.submit.keep_seconds, g.failure)
+            expires = min(s.now + g.submit.keep_seconds, g.setback.expires if told else NEVER)
+            s.detached[g.id] = Detached(g.user, expires, g.failure)
             s.afterwards.append(DeleteFiles(g.id))
             return
         if s.settings.durable and g.client:

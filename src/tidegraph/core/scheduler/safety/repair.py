@@ -172,6 +172,9 @@ def _record_loss(s: Cluster, worker: int, values: int = 0, runs: int = 0) -> Non
 
 
 def _check_inputs(s: Cluster, g: Graph, task: int) -> None:
+    if task in g.setback.failures:
+        g.state[task] = TO_PARKED[g.state[task]]
+        return
     if g.lending.imports:
         if imports.fail_if_orphaned(s, g, task):
             return

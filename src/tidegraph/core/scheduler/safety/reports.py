@@ -12,6 +12,7 @@ from tidegraph.core.scheduler.safety import (
     keeping,
     repair,
     storage,
+    suspending,
 )
 from tidegraph.core.scheduler.tuning import (
     MAX_STRIKES,
@@ -30,7 +31,7 @@ from tidegraph.protocol.control import (
     Status,
     Unreachable,
 )
-from tidegraph.protocol.jobs import Ending
+from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.names import ALONE, AT_MOST_ONCE
 
 
@@ -153,7 +154,8 @@ def on_failed(s: Cluster, w: Worker, g: Graph, report: Failed) -> None:
         elif report.failure == Failure.CROWDED:
             s.fail(g, Ending.NOT_REPEATABLE, task)
         else:
-            s.fail(g, Ending[report.failure.name], task, assignment, report.amount)
+            about = Ending[report.failure.name], task, assignment, report.amount
+            suspending.on_failure(s, g, task, GraphFailed(g.id, *about))
         repair.unassign(s, g, task)
 
 
@@ -192,7 +194,7 @@ def grant(s: Cluster, g: Graph) -> None:
     asking, g.attempts.asking = g.attempts.asking, []
     for task, assignment in asking:
         current = g.assignment[task] == assignment and g.holder[task] in s.workers
-        if current and g.flags[task] & AT_MOST_ONCE:
+        if current and g.flags[task] & AT_MOST_ONCE and not g.setback.is_suspended:
             g.attempts.granted.add(task)
             s.must_sync = True
             s.outbox(g.holder[task]).append(Grant(assignment))

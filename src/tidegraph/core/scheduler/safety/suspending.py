@@ -1,0 +1,161 @@
+"""Keeping a failed graph, so that its user can have it go on.
+
+    running --a task fails, and with ``keep_going`` nothing else can run--> suspended
+    suspended --``Retry``--> running
+    suspended --it expires, is closed, is in the way, or fails in another way--> removed
+
+To its client a *suspended* graph has failed, and its runs are cancelled. To everything else here it
+is only halted: lost values are noticed, drains move them, and a restart finds it. So after a retry
+nothing is different from a graph whose task had ``retries`` left.
+
+A task that has failed is ``PARKED`` and on no list, which keeps its inputs and stops its readers.
+"""
+
+from typing import Final
+
+from msgspec.structs import replace
+
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.columns import view
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.tasks import (
+    AHEAD,
+    ASSIGNED,
+    DONE,
+    PARKED,
+    READY,
+    RESTORING,
+    ROOT,
+    UNCHECKED,
+    WAITING,
+)
+from tidegraph.core.scheduler.safety import imports, repair
+from tidegraph.core.scheduler.safety.moves import TO_PARKED
+from tidegraph.protocol.control import Cancel
+from tidegraph.protocol.jobs import MOST_FAILURES, Ending, GraphFailed, Marks, Retry
+from tidegraph.protocol.names import NO_WORKER
+
+_MOST_SUSPENDED: Final = 256  # of one client; each is looked at every tick
+_UNDER_WAY: Final = (ROOT, READY, UNCHECKED, AHEAD, ASSIGNED, RESTORING)
+
+
+def on_failure(s: Cluster, g: Graph, task: int, failure: GraphFailed) -> None:
+    """The task is not to run again unasked."""
+    setback = g.setback
+    if not g.submit.retry_seconds or g.submit.separate or g.reported or g.closed:
+        s.fail(g, failure.ending, failure.task, failure.assignment, failure.amount)
+    elif not setback.is_suspended:
+        setback.is_final |= task in g.attempts.granted
+        g.attempts.granted.discard(task)
+        setback.failures[task] = failure
+        setback.is_suspended = not g.submit.keep_going or len(setback.failures) >= MOST_FAILURES
+        s.changed[g.id] = g
+
+
+def settle(s: Cluster, g: Graph) -> None:
+    """For a graph that has failures."""
+    setback = g.setback
+    if setback.report is None and (setback.is_suspended or _is_at_rest(s, g)):
+        _suspend(s, g)
+    if setback.report is not None and g.failure is None:
+        for importer in g.lending.importers.values():
+            _fail_readers(s, importer, g)
+
+
+def _is_at_rest(s: Cluster, g: Graph) -> bool:
+    """Whether all that is left waits for a failed task."""
+    if s.returning or g.repairs.pending or any(load.runs for load in g.loads.values()):
+        return False
+    parked = g.state.count(PARKED) - len(g.setback.failures)
+    return not (parked or any(state in g.state for state in _UNDER_WAY))
+
+
+def _suspend(s: Cluster, g: Graph) -> None:
+    setback = g.setback
+    setback.is_suspended = True
+    if setback.is_final or g.attempts.granted:  # an ``at_most_once`` task has begun in vain
+        s.fail(g, Ending.NOT_REPEATABLE)
+        return
+    s.counters["graphs suspended"] += 1
+    s.must_sync = s.admission_due = True
+    setback.count += 1
+    setback.report = replace(setback.summary(), suspension=setback.count)
+    setback.expires = s.now + g.submit.retry_seconds
+    s.tell_client(g.client, setback.report)
+    state, runs = view(g.state), dict[int, list[int]]()
+    for task in ((state == AHEAD) | (state == ASSIGNED)).nonzero()[0].tolist():
+        runs.setdefault(g.holder[task], []).append(g.assignment[task])
+        repair.unassign(s, g, task)
+    for worker in filter(s.workers.__contains__, runs):
+        g.repairs.stopping[ticket := s.next_ticket()] = worker
+        s.outbox(worker).append(Cancel(g.id, ticket, runs[worker]))
+    imports.wake_watchers(s, g, list(g.lending.watchers))
+    own = [x for x in suspended(s) if x.client == g.client and not x.submit.keep_seconds]
+    for oldest in own[:-_MOST_SUSPENDED]:
+        give_up(s, oldest)
+
+
+def _fail_readers(s: Cluster, g: Graph, source: Graph) -> None:
+    """What a suspended graph has finished can be read. Nobody must wait for the rest."""
+    for x in sorted(g.lending.claiming) if g.running and g.failure is None else ():
+        owner, output = g.lending.imports[x]
+        if owner is source and (
+            source.state[output] not in (DONE, RESTORING) or source.lending.doubted
+        ):
+            for task in g.readers_of(x) if x in g.lending.links else [x]:
+                if g.state[task] in (WAITING, PARKED) and task not in g.setback.failures:
+                    on_failure(s, g, task, GraphFailed(g.id, Ending.SOURCE_LOST, x))
+                if g.state[task] == WAITING and task in g.setback.failures:
+                    g.state[task] = TO_PARKED[WAITING]
+
+
+def on_retry(s: Cluster, g: Graph, retry: Retry) -> None:
+    setback = g.setback
+    if setback.report is None or retry.suspension != setback.count:
+        return
+    s.counters["graphs retried"] += 1
+    s.must_sync = True
+    for task in sorted(setback.failures, reverse=True):
+        s.schedule_review(g, task)
+    g.attempts.failures.clear()
+    g.attempts.crashes.clear()
+    setback.failures, setback.report, setback.is_suspended = {}, None, False
+    s.unblocked[g.id] = g
+
+
+def on_marks(s: Cluster, g: Graph, marks: Marks) -> None:
+    if (report := g.setback.report) is not None and marks.suspension == g.setback.count:
+        g.setback.report = replace(report, marks=marks.marks | report.marks)
+        s.must_sync = True
+
+
+def tick(s: Cluster, g: Graph) -> None:
+    """For a graph that has failures."""
+    s.changed[g.id] = g
+    if g.setback.report is not None and s.now >= g.setback.expires:
+        give_up(s, g)
+
+
+def suspended(s: Cluster) -> list[Graph]:
+    return [g for g in s.graphs.values() if g.setback.report and g.failure is None]
+
+
+def give_up(s: Cluster, g: Graph) -> None:
+    """It ends with the failure that its client has been told of."""
+    assert g.setback.is_suspended
+    s.fail(g, Ending.CANCELLED)
+
+
+def free_room(s: Cluster, g: Graph) -> bool:
+    """Do without its values. Writes stay done, and a retry makes the rest. False if it has none."""
+    assert g.setback.is_suspended
+    sources = [source for source in g.lending.sources.values() if source.lending.retired]
+    if any(source.tally.held_bytes for source in sources) and g.lending.claiming:
+        give_up(s, g)  # only it may be keeping those
+        return True
+    held = ((view(g.state) == DONE) & (view(g.holder) != NO_WORKER)).nonzero()[0].tolist()
+    s.counters["suspended graphs that made way"] += bool(held)
+    for task in held:
+        if g.state[task] == DONE:
+            repair.do_without(s, g, task)
+    return bool(held)
