@@ -38,6 +38,7 @@ if TYPE_CHECKING:
     )
     from tidegraph.client.progress import Progress
     from tidegraph.errors import (
+        CannotRetry,
         ClusterError,
         FutureCancelled,
         GraphError,
@@ -53,6 +54,7 @@ if TYPE_CHECKING:
     from tidegraph.runtime.executor.current import current_task
 
 __all__ = [
+    "CannotRetry",
     "Client",
     "ClusterError",
     "Future",

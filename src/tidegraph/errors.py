@@ -6,7 +6,7 @@
 import contextlib
 import functools
 import types
-from collections.abc import Hashable
+from collections.abc import Hashable, Sequence
 from concurrent.futures import CancelledError
 from typing import Any
 
@@ -43,6 +43,10 @@ class PythonMismatch(ClusterError):
     """Code that one version of Python made would have had to run on another."""
 
 
+class CannotRetry(TidegraphError):
+    """What failed is no longer kept, or could not go on safely. Nothing was changed."""
+
+
 class JobCancelled(TidegraphError):
     """The graph was cancelled before it finished."""
 
@@ -62,6 +66,7 @@ class TaskError(TidegraphError):
     reason: str = ""
     cause: BaseException | None = None
     remote_traceback: str = ""
+    failures: Sequence[Exception] = ()  # of a job with ``keep_going``: every task's, with its own
 
     def __init__(
         self,

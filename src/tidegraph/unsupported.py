@@ -24,7 +24,6 @@ _BY_ADVICE: Final = {
     "profile get_worker_logs get_scheduler_logs",
     "Use type(future.result()), or submit(type, future)": "type",
     "Use `tidegraph drain`": "retire_workers",
-    "Give retries= to the call, or submit it again": "retry",
     "A Client compares versions by itself, and warns of any difference": "get_versions",
     "Use TaskError, which a task that crashes its process raises. A lost machine is no error": (
         "KilledWorker"

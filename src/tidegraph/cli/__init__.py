@@ -28,6 +28,7 @@ from tidegraph.version import VERSION
         operate.usage,
         operate.dashboard,
         operate.cancel,
+        operate.retry,
         operate.drain,
         operate.release,
         give_up.give_up,

@@ -30,7 +30,7 @@ def status(as_json: bool, everything: bool, cluster_file: Path) -> None:
         document = msgspec.to_builtins(report.cluster) | {
             "scheduler": msgspec.structs.asdict(report.driver)
         }
-        for entry in document["graphs"] + document["running"]:
+        for entry in document["graphs"] + document["failed"] + document["running"]:
             entry["job"] = format_job_id(report.driver.origin, entry["graph"])
         for run in document["running"]:
             run["key"] = keys.get((run["graph"], run["task"]))
@@ -137,6 +137,25 @@ def cancel(jobs: tuple[Job, ...], cluster_file: Path) -> None:
             click.echo(f"Cancelled job {format_job_id(scheduler.origin, doomed.graph)}.")
 
     converse(cluster_file, talk)
+
+
+@click.command(cls=Command)
+@click.argument("jobs", metavar="JOB...", nargs=-1, required=True, type=job)
+@click.option("--wait", is_flag=True, help="Return only once they have ended.")
+@cluster_file
+def retry(jobs: tuple[Job, ...], wait: bool, cluster_file: Path) -> None:
+    """Have your failed detached jobs go on, and run only what is missing."""
+    from tidegraph.client import Client
+
+    with Client(cluster_file) as client:
+        found = [client.job(str(wanted)) for wanted in jobs]
+        for each in found:
+            if not each._has_failed():
+                raise click.ClickException(f"job {each.id} has not failed")
+        for each in found:
+            click.echo(f"Retrying job {each.retry().id}.")
+        for each in found if wait else ():
+            each.wait()
 
 
 @click.command(cls=Command)

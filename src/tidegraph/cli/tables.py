@@ -55,6 +55,7 @@ def print_status(report: StatusReport, keys: TaskKeys, everything: bool) -> None
         console.print(f"Not confined: on {where} {exposed[0]}, tasks can {gap}.", style="bold red")
     for title, rows in (
         ("Graphs", [_graph(graph, driver.origin) for graph in cluster.graphs]),
+        ("Failed, and can be retried", [_failed(x, driver.origin) for x in cluster.failed]),
         ("Running", [_run(run, driver.origin, keys) for run in cluster.running]),
         ("Datasets", [_dataset(dataset, driver.origin) for dataset in cluster.datasets]),
         ("Users", _users(cluster)),
@@ -143,6 +144,12 @@ def _dataset(dataset: DatasetView, origin: int) -> _Row:
         "size": amount(dataset.size),
         "job": format_job_id(origin, dataset.graph),
     }
+
+
+def _failed(graph: GraphView, origin: int) -> _Row:
+    row = _graph(graph, origin)
+    kept = {"failed": f"{graph.failed_tasks:,}", "kept for": _duration(graph.retry_seconds)}
+    return {name: row[name] for name in ("job", "name", "user", "tasks", "done", "held")} | kept
 
 
 def _at_risk(graph: GraphView) -> str:

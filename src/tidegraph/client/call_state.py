@@ -58,7 +58,16 @@ class Held:
 
 
 class Call:
-    __slots__ = ("__weakref__", "_watchers", "name", "outcome", "place", "status")
+    __slots__ = (
+        "__weakref__",
+        "_watchers",
+        "again",
+        "attempt",
+        "name",
+        "outcome",
+        "place",
+        "status",
+    )
 
     def __init__(self, name: Hashable) -> None:
         self.name = name
@@ -67,6 +76,8 @@ class Call:
         self.outcome: bytes | Held | Exception | Callable[[], Exception] | None = None
         self.place: tuple[Graph, int] | None = None  # while the cluster is running it
         self._watchers: tuple[Watcher, ...] = ()
+        self.again: Any = None  # how to send it again, while that may be wanted and is allowed
+        self.attempt = 0
 
     def watch(self, watcher: Watcher) -> None:
         """Have it called once, when this is no longer pending, which may be at once."""
@@ -79,6 +90,13 @@ class Call:
     def unwatch(self, watcher: Watcher) -> None:
         with _lock:
             self._watchers = tuple(other for other in self._watchers if other is not watcher)
+
+    def revive(self) -> bool:
+        """Make it pending again, if it has failed."""
+        with _lock:
+            if is_failed := self.status == "error":
+                self.status, self.outcome, self.attempt = "pending", None, self.attempt + 1
+        return is_failed
 
     def finish(self, value: bytes | Held) -> None:
         self._settle("finished", value, ("pending",))
@@ -108,6 +126,7 @@ class Call:
             if self.status not in before:
                 return
             self.outcome, self.status = outcome, status
+            self.again = self.again if status == "error" else None
             watchers, self._watchers = self._watchers, ()
         for watcher in watchers:
             watcher(self)

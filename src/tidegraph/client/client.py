@@ -1,6 +1,7 @@
 """The client: Dask's scheduler contract, and more, on a Tidegraph cluster."""
 
 import dataclasses
+import logging
 import os
 import sys
 import time
@@ -12,7 +13,15 @@ from dask.base import annotate, get_annotations
 from dask.utils import funcname
 
 from tidegraph import unsupported
-from tidegraph.client import calls, current, dask_defaults, kept_classes, notices, submission
+from tidegraph.client import (
+    calls,
+    current,
+    dask_defaults,
+    kept_classes,
+    notices,
+    retrying,
+    submission,
+)
 from tidegraph.client.call_state import Held
 from tidegraph.client.connection import TICK, Connection, Patience
 from tidegraph.client.datasets import Publishing
@@ -74,6 +83,8 @@ class Client(Publishing):
         side_effects: whether your own functions may change anything outside their process. False
             lets them be stopped and begun again on healthy workers, as array arithmetic is: when
             they straggle, for another user's share, or after an upgrade. A call may say otherwise.
+        keep_going: whether a job in which a task fails first finishes all that does not depend
+            on that task, and then reports every failure. A call may say otherwise.
         modules: modules or packages to ship with every graph, as objects, names or paths.
         progress: whether to show a bar; by default, on a terminal or in a notebook.
         user: whose share of the cluster to use. Only an administrator's cluster file may choose.
@@ -96,6 +107,7 @@ class Client(Publishing):
         timeout: Timeout = None,
         speculate: bool = True,
         side_effects: bool = True,
+        keep_going: bool = False,
         modules: Iterable[Module] = (),
         progress: bool | None = None,
         user: str | None = None,
@@ -109,6 +121,7 @@ class Client(Publishing):
         self.timeout = timeout
         self.speculate = speculate
         self.side_effects = side_effects
+        self.keep_going = keep_going
         self.progress = progress
         self._modules = list(modules)
         self._archive = archive_modules(self._modules)
@@ -180,6 +193,7 @@ class Client(Publishing):
         priority: int = 0,
         modules: Iterable[Module] = (),
         name: str | None = None,
+        keep_going: bool | None = None,
         **ignored: Any,
     ) -> Any:
         """Compute ``keys`` of a mapping or a Dask expression, and return values shaped like them.
@@ -188,8 +202,9 @@ class Client(Publishing):
         a warning unless they only tune one of Dask's own schedulers.
         """
         notices.check_keywords(ignored)
-        options = self._options(retries, timeout, speculate, side_effects, priority, modules, name)
-        return self._start(dsk, keys, options).result()
+        given = retries, timeout, speculate, side_effects, priority, modules, name
+        job = self._start(dsk, keys, self._options(*given, keep_going, is_waited_for=True))
+        return retrying.waiting(job, job.result)
 
     def _start_unnoticed(self, dsk: Any, keys: Any) -> Job:
         """For a graph that the user did not ask for, and is not waiting for."""
@@ -206,6 +221,7 @@ class Client(Publishing):
         priority: int = 0,
         modules: Iterable[Module] = (),
         name: str | None = None,
+        keep_going: bool | None = None,
         optimize_graph: bool = True,
         sync: bool = False,
     ) -> Any:
@@ -217,13 +233,18 @@ class Client(Publishing):
         """
         is_several = len(arguments) == 1 and type(arguments[0]) in _PLAIN
         found = _collections_in(tuple(arguments[0]) if is_several else arguments, optimize_graph)
-        options = self._options(retries, timeout, speculate, side_effects, priority, modules, name)
-        values = found.restore(self._start(*found.graph(), options).result())
-        if is_several:
-            return list(values) if sync else ComputedList(values)
-        if len(values) != 1:
-            return values
-        return values[0] if sync else Computed(values)
+        given = retries, timeout, speculate, side_effects, priority, modules, name
+        job = self._start(*found.graph(), self._options(*given, keep_going, is_waited_for=True))
+
+        def finish() -> Any:
+            values = found.restore(job.result())
+            if is_several:
+                return list(values) if sync else ComputedList(values)
+            if len(values) != 1:
+                return values
+            return values[0] if sync else Computed(values)
+
+        return retrying.waiting(job, finish)
 
     def submit(
         self, /, *arguments: Any, retries: int | None = None, priority: int = 0, **keywords: Any
@@ -235,9 +256,9 @@ class Client(Publishing):
           It takes Dask's ``key`` and ``resources``, and ``pure`` though every submission runs.
           ``timeout`` is the function's, so limit the call with ``dask.annotate(timeout=...)``.
         - ``submit(x)`` returns a ``Job`` for the collection's value, and ``submit(x, y)`` for a
-          tuple. These take ``timeout``, ``name`` and ``optimize_graph``.
-        - ``submit(dsk, keys)`` returns a ``Job`` for what ``get`` would give. It takes ``timeout``
-          and ``name``.
+          tuple. These take ``timeout``, ``name``, ``keep_going`` and ``optimize_graph``.
+        - ``submit(dsk, keys)`` returns a ``Job`` for what ``get`` would give. It takes ``timeout``,
+          ``name`` and ``keep_going``.
 
         All take ``modules``, ``speculate`` and ``side_effects``.
         ``detach=True`` gives a ``Job`` that outlives this
@@ -313,6 +334,45 @@ class Client(Publishing):
         for item in list(waiting.handles_in(futures)):
             item.cancel()
 
+    def retry(self, failed: Any) -> Any:
+        """Run again only what is missing of these futures, jobs or persisted collections.
+
+        That does not wait: see ``Job.retry`` and ``Future.retry``. Given instead the error of a
+        call that waited, such as ``compute``, it waits too, and returns what that call would have.
+        """
+        if isinstance(failed, BaseException):
+            return retrying.attempt_of(failed).go_on()
+        handles = list(dict.fromkeys(waiting.handles_in(failed)))
+        if not handles and not (isinstance(failed, _PLAIN) and not failed):
+            raise TypeError("only jobs, futures, persisted collections and errors can be retried")
+        self._dispatcher.retry([item.key for item in handles if isinstance(item, Future)])
+        for job in [item for item in handles if isinstance(item, Job)]:
+            job.retry()
+        return None
+
+    def recreate_error_locally(self, failed: Any) -> Any:
+        """Run the task that failed in this process, on its inputs, so that ``pdb`` can see them.
+
+        It takes whatever ``retry`` does. If the task does not raise here, this returns its value.
+        """
+        from tidegraph.client.recreating import recreate  # which most programs never need
+
+        return recreate(failed)
+
+    def forward_logging(self, logger_name: str | None = None, level: int | str = 0) -> None:
+        """Have this process handle what later tasks write to this logger, or by default to any.
+
+        Their loggers get the levels that they have here. Records below ``level`` are left out.
+        """
+        name, least = logger_name or "", logging.NullHandler(level).level
+        logging.getLogger(name)  # which refuses what is no name
+        self._connection.forwarded = self._connection.forwarded | {name: least}
+
+    def unforward_logging(self, logger_name: str | None = None) -> None:
+        """Undo ``forward_logging``, for later tasks."""
+        others = self._connection.forwarded.items()
+        self._connection.forwarded = {x: level for x, level in others if x != (logger_name or "")}
+
     def get_executor(self, **options: Any) -> ClientExecutor:
         """A ``concurrent.futures.Executor``. ``options`` are those of ``submit``."""
         retries, priority = options.pop("retries", None), options.pop("priority", 0)
@@ -366,6 +426,7 @@ class Client(Publishing):
         side_effects: bool | None = None,
         modules: Iterable[Module] = (),
         name: str | None = None,
+        keep_going: bool | None = None,
         optimize_graph: bool = True,
         detach: bool = False,
         keep: float = _DAY,
@@ -380,6 +441,7 @@ class Client(Publishing):
             priority,
             modules,
             name,
+            keep_going,
             keep_seconds=min(float(keep), LONGEST_TIMEOUT) if detach else 0.0,
         )
         if calls.is_plain_graph(arguments):
@@ -398,6 +460,7 @@ class Client(Publishing):
         priority: int = 0,
         modules: Iterable[Module] = (),
         name: str | None = None,
+        keep_going: bool | None = None,
         optimize_graph: bool = True,
         wait: bool = True,
         **ignored: Any,
@@ -417,8 +480,10 @@ class Client(Publishing):
             priority,
             modules,
             name,
+            keep_going,
             persist=True,
             awaited=bool(wait),
+            is_waited_for=bool(wait),
         )
 
         def keep(dsk: Any, keys: Any) -> Any:
@@ -430,13 +495,18 @@ class Client(Publishing):
             if job._plan.answer.client_tasks is not None:
                 return job.result()  # values that were made here stay here
             outputs = PersistedOutputs(job)
-            if wait:
-                job.wait()
-                kept_classes.note_persisted(outputs)
+            started.append(outputs)
             return outputs.handles()
 
+        def finish() -> Any:
+            for outputs in started if wait else ():
+                outputs.job.wait()
+                kept_classes.note_persisted(outputs)
+            return persisted[0] if len(arguments) == 1 else persisted
+
+        started: list[PersistedOutputs] = []
         persisted = _collections_in(arguments, optimize_graph).persist(keep)
-        return persisted[0] if len(arguments) == 1 else persisted
+        return retrying.waiting(started[0].job, finish) if started else finish()
 
     def job(self, job_id: str | int) -> Job:
         """The detached job with this id, which the same user submitted from any process."""
@@ -485,6 +555,7 @@ class Client(Publishing):
         priority: int,
         modules: Iterable[Module],
         name: str | None,
+        keep_going: bool | None = None,
         **kind: Any,
     ) -> submission.Options:
         retries = retries_allowed(self.retries if retries is None else retries)
@@ -492,6 +563,7 @@ class Client(Publishing):
         seconds = seconds_allowed(self.timeout if timeout is None else timeout)
         speculate = bool(self.speculate if speculate is None else speculate)
         kind["side_effects"] = bool(self.side_effects if side_effects is None else side_effects)
+        kind["keep_going"] = bool(self.keep_going if keep_going is None else keep_going)
         kind["name"] = str(name or self.name)[:_LONGEST_NAME]
         rank = whole_priority(priority)
         return submission.Options(rank, retries, seconds, archive, speculate, **kind)

@@ -88,6 +88,7 @@ class Connection:
         self.numbering = threading.Lock()  # graphs must be posted in the order of their numbers
         self.editions = Editions(None)
         self._token = secrets.token_hex(8)
+        self.forwarded: dict[str, int] = {}  # as in ``Logs``; replaced, and never changed
         self.last_job = ""  # the id of the latest
         self._user = user or _login_name()
         self._pid = os.getpid()

@@ -5,12 +5,21 @@ from collections.abc import Hashable, Sequence
 
 from dask.utils import format_bytes
 
-from tidegraph.errors import ClusterError, GraphLost, JobCancelled, PythonMismatch, TaskError
+from tidegraph.errors import (
+    ClusterError,
+    GraphLost,
+    JobCancelled,
+    PythonMismatch,
+    TaskError,
+    task_error,
+)
 from tidegraph.graph.dask.fusion import Fusion
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.names import MOST_INPUTS
 from tidegraph.values import decode_failure
 from tidegraph.version import PYTHON
+
+_MOST_LINES, _LONGEST_LINE = 100, 300
 
 
 def explain(
@@ -89,6 +98,23 @@ def explain(
             return KeyError("another dataset has taken that name meanwhile")
         case Ending.UNKNOWN:
             return GraphLost(f"there is no job {job}")
+
+
+def together(errors: list[Exception]) -> Exception:
+    """The first, with a line for each of the others."""
+    first, *others = errors = list({id(error): error for error in errors}.values())
+    if not isinstance(first, TaskError):
+        return first
+    if others:
+        lines = [f"  {error}".partition("\n")[0][:_LONGEST_LINE] for error in others]
+        if len(lines) > _MOST_LINES:
+            lines[_MOST_LINES:] = ["  ... and the rest, which are in this error's `failures`"]
+        reason = "\n".join(
+            [first.reason, f"{len(errors):,} tasks have failed. The others:", *lines]
+        )
+        first = task_error(first.key, reason, first.cause, first.remote_traceback)
+    first.failures = first.failures or errors
+    return first
 
 
 def _exit(status: int) -> str:

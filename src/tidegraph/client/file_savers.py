@@ -22,6 +22,7 @@ from dask.base import is_dask_collection
 from fsspec.core import url_to_fs
 from fsspec.utils import stringify_path
 
+from tidegraph.client import retrying
 from tidegraph.client.holding import holding, is_scheduler
 from tidegraph.errors import GraphError
 from tidegraph.graph.recipes import cache_downloads, listings
@@ -356,7 +357,8 @@ def _to_zarr(original: Any, *args: Any, **kwargs: Any) -> Any:
         empties=empties,
         is_refilled=is_refilled,
     )
-    with turn, zarr_appends.watching():
+    again = partial(_to_zarr, original, *args, **kwargs)
+    with turn, zarr_appends.watching(partial(retrying.note_saver, again)):
         result = original(*args, **kwargs)
     if is_lazy and addresses.is_local(root):
         # xarray computes a lazy variable of objects, and writes it from here.

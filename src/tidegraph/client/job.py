@@ -13,22 +13,36 @@ from typing import Any, Final, NamedTuple, NoReturn, Protocol, Self
 from tidegraph.client import notices
 from tidegraph.client.call_state import Held, error_behind
 from tidegraph.client.connection import TICK, Connection, Patience
-from tidegraph.client.endings import explain
+from tidegraph.client.endings import explain, together
 from tidegraph.client.progress import Bar, Progress, open_bar
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.report import Report, write_report
-from tidegraph.errors import ClusterError, GraphLost, JobCancelled, SchedulerUnavailable, task_error
+from tidegraph.client.session import Session
+from tidegraph.errors import (
+    CannotRetry,
+    ClusterError,
+    GraphLost,
+    JobCancelled,
+    SchedulerUnavailable,
+    task_error,
+)
 from tidegraph.graph.compile.compiler import Answer, CompiledGraph
 from tidegraph.graph.dask.fusion import Fusion
 from tidegraph.graph.dask.persisted import Persisted, PersistedKey
 from tidegraph.graph.recipes import blobs
+from tidegraph.graph.writes.claims import Claims
 from tidegraph.protocol.jobs import Ending, GraphFailed
 from tidegraph.protocol.views import GraphView
-from tidegraph.protocol.wire import AskProgress
+from tidegraph.protocol.wire import AskProgress, AskSaved
 from tidegraph.values import computed_text, decode
 
 _BAR_DELAY: Final = 0.5  # quicker graphs get no bar
 _COPY_SECONDS: Final = 10.0
+_NOT_KEPT: Final = (
+    "its work is not kept. That is so if no task's own error ended it, if an at_most_once task had "
+    "begun and not finished, if its target has been written since, or once it has expired or been "
+    "cancelled. Submit it again"
+)
 
 
 class Plan(NamedTuple):
@@ -43,6 +57,7 @@ class Plan(NamedTuple):
     fences: tuple[str, ...]  # for whoever sees it end to remove
     writes: bool = False
     futures: Mapping[tuple[int, int], Hashable] = {}  # that it reads, by their graphs and tasks
+    claims: Claims | None = None  # if it writes, and could go on after a failure
 
     @classmethod
     def of(cls, graph: CompiledGraph, restore: Callable[[Any], Any] | None) -> "Plan":
@@ -50,7 +65,8 @@ class Plan(NamedTuple):
         once, fusion = graph.at_most_once, graph.fusion
         rest = once, fusion, restore, fences, graph.files is not None
         futures = {(x.graph.graph, x.task): x.name for x in graph.owners if isinstance(x, Held)}
-        return cls(graph.tasks, graph.outputs, graph.answer, *rest, futures)
+        claims = graph.files.claims if graph.files and graph.files.can_go_on else None
+        return cls(graph.tasks, graph.outputs, graph.answer, *rest, futures, claims)
 
     def result(self, values: Sequence[Any]) -> Any:
         shaped = self.answer.assemble(values)
@@ -94,9 +110,11 @@ class Job:
         if compiled is not None and owners:
             compiled.replace_handles(_without_value)
         self._done = remote.settled
+        weakref.finalize(self, _disown, connection, remote).atexit = False
         self._lock = threading.Lock()
         self._result: tuple[Any] | None = None
         self._error: Exception | None = None
+        self._retrying = threading.Lock()
 
     @property
     def id(self) -> str:
@@ -138,6 +156,71 @@ class Job:
                 fate = "be kept" if remote.failure is None else "run"
                 raise SchedulerUnavailable(f"job {self.id} may still {fate}: {error}") from None
         return self.cancelled()
+
+    def retry(self) -> Self:
+        """After a failure, run only what is missing, as it was submitted. Returns this job.
+
+        Failed persisted collections that it reads are retried too. It does nothing unless the job
+        has failed. ``CannotRetry`` says why it cannot go on, and leaves its error as it was.
+        """
+        self._connection.refuse_forks()
+        jobs = [self] if self._has_failed() else []
+        for job in jobs:  # which grows
+            jobs += [x for x in job._sources if x._remote.failure is not None and x not in jobs]
+        kept = [job for job in jobs if job is self or job._remote.is_kept]
+        for job in sorted(kept, key=lambda job: job._remote.graph):
+            with job._retrying:
+                if job._has_failed():
+                    job._go_on(job._suspension())
+        if jobs and self._remote.detached:  # so that this process is free to exit
+            self._connection.ask(AskSaved, self._remote.graph)
+        return self
+
+    def _has_failed(self) -> bool:
+        """A detached one may have without this handle's knowing yet."""
+        if self._remote.detached and not self.done():
+            view = self._connection.ask(AskProgress, self._remote.graph).result
+            if isinstance(view, GraphView) and view.state == "failed":
+                self._remote.settled.wait()
+        if self._remote.failure is not None:
+            self._done.wait()
+        return self.done() and (self._remote.failure or self._error) is not None
+
+    def _suspension(self) -> GraphFailed:
+        """Its failure as the scheduler has it now. Raises unless the graph is kept."""
+        old = self._remote
+
+        async def ask(session: Session) -> object:
+            if session is not old.session and not (old.detached and session.origin == origin):
+                return None
+            view = (await session.ask(AskProgress, old.graph)).result
+            if not isinstance(view, GraphView):
+                return None
+            if view.state != "failed" and old.detached:
+                return CannotRetry(f"job {self.id} is {view.state}: collect it with Client.job")
+            if not (old.detached and view.retry_seconds):
+                return old.failure if old.is_kept else None
+            return await RemoteGraph.attached(session, old.graph).outcome()
+
+        origin = old.session.origin
+        found = self._connection.call(ask, Patience())
+        if not (isinstance(found, GraphFailed) and found.suspension):
+            why = CannotRetry(f"job {self.id} cannot be retried: {_NOT_KEPT}")
+            raise found if isinstance(found, CannotRetry) else why
+        return found
+
+    def _go_on(self, failed: GraphFailed) -> None:
+        old = self._remote
+
+        async def send(session: Session) -> None:
+            remote = RemoteGraph.attached(session, old.graph) if old.detached else old
+            remote.retry(failed.suspension)
+            if self._done is old.settled:
+                self._done = remote.settled
+            if remote.failure is None:
+                self._remote, self._error = remote, None
+
+        self._connection.call(send, Patience())
 
     def progress(self) -> Progress:
         """How far it has got, or had got when the scheduler last answered."""
@@ -183,6 +266,8 @@ class Job:
             raise TimeoutError(f"job {self.id} is not done after {timeout} s{seen}")
         if (error := self._failure()) is not None:
             raise error
+        if not self.done():  # another thread has retried it
+            self.wait(timeout)
 
     def _assemble(self) -> None:
         with self._lock:
@@ -247,7 +332,7 @@ class Job:
             return failure
         with self._lock:
             if self._error is None:
-                self._error = self._explain(failure)
+                self._error = together(list(map(self._explain, [failure, *failure.others])))
             return self._error
 
     def _explain(self, failed: GraphFailed) -> Exception:
@@ -318,6 +403,11 @@ class Job:
         return blobs.decode_names(names)[task % blobs.NAMES_PER_BLOCK]
 
 
+def _disown(connection: Connection, remote: RemoteGraph) -> None:
+    if not remote.settled.is_set() or remote.is_kept:
+        connection.post(remote.disown)
+
+
 class _Hold:
     pass
 
@@ -382,7 +472,7 @@ class PersistedOutputs:
 
     def failure(self) -> Exception | None:
         """Why the data can no longer be read, if it cannot."""
-        return self.job._loss()
+        return None if self.job._remote.is_kept else self.job._loss()
 
 
 class _Imported(NamedTuple):

@@ -4,12 +4,15 @@ This happens in the thread that waits for a graph, where the user's own filters 
 apply, and where a blocked terminal holds up nobody else.
 """
 
+import json
+import logging
 import sys
 import warnings
 from collections import deque
 from collections.abc import Iterator, Mapping
 from typing import Any, Final, TypeVar
 
+from tidegraph.graph.recipes.environment import Logs
 from tidegraph.protocol.resources import format_resources
 from tidegraph.protocol.wire import Printed
 from tidegraph.version import library_versions
@@ -78,9 +81,22 @@ def show_printed(notices: deque[Printed]) -> None:
     for notice in _drain(notices):
         if notice.stream == "warning":
             warnings.warn(notice.text, _category(notice.category), stacklevel=_user_level())
+        elif notice.stream == "log":
+            record = logging.makeLogRecord(json.loads(notice.category) | {"msg": notice.text})
+            logging.getLogger(record.name).handle(record)
         elif (stream := sys.stdout if notice.stream == "stdout" else sys.stderr) is not None:
             stream.write(notice.text)
             stream.flush()
+
+
+def logs_wanted(forwarded: dict[str, int]) -> Logs:
+    """Tasks' loggers are to be as talkative as they are here."""
+    levels = {name: logging.getLogger(name).getEffectiveLevel() for name in forwarded}
+    for name, logger in logging.root.manager.loggerDict.copy().items():
+        is_below = any(not above or name.startswith(f"{above}.") for above in forwarded)
+        if is_below and isinstance(logger, logging.Logger) and logger.level:
+            levels[name] = logger.level
+    return Logs(tuple(forwarded.items()), tuple(levels.items()))
 
 
 def check_versions(reports: deque[dict[str, str]]) -> None:

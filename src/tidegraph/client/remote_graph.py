@@ -24,6 +24,7 @@ from tidegraph.protocol.jobs import (
     Locate,
     Outputs,
     Retire,
+    Retry,
     Start,
     Submit,
 )
@@ -59,6 +60,9 @@ class RemoteGraph:
         self.outputs: list[Blob | None] = []
         self.shared = False  # by several handles, each of which decodes its own copy of those
         self.failure: GraphFailed | Exception | None = None  # a persisted graph may fail later
+        self.is_kept = False  # it has failed, and the scheduler keeps it for a retry
+        self._retried = 0  # the last suspension that this has ended
+        self._is_disowned = False
         self.refusal: ClusterError | None = None  # to keep a detached one, even if it has settled
         self.blobs: dict[int, Blob] = {}  # by assignment, from any run
         self.notices: deque[Printed] = deque(maxlen=_MOST_NOTICES)
@@ -80,6 +84,22 @@ class RemoteGraph:
         remote = cls(session, 0)
         remote.settled.set()
         return remote
+
+    @classmethod
+    def attached(cls, session: Session, graph: int) -> "RemoteGraph":
+        """A detached graph. This session's handles on it share one of these."""
+        if isinstance(remote := session.graphs.get(graph), RemoteGraph):
+            remote.shared = True
+        else:
+            remote = cls(session, graph, detached=True)
+            remote.accepted.set()
+            remote.open(Attach(graph))
+        return remote
+
+    async def outcome(self) -> GraphFailed | Exception | None:
+        while not self.settled.is_set():
+            await asyncio.sleep(_FIRST_PAUSE)
+        return self.failure
 
     @property
     def id(self) -> str:
@@ -156,8 +176,34 @@ class RemoteGraph:
             self.upload.admit()
         elif message.ending is Ending.UNKNOWN:
             self._displaced = True  # or else it has expired, which ``_watch`` will see
-        else:
+        elif not message.suspension or (self.detached and message.suspension > self._retried):
             self.fail(message)
+        elif message.suspension > self._retried and self.failure is None:
+            self._keep(message)
+
+    def _keep(self, failure: GraphFailed) -> None:
+        """Its uploads so far, and the rest of its recipes, will be needed if it is retried."""
+        self.failure, self.is_kept = failure, True
+        listings.forget()
+        self.accepted.set()
+        self.settled.set()
+        if self._is_disowned:
+            self.cancel()
+
+    def retry(self, suspension: int) -> None:
+        """A detached one has ended with its failure, so this is another that has just attached."""
+        self._retried = suspension
+        if self.is_kept:
+            self.settled.clear()
+            self.failure, self.is_kept = None, False
+        if self.failure is None:
+            self.session.send(Retry(self.graph, suspension))
+
+    def disown(self) -> None:
+        """Nobody is left who could retry it."""
+        self._is_disowned = True
+        if self.is_kept:
+            self.cancel()
 
     def rejoined(self) -> None:
         """An announcement may have been lost with the scheduler, or word of another's attaching."""
@@ -172,7 +218,10 @@ class RemoteGraph:
         self.fail(self.session.ended if self.tentative else lost)
 
     def fail(self, failure: GraphFailed | Exception) -> None:
-        if self.failure is None and (self.persisted or not self.settled.is_set()):
+        if self.is_kept:  # and its first failure stands
+            self.is_kept = False
+            self._finish()
+        elif self.failure is None and (self.persisted or not self.settled.is_set()):
             self.failure = failure
             self._finish()
 
@@ -195,7 +244,7 @@ class RemoteGraph:
 
     def retire(self) -> None:
         """Nothing more will be read from this persisted graph, but its failure still matters."""
-        if self.failure is None and self.graph:
+        if (self.failure is None or self.is_kept) and self.graph:
             self.session.send(Retire(self.graph))
 
     def abandon(self) -> None:

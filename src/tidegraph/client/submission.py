@@ -27,7 +27,7 @@ from tidegraph.graph.recipes.environment import (
 )
 from tidegraph.graph.writes import reads
 from tidegraph.protocol.job_ids import parse_job_id
-from tidegraph.protocol.jobs import Attach, Publication
+from tidegraph.protocol.jobs import Publication
 from tidegraph.protocol.names import SMALL_GRAPH, graph_id
 from tidegraph.protocol.views import GraphView
 from tidegraph.protocol.wire import DATASET_BLOB, AskProgress, Description, RecipeChunk
@@ -39,6 +39,7 @@ logger = logging.getLogger(__name__)
 
 _PLAN_BLOB: Final = 2
 _ASK_SECONDS: Final = 3.0
+_RETRY_SECONDS: Final = 3600.0
 
 
 @dataclass(frozen=True)
@@ -54,6 +55,8 @@ class Options:
     awaited: bool = False
     separate: bool = False  # a batch of futures' calls
     keep_seconds: float = 0.0  # set if it is detached
+    keep_going: bool = False
+    is_waited_for: bool = False  # by the call that submits it
     name: str = ""
     dataset: tuple[Publication, bytes] | None = None  # with its pickle
     is_asked_for: bool = True
@@ -98,6 +101,8 @@ def launch(
     connection.editions.outlives_client |= bool(options.keep_seconds)
     if compiled.reads_kept and surroundings is None:
         described = replace(described, classes=kept_classes.changed())
+    if connection.forwarded:
+        described = replace(described, logs=notices.logs_wanted(connection.forwarded))
     own = [compiled.files.claims] if compiled.files else []
     if surroundings is None and (unfinished := reads.unfinished(besides=own)):
         described = replace(described, unfinished=unfinished)
@@ -115,7 +120,7 @@ def launch(
         for chunk in itertools.chain([first], chunks):
             yield from upload.recipe_parcels(graph, chunk, options.side_effects)
 
-    remote = None
+    remote, may_be_retried = None, options.is_asked_for and options.dataset is None
     try:
         with connection.numbering:
             remote = kind(
@@ -139,6 +144,8 @@ def launch(
                 awaited=options.awaited,
                 separate=options.separate,
                 keep_seconds=options.keep_seconds,
+                retry_seconds=(options.keep_seconds or _RETRY_SECONDS) * may_be_retried,
+                keep_going=options.keep_going,
                 speculate=options.speculate,
                 environment=_versions_of(first.libraries | options.libraries),
             )
@@ -152,7 +159,7 @@ def launch(
         if patient and not remote.accepted.is_set():
             silent()
         if not whole:
-            _stream(connection, remote, rest, stalled)
+            _stream(connection, remote, rest, stalled, options.is_waited_for)
         if remote.detached:
             _await_delivery(connection, remote)
     except BaseException as error:
@@ -182,13 +189,7 @@ def attach(connection: Connection, job: str | int) -> tuple[RemoteGraph, Plan]:
     plan: Plan = decoded if isinstance(decoded, Plan) else decoded[1]
 
     async def follow(_: Session) -> RemoteGraph:
-        if isinstance(remote := session.graphs.get(graph), RemoteGraph):
-            remote.shared = True
-        else:
-            remote = RemoteGraph(session, graph, detached=True)
-            remote.accepted.set()
-            remote.open(Attach(graph))
-        return remote
+        return RemoteGraph.attached(session, graph)
 
     return connection.call(follow, Patience()), plan
 
@@ -206,7 +207,8 @@ def _description(graph: int, compiled: CompiledGraph, options: Options) -> Descr
     ]
     seconds = time.monotonic() - options.began
     turn = compiled.files.claims.name if compiled.files else ""
-    return Description(graph, name, operations, compiled.group_sizes(), seconds, turn)
+    targets = compiled.files.claims.targets if compiled.files and compiled.files.can_go_on else None
+    return Description(graph, name, operations, compiled.group_sizes(), seconds, turn, targets)
 
 
 def _pickle_plan(plan: Plan) -> bytes:
@@ -231,10 +233,13 @@ def _stream(
     remote: RemoteGraph,
     parcels: Iterable[upload.Parcel],
     stalled: Callable[[], object],
+    is_waited_for: bool,
 ) -> None:
+    """An error that the caller waits for is not held up for the sake of a retry."""
     queue = remote.upload
     for parcel in parcels:
-        if remote.failure is not None:
+        if remote.failure is not None and (is_waited_for or not remote.is_kept):
+            connection.post(remote.disown)
             return
         if queue.add(parcel) or isinstance(parcel.message, RecipeChunk):
             connection.post(queue.pump)

@@ -1,13 +1,20 @@
 """A job that writes files, and so has work to do in the client once its graph has ended."""
 
 import contextlib
+import copy
 import threading
+import time
+import weakref
+from collections.abc import Callable, Iterator
 from typing import Any
 
+from tidegraph.client.connection import TICK
 from tidegraph.client.job import Job
-from tidegraph.errors import ClusterError, GraphLost, JobCancelled
+from tidegraph.client.turns import SessionTurns
+from tidegraph.errors import CannotRetry, ClusterError, GraphLost, JobCancelled
+from tidegraph.graph.writes import interrupts, marks
 from tidegraph.graph.writes.file_writes import FileWrites
-from tidegraph.protocol.jobs import Ending
+from tidegraph.protocol.jobs import Attach, Ending, GraphFailed, Marks
 
 
 class WritingJob(Job):
@@ -16,12 +23,65 @@ class WritingJob(Job):
     def __init__(self, files: FileWrites, running: set["WritingJob"], *arguments: Any) -> None:
         """It is a member of ``running`` until then. The other arguments are a ``Job``'s."""
         super().__init__(*arguments)
-        self._files, self._running = files, running
+        self._running = running
         self._done = threading.Event()
         self._holds: list[object] = []
+        self._former_holds: list[weakref.ref[object]] = []
+        self._marks: marks.Marks = {}  # of its last failure
+        self._remote_paths = list(files.remote)
+        self._begin(files)
+
+    def _begin(self, files: FileWrites) -> None:
+        self._files = files
         self._thread = threading.Thread(target=self._finish, name="tidegraph-write", daemon=True)
-        running.add(self)
+        self._running.add(self)
         self._thread.start()
+
+    def mark_now(self) -> None:
+        if self._marks and self._plan.claims is not None:
+            self._marks = marks.of_now(self._plan.claims)
+
+    @interrupts.guarded
+    def replace_by(self, again: Callable[[], Any]) -> Any:
+        """Instead of going on, make the whole call again. It is refused just as a retry is."""
+        if self._plan.at_most_once:
+            raise CannotRetry(f"job {self.id} must be redone whole, and has at_most_once tasks")
+        self._suspension()
+        with self._turn_again({}) as files:
+            files.give_up()
+        self.cancel()
+        return again()
+
+    @interrupts.guarded
+    def _go_on(self, failed: GraphFailed) -> None:
+        with self._turn_again(failed.marks) as files, files.beginning():
+            self._holds += filter(None, [hold() for hold in self._former_holds])
+            interrupts.on_failure(self._done.set)
+            self._done.clear()
+            super()._go_on(failed)
+        if self._remote.detached:
+            files.detach()
+        else:
+            interrupts.on_failure(lambda: self._connection.post(self._remote.cancel))
+        self._begin(files)
+
+    @interrupts.contextmanager
+    def _turn_again(self, left: marks.Marks) -> Iterator[FileWrites]:
+        refusal = f"job {self.id} cannot be retried"
+        if self._plan.claims is None:
+            raise CannotRetry(f"{refusal}: its failure has undone what it wrote. Submit it again")
+        files, turns = FileWrites(), SessionTurns(self._connection)
+        files.claims, files.remote = copy.copy(self._plan.claims), list(self._remote_paths)
+        interrupts.on_failure(files.abandon)
+        while turns.is_held(files.claims.name):  # until its last runs are sure to have stopped
+            self._suspension()
+            time.sleep(TICK)
+        with contextlib.suppress(FileNotFoundError):  # the marks show that too
+            files.take_turn(turns)
+        if path := marks.first_change(files.claims, self._marks | left):
+            raise CannotRetry(f"{refusal}: {path} has been written since it failed")
+        self._suspension()  # which another's turn would have ended
+        yield files
 
     def cancel(self) -> bool:
         self._files.stopping.set()
@@ -52,6 +112,7 @@ class WritingJob(Job):
 
     def _keep_while_writing(self, hold: object) -> None:
         self._holds.append(hold)
+        self._former_holds.append(weakref.ref(hold))
         if self._done.is_set():
             self._holds.clear()
 
@@ -67,13 +128,29 @@ class WritingJob(Job):
                     self._write_here()
                 # A detached graph runs on when this client loses sight of it.
                 if not (remote.detached and isinstance(remote.failure, ClusterError)):
-                    files.end(succeeded=remote.failure is None and self._error is None)
+                    self._end()
         except Exception as error:
             self._error = self._error or error
         finally:
             self._running.discard(self)
             self._done.set()
             self._holds.clear()
+
+    def _end(self) -> None:
+        remote, claims, failed = self._remote, self._plan.claims, self._remote.failure
+        if claims is None or not (isinstance(failed, GraphFailed) and failed.suspension):
+            self._files.end(succeeded=failed is None and self._error is None)
+            return
+        uses = marks.last_uses(claims) if remote.detached else {}
+        ousted = self._files.ousted()
+        self._files.end(succeeded=False)
+        if not remote.detached:
+            self._marks = {} if ousted else marks.of_now(claims)
+        elif uses:
+            now = marks.of_now(claims).items()
+            own = {x: (min(at, uses[x]), names) for x, (at, names) in now if x in uses}
+            left = Marks(remote.graph, failed.suspension, own)
+            self._connection.post(remote.session.send, Attach(remote.graph), left)
 
     def _explain_cancellation(self) -> None:
         """The scheduler cancels a graph whose client loses its turn before it has sent it all."""

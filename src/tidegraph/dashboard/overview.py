@@ -45,7 +45,7 @@ class Overview:
         self._datasets = cluster.datasets
         self._graphs = [
             msgspec.structs.asdict(graph) | {"job": format_job_id(process.origin, graph.graph)}
-            for graph in cluster.graphs
+            for graph in cluster.graphs + cluster.failed
         ]
         shared = {
             "now": cluster.now,

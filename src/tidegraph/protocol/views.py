@@ -2,6 +2,8 @@
 
 import msgspec
 
+from tidegraph.protocol.control import Peer, Slice
+
 
 class GraphView(msgspec.Struct, tag=True):
     graph: int
@@ -101,6 +103,18 @@ class ClusterView(msgspec.Struct):
     running: list[RunView] = []  # the oldest first
     datasets: list[DatasetView] = []
     failed: list[GraphView] = []  # not among ``graphs``: they are kept only for a retry
+
+
+class InputView(msgspec.Struct):
+    """Where a client can get one of a task's inputs. With no places and no value, it is gone."""
+
+    graph: int
+    task: int
+    is_none: bool = False
+    assignment: int = 0
+    size: int = 0
+    holders: list[Peer] = []
+    bundles: list[tuple[Peer, Slice]] = []  # instead, if it is a barrier
 
 
 class TaskView(msgspec.Struct, tag=True):

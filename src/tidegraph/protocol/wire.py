@@ -18,7 +18,7 @@ from tidegraph.protocol.names import Record
 from tidegraph.protocol.reports import Explanation, History, JobReport
 from tidegraph.protocol.targets import Targets
 from tidegraph.protocol.turns import Caution, Exposure, Risk, Writer
-from tidegraph.protocol.views import ClusterView, DatasetView, GraphView, TaskView
+from tidegraph.protocol.views import ClusterView, DatasetView, GraphView, InputView, TaskView
 
 PIECE_BYTES: Final = 1 << 20
 """The most data in a piece of a blob or of a relay, and a good size for other bulk messages."""
@@ -154,6 +154,7 @@ class Preamble(Record):
     late: bool = False
     age: float = 0.0  # seconds since it was submitted, as it is sent to a worker
     borrows: bool = False  # it reads another user's dataset
+    retried: int = 0  # times. It is sent again after each, and executors then open it afresh
 
 
 class RecipeChunk(Record):
@@ -245,9 +246,9 @@ class Printed(Record):
 
     graph: int
     task: int
-    stream: str  # "stdout", "stderr" or "warning"; or "worker" for news that is only for its page
+    stream: str  # "stdout", "stderr", "warning" or "log"; or "worker" for news for its page
     text: str
-    category: str = ""  # a warning's class
+    category: str = ""  # a warning's class, or the fields of a log record as JSON
 
 
 # Watching a job.
@@ -262,6 +263,7 @@ class Description(Record):
     counts: list[int]  # of their tasks
     compile_seconds: float
     turn: str = ""  # if it writes: see ``AskTurn``
+    targets: Targets | None = None  # of that turn, if a retry could have it again
 
 
 class SampledRun(NamedTuple):
@@ -323,7 +325,7 @@ class RelayPull(Record):
     offset: int = 0
     reader: str = ""
     hedge: bool = False  # the requester is also trying directly, so this can be made to wait
-    slice: Slice | None = None  # then the one value is this bundle, which no analyst may have
+    slice: Slice | None = None  # then the one value is this bundle; for an analyst, of one part
 
 
 class RelayPiece(Record):
@@ -378,6 +380,13 @@ class AskDatasets(Query):
 
 class AskWhy(Query):
     """Answered with a ``TaskView``."""
+
+    graph: int
+    task: int
+
+
+class AskRecipe(Query):
+    """Answered with a ``Recipe``, if the asker may read the graph's values."""
 
     graph: int
     task: int
@@ -459,6 +468,15 @@ class TurnView(msgspec.Struct, tag=True):
     caution: Caution = Caution()  # a turn that has silent writers and is not held is refused
 
 
+class Recipe(msgspec.Struct, tag=True):
+    """All that a client needs to run one task itself."""
+
+    preamble: bytes
+    recipe: bytes
+    flags: int
+    inputs: list[InputView]
+
+
 class KeyBlobs(msgspec.Struct, tag=True):
     """The blobs that hold a graph's key names, in the order of their upload."""
 
@@ -514,6 +532,7 @@ class Answer(Record):
         | TaskView
         | KeyBlobs
         | Datasets
+        | Recipe
         | TurnView
         | JobReport
         | History
@@ -580,6 +599,7 @@ ClientToScheduler = (
     | AskDatasets
     | AskWhy
     | AskKeyBlobs
+    | AskRecipe
     | AskReport
     | AskHistory
     | AskStory

@@ -27,6 +27,7 @@ from tidegraph.protocol.jobs import (
     Found,
     GraphFailed,
     Made,
+    MakeRoom,
     Submit,
 )
 from tidegraph.protocol.names import MOST_CALLS, NONE_SIZE
@@ -48,11 +49,13 @@ class Batch(RemoteGraph):
         at_most_once: frozenset[int],
         sources: set[Graph],
         notices: deque[Printed],
+        make_room: Callable[[], None],
         *arguments: Any,
         **keywords: Any,
     ) -> None:
         super().__init__(*arguments, **keywords)
         self.notices = notices
+        self._make_room = make_room
         self.sources = sources
         self.pending = calls  # by task
         self._tasks = sorted(calls)
@@ -89,6 +92,8 @@ class Batch(RemoteGraph):
             self._made(message)
         elif isinstance(message, CallFailed):
             self._call_failed(message.failure)
+        elif isinstance(message, MakeRoom):
+            self._make_room()
         elif isinstance(message, Found):
             if (answer := self._asked.pop(message.request, None)) and not answer.done():
                 answer.set_result(message)

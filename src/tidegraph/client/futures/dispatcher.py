@@ -16,6 +16,7 @@ import queue
 import secrets
 import threading
 import time
+import weakref
 from collections import deque
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from typing import Any, Final, NamedTuple
@@ -31,7 +32,13 @@ from tidegraph.client.futures.chores import Chores
 from tidegraph.client.futures.freezing import Frozen, freeze
 from tidegraph.client.futures.future import Deadline, Future, Key, as_settled
 from tidegraph.client.job import Job, Plan
-from tidegraph.errors import ClusterError, FutureCancelled, GraphError, SchedulerUnavailable
+from tidegraph.errors import (
+    CannotRetry,
+    ClusterError,
+    FutureCancelled,
+    GraphError,
+    SchedulerUnavailable,
+)
 from tidegraph.graph import once
 from tidegraph.graph.collector import collector_paused
 from tidegraph.graph.compile.compiler import compile_graph
@@ -48,6 +55,12 @@ _PAUSE_PER_BATCH, _LONGEST_PAUSE = 0.0002, 0.1
 _MOST_NOTICES: Final = 10_000
 _POLL_SECONDS: Final = 0.02  # for the end of a write
 _ASK_SECONDS: Final = 0.25
+_SMALL_CALL: Final = 64 << 10  # bytes. Larger ones are kept for a retry only within this, in all:
+_MOST_KEPT: Final = 256 << 20
+_NOT_KEPT: Final = (
+    "it is at_most_once and may have begun, or its value was lost after it had finished, or there "
+    "was no room to keep its arguments. Submit it again"
+)
 
 # A key stands for its future in Dask's graphs, and in the names of whatever is made from it, which
 # may outlive the future. So no key is ever used again.
@@ -63,8 +76,17 @@ class Terms(NamedTuple):
     refusable: bool = True
 
 
+class Again:
+    """What a retry needs. Its call refers to it, so it must not refer to that."""
+
+    __slots__ = ("__weakref__", "frozen", "terms", "text")
+
+    def __init__(self, text: str, frozen: Frozen, terms: Terms) -> None:
+        self.text, self.frozen, self.terms = text, frozen, terms
+
+
 class Unsent:
-    __slots__ = ("frozen", "key", "silences", "terms", "unfinished")
+    __slots__ = ("attempt", "frozen", "key", "silences", "terms", "unfinished")
 
     def __init__(self, key: Key, frozen: Frozen, terms: Terms, silences: int) -> None:
         self.key = key
@@ -72,6 +94,11 @@ class Unsent:
         self.terms = terms
         self.silences = silences
         self.unfinished = len(frozen.inputs)
+        self.attempt = key.call.attempt
+
+    @property
+    def is_awaited(self) -> bool:
+        return self.key.call.status == "pending" and self.key.call.attempt == self.attempt
 
 
 class Postponed(NamedTuple):
@@ -95,6 +122,9 @@ class Dispatcher:
         self._thread: threading.Thread | None = None
         self._closed = False
         self._silences = 0  # times that a batch has waited for the scheduler in vain
+        self._large = weakref.WeakKeyDictionary[Again, int]()  # with their sizes
+        self._reading = weakref.WeakKeyDictionary[Call, bool]()  # calls that have inputs
+        self._retrying = threading.RLock()
         # For its own thread only.
         self._readers: dict[Call, list[Unsent]] = {}  # by unfinished input
         self._busy: list[Batch] = []
@@ -167,6 +197,7 @@ class Dispatcher:
             inputs = item.frozen.inputs
             if writers or (inputs and any(key.call.status == "pending" for key in inputs)):
                 item.terms = item.terms._replace(refusable=False)
+        self._keep_for_retries(unsent)
         self._news.put(Postponed(frozenset(writers), unsent) if writers else unsent)
         with self._starting:
             if self._thread is None:
@@ -177,6 +208,59 @@ class Dispatcher:
             for key in keys:
                 key.call.cancel()
         return futures
+
+    def _keep_for_retries(self, items: list[Unsent]) -> None:
+        room = None
+        with self._retrying, collector_paused():
+            for item in items:
+                again = Again(str.__str__(item.key), item.frozen, item.terms)
+                size = len(item.frozen.arguments)
+                size += (
+                    len(item.frozen.keywords) + len(item.frozen.function) if len(items) == 1 else 0
+                )
+                if size > _SMALL_CALL:
+                    room = _MOST_KEPT - sum(self._large.values()) if room is None else room
+                    if size > room:
+                        continue
+                    self._large[again], room = size, room - size
+                item.key.call.again = again
+                if item.frozen.inputs:
+                    self._reading[item.key.call] = True
+
+    def make_room(self) -> None:
+        """Failed calls must no longer keep values on the workers."""
+        with self._retrying:
+            for call in [call for call in self._reading if call.status == "error"]:
+                inputs = call.again.frozen.inputs if call.again else ()
+                if any(isinstance(key.call.outcome, Held) for key in inputs):
+                    call.again = None
+
+    def retry(self, keys: list[Key]) -> None:
+        """All or none of those that have failed, with the failed calls before and after them."""
+        if any(key.owner is not self for key in keys):
+            raise ValueError("a future can be retried only by its own client")
+        if not (failed := [key.call for key in keys if key.call.status == "error"]):
+            return
+        self._connection.session(Patience())
+        with self._retrying:
+            found = dict.fromkeys(failed)
+            for call in failed:  # which grows
+                inputs = [key.call for key in call.again.frozen.inputs] if call.again else []
+                if call.again is None or any(x.status == "cancelled" for x in inputs):
+                    why = "an input was cancelled" if call.again else _NOT_KEPT
+                    raise CannotRetry(f"call {call.name!r} cannot be retried: {why}")
+                failed += (fresh := [x for x in inputs if x.status == "error" and x not in found])
+                found |= dict.fromkeys(fresh)
+            for call in [x for x in self._reading if x.status == "error" and x.again]:  # in order
+                if any(key.call in found for key in call.again.frozen.inputs):
+                    found[call] = None
+            items = []
+            for call, again in [(call, call.again) for call in found]:
+                if again is not None and call.revive():
+                    key = Key(again.text, call, self, keys[0].client)
+                    terms = again.terms._replace(refusable=False)
+                    items.append(Unsent(key, again.frozen, terms, self._silences))
+            self._news.put(items)
 
     def attend(self) -> None:
         """What a thread should do while it waits for futures."""
@@ -244,7 +328,7 @@ class Dispatcher:
     def _fail(self, items: list[Unsent], error: Exception) -> None:
         cancelled = FutureCancelled("its client was closed")
         for item in items:
-            if item.key.call.status == "pending":
+            if item.is_awaited:
                 item.key.call.fail(cancelled if self._connection.closed else error)
 
     def _unpostponed(self, news: list[_News]) -> Iterator[list[Unsent] | Call | None]:
@@ -262,10 +346,13 @@ class Dispatcher:
         ready = []
         for event in news:
             if isinstance(event, Call):
+                if (outcome := event.outcome) is None:  # it has been retried since
+                    event.watch(self._news.put)
+                    continue
                 for item in self._readers.pop(event):
                     item.unfinished -= 1
-                    if event.status != "finished":
-                        _fail_like(item, event)
+                    if not isinstance(outcome, bytes | Held):
+                        _fail_like(item, outcome)
                     elif not item.unfinished:
                         ready.append(item)
                 continue
@@ -328,8 +415,16 @@ class Dispatcher:
         connection = self._connection
         sources = {x.graph for x in compiled.owners if isinstance(x, Held)}
         kind = functools.partial(
-            Batch, connection, by_task, compiled.at_most_once, sources, self._notices
+            Batch,
+            connection,
+            by_task,
+            compiled.at_most_once,
+            sources,
+            self._notices,
+            self.make_room,
         )
+        for task in compiled.at_most_once.intersection(by_task):
+            by_task[task].again = None
         plan = Plan.of(compiled, None)
         batch = submission.launch(
             connection,
@@ -357,7 +452,7 @@ def _build_graph(items: list[Unsent]) -> tuple[dict[Any, Any], dict[Any, Persist
         call, (function, keywords, arguments, inputs) = item.key.call, item.frozen
         small: list[bytes | None] = []
         imported = []
-        for key in inputs:
+        for key in inputs if item.is_awaited else ():
             if isinstance(outcome := key.call.outcome, Held):
                 imported.append(alias := f"input-{id(outcome):x}")
                 imports[alias] = Persisted(outcome.graph.graph, outcome.task, outcome)
@@ -365,8 +460,8 @@ def _build_graph(items: list[Unsent]) -> tuple[dict[Any, Any], dict[Any, Persist
             elif isinstance(outcome, bytes):
                 small.append(outcome)
             else:
-                _fail_like(item, key.call)
-        if call.status == "pending":
+                _fail_like(item, outcome)
+        if item.is_awaited:
             if (head := heads.get(function)) is None:
                 head = heads[function] = functools.partial(frozen.run, function)
             own = type(call.name) is tuple and call.name not in tasks  # else its text is unique
@@ -382,7 +477,7 @@ def _build_graph(items: list[Unsent]) -> tuple[dict[Any, Any], dict[Any, Persist
     return tasks, imports, calls
 
 
-def _fail_like(item: Unsent, source: Call) -> None:
-    if item.key.call.status == "pending":
-        assert not isinstance(source.outcome, bytes | Held | None)
-        item.key.call.fail(source.outcome)
+def _fail_like(item: Unsent, error: Exception | Callable[[], Exception] | None) -> None:
+    if item.is_awaited:
+        assert error is not None
+        item.key.call.fail(error)

@@ -34,6 +34,8 @@ class Owner(Protocol):
 
     def await_at_close(self, key: "Key") -> None: ...
 
+    def retry(self, keys: "list[Key]") -> None: ...
+
 
 _NO_CLASSES: frozenset[Any] = frozenset()
 
@@ -139,6 +141,13 @@ class Future(TaskRef):
         Returns whether it was still pending.
         """
         return self.key.call.cancel()
+
+    def retry(self) -> None:
+        """If the call has failed, run it again, with the failed calls that it reads or that read it.
+
+        Raises ``CannotRetry`` for an ``at_most_once`` call that may have begun.
+        """
+        self.key.owner.retry([self.key])
 
     def release(self) -> None:
         """Give up this handle, as deleting it would."""

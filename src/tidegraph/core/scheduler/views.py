@@ -15,14 +15,15 @@ from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.model.tasks import DONE, TASK_TABLE
 from tidegraph.core.scheduler.policy import cuts, resources, stretches
 from tidegraph.core.scheduler.safety import publishing
-from tidegraph.protocol.control import Release, Replicate, Running, SchedulerMessage, Status
+from tidegraph.protocol.control import Release, Replicate, Running, SchedulerMessage, Slice, Status
 from tidegraph.protocol.jobs import Ending
-from tidegraph.protocol.names import NO_WORKER, client_of
+from tidegraph.protocol.names import NO_WORKER, NONE_SIZE, client_of
 from tidegraph.protocol.resources import fit_to_show
 from tidegraph.protocol.views import (
     ClusterView,
     DatasetView,
     GraphView,
+    InputView,
     RunView,
     TaskView,
     UserView,
@@ -139,6 +140,10 @@ def age(s: Cluster, graph: int) -> float:
     return s.now - g.submitted_at if (g := s.graphs.get(graph)) else 0.0
 
 
+def times_retried(s: Cluster, graph: int) -> int:
+    return g.setback.count - bool(g.setback.report) if (g := s.graphs.get(graph)) else 0
+
+
 def leisure(s: Cluster) -> float:
     """Seconds for which reports can gather before a step, at little risk of a slot running dry."""
     if _FEW_IDLE * len(s.pool.idle) >= len(s.accepting):
@@ -192,6 +197,28 @@ def explain(s: Cluster, graph: int, task: int) -> TaskView | None:
         g.size[task] if state == DONE else 0,
         unmade[:_INPUTS_SHOWN],
     )
+
+
+def inputs_of(s: Cluster, g: Graph, task: int) -> list[InputView]:
+    """In the order in which its recipe wants them."""
+    links, imports = g.lending.links, g.lending.imports
+    own = [imports[x] if x in links else (g, x) for x in g.inputs_of(task)]
+    return [_input_view(s, *pair, task) for pair in ([imports[task]] if task in imports else own)]
+
+
+def _input_view(s: Cluster, g: Graph, task: int, reader: int) -> InputView:
+    if g.id not in s.graphs or g.state[task] != DONE:
+        return InputView(g.id, task)
+    if (barrier := g.barriers.get(task)) is None:
+        holders = [s.workers[x].peer for x in s.sources(g, task) if x]
+        size = g.size[task]
+        return InputView(g.id, task, size == NONE_SIZE, g.assignment[task], size, holders)
+    part, found = barrier.parts[g.readers_of(task).index(reader)], barrier.directory
+    if found is None or not s.workers.keys() >= set(found.holders):
+        return InputView(g.id, task)
+    rows = zip(found.holders, found.splits, found.places, strict=True)
+    bundles = [(s.workers[x].peer, Slice(a, b, part, part + 1, 1 << 62)) for x, a, b in rows]
+    return InputView(g.id, task, bundles=bundles)
 
 
 class GraphWatch:

@@ -13,7 +13,7 @@ const TROUBLE = {
   paused: "short of memory",
   draining: "handing over its data",
 };
-const GRAPH_ORDER = ["rolling back", "running", "arriving", "queued", "done"];
+const GRAPH_ORDER = ["rolling back", "running", "arriving", "queued", "failed", "done"];
 
 const slotTime = (seconds) => `${duration(seconds)} of slot time`;
 
@@ -65,6 +65,9 @@ function drawTotals(cluster, workers) {
 
 function ending(graph) {
   if (graph.state === "done" && graph.persisted) return badge("persisted");
+  if (graph.state === "failed") {
+    return [badge("failed"), el("small", `can be retried for ${duration(graph.retry_seconds)}`)];
+  }
   if (graph.state !== "running") return badge(graph.state);
   if (graph.seconds_left === null) return el("span.dim", "cannot be told yet");
   const end = new Date(Date.now() + 1000 * graph.seconds_left);
@@ -83,7 +86,7 @@ function drawGraphs(graphs) {
     Job: "td", Progress: "td.grow", Ends: "td", Recomputed: "td.number", Holds: "td.number",
   };
   const cells = (graph) => {
-    const fraction = graph.state === "done" ? 1 : (graph.fraction ?? 0);
+    const fraction = graph.state === "done" ? 1 : (graph.fraction ?? (graph.retry_seconds ? graph.done / graph.tasks : 0));
     return [
       [
         jobLink(graph),

@@ -22,6 +22,13 @@ class Unfinished(NamedTuple):
     targets: bytes  # their addresses, joined by zero bytes and compressed
 
 
+class Logs(msgspec.Struct, array_like=True, frozen=True):
+    """Levels, by the names of loggers. The root's is blank."""
+
+    forwarded: tuple[tuple[str, int], ...] = ()  # the least that is sent to the client
+    levels: tuple[tuple[str, int], ...] = ()  # of those loggers in the client, and of any below
+
+
 class Environment(msgspec.Struct, array_like=True, frozen=True):
     paths: tuple[str, ...] = ()  # absolute folders or zip files, for workers that can see them
     cwd: str = ""  # where tasks run, so that relative paths mean what they do to the client
@@ -38,6 +45,7 @@ class Environment(msgspec.Struct, array_like=True, frozen=True):
     unfinished: tuple[Unfinished, ...] = ()
     packages: str = ""  # that the client has imported, with spaces between: see ``worker.warming``
     globals: bytes = b""  # from ``values.scripts.roll_call``
+    logs: Logs = Logs()
 
 
 def pack_preamble(recipes_preamble: bytes, environment: Environment) -> bytes:

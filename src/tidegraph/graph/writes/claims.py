@@ -28,6 +28,10 @@ from tidegraph.protocol.turns import Caution, Exposure, Risk
 _STOPPING_SECONDS: Final = 1.0  # for a worker that has heard of a graph's end to kill its runs
 _POLL_SECONDS: Final = 0.02
 LOST: Final = "this call lost its turn to write to another writer: check its target"
+_WHAT_IS_CLAIMED: Final = (
+    *("name", "has_zarr", "_exposed", "_emptied", "_of_runs", "_of_granted"),
+    *("_boxes", "_trees", "_data_sets", "_wanted", "_unfenced"),
+)
 
 _held: Final[set["Claims"]] = set()
 _guard: Final = threading.RLock()  # taken itself: Ctrl-C can part a condition from its ``with``
@@ -79,6 +83,10 @@ class Claims:
 
     def __bool__(self) -> bool:
         return bool(self._boxes or self._trees or self.has_zarr)
+
+    def __reduce__(self) -> tuple[object, ...]:
+        """A copy claims the same, under the same name, and has yet to be taken."""
+        return _with_fields, ({name: getattr(self, name) for name in _WHAT_IS_CLAIMED},)
 
     def add(self, folder: str, name: str, box: Box | None = None) -> None:
         """Claim a file in a folder of this machine, or with no name a box of the array there."""
@@ -150,6 +158,12 @@ class Claims:
     @property
     def fences(self) -> list[str]:
         return [os.path.join(folder, self.name) for folder in self._wanted]
+
+    @property
+    def fenced(self) -> dict[str, set[str]]:
+        """By fence, the claimed entries of its folder. A blank stands for all of them."""
+        pairs = zip(self.fences, self._wanted.values(), strict=True)
+        return {fence: {name.partition("/")[0] for name in names} for fence, names in pairs}
 
     @property
     def has_unfenced(self) -> bool:
@@ -326,6 +340,11 @@ class Claims:
         with open(draft := staging.temporary(fence), "w") as file:
             json.dump(rivals.claim_in(fence) | boxes, file)
         os.replace(rivals.show(draft), os.path.join(fence, rivals.CLAIM))
+
+
+def _with_fields(fields: dict[str, object]) -> Claims:
+    vars(claims := Claims()).update(fields)
+    return claims
 
 
 def under_way() -> list[Claims]:

@@ -33,6 +33,7 @@ class FileWrites:
         self.handles: list[tuple[Any, str]] = []  # the caller's own, each with its file
         self.folders: list[str] = []  # staging folders that last as long as the graph
         self.claims = Claims()
+        self.has_notes = False  # in its fences: see ``fences.change_once``
         self.targets: dict[str, list[Any]] = {}  # by path
         self._ender: dict[str, bool] = {}  # whether a job is to end it. The first to say decides
         self._must_end = False
@@ -44,6 +45,13 @@ class FileWrites:
         # Tasks' keys, by the folder that they write. That is blank if it may be any.
         self.writers = defaultdict[str, list[Hashable]](list)
         self.own_folders: set[str] = set()  # that the client writes
+
+    @property
+    def can_go_on(self) -> bool:
+        """Whether what a failed graph has written stays as it is, so that a retry can add to it."""
+        is_undone = self.withdrawn or self.in_place or self.folders or self.client_tasks
+        is_noted = self.has_notes or self.claims.keeps_notes or self.claims.has_unknown
+        return not (is_undone or is_noted)
 
     def find_followers(self, task_of: Callable[[Hashable], int], edges: Edges) -> None:
         """A task that has been culled is negative."""

@@ -77,6 +77,7 @@ def plan_files(calls: list[Call], edits: Edits, duties: FileWrites) -> None:
     listings.close()
     duties.premises.append(functools.partial(_are_still_repeatable, repeated))
 
+    duties.has_notes |= any(map(_is_redone, repeated))
     replaced = {write.call.key for write in staged}
     once = {write.call.key for write in in_turn}
     held = staging.held_open({write.path for write in (*staged, *in_turn) if write.named})

@@ -17,7 +17,7 @@ import contextlib
 import logging
 import os
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any, Final, NamedTuple
@@ -71,8 +71,8 @@ _deferred: Final[dict[int, tuple[Any, _Record]]] = {}  # with its group, by the 
 
 
 @interrupts.contextmanager
-def watching() -> Iterator[None]:
-    """Around a call that may append, and inside its turn."""
+def watching(failed: Callable[[BaseException, bool], object]) -> Iterator[None]:
+    """Around a call that may append, and inside its turn. ``failed`` is told if it was one."""
     token = _running.set(append := _Append())
     try:
         yield
@@ -80,6 +80,7 @@ def watching() -> Iterator[None]:
         # Regions may have been written in the stretch that a repeat covers.
         if append.record is not None and not append.repeats and _undo(append, append.record):
             error.add_note(f"The append along {append.record.dimension!r} has been undone.")
+        failed(error, append.record is not None)
         raise
     finally:
         _running.reset(token)

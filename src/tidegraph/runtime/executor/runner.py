@@ -39,6 +39,7 @@ from tidegraph.runtime.executor.journal import (
     Journal,
     clock,
 )
+from tidegraph.runtime.executor.logs import Forwarder
 from tidegraph.runtime.executor.messages import (
     BLOB_STAMP,
     LONGEST_MESSAGE,
@@ -129,6 +130,7 @@ class Runner:
         self.printer = Printer(
             channel.send, lambda: (self._graph.id, self._task, self._graph.allowance)
         )
+        self._logs = Forwarder(self.printer.say)
 
     def serve(self) -> None:
         channel, warmth = self._channel, Warmth()
@@ -382,6 +384,7 @@ class Runner:
         self._switcher.switch(graph.opened[1])
         self._settings.switch(graph.environment.settings, graph.opened[1])
         heirs.of_imported, scripts.of_script = graph.environment.heirs, graph.environment.globals
+        self._logs.switch(graph.environment.logs)
         if graph.environment.cleared:
             module_caches.follow(graph.environment.cleared, graph.opened[1].cleared)
         if len(graph.changed) < len(graph.environment.classes):

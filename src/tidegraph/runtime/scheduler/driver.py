@@ -47,6 +47,7 @@ from tidegraph.protocol.wire import BlobPiece, DriverView, Mark, StatusReport, U
 from tidegraph.runtime.checkpoints.folders import Folders
 from tidegraph.runtime.scheduler.config import SchedulerConfig
 from tidegraph.runtime.scheduler.inbox import Inbox
+from tidegraph.runtime.scheduler.jobs.record import shown_name
 from tidegraph.runtime.scheduler.jobs.registry import Jobs
 from tidegraph.runtime.scheduler.sessions.begun import BegunFiles
 from tidegraph.runtime.scheduler.sessions.cache_writes import CacheLogs
@@ -364,6 +365,9 @@ class Driver:
         cluster = views.status(self.core)
         for graph in cluster.graphs:
             self.jobs.fill_in(graph)
+        for graph in cluster.failed:
+            data = self.graphs.get(graph.graph)
+            graph.name = shown_name(data.description) if data and data.description else ""
         return StatusReport(cluster, process)
 
     def _state_error(self) -> str:

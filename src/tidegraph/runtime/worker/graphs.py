@@ -41,7 +41,7 @@ class Graph:
         self.preamble = preamble.data
         self.owner, self.borrows = preamble.owner, preamble.borrows
         self.submitted = clock() - preamble.age
-        self.late = False  # as in ``Preamble``
+        self.late, self.retried = False, preamble.retried  # as in ``Preamble``
         self.replicas: set[int] = set()
         self._bounds = array("q")  # the start and end of each run of assignments, ascending
 

@@ -24,7 +24,7 @@ from tidegraph.net.transfer.relay import RelayFetcher
 from tidegraph.net.transfer.server import Source
 from tidegraph.protocol import begun, control, wire
 from tidegraph.protocol import worker_io as io
-from tidegraph.protocol.names import FIRST_BUNDLE, Record, client_of
+from tidegraph.protocol.names import FIRST_BUNDLE, MOST_PARTS, Record, client_of
 from tidegraph.protocol.scheduler_io import WakeAt
 from tidegraph.runtime.checkpoints.transfers import PackTransfers
 from tidegraph.runtime.confinement import Policy
@@ -249,7 +249,11 @@ class Incarnation:
             case wire.Preamble():
                 self._dropped.discard(message.graph)
                 self._executors.meet(message)
-                self._graphs.setdefault(message.graph, Graph(message)).late |= message.late
+                known = self._graphs.setdefault(message.graph, Graph(message))
+                known.late |= message.late
+                if message.retried > known.retried:  # its user may have mended what it reads
+                    known.retried = message.retried
+                    self._executors.drop_graph(message.graph)
             case wire.Synced():
                 self._dialer.mark = message.mark
             case wire.Draw():
@@ -486,7 +490,9 @@ class Incarnation:
         if pull.reader:
             allowed = set(await self.readable(values, pull.reader))
             values = [value if value in allowed else 0 for value in values]
-        if pull.slice is None or pull.reader:
+        if pull.slice is None or (
+            pull.reader and not await self._is_theirs(pull.slice, pull.reader)
+        ):
             parts = await self.read(values, pull.offset)
         else:
             parts = await self.read_bundle(pull.slice, pull.offset)
@@ -496,6 +502,13 @@ class Incarnation:
         data = b"".join([data for _, data in parts])
         self.bytes_sent += len(data)
         self._send(wire.RelayPiece(pull.ticket, [size for size, _ in parts], data))
+
+    async def _is_theirs(self, bundle: control.Slice, reader: str) -> bool:
+        """Whether this is one part of splits that are all an analyst's own."""
+        if len(bundle.splits) % 8 or not 0 <= bundle.first == bundle.stop - 1 < MOST_PARTS:
+            return False
+        splits = memoryview(bundle.splits).cast("q").tolist()
+        return len(await self.readable(splits, reader)) == len(splits) == len(set(splits))
 
     # What peers may have: see ``Holdings``.
 

@@ -100,7 +100,9 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
             refused = failure.amount > budget and not witness.histories[job.graph].admitted
             return job.spool_failed or (full and not history.announced) or refused
         case Ending.CANCELLED:
-            return job.cancelled or (job.closed and (job.spooled < len(plan.inputs) or plan.keep_going))
+            return job.cancelled or (
+                job.closed and (job.spooled < len(plan.inputs) or plan.keep_going)
+            )
         case Ending.SOURCE_LOST:
             source = world.jobs[plan.imports[task][0].name]
             lost = source.removed and (source.failure is not None or job.orphan)

@@ -441,7 +441,9 @@ class Witness:
             known = self._scheduler.ledgers[worker].runs.keys() & order.assignments
             if worker in self._returned and not known:
                 return  # they are strays
-            is_silent = self._is_suspect(worker) and not self.histories[order.graph].job.is_suspended
+            is_silent = (
+                self._is_suspect(worker) and not self.histories[order.graph].job.is_suspended
+            )
             if is_silent and all(map(self._may_speculate, order.assignments)):
                 self._judge_supersession(worker, order)
             else:

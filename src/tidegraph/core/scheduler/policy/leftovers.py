@@ -16,7 +16,11 @@ def make_way(s: Cluster, graphs: list[Graph]) -> bool:
         if g.submit.separate and g.tally.held_bytes:
             s.tell_client(g.client, MakeRoom(g.id))
     users = {g.user for g in graphs}
-    freed = [commands.free_room(s, g) for g in commands.suspended(s) if g.user in users]
+    freed = [
+        commands.free_room(s, g)
+        for g in commands.suspended(s)
+        if any(x.user in users for x in (g, *g.lending.sources.values()))
+    ]
     return any(freed)
 
 

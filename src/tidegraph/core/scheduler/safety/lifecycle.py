@@ -328,10 +328,10 @@ def settle(s: Cluster) -> None:
             continue
         if g.failure is not None or (g.lending.retired and not g.lending.importers):
             _remove(s, g)
-        elif g.setback.failures:
-            suspending.settle(s, g)
         elif s.returning:
             postponed[g.id] = g
+        elif g.setback.failures:
+            suspending.settle(s, g)
         elif g.running and not g.tally.outputs_left and not g.repairs.fenced and g.announce:
             _announce(s, g)
     s.changed = postponed

@@ -64,7 +64,7 @@ def settle(s: Cluster, g: Graph) -> None:
 
 def _is_at_rest(s: Cluster, g: Graph) -> bool:
     """Whether all that is left waits for a failed task."""
-    if s.returning or g.repairs.pending or any(load.runs for load in g.loads.values()):
+    if g.repairs.pending or any(load.runs for load in g.loads.values()):
         return False
     parked = g.state.count(PARKED) - len(g.setback.failures)
     return not (parked or any(state in g.state for state in _UNDER_WAY))

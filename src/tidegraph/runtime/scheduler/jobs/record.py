@@ -42,6 +42,11 @@ def _is_sane(run: SampledRun) -> bool:
     return 0 <= run.seconds < math.inf and 0 <= run.weight < math.inf
 
 
+def shown_name(description: Description) -> str:
+    name = description.name[:_LONGEST_NAME]
+    return name if name.isprintable() else repr(name)  # administrators' terminals show it
+
+
 class JobRecord:
     """A client may submit thousands of jobs a second, so one costs little until it is looked at."""
 
@@ -54,8 +59,7 @@ class JobRecord:
         self._watch: GraphWatch | None = GraphWatch(core, core.graphs[data.id])
         self._group = self._watch.group
         self.data = data
-        name = description.name[:_LONGEST_NAME]
-        self.name = name if name.isprintable() else repr(name)  # administrators' terminals show it
+        self.name = shown_name(description)
         self.graph = self._watch.view()  # as it was when last looked at
         self._earlier = GraphView(data.id, "", "", 0)  # what was done under earlier schedulers
         self.ending = ""
@@ -100,11 +104,11 @@ class JobRecord:
     def _keys(self) -> dict[int, str]:
         return {}
 
-    def resume(self) -> None:
-        """Samples were lost with the last scheduler, so time is divided up only from now on."""
+    def resume(self, event: str) -> None:
+        """Earlier samples have been lost, so time is divided up only from now on."""
         self._earlier = self.graph
         self._causes = Causes(0.0)
-        since = "The scheduler was restarted. Charts, times and bytes are since then."
+        since = f"{event}. Charts, times and bytes are since then."
         self.add_line(0, Printed(self.data.id, -1, "scheduler", since))
 
     # News from workers.

@@ -129,7 +129,19 @@ class Jobs:
                 record.end(self._survey)
                 self._archive.conclude(self._origin, data.id, record.ending)
         elif record is not None:
-            record.resume()
+            record.resume("The scheduler was restarted")
+
+    def retried(self, data: GraphData) -> None:
+        """It has a new page, in place of that of its failure."""
+        graph = self._core.graphs.get(data.id)
+        if graph is not None and graph.setback.count and not graph.setback.report:
+            self.forget(data.id)
+            self._settling = deque(old for old in self._settling if old.data is not data)
+            self._unsaved = deque((x for x in self._unsaved if x.data is not data), _MOST_SOON)
+            self.begin(data)
+            if (record := self._running.get(data.id)) is not None:
+                record.wanted = True
+                record.resume("It failed, and was retried")
 
     def heard(self, worker: int, message: Activity | Printed | Profiled) -> None:
         if (record := self._records.get(message.graph)) is None:

@@ -186,11 +186,13 @@ class BegunFiles:
 
     def _is_superseded(self, run: Run) -> bool:
         g = self._core.graphs.get(run.graph)
-        return g is None or run.task >= len(g.assignment) or g.assignment[run.task] > run.assignment
+        if g is None or g.setback.is_suspended or run.task >= len(g.assignment):
+            return True
+        return g.assignment[run.task] > run.assignment
 
     def _is_orphan(self, run: Run) -> bool:
         g = self._core.graphs.get(run.graph)
-        return g is None or g.failure is not None or run.task in g.lending.dropped
+        return g is None or bool(g.failure or g.setback.report) or run.task in g.lending.dropped
 
     def _of_task(self, run: Run) -> list[FileEntry]:
         return list(self._by_graph.get(run.graph, {}).get(run.task, {}).values())

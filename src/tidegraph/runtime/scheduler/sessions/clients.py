@@ -22,13 +22,21 @@ from tidegraph.protocol.jobs import (
     GraphFailed,
     JobMessage,
     Locate,
+    Marks,
     Retire,
+    Retry,
     Start,
     Structure,
     Submit,
 )
 from tidegraph.protocol.names import CHUNK_ITEMS, graph_id, split_graph_id
-from tidegraph.protocol.scheduler_io import ClientLeft, ClientRejoined, FromClient, RecipesSpooled
+from tidegraph.protocol.scheduler_io import (
+    CancelRequested,
+    ClientLeft,
+    ClientRejoined,
+    FromClient,
+    RecipesSpooled,
+)
 from tidegraph.protocol.wire import (
     DATASET_BLOB,
     AskRelease,
@@ -118,10 +126,12 @@ class ClientSession(Party):
                     self._tell_core(message, MESSAGE_COST + size // _BYTES_PER_COST)
                 case Preamble() | RecipeChunk() | BlobPiece():
                     self._spool(message)
-                case Close() if self._is_anothers(message.graph):
+                case Close() | Marks() | Retry() if self._is_anothers(message.graph):
                     pass
-                case Start() | Close() | Locate() | Retire():
+                case Start() | Close() | Locate() | Retire() | Marks():
                     self._tell_core(message)
+                case Retry():
+                    self._retry_graph(message)
                 case Find() | Forget():
                     self._tell_core(message, MESSAGE_COST + len(message.tasks))
                 case Attach():
@@ -214,6 +224,15 @@ class ClientSession(Party):
         if data is not None and data.user == self.user:
             self._delivery_of(data).rewind()
         self._tell_core(attach)
+
+    def _retry_graph(self, retry: Retry) -> None:
+        context, data = self._context, self._context.graphs.get(retry.graph)
+        if data is not None and context.turns.may_retry(self.id, data):
+            self._tell_core(retry)
+            context.inbox.post(partial(context.turns.bind, data, self.id))
+            context.inbox.post(partial(context.jobs.retried, data))
+        elif data is not None and data.user == self.user:  # it has lost its turn meanwhile
+            context.inbox.post(CancelRequested(data.id))
 
     def _spool(self, message: Preamble | RecipeChunk | BlobPiece) -> None:
         if split_graph_id(message.graph)[0] != self.id:

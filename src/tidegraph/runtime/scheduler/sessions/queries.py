@@ -18,6 +18,7 @@ from tidegraph.protocol.wire import (
     AskHistory,
     AskKeyBlobs,
     AskProgress,
+    AskRecipe,
     AskReport,
     AskSaved,
     AskStatus,
@@ -26,6 +27,7 @@ from tidegraph.protocol.wire import (
     Datasets,
     KeyBlobs,
     Query,
+    Recipe,
     StatusReport,
 )
 from tidegraph.runtime.scheduler.jobs.archive import Unavailable
@@ -171,7 +173,7 @@ async def _answer_slowly(
 
 def _look_up(
     context: Context, client: Party, query: Query
-) -> StatusReport | GraphView | TaskView | KeyBlobs | Datasets | None:
+) -> StatusReport | GraphView | TaskView | KeyBlobs | Datasets | Recipe | None:
     core = context.core
     view: GraphView | TaskView | None
     match query:
@@ -179,6 +181,7 @@ def _look_up(
             report = context.status()
             cluster, may_watch = report.cluster, client.principal.may_watch
             cluster.graphs = [graph for graph in cluster.graphs if may_watch(graph.user)]
+            cluster.failed = [graph for graph in cluster.failed if may_watch(graph.user)]
             cluster.running = [run for run in cluster.running if may_watch(run.user)]
             cluster.datasets = [x for x in cluster.datasets if any(map(may_watch, x.users))]
             return report
@@ -190,6 +193,8 @@ def _look_up(
             return _obstacle_to_saving(context, client, graph)
         case AskKeyBlobs(graph=graph):
             return KeyBlobs(_visible(context, client, graph).key_blobs)
+        case AskRecipe(graph=graph, task=task):
+            return _recipe(context, client, graph, task)
         case AskProgress(graph=graph):
             view = views.progress(core, _visible(context, client, graph).id)
             if view is not None:
@@ -203,6 +208,17 @@ def _look_up(
     if view is None:
         raise _Refused(f"there is no {missing}")
     return view
+
+
+def _recipe(context: Context, client: Party, graph: int, task: int) -> Recipe:
+    g, data = context.core.graphs.get(graph), context.graphs.visible(graph, client.principal)
+    if g is None or data is None or not g.running or not 0 <= task < len(data.recipes):
+        raise _Refused(f"there is no task {task} in graph {graph}")
+    try:
+        recipe = data.recipes.messages(0, [task], wait=True)[0].recipes[0]
+    except OSError as error:
+        raise _Refused(f"the scheduler cannot read it from its disk: {error}") from None
+    return Recipe(data.preamble.data, recipe, g.flags[task], views.inputs_of(context.core, g, task))
 
 
 def _obstacle_to_saving(context: Context, client: Party, graph: int) -> GraphView | None:

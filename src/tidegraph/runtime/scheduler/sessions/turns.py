@@ -3,6 +3,9 @@
 A graph names its turn in its ``Description``. Runs that are assigned once the turn is over, to make
 a lost value again, are *late*, and may change nothing.
 
+A suspended graph's turn ends, and a retry asks for one of the same name. If any other turn at its
+targets comes between, the graph is given up.
+
 Turns that are held are part of the state. Those that wait are asked for again after a restart.
 Each request is taken up once the scheduler's core has seen all that came before it.
 """
@@ -82,7 +85,8 @@ class Turns:
         for entry in (entries := list(ledger.turns.values())):
             queue.restore(entry)
         for data in self._graphs:
-            self.bind(data)
+            turn = queue.turns.get(data.description.turn if data.description else "")
+            self.bind(data, turn.entry.client if turn and self._was_suspended(data) else 0)
         for entry in entries:
             g, exposure = self._bound.get(entry.name), entry.exposure
             for number, writer in self._writers.items() if entry.has_graph else ():
@@ -128,6 +132,7 @@ class Turns:
             entry = TurnEntry(name, client.id, client.welcome.user, *asked)
             if turn is None:
                 self._queue.add(entry, query.within)
+                self._carry_out()  # what its turn ends must be saved before it is answered
             if (view := self._view(entry)).is_held or view.caution.silent or not query.waits:
                 self._answer(client, query.request, view)
             else:
@@ -179,15 +184,31 @@ class Turns:
 
     # Graphs.
 
-    def bind(self, data: GraphData) -> None:
-        """The graph has been described. If its turn is over already, it may write nothing."""
+    def may_retry(self, client: int, data: GraphData) -> bool:
+        """If the graph writes, this client must have its turn again."""
+        if data.description is None or not (name := data.description.turn):
+            return True
+        turn = self._queue.turns.get(name)
+        if not (turn and turn.is_held and turn.is_wanted and turn.entry.client == client):
+            return False
+        self._queue.renew(name)
+        return data.description.targets is not None and not turn.entry.has_graph
+
+    def _was_suspended(self, data: GraphData) -> bool:
+        return (g := self._core.graphs.get(data.id)) is not None and g.setback.count > 0
+
+    def bind(self, data: GraphData, retrier: int = 0) -> None:
+        """The graph is described, or retried. If its turn is over already, it may write nothing."""
         if data.description is None or not (name := data.description.turn):
             return
-        turn = self._queue.turns.get(name)
+        turn, graph = self._queue.turns.get(name), self._core.graphs.get(data.id)
+        if graph is not None and graph.setback.report and not (turn and turn.is_running):
+            return
         is_used = name in self._bound or (turn and turn.entry.has_graph and not turn.is_running)
-        if is_used or not (turn and turn.is_held and turn.entry.client == client_of(data.id)):
+        client = retrier or client_of(data.id)
+        if is_used or not (turn and turn.is_held and turn.entry.client == client):
             data.late = True
-        elif (graph := self._core.graphs.get(data.id)) is not None:
+        elif graph is not None:
             self._bound[name] = graph
             self._queue.graph_began(name)
             self._carry_out()
@@ -198,7 +219,7 @@ class Turns:
             turn = self._queue.turns[name]
             if self._is_gone(g) or not (turn.is_wanted or _is_unfinished(g)):
                 if (data := self._graphs.get(g.id)) is not None:
-                    data.late = True
+                    data.late = g.setback.report is None
                 self._survey(name, self._bound.pop(name))
                 self._queue.graph_ended(name, may_yet_write=self._may_yet_write(turn.entry, g))
         self._carry_out()
@@ -225,14 +246,14 @@ class Turns:
         self._queue.running_on(name, busy, self._core.workers)
 
     def _is_gone(self, g: Graph) -> bool:
-        return self._core.graphs.get(g.id) is not g
+        return self._core.graphs.get(g.id) is not g or g.setback.report is not None
 
     def _may_yet_write(self, turn: TurnEntry, g: Graph) -> bool:
         """Whether a run that no fence can stop may be on a worker that has not heard of the end."""
         if not (g.running and g.tally.outputs_left):
             return False
         granted = any(g.holder[task] in self._core.workers for task in g.attempts.granted)
-        return turn.has_unfenced or granted or bool(g.repairs.stopping)
+        return turn.has_unfenced or granted or bool(g.repairs.stopping and not g.setback.report)
 
     # Workers.
 
@@ -284,8 +305,17 @@ class Turns:
             if g is not None and not g.fully_arrived:  # and never will, perhaps
                 self._inbox.post(CancelRequested(g.id))
         while queue.decided:
-            if asker := self._askers.pop((entry := queue.decided.pop(0)).name, None):
+            if (entry := queue.decided.pop(0)).name in queue.turns:
+                self._end_overtaken(entry)
+            if asker := self._askers.pop(entry.name, None):
                 self._answer(*asker, self._view(entry))
+
+    def _end_overtaken(self, granted: TurnEntry) -> None:
+        for g in [g for g in self._core.graphs.values() if g.setback.report]:
+            own = data.description if (data := self._graphs.get(g.id)) else None
+            if own and own.targets and own.turn != granted.name:
+                if own.targets.meets(granted.targets):
+                    self._inbox.post(CancelRequested(g.id))
 
     def _save(self) -> None:
         for note in self._queue.notes:

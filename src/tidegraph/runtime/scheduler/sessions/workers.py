@@ -272,6 +272,10 @@ class WorkerSession(Party):
                 assert data is not None, "the core used a graph after ForgetGraph"
                 if not data.briefed:  # it may follow one that has just been cancelled
                     self._context.files.survey()
+                retried = views.times_retried(self._context.core, data.id)
+                if retried > data.preamble.retried:
+                    data.preamble = msgspec.structs.replace(data.preamble, retried=retried)
+                    data.briefed.clear()
                 if self.id not in data.briefed:
                     data.briefed.add(self.id)
                     self._served.add(client_of(data.id))

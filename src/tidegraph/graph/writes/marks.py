@@ -1,0 +1,77 @@
+"""Tell whether anybody has written a failed graph's targets since, so that it must not go on.
+
+A *mark* is left for each fence as it is removed: a time by the file system's own clock, and a digest
+of the claimed names beside it. That costs little, however much has been written. Only a retry looks
+at every file. The scheduler knows of its own writers too, and so covers what has no fence.
+"""
+
+import contextlib
+import os
+import time
+from collections.abc import Iterator
+from typing import Final
+
+import xxhash
+
+from tidegraph.graph.writes.claims import Claims
+
+Marks = dict[str, tuple[int, int]]  # by fence
+
+_SLACK: Final = 250_000_000  # ns: a run may change its folder just after its fence
+_TICK_SECONDS: Final = 0.011  # of the coarsest clock that a kernel stamps files by
+
+
+def of_now(claims: Claims) -> Marks:
+    """For one who has the turn, and has removed the fences."""
+    marks = {}
+    for fence, names in claims.fenced.items():
+        with contextlib.suppress(OSError):
+            os.utime(folder := os.path.dirname(fence))
+            marks[fence] = os.stat(folder).st_ctime_ns, _digest(folder, names)
+    time.sleep(_TICK_SECONDS * bool(marks))
+    return marks
+
+
+def last_uses(claims: Claims) -> dict[str, int]:
+    """For one who may have come late. A fence tells when a run last wrote through it."""
+    uses = {}
+    for fence in claims.fences:
+        with contextlib.suppress(OSError):
+            times = [os.stat(fence).st_mtime_ns]
+            for entry in list(os.scandir(fence)):
+                with contextlib.suppress(FileNotFoundError):
+                    times += [entry.stat().st_mtime_ns] * entry.is_dir()
+            if os.stat(os.path.dirname(fence)).st_ctime_ns <= max(times) + _SLACK:
+                uses[fence] = max(times) + _SLACK
+    return uses
+
+
+def first_change(claims: Claims, marks: Marks) -> str | None:
+    """A path that has been written since, or of which that cannot be told."""
+    for fence, names in claims.fenced.items():
+        folder = os.path.dirname(fence)
+        try:
+            if fence not in marks or _digest(folder, names) != marks[fence][1]:
+                return folder
+            for path in _all_below(folder, _claimed(folder, names)):
+                if os.stat(path).st_ctime_ns > marks[fence][0]:
+                    return path
+        except OSError:
+            return folder
+    return None
+
+
+def _claimed(folder: str, names: set[str]) -> list[str]:
+    found = (name for name in os.listdir(folder) if not name.startswith(".tidegraph-"))
+    return sorted(found if "" in names else names.intersection(found))
+
+
+def _digest(folder: str, names: set[str]) -> int:
+    return xxhash.xxh3_64_intdigest(os.fsencode("/".join(_claimed(folder, names))))
+
+
+def _all_below(folder: str, names: list[str]) -> Iterator[str]:
+    for name in names:
+        yield (path := os.path.join(folder, name))
+        for parent, folders, files in os.walk(path):
+            yield from (os.path.join(parent, inner) for inner in folders + files)

@@ -1,0 +1,323 @@
+"""After a failure, a job goes on from where it was, and its failed task can be run here."""
+
+import gc
+import logging
+import os
+import time
+import traceback
+from pathlib import Path
+
+import dask
+import dask.array as da
+import dask.bag as db
+import numpy as np
+import pytest
+import xarray as xr
+import zarr
+
+from tests.support.waiting import eventually
+from tidegraph import CannotRetry, GraphError, TaskError, at_most_once, wait
+
+pytestmark = pytest.mark.filterwarnings("ignore:Consolidated metadata")
+
+
+@pytest.fixture
+def source(tmp_path):
+    class Source:
+        """Numbered files. One that is bad raises, but only once ``after`` others have been read."""
+
+        def __init__(self, folder):
+            self.folder = folder
+            folder.mkdir()
+            (folder / "runs").touch()
+
+        def spoil(self, *numbers, after=0):
+            for number in numbers:
+                (self.folder / f"bad-{number}").write_text(str(after))
+
+        def mend(self):
+            for bad in self.folder.glob("bad-*"):
+                bad.unlink()
+            return self.runs()
+
+        def runs(self):
+            return len((self.folder / "runs").read_text().split())
+
+        def load(self, number):
+            if (bad := self.folder / f"bad-{number}").exists():
+                while self.runs() < int(bad.read_text()):
+                    time.sleep(0.01)
+                time.sleep(0.3 * (self.runs() > 9))  # for their results to be reported
+                raise OSError(f"bad file {number}")
+            with open(self.folder / "runs", "a") as runs:
+                runs.write(f"{number}\n")
+            return np.full(1000, number + 1.0)
+
+        def parts(self, count):
+            return [dask.delayed(self.load)(i, dask_key_name=f"load-{i}") for i in range(count)]
+
+        def array(self, count):
+            return da.stack([da.from_delayed(x, (1000,), float) for x in self.parts(count)])
+
+        def dataset(self, count, start=0):
+            time = np.arange(start, start + count)
+            return xr.Dataset({"x": (("time", "y"), self.array(count))}, {"time": time})
+
+    return Source(tmp_path / "source")
+
+
+def expected(count):
+    return np.arange(1.0, count + 1).repeat(1000).reshape(count, -1)
+
+
+def failure_of(call, *arguments, **keywords):
+    with pytest.raises(TaskError) as caught:
+        call(*arguments, **keywords)
+    return caught.value
+
+
+def test_a_reduction_redoes_at_most_a_tenth(client, source):
+    source.spoil(57, after=95)
+    job = client.submit(source.array(100).sum())
+    assert isinstance(failure_of(job.result), OSError)
+    (view,) = client.status().cluster.failed
+    assert (view.state, view.failed_tasks) == ("failed", 1) and view.retry_seconds > 0
+    assert "bad file 57" in str(failure_of(job.retry().result))
+    before = source.mend()
+    assert job.retry().result() == expected(100).sum()
+    assert source.runs() - before <= 10
+    assert job.retry() is job and not client.status().cluster.failed
+    assert "done" in str(client._connection.report(job.id).summary.state)
+
+
+def test_nothing_is_reused_unasked_and_a_dropped_job_is_freed(client, source):
+    source.spoil(3, after=7)
+    total = source.array(8).sum()
+    job = client.submit(total)
+    failure_of(job.result)
+    before = source.mend()
+    assert total.compute() == expected(8).sum() and source.runs() == before + 8
+    del job
+    gc.collect()
+    eventually(lambda: not client.status().cluster.failed)
+
+
+def test_finished_chunks_can_be_read_and_a_reader_retries_its_source(client, source):
+    source.spoil(4)
+    kept = client.persist(*source.parts(6), wait=False, keep_going=True)
+    early = client.submit(kept[4].sum())
+    failure_of(wait, kept)
+    assert kept[2].mean().compute() == 3
+    assert "bad file 4" in str(failure_of(early.result))
+    assert "bad file 4" in str(failure_of(kept[4].sum().compute))
+    source.mend()
+    assert early.retry().result() == 5000
+    assert dask.delayed(np.sum)(list(kept)).compute() == expected(6).sum()
+    assert source.runs() == 6
+
+
+@pytest.mark.parametrize("call", ["compute", "persist"])
+def test_an_error_stands_for_the_call_that_raised_it(client, source, call):
+    source.spoil(1)
+    error = failure_of(getattr(client, call), source.array(5), keep_going=True)
+    error = failure_of(client.retry, error)
+    source.mend()
+    assert (np.asarray(client.gather(client.retry(error))) == expected(5)).all()
+    assert source.runs() == 5
+
+
+def test_keep_going_reports_every_failure(client, source):
+    source.spoil(0, 7, 29)
+    job = client.submit(source.array(30).sum(), keep_going=True)
+    error = failure_of(job.result)
+    assert sorted(each.key for each in error.failures) == ["load-0", "load-29", "load-7"]
+    assert all(f"bad file {n}" in str(error) for n in (0, 7, 29)) and isinstance(error, OSError)
+    assert source.mend() == 27
+    client.retry(job)
+    assert job.result() == expected(30).sum() and source.runs() == 30
+
+
+def test_an_at_most_once_task_never_starts_twice(client, source):
+    once = [dask.delayed(at_most_once(source.load))(i) for i in range(2)]
+    source.spoil(2)
+    job = client.submit(dask.delayed(lambda x: x.sum() + source.load(2).sum())(once[0]))
+    failure_of(job.result)
+    source.mend()
+    assert job.retry().result() == 4000 and source.runs() == 2
+    source.spoil(1)
+    handles = client.submit(once[1]), client.submit(at_most_once(source.load), 1)
+    assert all("bad file 1" in str(failure_of(handle.result)) for handle in handles)
+    source.mend()
+    for handle in handles:
+        with pytest.raises(CannotRetry, match="at_most_once"):
+            handle.retry()
+        with pytest.raises(GraphError, match="at_most_once"):
+            client.recreate_error_locally(handle)
+    assert source.runs() == 2
+
+
+@pytest.mark.parametrize("which", ["first", "last"])
+def test_futures_are_retried_with_their_inputs_and_readers(client, source, which):
+    source.spoil(2)
+    loads = client.map(source.load, range(5))
+    total = client.submit(np.sum, client.map(np.negative, loads))
+    wait([*loads, total])
+    assert total.status == "error"
+    source.mend()
+    (loads[2] if which == "first" else total).retry()
+    assert total.result() == -expected(5).sum() and loads[2].result()[0] == 3
+    assert source.runs() == 5
+
+
+def test_bad_input_changes_nothing(client):
+    with pytest.raises(TypeError):
+        client.retry("7.1")
+    with pytest.raises(CannotRetry):
+        client.retry(ValueError())
+    with pytest.raises(ValueError, match="failed"):
+        client.recreate_error_locally(client.submit(abs, 1))
+    job = client.submit(dask.delayed(divmod)(1, 0))
+    failure_of(job.result)
+    job.cancel()
+    with pytest.raises(CannotRetry):
+        job.retry()
+    assert isinstance(failure_of(job.result), ZeroDivisionError)
+
+
+@pytest.mark.parametrize("how", ["job", "detached", "call"])
+def test_only_the_unwritten_chunks_are_written(client, source, tmp_path, how):
+    source.spoil(11, after=19)
+    data, path = source.dataset(20), tmp_path / "out.zarr"
+    if how == "call":
+        failed = failure_of(data.to_zarr, path)
+    else:
+        failed = client.submit(data.to_zarr(path, compute=False), detach=how == "detached")
+        failure_of(failed.result)
+    assert not list(tmp_path.rglob(".tidegraph*"))
+    before = source.mend()
+    client.retry(failed)
+    if how != "call":
+        failed.result()
+        failed.cancel()
+    assert (xr.open_zarr(path).x.values == expected(20)).all()
+    assert source.runs() - before <= 2 and not list(tmp_path.rglob(".tidegraph*"))
+
+
+@pytest.mark.parametrize("detach", [False, True])
+@pytest.mark.parametrize("writer", ["cluster", "chunk", "erasure", "removal"])
+def test_a_target_that_has_been_written_since_is_refused(client, source, tmp_path, writer, detach):
+    source.spoil(2)
+    store = source.array(4).to_zarr(path := tmp_path / "out.zarr", compute=False)
+    job = client.submit(store, detach=detach, keep_going=True)
+    failure_of(job.result)
+    before, target = source.mend(), zarr.open_array(path)
+    if writer == "cluster":
+        da.store(da.ones((4, 1000), chunks=(1, 1000)), target)
+    elif writer == "removal":
+        os.rename(path, tmp_path / "elsewhere")
+    else:
+        target[0] = writer == "chunk"
+    with pytest.raises(CannotRetry, match="written since"):
+        job.retry()
+    assert source.runs() == before and not list(tmp_path.rglob(".tidegraph*"))
+    assert "bad file 2" in str(failure_of(job.result))
+    job.cancel()
+
+
+@pytest.mark.parametrize("is_overtaken", [False, True])
+def test_an_undone_append_is_redone_whole(client, source, tmp_path, is_overtaken):
+    source.dataset(2).to_zarr(path := tmp_path / "out.zarr")
+    source.spoil(2, after=4)
+    error = failure_of(source.dataset(3, start=2).to_zarr, path, append_dim="time")
+    assert xr.open_zarr(path).sizes["time"] == 2
+    source.mend()
+    if is_overtaken:
+        source.dataset(3, start=2).to_zarr(path, append_dim="time")
+    else:
+        client.retry(error)
+    with pytest.raises(CannotRetry):
+        client.retry(error)
+    assert (xr.open_zarr(path).x.values == np.concatenate([expected(2), expected(3)])).all()
+
+
+def test_new_files_go_on_and_a_netcdf_file_is_refused(client, source, tmp_path):
+    source.spoil(1)
+    (folder := tmp_path / "text").mkdir()
+    lines = db.from_sequence(range(3), 1).map(lambda n: str(source.load(n)[0]))
+    text = client.submit(lines.to_textfiles(f"{folder}/*.txt", compute=False), keep_going=True)
+    failure_of(text.result)
+    single = client.submit(source.dataset(2).to_netcdf(tmp_path / "out.nc", compute=False))
+    failure_of(single.result)
+    source.mend()
+    text.retry().result()
+    assert [Path(x).read_text() for x in sorted(folder.iterdir())] == ["1.0", "2.0", "3.0"]
+    with pytest.raises(CannotRetry, match="undone"):
+        single.retry()
+
+
+def fit(block):
+    if block.max() >= 1_599_999:
+        raise ValueError("no fit")
+    return block
+
+
+def block_at_fault(client, failed):
+    with pytest.raises(ValueError, match="no fit") as caught:
+        client.recreate_error_locally(failed)
+    assert not isinstance(caught.value, TaskError)
+    return list(traceback.walk_tb(caught.value.__traceback__))[-1][0].f_locals["block"]
+
+
+@pytest.mark.parametrize("source_of", ["plain", "overlap", "rechunk", "persisted", "random"])
+def test_the_failed_task_raises_here_with_its_inputs(client, source_of):
+    whole = np.arange(1_600_000.0).reshape(1600, 1000)
+    x, block = da.from_array(whole, (40, 1000)), whole[-40:]
+    if source_of == "overlap":
+        x = x.map_overlap(np.copy, depth={0: 1}, boundary="none")
+    elif source_of == "rechunk":
+        x, block = x.rechunk((1600, 25)), whole[:, -25:]
+    elif source_of == "persisted":
+        x = client.persist(x)
+    elif source_of == "random":
+        x = x + da.random.default_rng(1).random(x.shape, chunks=x.chunks) // 1
+    failed = failure_of(x.map_blocks(fit, meta=x._meta).sum().compute)
+    assert (block_at_fault(client, failed) == block).all()
+
+
+def test_a_future_raises_here(client):
+    block = client.submit(np.arange, 1_600_000)
+    failed = client.submit(len, client.submit(fit, block))
+    assert len(block_at_fault(client, failed)) == 1_600_000
+
+
+def test_a_task_that_passes_here_does_not_write(client, source, tmp_path):
+    source.spoil(0)
+    x = da.zeros(3, chunks=3).map_blocks(lambda _: source.load(0)[:3], meta=np.empty(0))
+    job = client.submit(x.to_zarr(path := tmp_path / "out.zarr", compute=False))
+    failure_of(job.result)
+    source.mend()
+    try:
+        client.recreate_error_locally(job)
+    except GraphError as error:
+        assert "write" in str(error)
+    assert source.runs() == 1 and not zarr.open_array(path)[:].any()
+    job.retry().result()
+    assert zarr.open_array(path)[:].all()
+
+
+def test_log_records_come_at_the_levels_that_are_set_here(client, caplog):
+    def chatter(number):
+        logging.getLogger("pipe.fit").debug("unwanted")
+        logging.getLogger("pipe.fit").info("%d%% done", number)
+        logging.getLogger("other").warning("unasked")
+
+    caplog.set_level(logging.INFO, "pipe")
+    client.forward_logging("pipe")
+    client.forward_logging("pipe.fit")
+    dask.delayed(chatter)(1).compute()
+    client.submit(chatter, 2).result()
+    client.forward_logging("pipe", "ERROR")
+    client.unforward_logging("pipe.fit")
+    client.submit(chatter, 3).result()
+    seen = [(x.name, x.levelname, x.funcName, x.getMessage()) for x in caplog.records]
+    assert seen == [("pipe.fit", "INFO", "chatter", f"{n}% done") for n in (1, 2)]
