@@ -3,6 +3,7 @@
 import ctypes
 import fcntl
 import json
+import logging
 import os
 import resource
 import signal
@@ -57,6 +58,16 @@ def mix(salt: int, size: int, pause: float, *inputs: object) -> bytes | np.ndarr
     if size <= 1024:
         return mixed * (size // 16)
     return np.random.PCG64(int.from_bytes(mixed)).random_raw(size // 8)
+
+
+def mix_once_mended(
+    mended_at: float, salt: int, size: int, pause: float, *inputs: object
+) -> object:
+    """Before that time, and in a client, it raises and logs what its inputs are."""
+    if current_task() is None or time.time() < mended_at:
+        logging.getLogger(f"chaos.{salt}").warning(seen := digest(inputs).hex())
+        raise OSError(seen)
+    return mix(salt, size, pause, *inputs)
 
 
 def words(salt: int, pause: float, *inputs: set[str]) -> set[str]:

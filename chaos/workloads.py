@@ -5,9 +5,11 @@ values differ.
 """
 
 import copy
+import logging
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from logging.handlers import BufferingHandler
 from random import Random
 from typing import Any
 
@@ -18,7 +20,7 @@ from dask.delayed import delayed
 
 from chaos import lending, shapes, tasks
 from chaos.shapes import Shape
-from tidegraph import Client, at_most_once
+from tidegraph import CannotRetry, Client, GraphLost, TaskError, at_most_once
 
 Graph = dict[Any, tuple[Any, ...]]  # inputs come before their readers
 Accept = Callable[[str], None]
@@ -115,6 +117,41 @@ def _failing(rng: Random, effects: Effects) -> Workload:
         keys = list({*keys, key})  # a value that never leaves its process need not be pickled
     raises = tasks.EXCEPTIONS[manner].__name__ if manner < len(tasks.EXCEPTIONS) else ""
     return plain(graph, keys, failing=repr(key), raises=raises, **claims)
+
+
+def _retried(rng: Random, effects: Effects) -> Workload:
+    """A task fails for a while. It is debugged here, and its job is retried until it passes."""
+    graph, keys, claims = _mixed(rng, rng.randint(5, 300), rng.choice([16, 20_000]), 2)
+    expected, key = tasks.digest(serial(graph, keys)).hex(), rng.choice(list(graph))
+    _, salt, size, pause, *inputs = graph[key]
+    seen, keep_going = tasks.digest(serial(graph, inputs)).hex(), rng.random() < 0.5
+
+    def run(client: Client, accept: Accept) -> Any:
+        logger, heard = logging.getLogger(f"chaos.{salt}"), BufferingHandler(1 << 30)
+        logger.handlers, logger.propagate = [heard], False
+        graph[key] = (tasks.mix_once_mended, time.time() + 4, salt, size, pause, *inputs)
+        client.forward_logging("chaos")
+        job = client.submit(graph, keys, keep_going=keep_going)
+        accept(job.id)
+        while True:
+            try:
+                return job.result()
+            except TaskError as error:
+                if not isinstance(error, OSError):
+                    raise
+                said = {*error.args, *(record.getMessage() for record in heard.buffer)}
+            try:
+                client.recreate_error_locally(job)
+            except OSError as error:
+                said.update(error.args)
+            assert said == {seen} and heard.buffer, "the failed task had other inputs"
+            time.sleep(1)
+            try:
+                job.retry()
+            except CannotRetry as error:  # which only a lost session or state excuses
+                raise GraphLost(str(error)) from error
+
+    return Workload(run, {"expected": expected, "work": claims["work"], "span": claims["span"] + 6})
 
 
 def _sets(rng: Random, effects: Effects) -> Workload:
@@ -285,6 +322,7 @@ KINDS: dict[str, tuple[float, Callable[[Random, Effects], Workload]]] = {
     "sets": (5, _sets),
     "mutating": (5, _mutating),
     "failing": (6, _failing),
+    "retried": (4, _retried),
     "cancelled": (6, _cancelled),
     "holding the GIL": (0.2, _gil),
     "dask.array": (5, _dask_array),

@@ -145,7 +145,7 @@ def cancel(jobs: tuple[Job, ...], cluster_file: Path) -> None:
 @cluster_file
 def retry(jobs: tuple[Job, ...], wait: bool, cluster_file: Path) -> None:
     """Have your failed detached jobs go on, and run only what is missing."""
-    from tidegraph.client import Client
+    from tidegraph.client.client import Client
 
     with Client(cluster_file) as client:
         found = [client.job(str(wanted)) for wanted in jobs]

@@ -164,7 +164,7 @@ class Job:
         has failed. ``CannotRetry`` says why it cannot go on, and leaves its error as it was.
         """
         self._connection.refuse_forks()
-        jobs = [self] if self._has_failed() else []
+        jobs: list[Job] = [self] if self._has_failed() else []
         for job in jobs:  # which grows
             jobs += [x for x in job._sources if x._remote.failure is not None and x not in jobs]
         kept = [job for job in jobs if job is self or job._remote.is_kept]

@@ -143,7 +143,7 @@ class Future(TaskRef):
         return self.key.call.cancel()
 
     def retry(self) -> None:
-        """If the call has failed, run it again, with the failed calls that it reads or that read it.
+        """If the call has failed, run it again, with the failed calls before and after it.
 
         Raises ``CannotRetry`` for an ``at_most_once`` call that may have begun.
         """

@@ -1,8 +1,8 @@
 """Tell whether anybody has written a failed graph's targets since, so that it must not go on.
 
-A *mark* is left for each fence as it is removed: a time by the file system's own clock, and a digest
-of the claimed names beside it. That costs little, however much has been written. Only a retry looks
-at every file. The scheduler knows of its own writers too, and so covers what has no fence.
+A *mark* is left for each fence as it is removed: a time by the file system's own clock, and a
+digest of the claimed names beside it. That costs little, however much has been written. Only a
+retry looks at every file. The scheduler knows of its own writers too, even without a fence.
 """
 
 import contextlib

@@ -313,9 +313,9 @@ class Turns:
     def _end_overtaken(self, granted: TurnEntry) -> None:
         for g in [g for g in self._core.graphs.values() if g.setback.report]:
             own = data.description if (data := self._graphs.get(g.id)) else None
-            if own and own.targets and own.turn != granted.name:
-                if own.targets.meets(granted.targets):
-                    self._inbox.post(CancelRequested(g.id))
+            targets = own.targets if own and own.turn != granted.name else None
+            if targets and targets.meets(granted.targets):
+                self._inbox.post(CancelRequested(g.id))
 
     def _save(self) -> None:
         for note in self._queue.notes:
