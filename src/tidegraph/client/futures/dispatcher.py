@@ -55,6 +55,7 @@ _PAUSE_PER_BATCH, _LONGEST_PAUSE = 0.0002, 0.1
 _MOST_NOTICES: Final = 10_000
 _POLL_SECONDS: Final = 0.02  # for the end of a write
 _ASK_SECONDS: Final = 0.25
+_ROOM_SECONDS: Final = 0.25
 _SMALL_CALL: Final = 64 << 10  # bytes. Larger ones are kept for a retry only within this, in all:
 _MOST_KEPT: Final = 256 << 20
 _NOT_KEPT: Final = (
@@ -125,6 +126,7 @@ class Dispatcher:
         self._large = weakref.WeakKeyDictionary[Again, int]()  # with their sizes
         self._reading = weakref.WeakKeyDictionary[Call, bool]()  # calls that have inputs
         self._retrying = threading.RLock()
+        self._room_made_at = 0.0
         # For its own thread only.
         self._readers: dict[Call, list[Unsent]] = {}  # by unfinished input
         self._busy: list[Batch] = []
@@ -229,9 +231,12 @@ class Dispatcher:
 
     def make_room(self) -> None:
         """Failed calls must no longer keep values on the workers."""
+        if time.monotonic() < self._room_made_at + _ROOM_SECONDS:  # each batch is asked
+            return
+        self._room_made_at = time.monotonic()
         with self._retrying:
             for call in [call for call in self._reading if call.status == "error"]:
-                inputs = call.again.frozen.inputs if call.again else ()
+                inputs = again.frozen.inputs if (again := call.again) else ()
                 if any(isinstance(key.call.outcome, Held) for key in inputs):
                     call.again = None
 

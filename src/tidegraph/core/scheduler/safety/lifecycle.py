@@ -154,12 +154,10 @@ def admit_waiting(s: Cluster) -> None:
     while s.admitting:
         # A source always goes before its importers, being older and the same user's, or done.
         g = min(s.admitting.values(), key=lambda g: g.user.share.clock)
-        if s.footprint + g.footprint > s.settings.memory_budget:
-            kept = [x for x in suspending.suspended(s) if x.id not in g.lending.sources]
-            if kept and g.footprint <= s.settings.memory_budget:
-                suspending.give_up(s, max(kept, key=lambda x: x.footprint))
-            if _room_will_come(s):
-                return
+        if g.footprint <= s.settings.memory_budget < s.footprint + g.footprint:
+            suspending.make_way_for(s, g)
+        if s.footprint + g.footprint > s.settings.memory_budget and _room_will_come(s):
+            return
         del s.admitting[g.id]
         if g.footprint > s.settings.memory_budget:
             s.fail(g, Ending.NO_SPACE, amount=g.footprint)

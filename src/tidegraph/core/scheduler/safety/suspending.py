@@ -146,6 +146,12 @@ def give_up(s: Cluster, g: Graph) -> None:
     s.fail(g, Ending.CANCELLED)
 
 
+def make_way_for(s: Cluster, g: Graph) -> None:
+    """It does not fit in the scheduler's memory. Each removal brings us back here."""
+    if kept := [x for x in suspended(s) if x.id not in g.lending.sources]:
+        give_up(s, max(kept, key=lambda x: x.footprint))
+
+
 def free_room(s: Cluster, g: Graph) -> bool:
     """Do without its values. Writes stay done, and a retry makes the rest. False if it has none."""
     assert g.setback.is_suspended
