@@ -528,6 +528,8 @@ class Driver:
             self.turns.tick(seconds)
             self.files.survey()
             self.state.tick()
+            if self.disk.stranded or self.state.shortage():
+                self._context.free_disk()
             self._shelves.tick()
             self._sessions.reassure()
             self._multiplexer.tick()

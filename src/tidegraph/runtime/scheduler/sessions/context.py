@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from tidegraph.core.scheduler import SchedulerCore
 from tidegraph.net.auth.clusterfile import ClusterFile
+from tidegraph.protocol.scheduler_io import CancelRequested
 from tidegraph.protocol.wire import StatusReport
 from tidegraph.runtime.scheduler.inbox import Inbox
 from tidegraph.runtime.scheduler.jobs.registry import Jobs
@@ -44,3 +45,9 @@ class Context:
     received: defaultdict[type, int] = field(default_factory=lambda: defaultdict(int))
     worker_counters: Counter[str] = field(default_factory=Counter)
     preloaded: list[str] = field(default_factory=list)  # the longest list that a worker has sent
+
+    def free_disk(self) -> None:
+        """End the graphs that are kept only for a retry. A detached one's data stays anyway."""
+        for g in self.core.graphs.values():
+            if g.setback.report and not g.submit.keep_seconds:
+                self.inbox.post(CancelRequested(g.id))

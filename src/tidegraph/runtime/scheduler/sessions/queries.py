@@ -140,6 +140,7 @@ def _answer(context: Context, client: Party, query: Query, reply: _Reply) -> Non
             client.start(_answer_slowly(context, client, query))
         return
     if reply.awaits_room():
+        context.free_disk()
         again = partial(_answer, context, client, query, reply)
         context.state.after_snapshot(lambda: context.inbox.post(again, _QUERY_COST))
         return
