@@ -49,6 +49,7 @@ if TYPE_CHECKING:
         TargetInDoubt,
         TaskError,
         TidegraphError,
+        UnusableEnvironment,
     )
     from tidegraph.graph.once import at_most_once
     from tidegraph.runtime.executor.current import current_task
@@ -73,6 +74,7 @@ __all__ = [
     "TidegraphError",
     "UnmetResourcesWarning",
     "UnsavedResultsWarning",
+    "UnusableEnvironment",
     "VersionMismatchWarning",
     "__version__",
     "as_completed",

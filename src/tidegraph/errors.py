@@ -23,6 +23,10 @@ class GraphError(TidegraphError):
         self.key = key
 
 
+class UnusableEnvironment(GraphError):
+    """The ``environment`` of a client is missing on a worker, is incompatible, or has changed."""
+
+
 class ClusterError(TidegraphError):
     """The system failed. The same graph may succeed if it is submitted again."""
 

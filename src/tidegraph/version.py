@@ -4,6 +4,7 @@ import contextlib
 import functools
 import re
 import sys
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Final
 
@@ -18,11 +19,15 @@ _TOP_LEVEL: Final = re.compile(r"^(\w+)(?:/[^,]*)?\.(?:py|[\w.-]*so),", re.MULTI
 
 @functools.cache
 def library_versions() -> dict[str, str]:
+    return versions_in(sys.path)
+
+
+def versions_in(folders: Iterable[str]) -> dict[str, str]:
     """Python's, and that of every installed library, by each name that it is imported as."""
     import platform
 
     versions = {"python": platform.python_version(), "tidegraph": VERSION}
-    for folder in filter(None, sys.path):
+    for folder in filter(None, folders):
         # By the folders' names, since ``importlib.metadata`` would take a third of a second.
         for info in sorted(Path(folder).glob("*-*.*-info")):
             name, version, *_ = info.stem.split("-")

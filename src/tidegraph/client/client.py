@@ -2,6 +2,7 @@
 
 import dataclasses
 import logging
+import math
 import os
 import sys
 import time
@@ -32,6 +33,7 @@ from tidegraph.client.futures.executor import ClientExecutor
 from tidegraph.client.futures.future import Deadline, Future, as_settled, seal_values
 from tidegraph.client.job import Job, PersistedOutputs, Plan
 from tidegraph.client.local import LocalCluster
+from tidegraph.client.own_environment import OwnEnvironment
 from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.turns import SessionTurns
 from tidegraph.client.writing import WritingJob
@@ -48,6 +50,7 @@ from tidegraph.graph.dask.adapter import HONOURED
 from tidegraph.graph.dask.collections import Arguments
 from tidegraph.graph.dask.scan import Unfinished
 from tidegraph.graph.recipes import frozen
+from tidegraph.graph.recipes.environment import Own, survey
 from tidegraph.graph.recipes.known_code import libraries_named
 from tidegraph.graph.recipes.sources import Editions
 from tidegraph.graph.writes import interrupts, reads
@@ -86,6 +89,9 @@ class Client(Publishing):
         keep_going: whether a job in which a task fails first finishes all that does not depend
             on that task, and then reports every failure. A call may say otherwise.
         modules: modules or packages to ship with every graph, as objects, names or paths.
+        environment: the folder of a virtual or conda environment for tasks to run in, such as
+            ``sys.prefix``. Every worker must see it there. The first submission waits for a worker
+            to try it, and raises ``UnusableEnvironment`` if that fails.
         progress: whether to show a bar; by default, on a terminal or in a notebook.
         user: whose share of the cluster to use. Only an administrator's cluster file may choose.
         name: what its jobs are called, unless a call says otherwise; by default, as the script is.
@@ -109,6 +115,7 @@ class Client(Publishing):
         side_effects: bool = True,
         keep_going: bool = False,
         modules: Iterable[Module] = (),
+        environment: str | os.PathLike[str] | None = None,
         progress: bool | None = None,
         user: str | None = None,
         name: str | None = None,
@@ -125,6 +132,7 @@ class Client(Publishing):
         self.progress = progress
         self._modules = list(modules)
         self._archive = archive_modules(self._modules)
+        self._environment = None if environment is None else OwnEnvironment(environment)
         if {"address", "scheduler_file"} & local.keys():
             raise TypeError(_NO_ADDRESSES)
         default = local.pop("set_as_default", None) if default is None else default
@@ -138,7 +146,7 @@ class Client(Publishing):
             raise ValueError(_NO_ADDRESSES)
         self.cluster = cluster if isinstance(cluster, LocalCluster) else None
         path = cluster.cluster_file if isinstance(cluster, LocalCluster) else cluster
-        self._connection = Connection(os.path.expanduser(path), user, outage_timeout)
+        self._connection = Connection(os.path.expanduser(path), user, outage_timeout, compares_versions=environment is None)
         if self.cluster is not None:  # whose folder goes even if this process is killed
             self._connection.editions = Editions(os.path.dirname(path))
         self._writing: set[WritingJob] = set()
@@ -566,7 +574,13 @@ class Client(Publishing):
         kind["keep_going"] = bool(self.keep_going if keep_going is None else keep_going)
         kind["name"] = str(name or self.name)[:_LONGEST_NAME]
         rank = whole_priority(priority)
+        kind["own"] = self._environment and self._environment.checked(self._survey)
         return submission.Options(rank, retries, seconds, archive, speculate, **kind)
+
+    def _survey(self, own: Own) -> Any:
+        first, name = whole_priority(math.inf), f"a trial of {own.prefix}"
+        options = submission.Options(first, 0, 0.0, b"", name=name, is_asked_for=False, own=own)
+        return self._start({"survey": (survey,)}, "survey", options).result()
 
     @interrupts.guarded
     def _start(

@@ -35,6 +35,7 @@ from tidegraph.protocol.wire import (
     SchedulerToClient,
     StatusReport,
     Welcome,
+    WorkerVersions,
 )
 from tidegraph.version import library_versions
 
@@ -80,7 +81,9 @@ class Connection:
         cluster_file: str | os.PathLike[str],
         user: str | None = None,
         outage_timeout: float | None = None,
+        compares_versions: bool = True,
     ) -> None:
+        self._compares_versions = compares_versions  # with the workers'
         self.waiting = False  # for a scheduler to resume the session
         self.outage_timeout = float(OUTAGE_TIMEOUT if outage_timeout is None else outage_timeout)
         self._limit = None if outage_timeout is None else self.outage_timeout  # for a cut too
@@ -225,7 +228,8 @@ class Connection:
     def received(self, messages: list[SchedulerToClient]) -> None:
         assert self._session is not None
         for message in messages:
-            self._session.received(message)
+            if self._compares_versions or type(message) is not WorkerVersions:
+                self._session.received(message)
 
     def link_changed(self, up: bool) -> None:
         if up:

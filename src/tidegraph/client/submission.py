@@ -22,6 +22,7 @@ from tidegraph.graph.compile.compiler import CompiledGraph
 from tidegraph.graph.recipes.environment import (
     MODULES_BLOB,
     Environment,
+    Own,
     checked_for_this_python,
     for_this_python,
 )
@@ -60,6 +61,7 @@ class Options:
     name: str = ""
     dataset: tuple[Publication, bytes] | None = None  # with its pickle
     is_asked_for: bool = True
+    own: Own | None = None
     began: float = field(default_factory=time.monotonic, compare=False)  # before compiling
 
 
@@ -98,6 +100,7 @@ def launch(
     described = surroundings or environment.describe(
         session.address, options.archive, connection.editions, connection.name_in(session)
     )
+    described = replace(described, own=options.own)
     connection.editions.outlives_client |= bool(options.keep_seconds)
     if compiled.reads_kept and surroundings is None:
         described = replace(described, classes=kept_classes.changed())
@@ -147,7 +150,8 @@ def launch(
                 retry_seconds=(options.keep_seconds or _RETRY_SECONDS) * may_be_retried,
                 keep_going=options.keep_going,
                 speculate=options.speculate,
-                environment=_versions_of(first.libraries | options.libraries),
+                environment={} if options.own else _versions_of(first.libraries | options.libraries),
+                self_contained=bool(options.own),
             )
             submit.tentative = True
             submit.publication = options.dataset[0] if options.dataset else None

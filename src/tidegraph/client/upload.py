@@ -43,7 +43,8 @@ def preamble_parcel(graph: int, environment: Environment, first: RecipeChunk) ->
             f"the settings and paths that tasks are to see take {len(data):,} bytes, which is too "
             "many: pass large values as arguments, and not in Dask's configuration"
         )
-    return Parcel(wire.Preamble(graph, data), len(data))
+    prefix = environment.own.prefix if environment.own else ""
+    return Parcel(wire.Preamble(graph, data, prefix=prefix), len(data))
 
 
 def blob_parcels(graph: int, blob: int, data: bytes) -> Iterator[Parcel]:

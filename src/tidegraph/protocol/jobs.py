@@ -71,6 +71,7 @@ class Submit(Record):
     publication: Publication | None = None
     retry_seconds: float = 0.0  # for which it is kept, if a task fails: see ``Retry``
     keep_going: bool = False  # with that: it first does all that depends on no failed task
+    self_contained: bool = False  # it runs in its analyst's environment, and not in the workers'
 
 
 class Structure(Record):

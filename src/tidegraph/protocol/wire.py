@@ -29,6 +29,9 @@ ITEM_BYTES: Final = 4 << 20
 DATASET_BLOB: Final = 3
 """The one blob of a dataset's job that its readers may pull."""
 
+LONGEST_PREFIX: Final = 1000
+"""Characters in the path of an analyst's own environment."""
+
 MISSING: Final = -1
 """The size given for a blob or a value that its supposed holder cannot supply."""
 
@@ -155,6 +158,7 @@ class Preamble(Record):
     age: float = 0.0  # seconds since it was submitted, as it is sent to a worker
     borrows: bool = False  # it reads another user's dataset
     retried: int = 0  # times. It is sent again after each, and executors then open it afresh
+    prefix: str = ""  # of the analyst's own environment, if its tasks run in one
 
 
 class RecipeChunk(Record):

@@ -3,16 +3,29 @@
 A client sends ``pack_preamble(recipes_preamble, environment)`` as its graph's ``Preamble``.
 """
 
+import functools
+import importlib
+import sys
 from typing import Final, NamedTuple
 
 import msgspec
 
 from tidegraph.errors import PythonMismatch
 from tidegraph.graph.recipes.fencing import Fences
-from tidegraph.version import PYTHON
+from tidegraph.graph.recipes.sources import Version, version_of
+from tidegraph.version import PYTHON, versions_in
 
 MODULES_BLOB: Final = 1
 """The id of the blob that holds shipped modules, as a zip file."""
+
+_SEARCHED: Final = tuple(sys.path)  # in an executor, before any graph has added to it
+
+
+class Own(NamedTuple):
+    """The virtual or conda environment that a client's tasks run in, in place of the workers'."""
+
+    prefix: str
+    versions: dict[str, str]  # as ``survey`` found them; none for the graph that calls it
 
 
 class Unfinished(NamedTuple):
@@ -46,6 +59,23 @@ class Environment(msgspec.Struct, array_like=True, frozen=True):
     packages: str = ""  # that the client has imported, with spaces between: see ``worker.warming``
     globals: bytes = b""  # from ``values.scripts.roll_call``
     logs: Logs = Logs()
+    own: Own | None = None
+
+
+def survey() -> dict[str, str]:
+    """A client's first task in its own environment. An executor starts without these libraries."""
+    for name in ("dask", "fsspec", "numpy", "tblib"):
+        importlib.import_module(name)
+    return installed_versions()
+
+
+def installed_versions() -> dict[str, str]:
+    return _versions_at(tuple(map(version_of, _SEARCHED)))
+
+
+@functools.lru_cache(maxsize=1)
+def _versions_at(_stamps: tuple[Version, ...]) -> dict[str, str]:
+    return versions_in(_SEARCHED)
 
 
 def pack_preamble(recipes_preamble: bytes, environment: Environment) -> bytes:
@@ -54,7 +84,7 @@ def pack_preamble(recipes_preamble: bytes, environment: Environment) -> bytes:
 
 def unpack_preamble(data: bytes) -> tuple[bytes, Environment]:
     """Raises ``PythonMismatch`` if the graph's code is not for this Python."""
-    data = checked_for_this_python(data, "the graph", "this worker")
+    data = checked_for_this_python(data, "the graph", "its executor")
     return msgspec.msgpack.decode(data, type=tuple[bytes, Environment])
 
 

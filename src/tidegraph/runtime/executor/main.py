@@ -10,15 +10,19 @@ import threading
 import traceback
 from typing import Final, NoReturn
 
+from msgspec.structs import replace
+
 from tidegraph.graph import once
 from tidegraph.graph.recipes import cache_downloads, storage_errors
+from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.net.spawn import NOWHERE
 from tidegraph.runtime.confinement import confine, refusals
 from tidegraph.runtime.confinement.shelter import Shelter
-from tidegraph.runtime.executor import current, file_uses, kernels, libraries, unused_draws
+from tidegraph.runtime.executor import current, file_uses, kernels, libraries, unused_draws, variants
 from tidegraph.runtime.executor.channel import Channel
+from tidegraph.runtime.executor.edits import edits
 from tidegraph.runtime.executor.journal import Journal
-from tidegraph.runtime.executor.messages import PID, Descriptors, Start
+from tidegraph.runtime.executor.messages import PID, USUAL, Descriptors, Start
 from tidegraph.runtime.executor.notices import notices
 from tidegraph.runtime.executor.runner import Runner
 from tidegraph.values import heirs, makers, randomness, scripts, unsent
@@ -42,7 +46,24 @@ def run(start: Start, descriptors: Descriptors, shelter: Shelter) -> NoReturn:
         shelter.enter()
         _enter_folder(start.folder)
         # Here it has one thread, only its own descriptors, and nothing of any client's.
-        refusals.install(confine(start.policy))
+        refusals.install(policy := confine(start.policy))
+        if start.variant != USUAL:
+            variants.become(replace(start, policy=policy), descriptors)
+        _serve(start, descriptors)
+    except BaseException:
+        os.write(2, traceback.format_exc().encode())
+    finally:
+        os._exit(1)
+
+
+def main() -> NoReturn:
+    """Where one of the ``variants`` goes on."""
+    try:
+        start, descriptors = variants.resume()
+        outlive_workers_signals()
+        Hooks.withdraw_all()  # as the fork server does
+        refusals.install(start.policy)
+        edits.look()
         _serve(start, descriptors)
     except BaseException:
         os.write(2, traceback.format_exc().encode())
@@ -63,8 +84,6 @@ def _set_apart(descriptors: Descriptors) -> None:
     for pipe, standard in ((descriptors.stdout, 1), (descriptors.stderr, 2)):
         os.dup2(pipe, standard)
         os.close(pipe)
-    os.set_inheritable(descriptors.journal, False)
-    os.set_inheritable(descriptors.lifeline, False)
     with contextlib.suppress(OSError), open("/proc/self/oom_score_adj", "w") as score:
         score.write("500")  # if the kernel must kill, an executor's death loses no data
     libraries.reseed()
@@ -79,6 +98,8 @@ def _enter_folder(folder: bytes) -> None:
 
 
 def _serve(start: Start, descriptors: Descriptors) -> None:
+    os.set_inheritable(descriptors.journal, False)
+    os.set_inheritable(descriptors.lifeline, False)
     faulthandler.enable(2)
     channel = Channel(descriptors.socket)
     runner = Runner(channel, Journal(descriptors.journal), start.epoch)
@@ -91,7 +112,8 @@ def _serve(start: Start, descriptors: Descriptors) -> None:
     heirs.watch()
     cache_downloads.install()
     storage_errors.install()
-    kernels.share(runner.kernel)
+    if start.variant == USUAL:  # or the worker's compiler would have other libraries or settings
+        kernels.share(runner.kernel)
     runner.absent_arrays.install()
     runner.read_ahead.install()
     runner.whole_chunks.install()

@@ -30,12 +30,22 @@ PID: Final = struct.Struct("<Q")
 """The first thing that an executor sends, before it has run any user code."""
 
 
+class Variant(NamedTuple):
+    """How an executor differs from a copy of the fork server. See ``variants``."""
+
+    prefix: str = ""  # as in ``Preamble``
+
+
+USUAL: Final = Variant()
+
+
 class Start(Record):
     """Asks the fork server for an executor. It comes with ``Descriptors``."""
 
     epoch: int
     policy: Policy
     folder: bytes = b""  # the worker's own, even if a task has removed it
+    variant: Variant = USUAL
 
 
 class Descriptors(NamedTuple):

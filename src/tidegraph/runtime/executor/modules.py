@@ -264,6 +264,7 @@ class ModuleSwitcher:
             heirs=(),
             packages="",
             globals=b"",
+            own=None,
             cleared=reloads(environment.cleared),
         )
         modules = self._recent.pop(environment, None)

@@ -63,6 +63,7 @@ from tidegraph.runtime.executor.printing import Allowance, Printer
 from tidegraph.runtime.executor.read_ahead import ReadAhead
 from tidegraph.runtime.executor.selecting import SHARED_FROM, Selecting
 from tidegraph.runtime.executor.settings import Settings
+from tidegraph.runtime.executor.variants import Imports
 from tidegraph.runtime.executor.warming import Warmth
 from tidegraph.runtime.executor.whole_chunks import WholeChunks
 from tidegraph.values import (
@@ -116,6 +117,7 @@ class Runner:
         self._origins = origins.current = origins.Origins()
         self._switcher = ModuleSwitcher()
         self._settings = Settings()
+        self._imports = Imports()
         self._gathered: dict[int, Any] = {}  # ``Bundles``, by the name that stands for them
         self._selecting = Selecting()
         self._runs: tuple[list[int], list[list[int]]] = [], []  # of the batch, and their inputs
@@ -248,6 +250,7 @@ class Runner:
                 del inputs
                 if len(sys.modules) != edits.count:
                     edits.look(self._graph.environment, clock() - batch.submitted)
+                    self._imports.check(self._graph.environment.own)
                 if randomness.opened or streams.watched:
                     streams.settle()
                 if (took := clock() - began) > BRIEF_SECONDS:
@@ -381,6 +384,7 @@ class Runner:
 
                 zarr_fences.install()
             graph.opened, graph.environment = (interpreter, modules), environment
+        self._imports.check(graph.environment.own)
         self._switcher.switch(graph.opened[1])
         self._settings.switch(graph.environment.settings, graph.opened[1])
         heirs.of_imported, scripts.of_script = graph.environment.heirs, graph.environment.globals

@@ -23,6 +23,7 @@ from tidegraph.protocol.wire import CacheWrites, Draw, Preamble, Printed
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.journal import Journal, clock
 from tidegraph.runtime.executor.messages import (
+    USUAL,
     Attached,
     Batch,
     Blob,
@@ -36,6 +37,7 @@ from tidegraph.runtime.executor.messages import (
     Request,
     Rest,
     Start,
+    Variant,
     WantBlob,
     WantDraw,
     WantKernel,
@@ -99,14 +101,17 @@ class Holder(Protocol):
 class Executor:
     """One process and its journal, which no other executor ever sees."""
 
-    def __init__(self, pool: "ExecutorPool", holder: Holder) -> None:
+    def __init__(self, pool: "ExecutorPool", holder: Holder, variant: Variant = USUAL) -> None:
         self.client = NO_CLIENT
+        self.variant = variant
         self.graph = 0  # of its latest batch
         self.holder = holder
         self.retired = False  # its client has ended, and so will it once it is idle
         self.worked_at = self.measured_at = clock()
         self.resting = True
         self.ready = False  # it has started, so its end is not the machine's fault
+        self.is_entering = False  # it is becoming its variant, which may fail or hang
+        self.last_words = b""  # meanwhile
         self.is_busy = False
         self.used = False  # a batch has ended
         self.warmed_after: Script | None = None
@@ -122,11 +127,12 @@ class Executor:
         self._allowance = Allowance()
         self._encoder = msgspec.msgpack.Encoder(enc_hook=self.handover.pin)
         self.libraries = pool.server.libraries
-        self._inherited: int | None = None
+        self._inherited: int | None = None if variant == USUAL else 0
         self._idle_size = 0.0, 0  # when it was read, and the bytes
         self.journal = Journal.create()
         try:
-            fork = functools.partial(pool.server.fork, pool.start)
+            start = msgspec.structs.replace(pool.start, variant=variant)
+            fork = functools.partial(pool.server.fork, start)
             self.child = Child(self.journal.fd, fork, self._received, self._wrote, self._gone)
         except OSError:
             os.close(self.journal.fd)
@@ -169,7 +175,7 @@ class Executor:
 
     def private_bytes(self) -> int:
         """With those of its subprocesses."""
-        if not self.child.pid:
+        if not self.child.pid or not (self.ready or self.variant == USUAL):
             return 0
         resident = private_bytes(self.child.pid)
         if self._inherited is None:  # not before the fork, for which the server may import a lot
@@ -213,7 +219,7 @@ class Executor:
         elif isinstance(message, FileNews):
             self._tell_of_file(message, unanswered)
         elif isinstance(message, Ready):
-            self.ready = True
+            self.is_entering, self.ready = not self.ready and self.variant != USUAL, True
         elif isinstance(message, Imported):
             self._pool.note_imports(self, message)
         elif isinstance(message, WantSegment):
@@ -279,6 +285,8 @@ class Executor:
 
     def _wrote(self, data: bytes) -> None:
         """A library or a subprocess has written to descriptor 1 or 2, or Python has crashed."""
+        if self.is_entering:
+            self.last_words = (self.last_words + data)[-_MOST_OUTPUT:]
         if self.graph and self._allowance.take():
             text = data[:_MOST_OUTPUT].decode(errors="replace")
             self._pool.printed(Printed(self.graph, -1, "worker", text))
@@ -363,9 +371,10 @@ class ExecutorPool:
         self.descendants = Descendants(lambda: [executor.child.pid for executor in self._living])
         self._orphans_bytes = int(_ORPHANS_SHARE * memory_limit)
 
-    def take(self, client: int, holder: Holder) -> Executor:
+    def take(self, client: int, holder: Holder, variant: Variant = USUAL) -> Executor:
         """An executor that has served this client or nobody. Raises ``OSError`` if none starts."""
-        if (executor := self._take_idle(client) or self._take_warm(client)) is None:
+        executor = self._take_idle(client, variant)
+        if executor is None and variant == USUAL and not (executor := self._take_warm(client)):
             if client != NO_CLIENT:
                 self.server.expect(client, any(other.has_graphs for other in self._living))
             executor = self._take_idle(NO_CLIENT)
@@ -377,16 +386,20 @@ class ExecutorPool:
             executor.child.kill()  # a new one has more imported
             executor = None
         if executor is None:
-            executor = Executor(self, self)
+            executor = Executor(self, self, variant)
             self._living.add(executor)
         executor.client, executor.holder = client, holder
         return executor
 
     def meet(self, preamble: Preamble) -> None:
-        if self._has_room and (client := client_of(preamble.graph)) not in self._scripts:
+        """No executor is warmed in an analyst's environment: that would run their code unasked."""
+        client = client_of(preamble.graph)
+        if self._has_room and not preamble.prefix and client not in self._scripts:
             self._scripts[client] = Script(preamble)
 
     def note_imports(self, executor: Executor, news: Imported) -> None:
+        if executor.variant.prefix:
+            return
         self.server.note_imports(news.libraries)
         if script := self._scripts.get(executor.client):
             script.note(news)
@@ -433,8 +446,8 @@ class ExecutorPool:
         own = [executor for executor in self._living if executor.client == client]
         for executor in own:
             executor.retired = True
-        while idle := self._take_idle(client):
-            idle.child.kill()
+        for idle in [executor for executor in self._idle if executor.client == client]:
+            self._evict(idle)
         if script := self._scripts.pop(client, None):
             busy = sum(e.is_busy or not e.resting for e in self._living if not e.retired)
             with contextlib.suppress(OSError):
@@ -569,9 +582,9 @@ class ExecutorPool:
         if executor in self._idle:
             self._idle.remove(executor)
 
-    def _take_idle(self, client: int) -> Executor | None:
+    def _take_idle(self, client: int, variant: Variant = USUAL) -> Executor | None:
         for executor in reversed(self._idle):
-            if executor.client == client and not executor.child.dying:
+            if executor.client == client and executor.variant == variant and not executor.child.dying:
                 self._idle.remove(executor)
                 return executor
         return None

@@ -40,6 +40,7 @@ class Graph:
     def __init__(self, preamble: Preamble) -> None:
         self.preamble = preamble.data
         self.owner, self.borrows = preamble.owner, preamble.borrows
+        self.prefix = preamble.prefix
         self.submitted = clock() - preamble.age
         self.late, self.retried = False, preamble.retried  # as in ``Preamble``
         self.replicas: set[int] = set()

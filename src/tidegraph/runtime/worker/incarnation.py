@@ -29,7 +29,7 @@ from tidegraph.protocol.scheduler_io import WakeAt
 from tidegraph.runtime.checkpoints.transfers import PackTransfers
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.journal import clock
-from tidegraph.runtime.executor.messages import Start
+from tidegraph.runtime.executor.messages import Start, Variant
 from tidegraph.runtime.worker import blame, descriptors
 from tidegraph.runtime.worker.activity import ActivityRecorder
 from tidegraph.runtime.worker.child import reap_orphans
@@ -332,11 +332,11 @@ class Incarnation:
         graph = self._graphs[execute.graph]
         slot = self._slots[execute.slot]
         self._batches[execute.slot] = execute
-        client = slot.client
-        about = graph.preamble, graph.late, graph.submitted, graph.borrows
+        before, variant = slot.serving, Variant(graph.prefix)
+        about = graph.preamble, graph.late, graph.submitted, graph.borrows, variant
         slot.execute(execute, self._recipes, *about)
         sampled = self._sample.executors[execute.slot] if self._sample else 0
-        if slot.client != client and sampled > self._limit // 32 // len(self._slots):
+        if slot.serving != before and sampled > self._limit // 32 // len(self._slots):
             self._sample = None  # or the core could blame this client for the last one's memory
             self._sample_memory()
 

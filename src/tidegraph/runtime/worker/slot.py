@@ -5,12 +5,14 @@ import logging
 import math
 import os
 import signal
+import sys
 from collections.abc import Callable, Iterable
 from itertools import chain
 from typing import Any, Final
 
 import msgspec
 
+from tidegraph.errors import UnusableEnvironment
 from tidegraph.protocol.names import NONE_SIZE, client_of
 from tidegraph.protocol.worker_io import (
     UNIT_SECONDS,
@@ -29,10 +31,10 @@ from tidegraph.runtime.executor.journal import (
     ROW_WORDS,
     clock,
 )
-from tidegraph.runtime.executor.messages import Batch, Raised
+from tidegraph.runtime.executor.messages import USUAL, Batch, Raised, Variant
 from tidegraph.runtime.worker.executors import NO_CLIENT, Executor, ExecutorPool
 from tidegraph.runtime.worker.store import Store
-from tidegraph.values import segments
+from tidegraph.values import encode_failure, segments
 from tidegraph.values.segments import LARGE, Spare, Stored, is_filled
 
 logger = logging.getLogger(__name__)
@@ -42,6 +44,7 @@ _BULKY_HARVEST_SECONDS: Final = 0.04
 _UNIT_HARVEST_SECONDS: Final = 0.1  # between later ones
 _LONGEST_TICK: Final = 0.5  # a longer gap means that this machine was frozen
 _STUCK_SECONDS: Final = 10.0  # with a batch, and neither running it nor saying that it has ended
+_ENTERING_SECONDS: Final = 120.0  # for an analyst's Python to start, perhaps from slow storage
 _BRIEF_PAUSE_SECONDS: Final = 2.0
 _EXIT_SECONDS: Final = 0.5
 _MOST_LINGERING: Final = 32
@@ -64,6 +67,7 @@ class _Out:
         "current",
         "end",
         "forged",
+        "hung",
         "inner",
         "lapsed",
         "progress",
@@ -89,6 +93,7 @@ class _Out:
         self.allowed = len(assignments)
         self.end = DATA_AT
         self.forged = False  # a task has written nonsense in the journal
+        self.hung = False
         self.lapsed = False  # the lease has run out meanwhile
         self.progress = (
             -1,
@@ -132,8 +137,9 @@ class Slot:
         self._executor = self._take(NO_CLIENT) if extra else pool.take(NO_CLIENT, self)
 
     @property
-    def client(self) -> int:
-        return self._executor.client if self._executor else NO_CLIENT
+    def serving(self) -> tuple[int, Variant]:
+        executor = self._executor
+        return (executor.client, executor.variant) if executor else (NO_CLIENT, USUAL)
 
     def execute(
         self,
@@ -143,6 +149,7 @@ class Slot:
         late: bool = False,
         submitted: float = math.inf,
         borrows: bool = False,
+        variant: Variant = USUAL,
     ) -> None:
         executor = self._executor
         if execute.generation != self.generation or executor is None or executor.child.dying:
@@ -150,7 +157,8 @@ class Slot:
         assert self._out is None, "a slot runs one batch at a time"
         graph, assignments, inputs = execute.graph, execute.assignments, execute.inputs
         client = client_of(graph)
-        if (executor.client != client or executor.retired) and not (executor := self._take(client)):
+        is_suited = executor.client == client and executor.variant == variant
+        if (executor.retired or not is_suited) and not (executor := self._take(client, variant)):
             return
         executor.open_graph(graph, preamble)
         executor.handover.borrows = borrows
@@ -286,8 +294,10 @@ class Slot:
         finished = executor.journal.finished()
         before, out.progress = out.progress, (finished, executor.child.sent)
         between = executor.journal.started() <= finished and (executor.used or finished != 0)
-        out.stuck = out.stuck + elapsed if between and before == out.progress else 0.0
-        if out.stuck > _STUCK_SECONDS:
+        is_silent = executor.is_entering or (between and before == out.progress)
+        out.stuck = out.stuck + elapsed if is_silent else 0.0
+        if out.stuck > (_ENTERING_SECONDS if executor.is_entering else _STUCK_SECONDS):
+            out.hung = True
             executor.child.kill()
 
     def _watch(self, before: int, then: float) -> None:
@@ -300,14 +310,14 @@ class Slot:
         if size > before and out.sent_at < then < now and out.reported <= index < out.allowed:
             self._growing(self._index, out.assignments[index], size, (size - before) / (now - then))
 
-    def _take(self, client: int) -> Executor | None:
+    def _take(self, client: int, variant: Variant = USUAL) -> Executor | None:
         """Swap our executor, if we have one, for one that may serve this client."""
         previous, self._executor = self._executor, None
         try:
             if previous is not None and previous.client == NO_CLIENT:
                 self._pool.put_back(previous)  # first, since it may be just what is needed
                 previous = None
-            self._executor = self._pool.take(client, self)
+            self._executor = self._pool.take(client, self, variant)
             self._executor.journal.lease[0] = self._lease
         except OSError as error:
             logger.warning("Cannot start an executor: %s", error)
@@ -471,6 +481,8 @@ class Slot:
             self._harvest = None
 
     def executor_gone(self, executor: Executor, status: int) -> None:
+        if executor.is_entering and self._out and not self._pool.closed:
+            self._blame_variant(executor, self._out, status)
         out, culprit, self._ending = self._out, 0, 0.0
         undone: list[int] = []
         if out is not None:
@@ -498,6 +510,15 @@ class Slot:
         else:
             self._false_starts = 0
             self._replace(culprit, status, *undone)
+
+    def _blame_variant(self, executor: Executor, out: _Out, status: int) -> None:
+        """Its Python did not start. That is the error of the task that was waiting for it."""
+        if out.hung or status != -signal.SIGKILL:
+            said = executor.last_words.decode(errors="replace").strip().rpartition("\n")[2]
+            why = f"it hangs for {_ENTERING_SECONDS:g} s" if out.hung else said
+            place = f"{executor.variant.prefix or sys.prefix} on {os.uname().nodename}"
+            error = UnusableEnvironment(f"tasks cannot run in {place}: {why or f'status {status}'}")
+            self.batch_ended(Raised(encode_failure(error)))
 
     def _replace(self, culprit: int, status: int, *undone: int) -> None:
         if not self._pool.closed:

@@ -30,13 +30,21 @@ def bind(s: Cluster, g: Graph) -> None:
     if not suitable:
         queues.environments = ()
     elif suitable[0] not in queues.environments:
-        before, versions = queues.versions, s.environments[suitable[0]]
+        before, versions = queues.versions, _used(s, g, suitable[0])
         queues.environments, queues.versions = (suitable[0],), versions
         if before and not _conflicts(before, versions):
             queues.versions = before | versions
         elif before and not commands.is_confirmed(g):
             commands.begin_again(s, g)
         _widen(s, g, suitable)
+
+
+def _used(s: Cluster, g: Graph, environment: int) -> dict[str, str]:
+    """A graph that brings its own environment takes nothing of its workers' but Tidegraph."""
+    versions = s.environments[environment]
+    if g.submit.self_contained:
+        return {name: versions[name] for name in versions.keys() & {"tidegraph"}}
+    return versions
 
 
 def _rank(s: Cluster, g: Graph, environment: int) -> tuple[int, ...]:
@@ -62,7 +70,7 @@ def _widen(s: Cluster, g: Graph, environments: list[int]) -> None:
     queues = g.queues
     for environment in environments:
         if queues.environments and environment not in queues.environments:
-            ours, theirs = queues.versions or {}, s.environments[environment]
+            ours, theirs = queues.versions or {}, _used(s, g, environment)
             named = g.submit.environment.keys() & s.environments[queues.environments[0]].keys()
             if named <= theirs.keys() and not _conflicts(ours, theirs):
                 queues.environments += (environment,)

@@ -18,6 +18,7 @@ from tidegraph.protocol.names import client_of
 from tidegraph.protocol.scheduler_io import SpoolFailed
 from tidegraph.protocol.wire import (
     ITEM_BYTES,
+    LONGEST_PREFIX,
     BlobPiece,
     Description,
     Draw,
@@ -84,8 +85,10 @@ class GraphData:
             self.description, read = message, functools.partial(replace, message)
         elif len(self.recipes) or self.preamble.data or len(message.data) > ITEM_BYTES:
             raise ProtocolError("a preamble is too late or too large")
+        elif len(message.prefix) > LONGEST_PREFIX:
+            raise ProtocolError("an environment's path is too long")
         else:
-            self.preamble = Preamble(self.id, message.data, self.owner.id)
+            self.preamble = Preamble(self.id, message.data, self.owner.id, prefix=message.prefix)
             read = functools.partial(replace, self.preamble)
         self._readers.append(read)
 
