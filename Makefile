@@ -66,7 +66,7 @@ scenarios: $(VENV)/.demo ## Rewrite the transcripts in scenarios/, to be reviewe
 	$(BIN)/python -m tidegraph.sim.scenario.script --rewrite scenarios/*.txt
 
 chaos: $(VENV)/.dev ## Run clients against real processes under faults, and check the history
-	$(BIN)/python -m chaos run $(ARGS)
+	$(BIN)/python -m chaos run $(or $(ARGS),--script-clients 1)
 
 bench: $(VENV)/.bench ## Compare with Dask distributed and Ray
 	$(BIN)/python -m benchmarks $(ARGS)

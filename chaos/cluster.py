@@ -89,7 +89,7 @@ class Cluster:
             *(self.folder, name, "tidegraph", "worker", "--cluster-file", file),
             *("--listen", f"{_REAL}:{port}", "--advertise", _ADVERTISED, "--machine", name),
             *("--slots", (1, 1, 2, 4)[number % 4], "--memory-limit", MEMORY_LIMIT),
-            *(("--resources", "GPU=1") if number % 4 else ()),
+            *(("--resources", "GPU=1" + ",site=4" * (number % 4 > 1)) if number % 4 else ()),
             *("--hide", self.folder / "files"),
             *("--log-dir", self.folder / "logs", "--log-limit", _LOG_LIMIT),
         )

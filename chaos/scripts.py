@@ -3,6 +3,7 @@
 import contextlib
 import getpass
 import itertools
+import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -12,7 +13,7 @@ from typing import Any, TypeVar
 from dask.base import annotate
 from dask.delayed import delayed
 
-from chaos import shapes, tasks, workloads
+from chaos import environments, shapes, tasks, workloads
 from chaos.workloads import Accept, Effects, Workload
 from tidegraph import (
     Client,
@@ -213,6 +214,32 @@ class _Detaching:
             job.cancel()
 
 
+def _own_environment(rng: Random, effects: Effects) -> Workload:
+    """A client whose environment has a version of a library that no other has. Some are pinned."""
+    version, need = rng.getrandbits(30), rng.choice([{}, {"site": 1}])
+    inner = workloads.build("small values", rng.getrandbits(48), effects)
+
+    class Submitting:
+        def __init__(self, client: Client) -> None:
+            self._client = client
+
+        def submit(self, graph: workloads.Graph, keys: list[Any]) -> Any:
+            call = tasks.mix_with, environments.LIBRARY
+            graph = {key: (*call, salt - version, *rest) for key, (_, salt, *rest) in graph.items()}
+            with annotate(resources=need):
+                return _insisting(lambda: self._client.submit(graph, keys))
+
+    def run(_: Client, accept: Accept) -> Any:
+        with tempfile.TemporaryDirectory(dir=Path(effects.history).parent / "tmp") as folder:
+            options: Any = {"modules": [Path(__file__).parent], "progress": False, "default": False}
+            prefix = environments.make(Path(folder), version)
+            with Client(CLUSTER_FILE, environment=prefix, **options) as own:
+                submitting: Any = Submitting(own)
+                return inner.run(submitting, accept)
+
+    return Workload(run, inner.claims)
+
+
 def _detached(kind: str) -> Callable[[Random, Effects], Workload]:
     def make(rng: Random, effects: Effects) -> Workload:
         inner, absence = workloads.build(kind, rng.getrandbits(48), effects), 3 * rng.random()
@@ -263,6 +290,7 @@ KINDS: dict[str, tuple[float, Callable[[Random, Effects], Workload]]] = {
     "map": (2, _map),
     "calls at most once": (2, _calls_once),
     "resources": (2, _equipped),
+    "own environment": (1, _own_environment),
     "loop of persists": (1, _loop),
     "published dataset": (2, _published),
     "detached": (1, _detached("medium values")),
@@ -270,7 +298,13 @@ KINDS: dict[str, tuple[float, Callable[[Random, Effects], Workload]]] = {
     "detached, writing": (1, _detached("writing")),
     "detached, at most once": (1, _detached("at most once")),
 }
-WRITERS = ("calls at most once", "resources", "detached, writing", "detached, at most once")
+WRITERS = (
+    "calls at most once",
+    "resources",
+    "own environment",
+    "detached, writing",
+    "detached, at most once",
+)
 
 
 def build(kind: str, seed: int, effects: Effects) -> Workload:

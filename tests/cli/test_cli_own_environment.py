@@ -122,7 +122,7 @@ def test_naming_an_environment_opens_no_folder(lab):
     with (
         tempfile.TemporaryDirectory(dir=Path.home(), prefix="tidegraph-test-") as outside,
         connect(lab, environments.make(Path(outside), 1)) as ada,
-        pytest.raises(UnusableEnvironment, match="Permission denied|No module named"),
+        pytest.raises(UnusableEnvironment, match=r"Permission denied|No module named"),
     ):
         ada.submit(abs, -1)
 

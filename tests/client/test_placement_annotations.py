@@ -52,6 +52,45 @@ def test_needs_in_force_apply_to_imports_readers_and_exchanges(mixed):
             assert (dask.compute(y, x)[0] == gpu).all()
 
 
+@pytest.fixture(scope="module")
+def pinnable():
+    """One worker has nothing, and two have as much of a resource as they have slots."""
+    with LocalCluster(1, slots=2) as cluster:
+        yield cluster, set(cluster.add_workers(2, resources={"mine": 2}))
+
+
+@pytest.mark.parametrize(("chunks", "computed_within"), [(200, True), (200, False), (600, False)])
+def test_a_pinned_graph_is_fused_like_any_other(pinnable, chunks, computed_within):
+    def build():
+        x = da.zeros((chunks, 3), chunks=(1, -1)).map_blocks(stamp, 0, dtype=float)[:, :-1]
+        return (x + 0).rechunk((2, -1)).max(axis=1)
+
+    cluster, mine = pinnable
+    with Client(cluster) as client:
+        (plain := client.submit(build())).result()
+        with dask.annotate(resources={"mine": 1}):
+            x = build()
+            job = client.submit(x) if computed_within else None
+        job = job or client.submit(x)
+        assert set(job.result()) <= mine
+        assert job.progress().total == plain.progress().total
+
+
+def test_pinned_graphs_and_single_tasks_share_what_a_worker_has(pinnable):
+    def span(amount):
+        began = time.monotonic()
+        time.sleep(0.005)
+        return os.getppid(), began, time.monotonic(), amount
+
+    cluster, mine = pinnable
+    with Client(cluster) as client:
+        pinned = client.map(span, [1] * 400, resources={"mine": 1})
+        spans = client.gather(client.map(span, [2] * 20, resources={"mine": 2}) + pinned)
+    assert {worker for worker, *_ in spans} <= mine
+    for worker, began, _, _ in spans:
+        assert sum(n for w, a, b, n in spans if w == worker and a <= began < b) <= 2
+
+
 def test_no_more_run_at_once_than_a_worker_has_room_for(mixed):
     def span(_):
         began = time.monotonic()

@@ -5,17 +5,20 @@ Some values come out differently each time, so a death can fence one graph while
 
 import random
 from array import array
+from collections import defaultdict
 
 import pytest
 from msgspec.structs import replace
 
 from tests.scheduler.stepping import joined
 from tidegraph.core.scheduler import SchedulerCore, views
+from tidegraph.core.scheduler.tuning import PINNED_TASKS
 from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.protocol import control
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import graph_id
+from tidegraph.protocol.resources import covers
 from tidegraph.sim.checks.audit_scheduler import audit_scheduler
 from tidegraph.sim.model.ledger import Ledger
 
@@ -28,6 +31,7 @@ class Play:
         self.draw, self.now, self.wake_at = random.Random(seed), 0.0, 0.0
         self.core = SchedulerCore(io.SchedulerSettings(lease=1500.0, checkpoint_seconds=0.0))
         self.ledgers, self.offers, self.runs, self.needs = {}, {}, {}, {}
+        self.given = defaultdict(set)  # workers, by graph
         self.stops = []  # answers to cancellations, which are slow to come
         self.step(io.ClientJoined(1, "analyst"))
 
@@ -57,6 +61,7 @@ class Play:
             for message in order.messages if isinstance(order, io.ToWorker) else ():
                 self.ledgers[order.worker].note_order(message)
                 if isinstance(message, control.Assign):
+                    self.given[message.graph].add(order.worker)
                     rows = enumerate(message.tasks, message.first)
                     self.runs.update({name: (message.graph, task) for name, task in rows})
                 elif isinstance(message, control.Cancel):
@@ -141,3 +146,104 @@ def test_a_task_that_is_too_big_for_every_worker_that_could_run_it_is_an_error(l
             play.finish_one()
         play.now += play.core.tick_seconds
     assert g.collecting if large else (g.failure.ending, g.failure.task) == (Ending.TOO_BIG, task)
+
+
+def pin(play, job, need):
+    graph, count = graph_id(1, job), PINNED_TASKS
+    compiled = compile_graph({n: (abs, -n - 1) for n in range(count)}, list(range(count)))
+    request = [replace(compiled.submit(graph), needs=[need]), *compiled.structure(graph)]
+    play.step(io.FromClient(1, request), io.RecipesSpooled(graph, count))
+    return play.core.graphs[graph]
+
+
+def finish(play, *graphs):
+    for turn in range(3000):
+        play.now += play.core.tick_seconds * (turn % 50 == 0)
+        play.step(
+            *[io.FromWorker(x, [control.Pong(play.now, play.now, 0, 0)]) for x in play.ledgers]
+        )
+        play.finish_one()
+        if all(g.collecting for g in graphs):
+            return
+    pytest.fail("it never ended")
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_pinned_graphs_keep_to_their_workers_as_those_come_and_go(seed):
+    play = Play(seed)
+    for resources in ({}, {"a": 4.0}, {"b": 8.0}, {"a": 4.0, "b": 8.0}, {"b": 1.0}):
+        play.join(resources)
+    graphs = [pin(play, 1, {"a": 1.0}), play.core.graphs[play.submit(2)], pin(play, 3, {"b": 2.0})]
+    play.join(EQUIPPED)
+    for _ in range(6):
+        for _ in range(30):
+            play.finish_one()
+        play.replace_one()
+    finish(play, *graphs)
+    for g in graphs[::2]:
+        assert g.pin and not g.needs
+        assert all(covers(play.offers[worker], g.pin) for worker in play.given[g.id])
+
+
+def test_a_pinned_graph_waits_for_its_workers_to_return_and_says_so():
+    play = Play(0)
+    play.join({})
+    play.join({"a": 4.0})
+    g = pin(play, 1, {"a": 1.0})
+    play.step()
+    del play.ledgers[2]
+    play.step(io.WorkerExited(2))
+    for _ in range(30):
+        play.now += play.core.tick_seconds
+        play.step(io.FromWorker(1, [control.Pong(play.now, play.now, 0, 0)]))
+    assert views.progress(play.core, g.id).unmet_needs == [{"a": 1.0}]
+    play.join({"a": 1.0})
+    finish(play, g)
+    assert play.given[g.id] == {2, 3}
+
+
+def test_a_pinned_graph_is_assigned_ahead_and_not_taken_back_for_workers_that_lack_the_need():
+    play = Play(0)
+    play.join({})
+    play.join({"a": 4.0})
+    tasks = {("a", n): (abs, n) for n in range(PINNED_TASKS)}
+    tasks |= {("b", n): (max, ("a", n), ("a", n ^ 1)) for n in range(PINNED_TASKS)}
+    compiled = compile_graph(tasks, list(tasks)[PINNED_TASKS:])
+    submit = replace(compiled.submit(graph := graph_id(1, 1)), needs=[{"a": 1.0}])
+    play.step(io.FromClient(1, [submit, *compiled.structure(graph)]))
+    play.step(io.RecipesSpooled(graph, compiled.tasks))
+    for _ in range(20):
+        play.finish_one()
+    for _ in range(50):
+        play.step()
+    worker = play.core.workers[2]
+    assert worker.load.ahead and worker.load.runs - worker.load.ahead > worker.slots
+    assert not play.core.counters["retractions"]
+
+
+def test_a_need_that_limits_how_many_run_at_once_pins_nothing():
+    play = Play(0)
+    play.join({"a": 2.0})
+    g = pin(play, 1, {"a": 1.0})
+    play.step()
+    assert not g.pin and len(play.ledgers[1].runs) == 2
+
+
+def test_different_amounts_do_not_multiply_the_environments():
+    play = Play(0)
+    play.join({})
+    play.join({"memory": 1e9})
+    for job in range(1, 20):
+        assert pin(play, job, {"memory": float(job)}).pin
+    assert len(play.core.environments) == 2
+
+
+def test_a_graph_with_its_own_environment_uses_workers_with_any_libraries():
+    play = Play(0)
+    for version in "12":
+        play.join({}, environment={"python": f"3.1{version}", "numpy": version})
+    compiled = compile_graph({n: (abs, -n - 1) for n in range(50)}, list(range(50)))
+    submit = compiled.submit(graph := graph_id(1, 1), self_contained=True)
+    play.step(io.FromClient(1, [submit, *compiled.structure(graph)]), io.RecipesSpooled(graph, 50))
+    finish(play, play.core.graphs[graph])
+    assert play.given[graph] == {1, 2}

@@ -146,7 +146,9 @@ class Client(Publishing):
             raise ValueError(_NO_ADDRESSES)
         self.cluster = cluster if isinstance(cluster, LocalCluster) else None
         path = cluster.cluster_file if isinstance(cluster, LocalCluster) else cluster
-        self._connection = Connection(os.path.expanduser(path), user, outage_timeout, compares_versions=environment is None)
+        self._connection = Connection(
+            os.path.expanduser(path), user, outage_timeout, compares_versions=environment is None
+        )
         if self.cluster is not None:  # whose folder goes even if this process is killed
             self._connection.editions = Editions(os.path.dirname(path))
         self._writing: set[WritingJob] = set()

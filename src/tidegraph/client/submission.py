@@ -150,7 +150,9 @@ def launch(
                 retry_seconds=(options.keep_seconds or _RETRY_SECONDS) * may_be_retried,
                 keep_going=options.keep_going,
                 speculate=options.speculate,
-                environment={} if options.own else _versions_of(first.libraries | options.libraries),
+                environment={}
+                if options.own
+                else _versions_of(first.libraries | options.libraries),
                 self_contained=bool(options.own),
             )
             submit.tentative = True

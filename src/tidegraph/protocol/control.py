@@ -96,7 +96,6 @@ class Assign(Record):
     directories: list[Directory] = []
     parts: list[int] = []
     large: list[int] = []  # merges that have proved too big to be fetched with their neighbours
-    needy: bool = False  # some of the graph's tasks need resources
     user: str = ""  # whose graph it is
     slots: int = 0  # that this user's runs may fill here from now on; 0 for all
     extra: int = 0  # slots that they may have besides the worker's own
@@ -106,6 +105,10 @@ class Assign(Record):
     micros: list[int] = []  # that each is expected to take, or 0 if that is not known
     unit: int = 0  # microseconds of work that one slot may take on, to spare storing values
     retried: bool = False  # a task that raises may run again, and will need its inputs
+    # For a graph that needs resources. See ``core.worker.needs``.
+    needs: dict[int, dict[str, float]] = {}  # by task
+    pin: dict[str, float] = {}  # or else what each of its tasks needs
+    resources: dict[str, float] = {}  # that the recipient has
 
 
 class Replicate(Record):

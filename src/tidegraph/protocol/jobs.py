@@ -64,7 +64,8 @@ class Submit(Record):
     exchanges: list[Exchange] = []
     separate: bool = False  # with ``persist``: its outputs are calls that end one by one
     needs: list[dict[str, float]] = []  # the distinct sets of resources that tasks ask for
-    needy: bytes = b""  # int32 pairs: a task that is no import, and an index into ``needs``
+    # Int32 pairs: a task that runs, and an index into ``needs``. If none, all have the only one.
+    needy: bytes = b""
     in_order: bool = False  # its tasks' order shows priorities, so roots start lowest first
     tentative: bool = False  # nothing is assigned before a ``Start``
     awaited: bool = False  # with ``persist``: nothing need read it before it is complete

@@ -7,6 +7,7 @@ from typing import Any, Final
 
 LONGEST_NAME: Final = 100
 _MOST_SHOWN: Final = 8
+_ROUNDING: Final = 1e-9  # so that ten tenths fit in one
 
 
 def checked_resources(given: Any) -> dict[str, float]:
@@ -25,6 +26,15 @@ def checked_resources(given: Any) -> dict[str, float]:
 
 def _is_name(name: object) -> bool:
     return isinstance(name, str) and 0 < len(name) <= LONGEST_NAME and name.isprintable()
+
+
+def use(left: dict[str, float], need: dict[str, float]) -> None:
+    for name, amount in need.items():
+        left[name] = left.get(name, 0.0) - amount
+
+
+def covers(resources: dict[str, float], need: dict[str, float], times: int = 1) -> bool:
+    return all(resources.get(name, 0.0) + _ROUNDING >= times * x for name, x in need.items())
 
 
 def fit_to_show(needs: list[dict[str, float]]) -> list[dict[str, float]]:

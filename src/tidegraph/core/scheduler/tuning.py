@@ -12,6 +12,9 @@ DRAIN_SECONDS: Final = 1.0
 """Between orders to copy or save what draining workers hold, at most. A lease may be far longer."""
 SILENT_TICKS: Final = 3
 """Unanswered pings before a worker's data is no longer relied on. Fewer happen on a busy host."""
+PINNED_TASKS: Final = 200
+"""A smaller graph loses next to nothing if each of its tasks queues for its resources."""
+
 PATIENT_TICKS: Final = 10
 """How long a graph may lack room or a worker before it fails, or a detached job retry a copy."""
 RETURN_LEASES: Final = 2

@@ -271,7 +271,7 @@ class GraphWatch:
 
     def needs_resources(self) -> bool:
         """Whether it has tasks ready that only some workers may run."""
-        return any(self._g.queues.needy.values())
+        return bool(self._g.pin) or any(self._g.queues.needy.values())
 
     def losses(self) -> int:
         return self._g.tally.losses
@@ -334,7 +334,7 @@ def _graph_view(s: Cluster, g: Graph) -> GraphView:
         cuts.exposed_seconds(g),
         g.cuts.too_costly,
         g.collecting,
-        unmet_needs=fit_to_show(resources.unmet(s, g)) if g.queues.needy else [],
+        unmet_needs=fit_to_show(resources.unmet(s, g)) if g.submit.needs else [],
         saved=g.shelf.saved,
         unsaved=g.shelf.problem,
         failed_tasks=len(g.setback.failures),

@@ -3,7 +3,7 @@
 from heapq import heappop, heappush
 from typing import Final
 
-from tidegraph.core.worker import bundles, crowding, memory, units
+from tidegraph.core.worker import bundles, crowding, memory, needs, units
 from tidegraph.core.worker.abandoning import (
     GATHERED_GRACE,
     abandon,
@@ -76,7 +76,7 @@ _COMING: Final = WANTED, FETCHING, LOADING
 def on_assign(w: WorkerState, assign: Assign) -> None:
     w.last_assignment = assign.first + len(assign.tasks) - 1
     lane = w.lane(assign.graph)
-    lane.needy, lane.user = assign.needy, assign.user
+    lane.pin, lane.user = assign.pin, assign.user
     if assign.slots:
         w.allotted[assign.user] = assign.slots
     elif w.allotted:
@@ -121,6 +121,8 @@ def on_assign(w: WorkerState, assign: Assign) -> None:
             w.deferred[name] = run
         name += 1
         start = end
+    if assign.resources:
+        needs.note(w, assign)
     if refused.tasks:
         w.counters["assignments refused"] += len(refused.tasks)
         w.reports.append(refused)
@@ -221,10 +223,11 @@ def start_runs(w: WorkerState) -> None:
     """Give each free slot a batch from the lane whose turn it is."""
     free = [slot for slot in w.slots if slot.free]
     waiting: dict[int, Lane] = {}
+    awaited: set[str] = set()
     while free and w.turns:
         lane = w.turns.pop(_next_turn(w))
         usable = min(len(free), _slots_left(w, lane.user)) if w.allotted else len(free)
-        if usable <= 0 or (lane.needy and _resources_are_being_freed(w)):
+        if usable <= 0 or (w.resources and needs.must_wait(w, lane, awaited)):
             waiting[lane.graph] = lane
             continue
         if _start_batch(w, lane, free[-1], usable):
@@ -233,6 +236,7 @@ def start_runs(w: WorkerState) -> None:
             w.turns[lane.graph] = lane
     if waiting:
         w.turns = waiting | w.turns
+        w.hurried |= bool(awaited)  # or prompt lanes could take what comes free, time after time
 
 
 def _next_turn(w: WorkerState) -> int:
@@ -248,7 +252,7 @@ def fill_extra_slots(w: WorkerState) -> None:
     """Start what has found no free slot, if its user has been lent some."""
     for graph, lent in w.extra.items():
         lane = w.lanes[graph]
-        while lane.ready and not (lane.needy and _resources_are_being_freed(w)):
+        while lane.ready and not (w.resources and needs.must_wait(w, lane, set())):
             extra = w.slots[w.settings.slots :]
             usable = min(lent - _filled(extra, lane.user), _slots_left(w, lane.user))
             if usable <= 0:
@@ -287,12 +291,6 @@ def _filled(slots: list[Slot], user: str) -> int:
 def _slots_left(w: WorkerState, user: str) -> int:
     """Of those that the user's cap allows them here."""
     return w.allotted.get(user, len(w.slots) + 1) - _filled(w.slots, user)
-
-
-def _resources_are_being_freed(w: WorkerState) -> bool:
-    """The scheduler counts a cancelled run's resources as free, but it has yet to stop."""
-    doomed = [slot for slot in w.slots if slot.kill_at != NEVER or slot.dying]
-    return any(run.lane.needy for slot in doomed for run in slot.batch.values())
 
 
 def _take_batch(w: WorkerState, lane: Lane, free: int) -> dict[int, Run]:

@@ -161,6 +161,7 @@ class Run:
         "micros",
         "missing",
         "name",
+        "need",
         "readers",
         "state",
         "task",
@@ -188,6 +189,7 @@ class Run:
         self.readers = self.micros = 0  # as in ``Assign``
         self.gathering_at = -NEVER  # the last ping at which its inputs were arriving
         self.gathers: dict[int, list[int]] | None = None  # of a merge, as in ``Execute``
+        self.need: dict[str, float] | None = None  # of its own
 
 
 class Lane:
@@ -201,7 +203,7 @@ class Lane:
         self.hold = 0.0  # for how long its results may go unreported
         self.user = ""
         self.copied = False  # it has been given backups, which the scheduler might do without
-        self.needy = False  # some of its tasks need resources
+        self.pin: dict[str, float] = {}  # as in ``Assign``
         self.timed = False  # some run has had a timeout
         self.directories: dict[int, Directory] = {}  # by assignment
         self.unwritten: list[Value] = []  # its newest splits: see ``memory.write_splits``
@@ -293,6 +295,7 @@ class WorkerState:
         self.slots = [Slot(index) for index in range(settings.slots)]
         self.allotted: dict[str, int] = {}  # by user, as in ``Assign``
         self.extra: dict[int, int] = {}  # by graph, likewise
+        self.resources: dict[str, float] = {}  # once some run has needed any
         self.report_by = NEVER  # when the reports that are being held back must go
         self.unreported = 0  # bytes that those runs have stored or read, and a release may free
         self.hurried = False  # the last batch was a prompt lane's, and went out of turn

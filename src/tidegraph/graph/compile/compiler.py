@@ -67,6 +67,14 @@ def compile_graph(dsk: Any, keys: Any, *, finalize_locally: bool = True) -> "Com
     concatenation is left to ``Answer.assemble``; turn it off to persist. A graph has no tasks if
     nothing is asked of it, and must then not be submitted.
     """
+    with adapter.common_need(dsk) as need:
+        compiled = _compile(dsk, keys, finalize_locally)
+    if need:
+        compiled.needs = [need]
+    return compiled
+
+
+def _compile(dsk: Any, keys: Any, finalize_locally: bool) -> "CompiledGraph":
     with collector_paused(building=not isinstance(dsk, Mapping)):
         if (compiled := _compile_layers(dsk, keys, finalize_locally)) is not None:
             return compiled
@@ -202,6 +210,7 @@ class CompiledGraph:
     reads_kept: bool  # persisted data, or any future
     imports: list[Imports]
     exchanges: list[Exchange]
+    needs: list[dict[str, float]]
     task_retries: list[tuple[int, int]]
     task_timeouts: list[tuple[int, float]]
     at_most_once: frozenset[int]
@@ -272,7 +281,7 @@ class CompiledGraph:
             width=self._plan.width,
             peak=self._plan.peak,
             exchanges=self.exchanges,
-            needs=self._needs,
+            needs=self.needs,
             needy=self._needy,
             in_order=self.in_order,
             **options,
@@ -359,8 +368,9 @@ class CompiledGraph:
                 raise GraphError(f"task {self.key(task)!r}: {error}", self.key(task)) from None
             if need and task not in never_run:
                 pairs[task] = distinct.setdefault(need, len(distinct))
-        self._needs = list(map(dict, distinct))
-        self._needy = np.array(sorted(pairs.items()), "<i4").tobytes()
+        self.needs = list(map(dict, distinct))
+        is_common = len(distinct) == 1 and len(pairs) + len(never_run) == self.tasks
+        self._needy = b"" if is_common else np.array(sorted(pairs.items()), "<i4").tobytes()
 
     def _annotate(self, scan: Scan, number: Indexes, annotations: adapter.Annotations) -> None:
         tasks_with = functools.partial(_annotated, scan, number, annotations)

@@ -1,7 +1,9 @@
 """What Dask hands a scheduler, as a mapping with its annotations. Plain dicts need no Dask."""
 
+import contextlib
 import sys
-from collections.abc import Hashable, Iterable, Mapping
+from collections.abc import Hashable, Iterable, Iterator, Mapping
+from contextvars import ContextVar
 from types import MethodType
 from typing import Any, Final, NamedTuple
 
@@ -9,11 +11,13 @@ from tidegraph.errors import GraphError
 from tidegraph.graph.answer import flatten_keys
 from tidegraph.graph.dask.fusion import Fusion
 from tidegraph.graph.dask.scan import reads
+from tidegraph.protocol.resources import checked_resources
 
 Annotations = Mapping[str, Mapping[Hashable, Any]]
 
 HONOURED: Final = frozenset({"retries", "at_most_once", "timeout", "resources", "priority"})
 _JOINS: Final = ("finalize-hlgfinalizecompute-", "finalize-compositefinalizecompute-")
+_by_task: Final = ContextVar("by_task", default=HONOURED)
 
 
 class Source(NamedTuple):
@@ -73,7 +77,7 @@ def _with_recorded_annotations(dsk: Any, keys: Any) -> Source:
         ignored = _ignored(item.dask for item in delayed)
         return Source(graph, _delayed_annotations(delayed), True, Fusion(), True, ignored)
     layered = list(map(layered_graph, parts))
-    if any(_honoured(layer.annotations) for part in layered for layer in part.layers.values()):
+    if any(of_single_tasks(x.annotations) for part in layered for x in part.layers.values()):
         from tidegraph.graph.dask.slices import merge_slices
 
         kept = _keeping_annotations(parts, keys)
@@ -90,8 +94,39 @@ def _ignored(graphs: Iterable[Any]) -> frozenset[str]:
     return frozenset(name for layer in layers for name in layer.annotations or ()) - HONOURED
 
 
-def _honoured(annotations: Mapping[str, Any] | None) -> frozenset[str]:
-    return HONOURED.intersection(annotations or ())
+def of_single_tasks(annotations: Iterable[str] | None) -> frozenset[str]:
+    return _by_task.get().intersection(annotations or ())
+
+
+@contextlib.contextmanager
+def common_need(dsk: Any) -> Iterator[dict[str, float]]:
+    """The resources that every task asks for alike. They are then no reason to keep any apart."""
+    asked, need = _resources_asked(dsk), {}
+    with contextlib.suppress(ValueError):  # a function of the key, or an error for a task to have
+        if asked and asked[0] and all(each == asked[0] for each in asked):
+            need = checked_resources(asked[0])
+    token = _by_task.set(HONOURED - {"resources"} if need else HONOURED)
+    try:
+        yield need
+    finally:
+        _by_task.reset(token)
+
+
+def _resources_asked(dsk: Any) -> list[Any]:
+    """By each layer, and by the tasks that are in none."""
+    if "dask.base" not in sys.modules:
+        return []
+    in_force = sys.modules["dask.base"].get_annotations().get("resources")
+    if hasattr(dsk, "layers"):
+        graphs, asked = [dsk], []
+    elif isinstance(dsk, Mapping):
+        graphs, asked = [], [in_force]
+    elif (parts := layered_parts(dsk)) is not None:
+        graphs, asked = list(map(layered_graph, parts)), []
+    else:
+        graphs, asked = [item.dask for item in _delayed_within(dsk)] if in_force else [], [in_force]
+    layers = (layer for graph in graphs for layer in getattr(graph, "layers", {}).values())
+    return asked + [(layer.annotations or {}).get("resources", in_force) for layer in layers]
 
 
 def layered_parts(expression: Any) -> list[Any] | None:
@@ -137,7 +172,7 @@ def _annotations(graphs: Iterable[Any]) -> dict[str, dict[Hashable, Any]]:
 
 
 def annotate(found: dict[str, dict[Hashable, Any]], annotations: Any, keys: Iterable[Any]) -> None:
-    for name in _honoured(annotations):
+    for name in of_single_tasks(annotations):
         value = annotations[name]
         values = found.setdefault(name, {})
         values.update({key: value(key) if callable(value) else value for key in keys})

@@ -18,7 +18,14 @@ from tidegraph.graph.recipes.library_hooks import Hooks
 from tidegraph.net.spawn import NOWHERE
 from tidegraph.runtime.confinement import confine, refusals
 from tidegraph.runtime.confinement.shelter import Shelter
-from tidegraph.runtime.executor import current, file_uses, kernels, libraries, unused_draws, variants
+from tidegraph.runtime.executor import (
+    current,
+    file_uses,
+    kernels,
+    libraries,
+    unused_draws,
+    variants,
+)
 from tidegraph.runtime.executor.channel import Channel
 from tidegraph.runtime.executor.edits import edits
 from tidegraph.runtime.executor.journal import Journal

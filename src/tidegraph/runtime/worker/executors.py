@@ -584,7 +584,11 @@ class ExecutorPool:
 
     def _take_idle(self, client: int, variant: Variant = USUAL) -> Executor | None:
         for executor in reversed(self._idle):
-            if executor.client == client and executor.variant == variant and not executor.child.dying:
+            if (
+                executor.client == client
+                and executor.variant == variant
+                and not executor.child.dying
+            ):
                 self._idle.remove(executor)
                 return executor
         return None

@@ -240,6 +240,7 @@ class Graph:
         self.outputs = array("i")
         self.wide: set[int] = set()  # tasks with too many inputs or readers for a plain loop
         self.needs: dict[int, int] = {}  # of the tasks that have any: an index in ``submit.needs``
+        self.pin: dict[str, float] = {}  # or else what all of them need: see ``policy.pinning``
         self.any_flags = 0  # of all tasks together
         self.built = 0  # how far deriving the readers has come
 

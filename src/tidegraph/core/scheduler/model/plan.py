@@ -166,6 +166,9 @@ class Pool:
     rings: dict[tuple[int, ...], list[int]] = field(default_factory=dict)  # see ``affinity.ring``
     members: list[Worker] = field(default_factory=list)  # those that accept work, in that order
     equipped: list[Worker] = field(default_factory=list)  # those of them that have resources
+    pinned: dict[object, list[int]] = field(default_factory=dict)  # see ``pinning.environments``
+    # By an environment that that made: the one it came from, and amounts that its workers have.
+    kinds: dict[int, tuple[int, dict[str, float]]] = field(default_factory=dict)
     positions: dict[int, int] = field(default_factory=dict)  # of each in that list
     sorted_at: float = 0.0  # when the idle ones were put in order of their last refusal
     roster: int = -1  # ``Cluster.roster`` when these were made

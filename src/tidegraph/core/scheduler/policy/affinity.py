@@ -27,6 +27,7 @@ def make_rings(s: Cluster) -> None:
     pool.members = sorted(s.accepting.values(), key=lambda w: (w.peer.host, w.id))
     pool.positions = {w.id: position for position, w in enumerate(pool.members)}
     pool.equipped = [w for w in pool.members if w.resources]
+    pool.pinned = {}
     numbers = {
         host: n for n, host in enumerate(dict.fromkeys(w.peer.host for w in pool.members), 1)
     }

@@ -18,6 +18,7 @@ from tidegraph.core.scheduler.policy import (
     limits,
     moving,
     newcomers,
+    pinning,
     prompting,
     resources,
     stretches,
@@ -220,6 +221,8 @@ def even_out(s: Cluster) -> None:
             # Backing off as the stall grows stops a task that nobody else wants from shuttling.
             rested = s.now >= w.retracted_at + min(1.0, (w.retracted_at - w.progress_at) / 4)
             if wait > 2 * BALANCE_SECONDS and rested and not w.retraction and wait > _moving(s, w):
+                if w.resources and pinning.is_alone_with_its_work(s, w):
+                    continue
                 commands.retract(s, w, whole=_may_be_indispensable(s, w))
                 wanted -= 1
     if pool.balance_at == NEVER and ((pool.idle and pool.loaded) or pool.held_back):

@@ -12,7 +12,7 @@ from collections import Counter
 
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.policy import affinity, resources, suiting
+from tidegraph.core.scheduler.policy import affinity, pinning, resources, suiting
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import PATIENT_TICKS
 from tidegraph.protocol.control import Status
@@ -22,9 +22,8 @@ from tidegraph.protocol.jobs import Ending
 def bind(s: Cluster, g: Graph) -> None:
     """Among those with the client's Python: one with the resources, and most like its own."""
     queues, python = g.queues, g.submit.environment.get("python")
-    suitable = [
-        x for x in s.pool.environments if python in (None, s.environments[x].get("python", python))
-    ]
+    equipped = pinning.environments(s, g)
+    suitable = [x for x in equipped if python in (None, s.environments[x].get("python", python))]
     if len(suitable) > 1:
         suitable.sort(key=lambda environment: _rank(s, g, environment))
     if not suitable:
@@ -91,7 +90,7 @@ def _end_if_split(s: Cluster, g: Graph) -> None:
 
 def reconsider(s: Cluster, g: Graph) -> None:
     queues = g.queues
-    _widen(s, g, s.pool.environments)
+    _widen(s, g, equipped := pinning.environments(s, g))
     if queues.needy:
         s.unblocked[g.id] = g
         if not any(load.runs for load in g.loads.values()) and resources.unmet(s, g):
@@ -105,7 +104,7 @@ def reconsider(s: Cluster, g: Graph) -> None:
     elif not any(w.environment in queues.environments for w in s.workers.values()):
         bind(s, g)
         s.unblocked[g.id] = g
-        queues.unsuited_ticks += not queues.environments
+        queues.unsuited_ticks += bool(equipped) and not queues.environments
         if queues.unsuited_ticks >= PATIENT_TICKS // 2:
             pythons = Counter(s.environments[w.environment]["python"] for w in s.accepting.values())
             digits = "".join(filter(str.isdecimal, pythons.most_common(1)[0][0]))

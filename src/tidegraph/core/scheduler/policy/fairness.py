@@ -110,7 +110,7 @@ def bill_running(s: Cluster) -> None:
 
 def _is_short_of_slots(s: Cluster, g: Graph) -> bool:
     """Whether that is why its ready tasks wait, and not a cap or a need that no worker meets."""
-    if 0 < g.user.slot_cap <= g.user.slots:
+    if g.pin or 0 < g.user.slot_cap <= g.user.slots:
         return False
     if suiting.has_only_particular(g):
         return any(suiting.is_wanted_by(w, g) for w in s.accepting.values())

@@ -1,7 +1,7 @@
 """Tasks that need something which only some workers have, such as a GPU.
 
 They wait in a queue for each distinct need. A worker is given no more of them than it could run at
-once, so it need only hold them back while one that was cancelled is stopping.
+once. For a graph whose tasks all need the same, see ``pinning``.
 """
 
 from heapq import heappush
@@ -10,8 +10,8 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, READY
-
-_ROUNDING = 1e-9  # so that ten tenths fit in one
+from tidegraph.protocol.resources import covers as covers
+from tidegraph.protocol.resources import use as use
 
 
 def queue(s: Cluster, g: Graph, tasks: list[int]) -> list[int]:
@@ -41,18 +41,11 @@ def spare(s: Cluster, w: Worker) -> dict[str, float]:
     return left
 
 
-def use(left: dict[str, float], need: dict[str, float]) -> None:
-    for name, amount in need.items():
-        left[name] = left.get(name, 0.0) - amount
-
-
-def covers(resources: dict[str, float], need: dict[str, float]) -> bool:
-    return all(resources.get(name, 0.0) + _ROUNDING >= amount for name, amount in need.items())
-
-
 def unmet(s: Cluster, g: Graph) -> list[dict[str, float]]:
     """The needs of ready tasks that none of the graph's workers could meet."""
     workers = [w for w in s.workers.values() if w.environment in g.queues.environments]
     waiting = [x for x, heap in g.queues.needy.items() if any(g.state[y] == READY for y in heap)]
     needs = [g.submit.needs[index] for index in waiting]
+    if g.pin and g.tally.outputs_left:
+        workers, needs = list(s.workers.values()), [g.pin]
     return [need for need in needs if not any(covers(w.resources, need) for w in workers)]

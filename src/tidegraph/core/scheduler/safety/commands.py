@@ -152,6 +152,15 @@ def set_needed(w: Worker, needed: bool) -> None:
     w.needed = needed
 
 
+def set_environment(s: Cluster, w: Worker, environment: int | None) -> None:
+    """Count a worker in another, or in a new one. Either way its libraries stay the same."""
+    if environment is None:
+        environment = len(s.environments)
+        s.environments.append(s.environments[w.environment])
+    assert s.environments[environment] == s.environments[w.environment]
+    w.environment = environment
+
+
 def keep(g: Graph, tasks: Ints) -> None:
     """Hold these values, which are distinct, even after their readers have finished."""
     view(g.needed)[tasks] += 1

@@ -191,7 +191,7 @@ def _will_advance(s: Cluster, g: Graph) -> bool:
         unread = (view(g.state) == RESTORING) & (view(g.copies.backups[0]) == NO_WORKER)
         if s.workers and (RESTORING in g.state if s.settings.storage_away else unread.any()):
             return False
-    needs = [g.submit.needs[index] for index in g.queues.needy]
+    needs = [g.submit.needs[index] for index in g.queues.needy] or [g.pin]
     offers = [w.resources for w in s.workers.values()]
     met = (any(all(x.get(k, 0) >= n for k, n in need.items()) for x in offers) for need in needs)
     return not g.collecting and (not needs or not offers or any(met))
@@ -233,8 +233,8 @@ def _start(s: Cluster, g: Graph) -> None:
     if g.lending.imports:
         ingest.link_imports(g)
         s.repairing[g.id] = g
-    if g.submit.needy:
-        ingest.link_needs(g)
+    if g.submit.needs or g.submit.needy:
+        ingest.link_needs(g, s.workers.values())
         s.repairing[g.id] = g
     if g.submit.separate:
         calls.check_shape(g)

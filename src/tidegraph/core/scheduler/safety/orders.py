@@ -20,6 +20,7 @@ from tidegraph.core.scheduler.safety import copies, exchanges, imports
 from tidegraph.core.scheduler.safety.moves import TO_AHEAD, TO_ASSIGNED
 from tidegraph.protocol.control import Assign
 from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, SENIOR, SIDE_EFFECTS
+from tidegraph.protocol.resources import covers
 
 
 class Terms(NamedTuple):
@@ -80,7 +81,11 @@ def assign(s: Cluster, w: Worker, g: Graph, block: dict[int, int], terms: Terms)
         s.must_sync = True  # a write may be about to replace one that the log has as done
     s.introduce(w, g)
     message = Assign(g.id, s.last_assignment + 1, list(block), [], [], [], [], [], [])
-    message.needy, message.user = bool(g.needs), g.user.name
+    message.user = g.user.name
+    if g.submit.needs:
+        assert covers(w.resources, g.pin)
+        message.needs = {x: g.submit.needs[g.needs[x]] for x in block if x in g.needs}
+        message.pin, message.resources = g.pin, w.resources
     message.hold, message.slots, message.extra, message.prompt, message.unit = terms
     message.retried = _is_retried(g)
     if terms.slots or g.user.allotted:

@@ -48,12 +48,12 @@ def layered_source(expression: Any) -> adapter.Source | None:
         return None
     annotated = set(get_annotations())
     annotated.update(name for layer in given.layers.values() for name in layer.annotations or ())
-    if annotated & (adapter.HONOURED - {"retries", "timeout"}):
+    if adapter.of_single_tasks(annotated) - {"retries", "timeout"}:
         return None
 
     keys = list(flatten(parts[0].__dask_keys__()))  # type: ignore[no-untyped-call]
     fused = optimize_blockwise(parts[0].hlg, keys=keys)  # type: ignore[no-untyped-call]
-    if not annotated & adapter.HONOURED:
+    if not adapter.of_single_tasks(annotated):
         fused = fuse_roots(fused, keys=keys)
     owners: list[tuple[Any, Any]] = []  # each layer, with its keys
     listed: dict[Hashable, Any] = {}
