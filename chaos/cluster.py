@@ -33,6 +33,7 @@ class Member:
     control: Link | None  # to the scheduler
     peers: Link | None = None  # to a worker's own port
     troubled: bool = False  # a fault has it
+    slots: int = 0
 
 
 class Cluster:
@@ -85,15 +86,18 @@ class Cluster:
         port = listener.getsockname()[1]
         peers = await Link(listener, (_REAL, port)).open()
         control, file = await self._route(name, self.folder / "cluster.json.private/worker.json")
+        slots = (1, 1, 2, 4)[number % 4]
+        if not any(x.slots > 1 and not (x.troubled or x.process.doomed) for x in self.workers):
+            slots = max(slots, 2)  # for tasks that take two
         process = Process(
             *(self.folder, name, "tidegraph", "worker", "--cluster-file", file),
             *("--listen", f"{_REAL}:{port}", "--advertise", _ADVERTISED, "--machine", name),
-            *("--slots", (1, 1, 2, 4)[number % 4], "--memory-limit", MEMORY_LIMIT),
-            *(("--resources", "GPU=1" + ",site=4" * (number % 4 > 1)) if number % 4 else ()),
+            *("--slots", slots, "--memory-limit", MEMORY_LIMIT),
+            *(("--resources", "GPU=1,site=4") if number % 4 else ()),
             *("--hide", self.folder / "files"),
             *("--log-dir", self.folder / "logs", "--log-limit", _LOG_LIMIT),
         )
-        self.workers.append(self._watch(Member(process, control, peers)))
+        self.workers.append(self._watch(Member(process, control, peers, slots=slots)))
 
     async def add_client(self, kind: str = "client") -> None:
         name = f"{kind}-{next(self._numbers)}"

@@ -166,6 +166,27 @@ def _equipped(rng: Random, effects: Effects) -> Workload:
     return Workload(run, {"expected": expected, "span": pause * count + patience})
 
 
+def _threaded(rng: Random, effects: Effects) -> Workload:
+    """Tasks of one core and of two, whose values show how many threads they had."""
+    shape = rng.choice(shapes.SHAPES)(rng, rng.randint(5, 30))
+    salt, pause = rng.getrandbits(40), rng.random() / 10
+    made: list[Any] = []
+    known: list[Any] = []
+    for i, inputs in enumerate(shape):
+        with annotate(cores=(cores := rng.choice([1, 2]))):
+            given = salt + i - cores, 20_000, pause, *(made[j] for j in inputs)
+            made.append(delayed(tasks.mix_on_threads)(*given))
+        known.append(tasks.mix(salt + i, 20_000, 0, *(known[j] for j in inputs)))
+
+    def run(client: Client, accept: Accept) -> Any:
+        job = client.submit([made[i] for i in shapes.sinks(shape)])
+        accept(job.id)
+        return job.result()
+
+    expected = tasks.digest([known[i] for i in shapes.sinks(shape)]).hex()
+    return Workload(run, {"expected": expected, "span": pause * len(shape)})
+
+
 def _loop(rng: Random, effects: Effects) -> Workload:
     """Each step is persisted, and the one before dropped."""
     salt, width, steps = rng.getrandbits(40), rng.randint(2, 6), rng.randint(3, 12)
@@ -291,6 +312,7 @@ KINDS: dict[str, tuple[float, Callable[[Random, Effects], Workload]]] = {
     "calls at most once": (2, _calls_once),
     "resources": (2, _equipped),
     "own environment": (1, _own_environment),
+    "several cores": (1, _threaded),
     "loop of persists": (1, _loop),
     "published dataset": (2, _published),
     "detached": (1, _detached("medium values")),

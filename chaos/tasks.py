@@ -74,6 +74,11 @@ def mix_with(library: str, salt: int, size: int, pause: float, *inputs: object) 
     return mix(salt + importlib.import_module(library).VERSION, size, pause, *inputs)
 
 
+def mix_on_threads(salt: int, size: int, pause: float, *inputs: object) -> object:
+    """As ``mix``, if the number of threads that OpenBLAS has is added to the salt."""
+    return mix(salt + int(os.environ["OPENBLAS_NUM_THREADS"]), size, pause, *inputs)
+
+
 def words(salt: int, pause: float, *inputs: set[str]) -> set[str]:
     """Always the same set, filled in a different order each time, so that its pickle varies."""
     rest(pause)

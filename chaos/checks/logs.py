@@ -28,6 +28,7 @@ from tidegraph.eventlog.reader import Log, find_logs
 from tidegraph.eventlog.replay import Replay, Replayed
 from tidegraph.protocol import control, scheduler_io, worker_io
 
+_COLLECTING = 5.0  # seconds for which slots may be kept for a run that takes several
 _NOTABLE_GAP = 0.02
 
 
@@ -201,6 +202,8 @@ class _Worker:
         self._running: list[set[int]] = [set() for _ in range(settings.slots)]
         self._graphs = [0] * settings.slots
         self._idle_since: dict[int, float] = dict.fromkeys(range(settings.slots), -math.inf)
+        self._wide_since: dict[int, float] = {}  # by slot, of a run that takes several
+        self._taken: list[tuple[float, float]] = []  # by such runs
 
     def see(self, replayed: Replayed) -> None:
         for stimulus in replayed.step.stimuli:
@@ -211,6 +214,8 @@ class _Worker:
         for slot, running in enumerate(self._running):
             if not running:
                 self._idle_since.setdefault(slot, replayed.wall)
+                if slot in self._wide_since:
+                    self._taken.append((self._wide_since.pop(slot), replayed.wall))
         for instruction in replayed.instructions:
             self._learn(replayed, instruction)
         # What a step decides may come of stimuli that were ahead of a cancellation in its batch.
@@ -223,6 +228,9 @@ class _Worker:
 
     def finish(self) -> None:
         self._audit.idle += [(since, math.inf) for since in self._idle_since.values()]
+        for start, end in self._taken:
+            parts = [((a, min(b, start)), (max(a, end), b)) for a, b in self._audit.idle]
+            self._audit.idle = [(a, b) for pair in parts for a, b in pair if a < b]
         self._audit.stored = sorted(self._stored)
 
     def _executed(self, news: worker_io.Executed) -> None:
@@ -240,6 +248,8 @@ class _Worker:
                 acts = [instruction]
                 self._running[slot].update(instruction.assignments)
                 self._graphs[slot] = instruction.graph
+                if instruction.cores > 1:
+                    self._wide_since[slot] = replayed.wall - _COLLECTING
                 since = self._idle_since.pop(slot, replayed.wall)
                 if replayed.wall - since > _NOTABLE_GAP:
                     self._audit.idle.append((since, replayed.wall))

@@ -1,6 +1,7 @@
-"""Analysts' environments and pinned graphs, through a worker's death and a restart."""
+"""Analysts' environments, pinned graphs and tasks of several cores, through deaths and restarts."""
 
 import importlib
+import os
 
 import dask
 
@@ -32,3 +33,22 @@ def test_a_pinned_graph_in_its_own_environment_survives(rig, diary, tmp_path_fac
     diary.open("second")
     assert job.result(90) == ({7},) * 150
     assert {run.worker for run in diary.runs()} <= {doomed.pid, survivor.pid, newcomer.pid}
+
+
+def threaded(diary, gate, *earlier):
+    diary.wait(gate)
+    return os.environ["NUMBA_NUM_THREADS"], *earlier
+
+
+def test_tasks_of_several_cores_survive(rig, diary):
+    rig.start(1, AMPLE)
+    workers = rig.add_workers(2, "--slots=3")
+    with dask.annotate(cores=3):
+        wide = [dask.delayed(threaded)(diary, "go", dask_key_name=f"wide{i}") for i in range(4)]
+    job = rig.client.submit([dask.delayed(threaded)(diary, "go", x) for x in wide])
+    eventually(lambda: len(diary.runs()) == 2)
+    assert {run.worker for run in diary.runs()} == {worker.pid for worker in workers}
+    workers[0].kill()
+    rig.restart()
+    diary.open("go")
+    assert job.result(90) == [("1", ("3",))] * 4

@@ -18,7 +18,7 @@ from tidegraph.protocol import control
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.protocol.jobs import Ending
 from tidegraph.protocol.names import graph_id
-from tidegraph.protocol.resources import covers
+from tidegraph.protocol.resources import SLOTS, covers
 from tidegraph.sim.checks.audit_scheduler import audit_scheduler
 from tidegraph.sim.model.ledger import Ledger
 
@@ -247,3 +247,39 @@ def test_a_graph_with_its_own_environment_uses_workers_with_any_libraries():
     play.step(io.FromClient(1, [submit, *compiled.structure(graph)]), io.RecipesSpooled(graph, 50))
     finish(play, play.core.graphs[graph])
     assert play.given[graph] == {1, 2}
+
+
+def submit_wide(play, job, count, cores):
+    compiled = compile_graph({n: (abs, -n - 1) for n in range(count)}, list(range(count)))
+    needs = [{SLOTS: float(cores)}] * (cores > 1)
+    submit = replace(compiled.submit(graph := graph_id(1, job)), needs=needs)
+    play.step(io.FromClient(1, [submit, *compiled.structure(graph)]))
+    play.step(io.RecipesSpooled(graph, count))
+    play.step()
+    return play.core.graphs[graph]
+
+
+def test_a_task_of_several_cores_goes_where_they_are_free_and_keeps_others_away():
+    play = Play(0)
+    for _ in range(3):
+        play.join({SLOTS: 4.0})
+    first, second = submit_wide(play, 1, 1, 1), submit_wide(play, 2, 1, 2)
+    wide = submit_wide(play, 3, 1, 4)
+    assert len(play.given[wide.id] - play.given[first.id] - play.given[second.id]) == 1
+    assert play.given[submit_wide(play, 4, 4, 1).id].isdisjoint(play.given[wide.id])
+
+
+def test_every_core_counts_towards_a_cap_and_a_share():
+    play = Play(0)
+    for _ in range(3):
+        play.join({SLOTS: 4.0})
+    play.step(io.UserChanged("analyst", 1.0, 5, 0))
+    g = submit_wide(play, 1, 10, 2)
+    assert sum(len(ledger.runs) for ledger in play.ledgers.values()) == 2
+    finish(play, g)
+    assert g.user.share.clock >= 2 * g.tally.busy_micros
+    play.step(io.UserChanged("analyst", 1.0, 3, 0))
+    g = submit_wide(play, 2, 1, 4)
+    play.now += play.core.tick_seconds
+    play.step()
+    assert (g.failure.ending, g.failure.amount) == (Ending.TOO_MANY_CORES, 3)

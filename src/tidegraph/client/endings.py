@@ -78,6 +78,8 @@ def explain(
             reason = "needs resources that only workers with other libraries have"
             advice = "give those workers the same libraries, or submit the steps separately"
             return TaskError(key, f"{reason} than those for the rest of its graph; {advice}")
+        case Ending.TOO_MANY_CORES:
+            return TaskError(key, f"asks for more cores than your cap of {failed.amount} slots")
         case Ending.OTHER_LIBRARIES:
             return ClusterError(
                 f"job {job} cannot go on: the workers that are left have other libraries than "

@@ -14,6 +14,7 @@ from typing import Any, Final, TypeVar
 
 from tidegraph.graph.recipes.environment import Logs
 from tidegraph.protocol.resources import format_resources
+from tidegraph.protocol.resources import SLOTS, cores_in, format_resources
 from tidegraph.protocol.wire import Printed
 from tidegraph.version import library_versions
 
@@ -62,6 +63,12 @@ def unmet_need(graph: int, job: str, need: dict[str, float]) -> Printed:
         f"tasks of job {job} need {amounts}, which no worker has. They will wait until one is "
         f"started with --resources {amounts}, or by a LocalCluster with resources={need}"
     )
+    if SLOTS in need:
+        others = format_resources({name: x for name, x in need.items() if name != SLOTS})
+        text = (
+            f"tasks of job {job} need {cores_in(need)} cores{others and f' and {others}'}, which "
+            f"no worker has. They will wait for one with --slots {cores_in(need)} or more"
+        )
     return Printed(graph, -1, "warning", text, f"{__name__}.{UnmetResourcesWarning.__name__}")
 
 

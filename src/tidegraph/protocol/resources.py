@@ -5,6 +5,9 @@ from collections.abc import Mapping
 from itertools import islice
 from typing import Any, Final
 
+SLOTS: Final = "worker slots"
+"""The resource that ``cores`` asks for. A worker that has several need not declare them."""
+
 LONGEST_NAME: Final = 100
 _MOST_SHOWN: Final = 8
 _ROUNDING: Final = 1e-9  # so that ten tenths fit in one
@@ -26,6 +29,10 @@ def checked_resources(given: Any) -> dict[str, float]:
 
 def _is_name(name: object) -> bool:
     return isinstance(name, str) and 0 < len(name) <= LONGEST_NAME and name.isprintable()
+
+
+def cores_in(need: dict[str, float]) -> int:
+    return max(1, int(need.get(SLOTS, 1)))
 
 
 def use(left: dict[str, float], need: dict[str, float]) -> None:

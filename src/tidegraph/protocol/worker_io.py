@@ -191,6 +191,7 @@ class Execute(Record):
     inner: dict[int, int] = {}  # values that need not be stored, with their last readers' places
     bulky: bool = False  # its graph has large values, so it may go on for longer
     retried: bool = False  # as in ``Assign``
+    cores: int = 1  # slots that it takes, and so threads that it may use
 
     def unit_at(self, position: int) -> range:
         """The positions of the runs that are reported together with this one."""

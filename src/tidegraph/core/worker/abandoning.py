@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from typing import Final
 
 from tidegraph.core.worker.holdings import discard, disown, let_go
+from tidegraph.core.worker.needs import free_slots
 from tidegraph.core.worker.state import (
     ASKING,
     DEFERRED,
@@ -143,7 +144,7 @@ def on_retract(w: WorkerState, retract: Retract) -> None:
         for run in w.runs.values()
         if run.state <= READY and not any(value.state == UNMADE for value in run.inputs)
     ]
-    spare = len(movable) - sum(slot.free for slot in w.slots)
+    spare = len(movable) - len(free_slots(w))
     if retract.whole:
         hand_back_queue(w, retract.sparing, retract.graphs)
     elif spare > 0:

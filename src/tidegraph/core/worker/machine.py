@@ -148,7 +148,7 @@ class WorkerCore(WorkerState):
     def _next_deadline(self) -> float:
         deadlines = [self.exit_at, self.spill_retry_at, self.throttled_since + memory.PAUSE_AFTER]
         deadlines += (self.starved_at, self.report_by, self.pleading_since + memory.PLEA_SECONDS)
-        deadlines.append(self.drain_at)
+        deadlines += (self.drain_at, self.collecting[1])
         for slot in self.slots:
             deadlines += (slot.kill_at, slot.inspect_at, slot.make_way_at)
         for link in self.backlogged.values():

@@ -221,17 +221,17 @@ def release_held(w: WorkerState) -> None:
 
 def start_runs(w: WorkerState) -> None:
     """Give each free slot a batch from the lane whose turn it is."""
-    free = [slot for slot in w.slots if slot.free]
+    free = needs.free_slots(w)
     waiting: dict[int, Lane] = {}
     awaited: set[str] = set()
     while free and w.turns:
         lane = w.turns.pop(_next_turn(w))
         usable = min(len(free), _slots_left(w, lane.user)) if w.allotted else len(free)
-        if usable <= 0 or (w.resources and needs.must_wait(w, lane, awaited)):
+        if usable <= 0 or (w.resources and needs.must_wait(w, lane, awaited, len(free))):
             waiting[lane.graph] = lane
             continue
         if _start_batch(w, lane, free[-1], usable):
-            free.pop()
+            free = needs.free_slots(w) if w.resources else free[:-1]
         if lane.ready:
             w.turns[lane.graph] = lane
     if waiting:
@@ -252,7 +252,7 @@ def fill_extra_slots(w: WorkerState) -> None:
     """Start what has found no free slot, if its user has been lent some."""
     for graph, lent in w.extra.items():
         lane = w.lanes[graph]
-        while lane.ready and not (w.resources and needs.must_wait(w, lane, set())):
+        while lane.ready and not (w.resources and needs.must_wait(w, lane, set(), len(w.slots))):
             extra = w.slots[w.settings.slots :]
             usable = min(lent - _filled(extra, lane.user), _slots_left(w, lane.user))
             if usable <= 0:
@@ -285,7 +285,7 @@ def _start_batch(w: WorkerState, lane: Lane, slot: Slot, usable: int) -> bool:
 
 def _filled(slots: list[Slot], user: str) -> int:
     runs = [slot.reserved or crowding.first_run(slot) for slot in slots]
-    return sum([run is not None and run.lane.user == user for run in runs])
+    return sum([needs.cores(run) for run in runs if run and run.lane.user == user])
 
 
 def _slots_left(w: WorkerState, user: str) -> int:
@@ -343,7 +343,7 @@ def _execute(w: WorkerState, slot: Slot, batch: dict[int, Run]) -> None:
     slot.batch, slot.current, slot.since = batch, 0, w.now
     slot.make_way_at = NEVER
     runs = batch.values()
-    lane = next(iter(runs)).lane
+    lane = (first := next(iter(runs))).lane
     for run in runs:
         run.state = TO_RUNNING[run.state]
     w.instructions.append(
@@ -361,6 +361,7 @@ def _execute(w: WorkerState, slot: Slot, batch: dict[int, Run]) -> None:
             units.inner_values(w, lane, batch) if lane.bulky else {},
             lane.bulky,
             lane.retried,
+            needs.cores(first),
         )
     )
 

@@ -296,6 +296,7 @@ class WorkerState:
         self.allotted: dict[str, int] = {}  # by user, as in ``Assign``
         self.extra: dict[int, int] = {}  # by graph, likewise
         self.resources: dict[str, float] = {}  # once some run has needed any
+        self.collecting = 0, NEVER  # the run for which free slots are kept, and until when
         self.report_by = NEVER  # when the reports that are being held back must go
         self.unreported = 0  # bytes that those runs have stored or read, and a release may free
         self.hurried = False  # the last batch was a prompt lane's, and went out of turn

@@ -10,6 +10,7 @@
 """
 
 import functools
+import numbers
 import sys
 from collections.abc import Callable, Hashable, Iterator, Mapping
 from datetime import timedelta
@@ -37,7 +38,7 @@ from tidegraph.graph.writes import file_calls
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.protocol.jobs import Exchange, Imports, Structure, Submit
 from tidegraph.protocol.names import AT_MOST_ONCE, CHUNK_ITEMS, LONGEST_TIMEOUT, OUTPUT, WRITES
-from tidegraph.protocol.resources import checked_resources
+from tidegraph.protocol.resources import SLOTS, checked_resources
 
 if TYPE_CHECKING:  # it imports Dask, which a graph of plain functions does not need
     from tidegraph.graph.compile.layered import Layered
@@ -175,6 +176,14 @@ def retries_allowed(retries: Any) -> int:
     return _LARGEST if float(retries) >= _LARGEST else int(retries)
 
 
+def _slots_for(cores: Any) -> dict[str, float]:
+    if cores is not None and not (
+        isinstance(cores, numbers.Integral) and 0 < int(cores) < _LARGEST
+    ):
+        raise ValueError(f"cores must be a whole number above zero, and not {cores!r:.200}")
+    return {} if cores in (None, 1) else {SLOTS: float(cores)}
+
+
 def whole_priority(priority: Any) -> int:
     if not abs(float(priority)) > _LARGEST:
         return int(priority)
@@ -254,7 +263,8 @@ class CompiledGraph:
         self._plan = make_plan(edges)
         self._find_imports(scan, number)
         self._annotate(scan, number, source.annotations)
-        needs = _annotated(scan, number, source.annotations, "resources")
+        needs = dict(_annotated(scan, number, source.annotations, "resources"))
+        cores = dict(_annotated(scan, number, source.annotations, "cores"))
         if layered is None:
             parties = find_parties(scan, nodes)
         else:
@@ -263,7 +273,7 @@ class CompiledGraph:
                 number = number.copy()
                 number[layered.chains.heads[nodes]] = np.arange(self.tasks)
         self.exchanges = find_exchanges(parties, scan, number, edges, self._flags)
-        self._find_needs(needs)
+        self._find_needs(needs, cores)
         self.fusion = source.fusion
         self.ignored_annotations = source.ignored
         self.files = files
@@ -356,14 +366,15 @@ class CompiledGraph:
         self.owners = list(owners.values())
         self.reads_kept = bool(owners or scan.futures)
 
-    def _find_needs(self, annotated: Iterator[tuple[int, Any]]) -> None:
+    def _find_needs(self, resources: dict[int, Any], cores: dict[int, Any]) -> None:
         never_run = {exchange.barrier for exchange in self.exchanges}
         never_run.update(task for listed in self.imports for task in listed.tasks)
         distinct: dict[tuple[tuple[str, float], ...], int] = {}
         pairs = {}
-        for task, resources in annotated:
+        for task in resources | cores:
             try:
-                need = tuple(sorted(checked_resources(resources or {}).items()))
+                amounts = checked_resources(resources.get(task) or {}) | _slots_for(cores.get(task))
+                need = tuple(sorted(amounts.items()))
             except ValueError as error:
                 raise GraphError(f"task {self.key(task)!r}: {error}", self.key(task)) from None
             if need and task not in never_run:

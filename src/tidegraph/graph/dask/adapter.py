@@ -15,7 +15,9 @@ from tidegraph.protocol.resources import checked_resources
 
 Annotations = Mapping[str, Mapping[Hashable, Any]]
 
-HONOURED: Final = frozenset({"retries", "at_most_once", "timeout", "resources", "priority"})
+HONOURED: Final = frozenset(
+    {"retries", "at_most_once", "timeout", "resources", "cores", "priority"}
+)
 _JOINS: Final = ("finalize-hlgfinalizecompute-", "finalize-compositefinalizecompute-")
 _by_task: Final = ContextVar("by_task", default=HONOURED)
 
@@ -101,10 +103,10 @@ def of_single_tasks(annotations: Iterable[str] | None) -> frozenset[str]:
 @contextlib.contextmanager
 def common_need(dsk: Any) -> Iterator[dict[str, float]]:
     """The resources that every task asks for alike. They are then no reason to keep any apart."""
-    asked, need = _resources_asked(dsk), {}
+    asked, need = [(x.get("resources"), x.get("cores")) for x in _annotations_given(dsk)], {}
     with contextlib.suppress(ValueError):  # a function of the key, or an error for a task to have
-        if asked and asked[0] and all(each == asked[0] for each in asked):
-            need = checked_resources(asked[0])
+        if asked and asked[0][0] and all(each == (asked[0][0], None) for each in asked):
+            need = checked_resources(asked[0][0])
     token = _by_task.set(HONOURED - {"resources"} if need else HONOURED)
     try:
         yield need
@@ -112,11 +114,11 @@ def common_need(dsk: Any) -> Iterator[dict[str, float]]:
         _by_task.reset(token)
 
 
-def _resources_asked(dsk: Any) -> list[Any]:
-    """By each layer, and by the tasks that are in none."""
+def _annotations_given(dsk: Any) -> list[dict[str, Any]]:
+    """To each layer, and to the tasks that are in none."""
     if "dask.base" not in sys.modules:
         return []
-    in_force = sys.modules["dask.base"].get_annotations().get("resources")
+    in_force = sys.modules["dask.base"].get_annotations()
     if hasattr(dsk, "layers"):
         graphs, asked = [dsk], []
     elif isinstance(dsk, Mapping):
@@ -126,7 +128,7 @@ def _resources_asked(dsk: Any) -> list[Any]:
     else:
         graphs, asked = [item.dask for item in _delayed_within(dsk)] if in_force else [], [in_force]
     layers = (layer for graph in graphs for layer in getattr(graph, "layers", {}).values())
-    return asked + [(layer.annotations or {}).get("resources", in_force) for layer in layers]
+    return asked + [in_force | (layer.annotations or {}) for layer in layers]
 
 
 def layered_parts(expression: Any) -> list[Any] | None:

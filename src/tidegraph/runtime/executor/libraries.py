@@ -31,6 +31,17 @@ PRELOADABLE: Final = (
 XARRAY_IMPORTS: Final = ("numba", "numbagg", "flox")
 """What xarray imports only when it first reduces something."""
 
+THREAD_LIMITS: Final = (
+    "OMP_NUM_THREADS",
+    "OPENBLAS_NUM_THREADS",
+    "MKL_NUM_THREADS",
+    "BLIS_NUM_THREADS",
+    "NUMEXPR_NUM_THREADS",
+    "NUMBA_NUM_THREADS",
+    "BLOSC_NTHREADS",
+)
+"""Libraries read these once, as they are loaded."""
+
 preloaded: Final[set[str]] = set()
 """Every module that preloading brought in. A client's own modules may take their places."""
 

@@ -34,6 +34,7 @@ class Variant(NamedTuple):
     """How an executor differs from a copy of the fork server. See ``variants``."""
 
     prefix: str = ""  # as in ``Preamble``
+    cores: int = 1  # as in ``Execute``
 
 
 USUAL: Final = Variant()

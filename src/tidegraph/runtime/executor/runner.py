@@ -384,7 +384,6 @@ class Runner:
 
                 zarr_fences.install()
             graph.opened, graph.environment = (interpreter, modules), environment
-        self._imports.check(graph.environment.own)
         self._switcher.switch(graph.opened[1])
         self._settings.switch(graph.environment.settings, graph.opened[1])
         heirs.of_imported, scripts.of_script = graph.environment.heirs, graph.environment.globals
@@ -393,6 +392,7 @@ class Runner:
             module_caches.follow(graph.environment.cleared, graph.opened[1].cleared)
         if len(graph.changed) < len(graph.environment.classes):
             graph.changed = list(map(_defined, graph.environment.classes))
+        self._imports.check(graph.environment.own)
         self._early_reads.switch(graph.environment.unfinished)
         fencing.switch(graph.environment.fences, self._await_lease, self._late, lambda: self._task)
         return graph.opened[0]

@@ -1,10 +1,14 @@
-"""Turn a new executor into a fresh Python: that of its analyst's own environment.
+"""Turn a new executor into a fresh Python: that of its analyst's environment, or one with threads.
 
 An environment is its analyst's code. So it is started only here, by a process that is confined
 already and serves that one client. The worker, the fork server and the kernels' compiler never look
 into it. It runs the worker's copy of Tidegraph, so that both ends of the socket agree.
+
+The fork server's libraries have one thread, and numba's limit cannot be raised once it is loaded.
+So a task with several cores has a Python that was started with that many, as in a serial run.
 """
 
+import importlib
 import os
 import signal
 import sys
@@ -17,6 +21,7 @@ from tidegraph.errors import UnusableEnvironment
 from tidegraph.graph.recipes.environment import Own, installed_versions
 from tidegraph.net.spawn import python_command
 from tidegraph.runtime.confinement import refusals
+from tidegraph.runtime.executor.libraries import THREAD_LIMITS
 from tidegraph.runtime.executor.messages import MARK, Descriptors, Ready, Start, pack
 
 _MAIN: Final = "tidegraph.runtime.executor.main"
@@ -46,8 +51,10 @@ def become(start: Start, descriptors: Descriptors) -> NoReturn:
     for fd in (order, descriptors.socket, descriptors.journal, descriptors.lifeline):
         os.set_inheritable(fd, True)
     os.write(descriptors.socket, MARK + pack(msgspec.msgpack.Encoder(), Ready()))
+    prefix, cores = start.variant
+    if cores > 1:
+        os.environ.update(dict.fromkeys(THREAD_LIMITS, str(cores)), MKL_DYNAMIC="FALSE")
     try:
-        prefix = start.variant.prefix
         command = _activate(prefix) if prefix else python_command(_MAIN)
         os.execvp(command[0], [*command, str(order)])
     except (OSError, ValueError) as error:
@@ -73,6 +80,9 @@ def resume() -> tuple[Start, Descriptors]:
     with open(int(sys.argv.pop()), "rb") as file:
         file.seek(0)
         start, descriptors = msgspec.msgpack.decode(file.read(), type=tuple[Start, Descriptors])
+    if start.variant.cores > 1:  # OpenBLAS would keep to this machine's, and sum in another order
+        importlib.import_module("numpy")
+        importlib.import_module("threadpoolctl").threadpool_limits(start.variant.cores)
     return start, descriptors
 
 

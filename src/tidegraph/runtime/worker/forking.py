@@ -13,7 +13,7 @@ import msgspec
 
 from tidegraph.net.spawn import folder_to_start_in, python_command, working_folder
 from tidegraph.runtime.executor.heap import HUGE_PAGES
-from tidegraph.runtime.executor.libraries import PRELOADABLE, XARRAY_IMPORTS
+from tidegraph.runtime.executor.libraries import PRELOADABLE, THREAD_LIMITS, XARRAY_IMPORTS
 from tidegraph.runtime.executor.messages import Descriptors, Start
 from tidegraph.runtime.worker.memory import private_bytes
 
@@ -21,15 +21,6 @@ logger = logging.getLogger(__name__)
 
 
 _PROGRAM: Final = "tidegraph.runtime.executor.fork_server"
-_THREAD_LIMITS: Final = (
-    "OMP_NUM_THREADS",
-    "OPENBLAS_NUM_THREADS",
-    "MKL_NUM_THREADS",
-    "BLIS_NUM_THREADS",
-    "NUMEXPR_NUM_THREADS",
-    "NUMBA_NUM_THREADS",
-    "BLOSC_NTHREADS",
-)
 
 
 def executor_environment() -> dict[str, str]:
@@ -37,7 +28,7 @@ def executor_environment() -> dict[str, str]:
 
     With the seed pinned, a recomputed set of strings is in the same order as the lost one.
     """
-    defaults = dict.fromkeys(_THREAD_LIMITS, "1") | HUGE_PAGES
+    defaults = dict.fromkeys(THREAD_LIMITS, "1") | HUGE_PAGES
     return defaults | dict(os.environ) | {"PYTHONHASHSEED": "0"}
 
 

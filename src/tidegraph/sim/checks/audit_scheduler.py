@@ -24,6 +24,7 @@ from tidegraph.core.scheduler.model.tasks import (
 )
 from tidegraph.protocol.control import Status
 from tidegraph.protocol.names import AT_MOST_ONCE, NO_WORKER, OUTPUT
+from tidegraph.protocol.resources import cores_in
 from tidegraph.sim.model.ledger import Ledger
 from tidegraph.sim.model.timeline import Violation, check
 
@@ -68,6 +69,11 @@ def _audit_workers(s: Cluster) -> None:
             if user.runs.get(name, 0) > (most := user.allotted.get(name, 1 << 30)):
                 own = [x for g in s.graphs.values() if g.user is user and (x := g.loads.get(name))]
                 spare += most - sum([load.runs - load.ahead for load in own])
+        for g in s.graphs.values():
+            own_needs = (
+                x for x in g.needs if g.holder[x] == name and AHEAD <= g.state[x] <= ASSIGNED
+            )
+            spare += sum([cores_in(g.submit.needs[g.needs[task]]) - 1 for task in own_needs])
         slots += accepting * w.slots
         check(total == w.load, "the load of a worker is wrong:", name, w.load, total)
         if (name in s.accepting, name in pool.idle, name in pool.loaded, name in s.silent) != (

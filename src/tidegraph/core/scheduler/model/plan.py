@@ -166,7 +166,9 @@ class Pool:
     rings: dict[tuple[int, ...], list[int]] = field(default_factory=dict)  # see ``affinity.ring``
     members: list[Worker] = field(default_factory=list)  # those that accept work, in that order
     equipped: list[Worker] = field(default_factory=list)  # those of them that have resources
-    pinned: dict[object, list[int]] = field(default_factory=dict)  # see ``pinning.environments``
+    having: dict[str, dict[int, Worker]] = field(default_factory=dict)  # those, by resource
+    widened: set[int] = field(default_factory=set)  # may have a task of several ``cores``
+    suited: dict[object, list[int]] = field(default_factory=dict)  # see ``pinning.environments``
     # By an environment that that made: the one it came from, and amounts that its workers have.
     kinds: dict[int, tuple[int, dict[str, float]]] = field(default_factory=dict)
     positions: dict[int, int] = field(default_factory=dict)  # of each in that list

@@ -27,7 +27,10 @@ def make_rings(s: Cluster) -> None:
     pool.members = sorted(s.accepting.values(), key=lambda w: (w.peer.host, w.id))
     pool.positions = {w.id: position for position, w in enumerate(pool.members)}
     pool.equipped = [w for w in pool.members if w.resources]
-    pool.pinned = {}
+    pool.suited, pool.having = {}, {}
+    for w in pool.equipped:
+        for name in w.resources:
+            pool.having.setdefault(name, {})[w.id] = w
     numbers = {
         host: n for n, host in enumerate(dict.fromkeys(w.peer.host for w in pool.members), 1)
     }

@@ -37,13 +37,13 @@ def offer(s: Cluster, g: Graph) -> None:
             if worker in s.accepting:
                 s.touched[worker] = s.accepting[worker]
         if g.queues.needy:
-            resources.wake(s)
+            resources.wake(s, g)
 
 
 def _classify(s: Cluster, w: Worker) -> None:
     pool, name = s.pool, w.id
     assert 0 <= w.load.ahead <= w.load.runs and w.load.micros >= 0
-    load = windows.load_of(s, w) if w.capped else w.load
+    load = windows.load_of(s, w) if w.capped or name in pool.widened else w.load
     spare = load.runs - load.ahead - w.slots
     accepting = name in s.accepting
     wanted = accepting and w.lag <= pool.bearable_lag
@@ -221,7 +221,7 @@ def even_out(s: Cluster) -> None:
             # Backing off as the stall grows stops a task that nobody else wants from shuttling.
             rested = s.now >= w.retracted_at + min(1.0, (w.retracted_at - w.progress_at) / 4)
             if wait > 2 * BALANCE_SECONDS and rested and not w.retraction and wait > _moving(s, w):
-                if w.resources and pinning.is_alone_with_its_work(s, w):
+                if pool.kinds and pinning.is_alone_with_its_work(s, w):
                     continue
                 commands.retract(s, w, whole=_may_be_indispensable(s, w))
                 wanted -= 1

@@ -20,6 +20,7 @@ from tidegraph.core.scheduler.model.parties import Load, Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, READY, WAITING
 from tidegraph.core.scheduler.policy import (
     affinity,
+    cores,
     fairness,
     guests,
     limits,
@@ -46,7 +47,7 @@ class Block:
         self.seeds = seeds
         self._unmet: dict[int, int] = {}  # by reader: inputs that neither exist nor are coming
         self._ahead = self._micros = self._overruns = self._inputs = 0
-        load = self.load = windows.load_of(s, w, g.user) if w.capped else w.load
+        load = self.load = windows.load_of(s, w, g.user) if w.capped or s.pool.widened else w.load
         self._extra = guests.slots(s, w, g.user) if s.pool.guests else 0
         if self._extra:
             load = self.load = guests.load(s, w, g.user)
@@ -392,7 +393,8 @@ def _take_needy(block: Block) -> None:
                 g.queues.count -= 1
                 continue
             fits = g.attempts.needs_memory.get(task, 0) <= w.memory_limit
-            if fits and resources.covers(left, need) and reserving.allows(s, w, g, index):
+            fits = fits and resources.covers(left, need) and reserving.allows(s, w, g, index)
+            if fits and cores.allows(s, w, g, task, block.tasks):
                 block.take_ready(only := [task])
                 if not only:
                     heappop(heap)

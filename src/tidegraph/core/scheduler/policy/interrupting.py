@@ -15,7 +15,15 @@ from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE, READY, ROOT
-from tidegraph.core.scheduler.policy import guests, limits, newcomers, resources, stretches, suiting
+from tidegraph.core.scheduler.policy import (
+    cores,
+    guests,
+    limits,
+    newcomers,
+    resources,
+    stretches,
+    suiting,
+)
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import (
     BALANCE_SECONDS,
@@ -45,7 +53,7 @@ def preempt(s: Cluster) -> None:
     for g in s.graphs.values():
         g.queues.deserted = set()  # what could not be superseded then may be now
     running = s.running()
-    slots = Counter(g.user for _, g, _ in running)
+    slots = cores.by_user(running)
     runs = [
         (w, g, run)
         for w, g, run in running

@@ -9,6 +9,7 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER, User, Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED, DONE
 from tidegraph.core.scheduler.policy import (
+    cores,
     cuts,
     generations,
     guards,
@@ -52,7 +53,7 @@ def _within_cap(s: Cluster, w: Worker, g: Graph, most: int) -> int:
     user = g.user
     if not 0 < user.slot_cap < s.slots:
         return most
-    slots = _usable(w, user)
+    slots = _usable(s, w, user)
     if slots >= w.slots:
         return most  # more would only queue for the slots that it has
     s.pool.held_back = True
@@ -66,9 +67,9 @@ def _within_cap(s: Cluster, w: Worker, g: Graph, most: int) -> int:
     return min(most, max(0, spare))
 
 
-def _usable(w: Worker, user: User) -> int:
+def _usable(s: Cluster, w: Worker, user: User) -> int:
     """The slots that a capped user may fill on this worker. None if they are over the cap."""
-    spare = user.slot_cap - user.slots
+    spare = user.slot_cap - user.slots - cores.rest_of(s, user)
     return user.slots_on(w) + spare if spare >= 0 else 0
 
 
@@ -82,7 +83,7 @@ def allotment(s: Cluster, w: Worker, user: User) -> int:
     """The slots to which a worker must keep this user's runs, or 0 if it need not."""
     if not 0 < user.slot_cap < s.slots:
         return 0
-    slots = _usable(w, user)
+    slots = _usable(s, w, user)
     return min(slots, w.slots) if slots < w.slots or guests.slots(s, w, user) else 0
 
 

@@ -18,13 +18,13 @@ def environments(s: Cluster, g: Graph) -> list[int]:
     """Those of the workers that accept work, and have what the whole graph needs."""
     if not g.pin:
         return s.pool.environments
-    if (need := tuple(g.pin.items())) not in s.pool.pinned:
+    if (need := tuple(g.pin.items())) not in s.pool.suited:
         suited = [w for w in s.pool.members if covers(w.resources, g.pin)]
         if sum([_tell_apart(s, w, g.pin) for w in suited]):
             affinity.make_rings(s)
             s.unblocked[g.id] = g
-        s.pool.pinned[need] = list(dict.fromkeys(w.environment for w in suited))
-    return s.pool.pinned[need]
+        s.pool.suited[need] = list(dict.fromkeys(w.environment for w in suited))
+    return s.pool.suited[need]
 
 
 def _tell_apart(s: Cluster, w: Worker, need: dict[str, float]) -> bool:

@@ -20,13 +20,16 @@ def queue(s: Cluster, g: Graph, tasks: list[int]) -> list[int]:
     for task in needy:
         heappush(g.queues.needy.setdefault(g.needs[task], []), task)
     if needy:
-        wake(s)
+        wake(s, g)
     return [task for task in tasks if task not in g.needs]
 
 
-def wake(s: Cluster) -> None:
+def wake(s: Cluster, g: Graph) -> None:
     """Idle workers are taken to be alike, so these must be served by name."""
-    s.touched.update((w.id, w) for w in s.pool.equipped)
+    having, needs = s.pool.having, map(g.submit.needs.__getitem__, g.queues.needy)
+    rarest = (min(need, key=lambda name: len(having.get(name, ())), default="") for need in needs)
+    for name in dict.fromkeys(rarest):
+        s.touched.update(having.get(name, {}))
 
 
 def spare(s: Cluster, w: Worker) -> dict[str, float]:

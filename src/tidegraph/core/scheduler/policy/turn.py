@@ -8,6 +8,7 @@ from tidegraph.core.scheduler.policy import (
     affinity,
     balance,
     blocks,
+    cores,
     crews,
     cuts,
     environments,
@@ -36,6 +37,8 @@ def observe(s: Cluster, g: Graph, results: Results) -> None:
     profile.learn(s, g, results)
     if not g.profile.quick:
         blocks.note_followers(s, g, results.tasks)
+    if g.needs:
+        cores.bill(g, results)
     cuts.observe(s, g, results)
     guards.observe(s, g, results)
 
@@ -98,6 +101,7 @@ def _tick(s: Cluster) -> None:
     fairness.find_starved(s)
     load_control.reconsider(s)
     reserving.tick(s)
+    cores.tick(s)
     interrupting.preempt(s)
     limits.enforce(s)
     generations.end_rounds(s)

@@ -9,6 +9,7 @@ from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Load, User, Worker
+from tidegraph.core.scheduler.policy import cores
 
 
 def size(s: Cluster) -> None:
@@ -57,10 +58,10 @@ def _plain_window(s: Cluster, w: Worker) -> int:
 def load_of(s: Cluster, w: Worker, asking: User | None = None) -> Load:
     """As others meet it: a capped user's queue is for their own slots, and is in nobody's way."""
     users = [x for x in w.capped if x is not asking and x.runs.get(w.id, 0) > x.allotted[w.id]]
-    if not users:
+    if not (users or w.id in s.pool.widened):
         return w.load
     load = replace(w.load)
-    load.add(sum([x.allotted[w.id] for x in users]), 0, 0)
+    load.add(sum([x.allotted[w.id] for x in users]) + cores.rest_on(s, w), 0, 0)
     for g in s.graphs.values():
         if g.user in users and (own := g.loads.get(w.id)):
             load.add(-own.runs, -own.ahead, -own.micros)
@@ -69,7 +70,7 @@ def load_of(s: Cluster, w: Worker, asking: User | None = None) -> Load:
 
 def has_room(s: Cluster, w: Worker) -> bool:
     """Is it worth a message? A window is refilled when half empty, not after every task."""
-    load = load_of(s, w) if w.capped else w.load
+    load = load_of(s, w) if w.capped or s.pool.widened else w.load
     return (
         load.runs - load.ahead < w.slots
         or load.runs < 2 * w.slots

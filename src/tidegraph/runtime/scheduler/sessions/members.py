@@ -17,6 +17,7 @@ from tidegraph.net.sockets import is_loopback, split_address
 from tidegraph.net.stream.reliable import Open
 from tidegraph.net.stream.sessions import Sessions
 from tidegraph.protocol.control import Peer
+from tidegraph.protocol.resources import SLOTS
 from tidegraph.protocol.scheduler_io import CancelRequested, ClientJoined, UserChanged, WorkerJoined
 from tidegraph.protocol.wire import ClientHello, Roster, Welcome, WorkerHello, WorkerVersions
 from tidegraph.runtime.checkpoints.folders import root_of
@@ -115,8 +116,9 @@ class Members:
         self._context.turns.worker_joined(worker.id, hello)
         peer = Peer(worker.id, hello.address, hello.host)
         environment = environment_of(hello.versions)
+        offers = hello.resources | ({SLOTS: float(hello.slots)} if hello.slots > 1 else {})
         joined = WorkerJoined(
-            peer, hello.slots, hello.memory_limit, hello.sent, environment, hello.resources
+            peer, hello.slots, hello.memory_limit, hello.sent, environment, offers
         )
         self._context.inbox.post(joined, _JOIN_COST)
         logger.info(
