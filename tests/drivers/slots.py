@@ -41,7 +41,7 @@ class VirtualPool(_Processless):
 class VirtualSlot(_Processless):
     """Stands in for a ``Slot`` and its executor. It obeys its lease."""
 
-    client = 0
+    serving = 0
 
     stalled = False
 
@@ -57,7 +57,7 @@ class VirtualSlot(_Processless):
     def resting(self):
         return self._running is None
 
-    def execute(self, execute, recipes, preamble, late=None, submitted=None):
+    def execute(self, execute, recipes, preamble, late=None, submitted=None, variant=None):
         if execute.generation != self.generation:
             return
         assert self._running is None, "a slot runs one batch at a time"

@@ -148,10 +148,10 @@ def test_a_task_that_is_too_big_for_every_worker_that_could_run_it_is_an_error(l
     assert g.collecting if large else (g.failure.ending, g.failure.task) == (Ending.TOO_BIG, task)
 
 
-def pin(play, job, need):
+def pin(play, job, need, **options):
     graph, count = graph_id(1, job), PINNED_TASKS
     compiled = compile_graph({n: (abs, -n - 1) for n in range(count)}, list(range(count)))
-    request = [replace(compiled.submit(graph), needs=[need]), *compiled.structure(graph)]
+    request = [replace(compiled.submit(graph), needs=[need], **options), *compiled.structure(graph)]
     play.step(io.FromClient(1, request), io.RecipesSpooled(graph, count))
     return play.core.graphs[graph]
 
@@ -221,12 +221,20 @@ def test_a_pinned_graph_is_assigned_ahead_and_not_taken_back_for_workers_that_la
     assert not play.core.counters["retractions"]
 
 
-def test_a_need_that_limits_how_many_run_at_once_pins_nothing():
+@pytest.mark.parametrize("in_order", [False, True])
+@pytest.mark.parametrize("amount", [2.0, 4.0])
+def test_the_first_workers_to_have_the_need_decide_whether_it_pins(amount, in_order):
+    """It does not if it limits how many tasks run at once."""
     play = Play(0)
-    play.join({"a": 2.0})
-    g = pin(play, 1, {"a": 1.0})
+    play.join({})
+    g = pin(play, 1, {"a": 1.0}, in_order=in_order)
     play.step()
-    assert not g.pin and len(play.ledgers[1].runs) == 2
+    play.join({"a": amount})
+    play.step()
+    assert bool(g.pin) == (amount == 4)
+    assert len(play.ledgers[2].runs) > 4 if g.pin else len(play.ledgers[2].runs) == 2
+    finish(play, g)
+    assert play.given[g.id] == {2}
 
 
 def test_different_amounts_do_not_multiply_the_environments():

@@ -9,13 +9,17 @@ few environments even if each worker has a resource that no other has.
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
-from tidegraph.core.scheduler.policy import affinity
+from tidegraph.core.scheduler.policy import affinity, resources
 from tidegraph.core.scheduler.safety import commands
+from tidegraph.core.scheduler.tuning import PINNED_TASKS
 from tidegraph.protocol.resources import covers
 
 
 def environments(s: Cluster, g: Graph) -> list[int]:
     """Those of the workers that accept work, and have what the whole graph needs."""
+    if g.pin and g.queues.versions is None and not _is_worth_pinning(s, g):
+        commands.spread_need(s, g)
+        g.queues.shared = resources.queue(s, g, sorted(g.queues.shared))
     if not g.pin:
         return s.pool.environments
     if (need := tuple(g.pin.items())) not in s.pool.suited:
@@ -25,6 +29,13 @@ def environments(s: Cluster, g: Graph) -> list[int]:
             s.unblocked[g.id] = g
         s.pool.suited[need] = list(dict.fromkeys(w.environment for w in suited))
     return s.pool.suited[need]
+
+
+def _is_worth_pinning(s: Cluster, g: Graph) -> bool:
+    """Asked until it has a worker. The need must only say where tasks run, not how many at once."""
+    offers = s.pool.having.get(next(iter(g.pin)), {}).values()
+    suited = (w for w in offers if covers(w.resources, g.pin))
+    return len(g.state) >= PINNED_TASKS and all(covers(w.resources, g.pin, w.slots) for w in suited)
 
 
 def _tell_apart(s: Cluster, w: Worker, need: dict[str, float]) -> bool:

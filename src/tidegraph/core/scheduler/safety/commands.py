@@ -14,6 +14,7 @@ from tidegraph.core.scheduler.safety import (
     copies,
     exchanges,
     finishing,
+    ingest,
     keeping,
     membership,
     repair,
@@ -150,6 +151,11 @@ def defer(s: Cluster, g: Graph, deferred: bool) -> None:
 def set_needed(w: Worker, needed: bool) -> None:
     """Whether a drain of this worker is to wait until policy lets it begin."""
     w.needed = needed
+
+
+def spread_need(s: Cluster, g: Graph) -> None:
+    ingest.spread_need(g)
+    s.repairing[g.id] = g
 
 
 def set_environment(s: Cluster, w: Worker, environment: int | None) -> None:

@@ -5,20 +5,16 @@ out cycles without a search. All work is done a slice at a time.
 """
 
 from array import array
-from collections.abc import Iterable
 from typing import Final
 
 import numpy as np
 
-from tidegraph.core.scheduler.model.columns import view
+from tidegraph.core.scheduler.model.columns import Ints, view
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.tasks import ROOT
 from tidegraph.core.scheduler.safety.moves import TO_DONE, TO_UNCHECKED
-from tidegraph.core.scheduler.tuning import PINNED_TASKS
 from tidegraph.protocol.jobs import Structure
 from tidegraph.protocol.names import CHUNK_ITEMS, CLIENT_FLAGS, INLINE, OUTPUT
-from tidegraph.protocol.resources import covers
 
 _ITEMS_PER_UNIT: Final = 32  # numpy gets through this many for the price of one task in a loop
 
@@ -158,30 +154,31 @@ def _scatter_readers(g: Graph, start: int, stop: int) -> None:
     np.add.at(cursors, inputs, np.int32(1))
 
 
-def _is_ample(need: dict[str, float], workers: Iterable[Worker]) -> bool:
-    """Whether it only says where tasks run, and not how many at once."""
-    suited = [w for w in workers if covers(w.resources, need)]
-    return bool(suited) and all(covers(w.resources, need, w.slots) for w in suited)
-
-
-def link_needs(g: Graph, workers: Iterable[Worker]) -> None:
-    """Pin the graph, or take tasks with needs out of the roots, which are dealt to any worker."""
-    needs = g.submit.needs
+def link_needs(g: Graph) -> None:
     require(len(g.submit.needy) % 8 == 0, "a partial need")
-    amounts = [amount for need in needs for amount in need.values()]
+    amounts = [amount for need in g.submit.needs for amount in need.values()]
     require(all(0 <= amount < float("inf") for amount in amounts), "an absurd need")
-    tasks, indexes = np.frombuffer(g.submit.needy, "<i4").reshape(-1, 2).T
-    if len(tasks):
-        require(tasks.min() >= 0 and tasks.max() < len(g.state), "a need of no task")
-        require(indexes.min() >= 0 and indexes.max() < len(needs), "an unknown need")
-    elif len(g.state) >= PINNED_TASKS and _is_ample(needs[0], workers):
-        g.pin = needs[0]
+    if not g.submit.needy:
+        g.pin = g.submit.needs[0]
         return
-    else:
-        tasks = np.delete(np.arange(len(g.state), dtype="i4"), [*g.lending.imports, *g.barriers])
-        indexes = np.zeros_like(tasks)
+    tasks, indexes = np.frombuffer(g.submit.needy, "<i4").reshape(-1, 2).T
+    require(tasks.min() >= 0 and tasks.max() < len(g.state), "a need of no task")
+    require(indexes.min() >= 0 and indexes.max() < len(g.submit.needs), "an unknown need")
     g.needs = dict(zip(tasks.tolist(), indexes.tolist(), strict=True))
     require(g.needs.keys().isdisjoint([*g.lending.imports, *g.barriers]), "a need of no run")
+    _queue_needy_roots(g, tasks)
+
+
+def spread_need(g: Graph) -> None:
+    """Give what all of a graph's tasks need to each of them, before any has been assigned."""
+    assert not any(load.runs for load in g.loads.values())
+    tasks = np.delete(np.arange(len(g.state), dtype="i4"), [*g.lending.imports, *g.barriers])
+    g.pin, g.needs = {}, dict.fromkeys(tasks.tolist(), 0)
+    _queue_needy_roots(g, tasks)
+
+
+def _queue_needy_roots(g: Graph, tasks: Ints) -> None:
+    """Take them out of the roots, which are dealt to any worker."""
     state, roots = view(g.state), view(g.roots)
     needy = roots[np.isin(roots, tasks)]
     g.state.move_all(needy, TO_UNCHECKED)

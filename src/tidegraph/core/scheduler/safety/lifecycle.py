@@ -234,7 +234,7 @@ def _start(s: Cluster, g: Graph) -> None:
         ingest.link_imports(g)
         s.repairing[g.id] = g
     if g.submit.needs or g.submit.needy:
-        ingest.link_needs(g, s.workers.values())
+        ingest.link_needs(g)
         s.repairing[g.id] = g
     if g.submit.separate:
         calls.check_shape(g)
