@@ -19,7 +19,9 @@ from typing import Final
 from tidegraph.graph.recipes.environment import Environment
 from tidegraph.graph.recipes.sources import Version, version_of
 
-SITES: Final = tuple(f"{x}/" for x in (*site.getsitepackages(), site.getusersitepackages()))
+_OWN_SITES: Final = *site.getsitepackages(), site.getusersitepackages()
+_INHERITED: Final = [x for x in sys.path if x.endswith("/site-packages") and x not in _OWN_SITES]
+SITES: Final = tuple(f"{folder}/" for folder in (*_OWN_SITES, *_INHERITED))
 _FIXED: Final = f"{sysconfig.get_path('stdlib')}/", f"{Path(__file__).parents[2]}/"
 _MOST_SKEW_SECONDS: Final = 3600.0  # a file from further ahead shows that our own clock is wrong
 
