@@ -1271,3 +1271,11 @@ These have yet to be judged by a tester.
 | T88's test was expected to fail | It must pass, by the error. A twin whose program does the counting is expected to fail | Only that part is closed |
 | The `large exchange` form of `test_set_index_chooses_the_serial_divisions_or_seeded_draws_raise` demanded the error | It demands the serial divisions, as do two new forms | The name is now worked out |
 | `test_a_reader_is_told_if_it_may_have_missed_something`: a log forgets after 10,000 writes, and says so | It forgets nothing, and says so when it is full or is another log | T89 |
+
+## Several cores for a task
+
+| Old | New | Why |
+|---|---|---|
+| The chaos checker counted every slot without a batch as idle | It leaves out the time for which a worker runs a task of several cores, and the 5 s before | Such a task takes slots. Runs without one are judged as before |
+| The scheduler's audit counted a run as one slot | It counts the run's cores, from the graph's own columns | The same |
+| A chaos worker's slots followed only from its number | It has at least two if no sound worker has. Those with a GPU also have the resource `site` | Some worker must be able to run the new workloads |
