@@ -57,7 +57,7 @@ class VirtualSlot(_Processless):
     def resting(self):
         return self._running is None
 
-    def execute(self, execute, recipes, preamble, late=None, submitted=None, variant=None):
+    def execute(self, execute, recipes, preamble, *_):
         if execute.generation != self.generation:
             return
         assert self._running is None, "a slot runs one batch at a time"

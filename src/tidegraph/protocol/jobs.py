@@ -181,7 +181,7 @@ class Ending(enum.IntEnum):
     RESULTS_DAMAGED = 17  # an earlier release saved them, so they cannot be made again
     OTHER_LIBRARIES = 18  # only workers with those are left, and ``task`` may not be repeated
     NAME_TAKEN = 30  # by another of its user's datasets
-    TOO_MANY_CORES = 19  # ``task`` asks for more than its user's cap, of ``amount`` slots
+    TOO_MANY_CORES = 31  # ``task`` asks for more than its user's cap, of ``amount`` slots
 
 
 MOST_FAILURES: Final = 10_000
