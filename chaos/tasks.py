@@ -69,6 +69,8 @@ def mix_once_mended(
         logging.getLogger(f"chaos.{salt}").warning(seen := digest(inputs).hex())
         raise OSError(seen)
     return mix(salt, size, pause, *inputs)
+
+
 def mix_with(library: str, salt: int, size: int, pause: float, *inputs: object) -> object:
     """As ``mix``, if the library's version is added to the salt."""
     return mix(salt + importlib.import_module(library).VERSION, size, pause, *inputs)

@@ -13,7 +13,6 @@ from collections.abc import Iterator, Mapping
 from typing import Any, Final, TypeVar
 
 from tidegraph.graph.recipes.environment import Logs
-from tidegraph.protocol.resources import format_resources
 from tidegraph.protocol.resources import SLOTS, cores_in, format_resources
 from tidegraph.protocol.wire import Printed
 from tidegraph.version import library_versions
