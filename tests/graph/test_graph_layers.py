@@ -423,6 +423,34 @@ def test_slices_are_merged_into_loads_just_where_dask_merges_them(
     assert bool(graph.task_retries) == ("retries" in annotations)
 
 
+READERS = [
+    lambda x: x.sum(1),
+    lambda x: x.max(),
+    lambda x: x,
+    lambda x: x[::2],
+    lambda x: x[:, 1:][1:].sum(0),
+    lambda x: x + x[:1],
+    lambda x: x - x.mean(0),
+    lambda x: (y := x + 1) * y.sum(),
+    lambda x: x.rechunk(1).cumsum(0),
+    lambda x: da.concatenate([x, x]) + 1,
+    lambda x: da.concatenate([x])[:, :] * x,
+    lambda x: x[[2, 0, 1]],
+]
+
+
+@pytest.mark.parametrize("first", range(len(READERS)))
+def test_a_slice_with_several_readers_is_merged_just_where_dask_merges_it(tabulated, first):
+    quick = 0
+    for n, second in enumerate(READERS):
+        x = loaded(inline_array=n % 2 == first % 2)[1:, 1:]
+        x = x[:-1] if (n + first) % 3 else x
+        dsk, keys = Arguments([READERS[first](x), second(x)], True).graph()
+        quick += by_layers(graph := compile_graph(dsk, keys))
+        assert first_difference(observe(dask.get(dsk, keys)), observe(Run(graph).answer)) is None
+    assert quick
+
+
 def test_a_merged_load_keeps_its_annotations():
     with dask.annotate(at_most_once=True, retries=3):
         x = loaded()

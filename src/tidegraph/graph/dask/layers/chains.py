@@ -45,15 +45,19 @@ class Chains:
 
         may_merge = is_getter[readers] & (is_getter & sole)[sources]
         np.add.at(uses, ends, 1)
+        shared = np.zeros(len(edges), bool)
+        shared[readers[may_merge]] = uses[readers[may_merge]] > 1
+        asks = (sole & free)[readers] & shared[sources]
+        may_merge &= ~np.isin(readers, self._never_merged(sources[asks], readers[asks]))
         self.merges_slices_as_dask = bool(linked[may_merge].all()) and self._are_always_merged(
             sources[may_merge], readers[may_merge], uses
         )
+        self.reslices = np.zeros(len(edges), bool)  # it slices the step before, itself a slice
+        self.reslices[readers[may_merge]] = True
         readers, sources = readers[linked], sources[linked]
 
         self._before = np.full(len(edges), -1, np.int32)  # the step before each, if it has one
         self._before[readers] = sources
-        self.reslices = np.zeros(len(edges), bool)  # it slices the step before, itself a slice
-        self.reslices[readers] = is_getter[readers] & is_getter[sources]
         picks = np.array(list(map(_is_pick, examples)))[scan.kinds]
         self._is_side = _sides(edges, picks & sole & free & (self._before < 0), needed & free)
         self._is_task = needed & ~self._is_side
@@ -127,6 +131,23 @@ class Chains:
         """Whether Dask would see one step read the other, and not an alias or a literal too."""
         return bool(self._as_task(step).dependencies == {self.scan.keys[earlier]})
 
+    def _never_merged(self, slices: Indexes, readers: Indexes) -> Indexes:
+        """Of these slices with several readers, given with each that is a step and reads no more.
+
+        Dask meets later layers first. So it comes down such a reader's chain, finds that the slice
+        ends it, and leaves the slice by itself.
+        """
+        scan = self.scan
+        is_sure = scan.grid_numbers(slices) != scan.grid_numbers(readers)
+        is_sure &= ~np.isin(readers, self._read_twice())
+        slices, firsts = np.unique(slices[is_sure], return_index=True)
+        direct = map(self.follows, slices.tolist(), readers[is_sure][firsts].tolist())
+        return slices.compress(list(direct))
+
+    def _read_twice(self) -> Indexes:
+        """By one task, under two names."""
+        return self.scan.edges.of_each(np.fromiter(self.scan.repeats, np.int64)).inputs
+
     def _are_always_merged(self, loads: Indexes, slices: Indexes, uses: Indexes) -> bool:
         """Whether Dask would fuse each of these pairs, in whichever order it met their tasks.
 
@@ -134,11 +155,10 @@ class Chains:
         befall a slice with several readers, and a load with several inputs. A slice that is merged
         has other strides, and so sums over it have other last bits.
         """
-        scan, edges = self.scan, self.scan.edges
+        edges = self.scan.edges
         if not len(slices):
             return True
-        read_twice = edges.of_each(np.fromiter(scan.repeats, np.int64)).inputs  # by two names
-        if (uses[slices] > 1).any() or np.isin(slices, read_twice).any():
+        if (uses[slices] > 1).any() or np.isin(slices, self._read_twice()).any():
             return False
         read = edges.of_each(loads)
         ending_chains = loads[np.unique(read.readers()[uses[read.inputs] == 1])]
