@@ -153,3 +153,14 @@ def test_a_dataset_shows_only_to_its_owner_and_readers(browser, fresh):
         shows(browser, "datasets", r"anomaly\s+ada\s+eve")
         shows(browser, "graphs-title", "Your graphs")
         assert "secret" not in fresh.get("/api/overview", fresh.token("eve")).text
+
+
+def test_a_failed_job_shows_until_it_is_freed(browser, fresh):
+    fresh.open(workers=1)
+    with fresh.client("ada") as ada:
+        job = ada.submit({"bad": (divmod, 1, 0)}, "bad")
+        browser.get(f"{fresh.url}#token={fresh.token('ada')}")
+        shows(browser, "graphs", rf"{job.id}(?s:.*)failed\ncan be retried for")
+        assert not fresh.json("/api/overview", "eve")["graphs"]
+        job.cancel()
+        shows(browser, "graphs", "No graph")

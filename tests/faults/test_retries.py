@@ -22,12 +22,13 @@ from tidegraph.protocol.wire import AskRecipe
 pytestmark = pytest.mark.slow
 
 
-def chunks(folder, count, length=1000):
+def chunks(folder, count, length=1000, seconds=0.0):
     """The last is bad until ``mended`` exists."""
 
     def load(number):
         if number == count - 1 and not (folder / "mended").exists():
             raise OSError("bad file")
+        time.sleep(seconds)
         with open(folder / "loads", "a") as runs:
             runs.write(".")
         return np.full(length, number + 1.0)
@@ -61,6 +62,16 @@ def test_a_job_and_a_future_go_on_after_a_death_and_a_restart(rig):
     client.retry([job, future])
     rig.restart()
     assert (job.result(PATIENCE), future.result(PATIENCE)) == (19.5, 40_000)
+
+
+def test_what_is_kept_is_insured_against_a_death(rig):
+    rig.start(2)
+    job = failed(rig.client.submit(chunks(rig.folder, 40, seconds=0.05).sum(), keep_going=True))
+    eventually(lambda: not rig.client.status().cluster.failed[0].exposed_seconds, PATIENCE)
+    rig.workers[0].kill()
+    (rig.folder / "mended").touch()
+    assert job.retry().result(PATIENCE) == 820_000
+    assert len((rig.folder / "loads").read_text()) == 40
 
 
 @pytest.mark.parametrize("is_written", [False, True])

@@ -40,8 +40,8 @@ _BAR_DELAY: Final = 0.5  # quicker graphs get no bar
 _COPY_SECONDS: Final = 10.0
 _NOT_KEPT: Final = (
     "its work is not kept. That is so if no task's own error ended it, if an at_most_once task had "
-    "begun and not finished, if its target has been written since, or once it has expired or been "
-    "cancelled. Submit it again"
+    "begun and not finished, if its target has been written since, if a call that waits had yet to "
+    "send it all, or once it has expired, made way or been cancelled. Submit it again"
 )
 
 

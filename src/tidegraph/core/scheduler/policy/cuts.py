@@ -79,7 +79,9 @@ def look(s: Cluster, g: Graph) -> None:
         _thin_out(s, g)
         if g.cuts.mended != g.tally.losses and not g.repairs.pending:
             _mend(s, g)
-    if not (g.halted or g.repairs.pending or g.lending.retired or g.user.share.over_cap_ticks):
+    # A failed graph may wait all night for its retry, while workers come and go.
+    is_held_up = g.repairs.fenced if g.setback.report else g.halted
+    if not (is_held_up or g.repairs.pending or g.lending.retired or g.user.share.over_cap_ticks):
         _consider(s, g)
         if g.barriers:
             split_backups.top_up(s, g, _loss_interval(s))
