@@ -4,6 +4,7 @@ It is a new Python rather than a fork of the worker, so it has never held creden
 data. It runs no user code, and has one thread.
 """
 
+import contextlib
 import ctypes
 import gc
 import os
@@ -11,6 +12,8 @@ import signal
 import socket
 import sys
 import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Final, NoReturn
 
@@ -27,6 +30,13 @@ from tidegraph.runtime.executor.messages import Descriptors, Start
 SET_PARENT_DEATH_SIGNAL: Final = 1
 _COLLAPSE: Final = 25  # for ``madvise``, from Linux 6.1
 _MOST_REQUEST_BYTES: Final = 1 << 17
+_SHARE_MEMORY_AND_WAIT: Final = 0x4100  # CLONE_VM | CLONE_VFORK
+_NEAR_TOP_OF_STACK: Final = 25  # AT_RANDOM
+_OWN_STACK_BYTES: Final = 256 << 10  # several times what ``serve`` uses, below the environment
+
+_Entry: Final = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p)
+_libc: Final = ctypes.PyDLL(None)  # which keeps the interpreter's lock
+_libc.getauxval.restype = ctypes.c_size_t
 
 
 def preload(names: frozenset[str], policy: confinement.Policy | None = None) -> None:
@@ -48,12 +58,11 @@ def preload(names: frozenset[str], policy: confinement.Policy | None = None) -> 
 
 def _gather_into_huge_pages() -> None:
     """Each fork and exit then has half as much of the page tables to go through."""
-    advise = ctypes.CDLL(None).madvise
     for line in Path("/proc/self/maps").read_bytes().splitlines():
         span, rights, _, _, inode, *_ = line.split()
         if rights == b"rw-p" and inode == b"0":
             start, end = (int(address, 16) for address in span.split(b"-"))
-            advise(ctypes.c_void_p(start), ctypes.c_size_t(end - start), _COLLAPSE)
+            _libc.madvise(ctypes.c_void_p(start), ctypes.c_size_t(end - start), _COLLAPSE)
 
 
 def main() -> NoReturn:
@@ -61,7 +70,7 @@ def main() -> NoReturn:
 
 
 def serve(requests: socket.socket) -> NoReturn:
-    ctypes.CDLL(None).prctl(SET_PARENT_DEATH_SIGNAL, signal.SIGKILL)
+    _libc.prctl(SET_PARENT_DEATH_SIGNAL, signal.SIGKILL)
     executor.outlive_workers_signals()
     Hooks.withdraw_all()  # which importing ``tidegraph`` set for a client
     loaded: frozenset[str] = frozenset()
@@ -77,17 +86,38 @@ def serve(requests: socket.socket) -> NoReturn:
         start = msgspec.structs.replace(start, policy=shelter.prepare(start.policy))
         if wanted != loaded and not shelter.is_hung:
             preload(loaded := wanted, start.policy)
-        # Forking twice makes the executor an orphan, which the worker then adopts as its child.
-        if not os.fork():
-            try:
-                requests.close()
-                signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-                intermediate = os.getpid()
-                if not os.fork():
-                    while os.getppid() == intermediate:  # a task's parent is always the worker
-                        time.sleep(0.0001)
-                    executor.run(start, Descriptors(*fds), shelter)
-            finally:
-                os._exit(0)
+        _fork_orphan(requests, partial(executor.run, start, Descriptors(*fds), shelter))
         for fd in fds:
             os.close(fd)
+
+
+def _fork_orphan(requests: socket.socket, run: Callable[[], NoReturn]) -> None:
+    """An intermediate process forks it and ends, so that the worker adopts it as its child.
+
+    Copying our page tables and freeing them is a fifth of what an executor's start costs. So the
+    intermediate borrows our memory while we wait, as after ``vfork``, and works further down our
+    stack. Its fork is an ordinary one, which every library hears of.
+    """
+    is_sound = True
+
+    def intermediate(_: object) -> int:
+        nonlocal is_sound
+        is_sound, parent = False, os.getpid()
+        with contextlib.suppress(OSError):
+            if not os.fork():
+                try:
+                    requests.close()
+                    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+                    while os.getppid() == parent:  # a task's parent is always the worker
+                        time.sleep(0.0001)
+                    run()
+                finally:
+                    os._exit(0)
+        is_sound = True
+        return 0
+
+    stack = (_libc.getauxval(_NEAR_TOP_OF_STACK) - _OWN_STACK_BYTES) & -64
+    flags = _SHARE_MEMORY_AND_WAIT | signal.SIGCHLD
+    failed = _libc.clone(_Entry(intermediate), ctypes.c_void_p(stack), flags, None) == -1
+    if failed or not is_sound:  # it was killed, perhaps in the middle of changing our memory
+        os._exit(1)
