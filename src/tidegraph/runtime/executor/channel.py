@@ -29,6 +29,7 @@ _RING: Final = LENGTH.pack(0)
 _ROOM_FOR_DESCRIPTORS: Final = socket.CMSG_SPACE(4 * MOST_ATTACHED)
 _CLOSE_ON_EXEC: Final = int(socket.MSG_CMSG_CLOEXEC)
 _SOME_WERE_LOST: Final = int(socket.MSG_CTRUNC)
+_decode: Final = msgspec.msgpack.Decoder(ToExecutor).decode
 
 Received = tuple[ToExecutor, dict[int, int]]
 """A message, and the descriptors that came with it, by the worker's number for each segment."""
@@ -63,7 +64,6 @@ class Channel:
         self._incoming = _Incoming(self._socket)
         self._file = io.BufferedReader(self._incoming, 1 << 16)
         self._encoder = msgspec.msgpack.Encoder()
-        self._decode = msgspec.msgpack.Decoder(ToExecutor).decode
         self._sending = threading.RLock()  # a finaliser may print in the middle of a send
         self._receiving = threading.Lock()
         self._early: deque[Received] = deque()
@@ -107,7 +107,7 @@ class Channel:
     def _read(self) -> Received:
         try:
             (length,) = LENGTH.unpack(self._file.read(LENGTH.size))
-            message: ToExecutor = self._decode(self._file.read(length))
+            message: ToExecutor = _decode(self._file.read(length))
         except Exception:
             _end_group()
         if type(message) is not Attached:

@@ -18,6 +18,7 @@ from typing import Final
 
 from tidegraph.graph.recipes.environment import Environment
 from tidegraph.graph.recipes.sources import Version, version_of
+from tidegraph.runtime.executor import libraries
 
 _OWN_SITES: Final = *site.getsitepackages(), site.getusersitepackages()
 _INHERITED: Final = [x for x in sys.path if x.endswith("/site-packages") and x not in _OWN_SITES]
@@ -74,9 +75,9 @@ class Edits:
         return ""
 
     def _new_files(self) -> Iterator[str]:
-        modules = sys.modules.copy()
-        new, self._names, self.count = modules.keys() - self._names, set(modules), len(modules)
-        for module in map(modules.__getitem__, new):
+        self.count, names = len(sys.modules), set(libraries.uninherited())
+        new, self._names = names - self._names, names
+        for module in map(sys.modules.get, new):
             if type(module) is ModuleType and type(file := vars(module).get("__file__")) is str:
                 yield file
 

@@ -50,6 +50,7 @@ def preload(names: frozenset[str], policy: confinement.Policy | None = None) -> 
     if names and len(os.listdir("/proc/self/task")) > 1:  # one might hold a lock as we fork
         os._exit(1)
     edits.look()
+    libraries.bequeath()
     gc.freeze()  # or each executor's first collection would copy every page that they share
     if names:
         _gather_into_huge_pages()

@@ -1,8 +1,11 @@
 """The libraries that the fork server may import, so that its executors need not."""
 
 import contextlib
+import functools
 import gc
 import importlib
+import itertools
+import operator
 import os
 import random
 import sys
@@ -47,7 +50,13 @@ preloaded: Final[set[str]] = set()
 
 _ARROW_ALLOCATOR: Final = "JE_ARROW_MALLOC_CONF"  # pandas imports Arrow, which would start a thread
 
+_OURS: Final = {  # what tasks on these libraries' data import of this package
+    "dask.array": ("graph.rewrites.rechunk", "graph.dask.layers.overlaps", "values.pieces"),
+    "zarr": ("graph.writes.zarr_fences", "graph.writes.zarr_arrays"),
+}
+
 _generators: Final[list[Any]] = []
+_servers_own: Final[set[str]] = set()  # the fork server's modules, besides those preloaded
 
 
 def imported() -> list[str]:
@@ -68,6 +77,8 @@ def preload(names: Collection[str]) -> None:
         if name in names:  # if it fails, a task that needs it will get the error
             with contextlib.suppress(Exception), _without_numbas_files():
                 importlib.import_module(name)
+                for ours in _OURS.get(name, ()):
+                    importlib.import_module(f"tidegraph.{ours}")
     if "numbagg" in sys.modules:
         with contextlib.suppress(Exception):  # what numba does before its first kernel
             sys.modules["numba.core.registry"].cpu_target.target_context.refresh()
@@ -78,6 +89,25 @@ def preload(names: Collection[str]) -> None:
     if numpy_random := sys.modules.get("numpy.random"):
         kinds += (numpy_random.BitGenerator,)
     _generators.extend(found for found in gc.get_objects() if issubclass(type(found), kinds))
+
+
+def bequeath() -> None:
+    """In the fork server: mark the end of the modules that executors inherit."""
+    _servers_own.update(sys.modules.keys() - preloaded)
+    sys.modules[__name__] = sys.modules.pop(__name__)
+
+
+def uninherited() -> list[str]:
+    """The names in ``sys.modules`` that came after that, newest first.
+
+    To look at another would change its count of references, and so copy the page that it is on.
+    """
+    is_later = functools.partial(operator.ne, __name__ if _servers_own else None)
+    return list(itertools.takewhile(is_later, reversed(sys.modules)))
+
+
+def not_preloaded() -> set[str]:
+    return _servers_own.union(uninherited())
 
 
 @contextlib.contextmanager

@@ -86,14 +86,14 @@ class Modules:
         if rivals := self.rivals() | (sys.modules.keys() & self._aside.keys()):
             names = [name for name in list(sys.modules) if name.partition(".")[0] in rivals]
             self._displaced = {name: sys.modules.pop(name) for name in names}
-        self._before = set(sys.modules)
+        self._before = set(libraries.uninherited())
         sys.modules.update(self._aside)
         sys.meta_path.insert(0, self)
 
     def leave(self) -> None:
         if not (self._paths or self._homes):
             return
-        new = sys.modules.keys() - self._before
+        new = set(libraries.uninherited()) - self._before
         private = [name for name in new if self._is_private(name.partition(".")[0])]
         self._aside = {name: sys.modules.pop(name) for name in private}
         sys.modules.update(self._displaced)
@@ -246,7 +246,7 @@ class ModuleSwitcher:
 
     def __init__(self) -> None:
         self._installed = {os.path.abspath(path) for path in sys.path}
-        self._essential = {*sys.modules, *sys.builtin_module_names} - libraries.preloaded
+        self._essential = libraries.not_preloaded().union(sys.builtin_module_names)
         self._home = os.open(".", os.O_PATH)
         self._recent: dict[Environment, Modules] = {}
         self._active: Modules | None = None
@@ -332,9 +332,11 @@ def _drop_if_older(bytecode: str, source: str) -> None:
 
 
 def _forget_listings(path: str) -> None:
-    """Make Python look afresh into a folder or a zip file."""
+    """Make Python look afresh into a folder or a zip file, but not into libraries below it."""
+    below = f"{path}/"
+    spared = tuple(root for root in _LIBRARY_ROOTS if root.startswith(below))
     for cached in list(sys.path_importer_cache):
-        if cached == path or str(cached).startswith(path + "/"):
+        if cached == path or (str(cached).startswith(below) and not str(cached).startswith(spared)):
             del sys.path_importer_cache[cached]
     zips = getattr(zipimport, "_zip_directory_cache", {})
     for archive in [archive for archive in zips if f"{path}/".startswith(archive + "/")]:

@@ -32,7 +32,8 @@ class Warmth:
         before, self._count = self._count, len(sys.modules)
         if self._count <= before and not self._compiled:
             return None
-        modules = list(filter(_is_installed, list(sys.modules)[before:]))
+        newest = libraries.uninherited()[: max(self._count - before, 0)]
+        modules = list(filter(_is_installed, reversed(newest)))
         return Imported(libraries.imported(), modules, list(self._described()))
 
     def warm_up(self, order: WarmUp) -> bool:
