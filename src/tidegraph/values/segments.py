@@ -35,8 +35,9 @@ import os
 import resource
 import struct
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable
+from itertools import chain, islice, zip_longest
 from typing import Final
 
 LARGE: Final = 64 << 10
@@ -57,7 +58,9 @@ _MAP_FIXED: Final = 0x10
 _RESERVATION: Final = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
 _HUGE_PAGE: Final = 2 << 20
 _MOST_WASTE: Final = 1 / 16  # of a value's size, which the worker does not count
-_RECYCLED_BELOW: Final = 5 * _HUGE_PAGE  # where there are huge pages
+_MOST_WARM: Final = 256
+_KEPT_PERIODS: Final = int(os.getenv('BY_AGE', 1))
+_RECYCLED_BELOW: Final = int(os.getenv('BY_BIG', 5)) * _HUGE_PAGE  # where there are huge pages
 _HUGE_STRIDE: Final = 16 << 20  # each request waits for every processor, so ask for several
 _HUGE_SLOW_SECONDS: Final = 0.05  # for a stride: more than twice what small pages take
 _HUGE_RETRY_SECONDS: Final = 5.0
@@ -425,14 +428,23 @@ class SegmentPool:
     def is_own(self, client: int, fd: int) -> bool:
         return self._used_for.get(fd) == client
 
-    def lend(self, client: int, count: int) -> list[Spare]:
-        """Up to ``count`` spares for an executor. Each comes back by ``hold`` or ``take_back``."""
+    def lend(self, client: int, count: int, results: int = _MOST_WARM) -> list[Spare]:
+        """Up to ``count`` spares for an executor. Each comes back by ``hold`` or ``take_back``.
+
+        It gets some of each size, but no more than it has ``results``: other slots want them too.
+        """
         if self.released:
             self.collect()
-        spares = self._warm_for(client)[1 - count :] if self._warm else []
+        sizes = defaultdict[int, list[Spare]](list)
+        for spare in reversed(self._warm_for(client)):
+            sizes[spare[1] // _ALIKE].append(spare)
+        rounds = islice(zip_longest(*sizes.values()), results)
+        spares: list[Spare] = [*filter(None, chain.from_iterable(rounds))][: count - 1]
         if spares:
-            self._warm = [spare for spare in self._warm if spare not in spares]
+            lent = set(spares)
+            self._warm = [spare for spare in self._warm if spare not in lent]
             self.idle_bytes -= sum(size for _, size in spares)
+        count = min(count, len(spares) + results)
         while len(spares) < count and (blank := self._take_blank(client)):
             spares.append(blank)
         return spares
@@ -441,7 +453,7 @@ class SegmentPool:
         for spare in spares:
             if not spare[1]:
                 self._blank.append(spare)
-            elif self._released_in[spare[0]] < self._period - 1:
+            elif self._released_in[spare[0]] < self._period - _KEPT_PERIODS:
                 self.discard([spare])
             else:
                 self._warm.append(spare)
@@ -468,7 +480,7 @@ class SegmentPool:
             else:
                 unwanted.append(spare)
         oldest = 0
-        while self.idle_bytes > self.idle_limit or len(self._warm) - oldest > 64:
+        while self.idle_bytes > self.idle_limit or len(self._warm) - oldest > _MOST_WARM:
             self.idle_bytes -= self._warm[oldest][1]
             oldest += 1
         self.discard(unwanted + self._warm[:oldest])

@@ -166,7 +166,8 @@ class Slot:
         wanted.update(*execute.gathers.values())
         wanted.difference_update(assignments, execute.gathers, (0,))
         memory = self._store.memory
-        spares = self._store.pool.lend(client, 2 * _SPARES if execute.bulky else _SPARES)
+        most = 2 * _SPARES if execute.bulky else _SPARES
+        spares = self._store.pool.lend(client, most, len(assignments))
         batch = Batch(
             graph,
             execute.tasks,
