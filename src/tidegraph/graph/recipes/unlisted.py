@@ -38,11 +38,13 @@ def install() -> None:
 
     @functools.wraps(rmdir)
     def remove(path: Any, *, dir_fd: int | None = None) -> None:
+        with contextlib.suppress(OSError):
+            return rmdir(path, dir_fd=dir_fd)
         if dir_fd is None and _fence_in(path) and not os.path.islink(path) and not names(path):
             for name in listdir(folder := os.fsdecode(path)):
                 if name.startswith(".tidegraph-"):  # and nothing that has come meanwhile
                     shutil.rmtree(os.path.join(folder, name), ignore_errors=True)
-        rmdir(path, dir_fd=dir_fd)
+        return rmdir(path, dir_fd=dir_fd)
 
     os.supports_fd.update((names, entries))
     os.supports_dir_fd.add(remove)

@@ -63,6 +63,15 @@ class Replacement:
             # file is already what this run would make it.
             self._folder = tempfile.mkdtemp()
         self.file = staging.temporary(self._folder)
+        self._is_synced = self._is_in_place = False
+
+    def write(self, data: bytes | memoryview) -> None:
+        """Fill ``file``, without having to open it again."""
+        with open(self.file, "wb") as file:
+            file.write(data)
+            file.flush()
+            staging.sync_opened(file.fileno())
+        self._is_synced = True
 
     def commit(self) -> None:
         if self._is_late:
@@ -70,7 +79,8 @@ class Replacement:
             self._require(exists and filecmp.cmp(self.file, self._target, shallow=False))
             return
         try:
-            staging.sync(self.file)
+            if not self._is_synced:
+                staging.sync(self.file)
             await_lease()  # a run that replaces this one from now on will find its folder
             os.replace(self.file, self._target)
         except FileNotFoundError:
@@ -78,6 +88,7 @@ class Replacement:
             os.makedirs(os.path.dirname(self._target), exist_ok=True)
             await_lease()
             os.replace(self.file, self._target)
+        self._is_in_place = True
         durability.sync_name(self._target, self._fence)
 
     def remove(self) -> None:
@@ -91,8 +102,9 @@ class Replacement:
 
     def close(self) -> None:
         """A later run may have the folder by now, so remove only what is this run's."""
-        with contextlib.suppress(FileNotFoundError):
-            os.unlink(self.file)
+        if not self._is_in_place:
+            with contextlib.suppress(FileNotFoundError):
+                os.unlink(self.file)
         with contextlib.suppress(OSError):
             os.rmdir(self._folder)
 
@@ -137,8 +149,7 @@ def change_once(replacement: Replacement, target: str, *, removes: bool = False)
             raise OSError(f"{target} must be written again, but another task has since changed it")
     change()
     with contextlib.closing(Replacement(note, fence)) as noting:
-        with open(noting.file, "w") as file:
-            json.dump([digest, cleanup.signature(target)], file)
+        noting.write(json.dumps([digest, cleanup.signature(target)]).encode())
         noting.commit()
 
 

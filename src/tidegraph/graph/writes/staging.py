@@ -38,6 +38,8 @@ def create(folder: str) -> None:
     if not parent & stat.S_ISVTX:
         mode |= stat.S_IRWXG if parent & stat.S_IWGRP else 0
         mode |= stat.S_IRWXO if parent & stat.S_IWOTH else 0
+    if not mode & (stat.S_IRWXG | stat.S_IRWXO):
+        return  # it has that mode already
     with contextlib.suppress(OSError):  # some file systems have no modes
         os.chmod(folder, mode)
         if mode & stat.S_IRWXG and (
@@ -78,12 +80,17 @@ def sync(*paths: str) -> None:
             os.sync()
             continue
         try:
-            os.fsync(descriptor)
-        except OSError as error:
-            if error.errno not in (errno.EINVAL, errno.ENOTSUP):  # not every kind of folder can
-                raise
+            sync_opened(descriptor)
         finally:
             os.close(descriptor)
+
+
+def sync_opened(descriptor: int) -> None:
+    try:
+        os.fsync(descriptor)
+    except OSError as error:
+        if error.errno not in (errno.EINVAL, errno.ENOTSUP):  # not every kind of folder can
+            raise
 
 
 def require_room(folder: str, size: int = 0) -> None:

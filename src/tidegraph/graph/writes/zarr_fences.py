@@ -108,8 +108,7 @@ def _change(path: str, value: Any = None) -> None:
             os.makedirs(os.path.dirname(path), exist_ok=True)
     with contextlib.closing(fences.Replacement(path)) as replacement:
         if value is not None:
-            with open(replacement.file, "wb") as file:
-                file.write(value.as_buffer_like())
+            replacement.write(value.as_buffer_like())
         if current().keeps_notes:
             fences.change_once(replacement, path, removes=value is None)
         elif value is None:

@@ -122,7 +122,7 @@ class _Open:
         caller = str(frame and frame.f_globals.get("__name__"))
         is_mapped = caller.endswith(".memmap")  # NumPy closes it at once, and writes it later
         if use is not Use.READ and isinstance(file, str | bytes | os.PathLike):
-            is_new = not os.path.exists(file)
+            is_new = (use is Use.UPDATE or is_mapped) and not os.path.exists(file)
             if caller in ("logging", "tempfile") or (is_new and use is Use.UPDATE):
                 use = Use.SCRATCH
             elif is_new and is_mapped:
