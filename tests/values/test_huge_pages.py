@@ -68,3 +68,14 @@ def test_a_value_arrives_in_pieces(pool, size, piece):
         room[start : start + piece] = data[start : start + piece]
     pool.seal(7, segment)
     check(segment.fd, data)
+
+
+def test_a_batch_is_lent_spares_of_each_size_and_leaves_the_rest(pool):
+    held = [pool.allocate(7, size)[0] for size in (HUGE, HUGE, HUGE, 2 * HUGE, 2 * HUGE)]
+    for segment in held:
+        pool.seal(7, segment)
+    del held, segment
+    first, second = pool.lend(1, 16, results=1), pool.lend(1, 16, results=2)
+    assert sorted(size for _, size in first) == [0, HUGE, 2 * HUGE]
+    assert sorted(size for _, size in second) == [0, 0, HUGE, HUGE, 2 * HUGE]
+    pool.discard(first + second)

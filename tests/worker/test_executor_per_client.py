@@ -238,6 +238,31 @@ def test_only_a_worker_with_room_preloads(memory):
             eventually(newcomer_inherits)
 
 
+@pytest.mark.parametrize(("slots", "is_shared"), [(2, False), (5, True)])
+def test_many_slots_in_little_memory_share_one_clients_imports(slots, is_shared):
+    def inherits():
+        found = "pandas" in sys.modules, "xarray" in sys.modules
+        import pandas  # noqa: F401
+
+        return found
+
+    for way in (call, lambda client, function: client.submit(function).result()):
+        with LocalCluster(1, slots=slots, memory_limit="2GB") as cluster, Client(cluster) as client:
+            assert way(client, inherits) == (is_shared, False)
+
+
+def test_an_executor_has_a_whole_stack(cluster):
+    """It begins part of the way down the fork server's."""
+
+    def deep(levels):
+        sys.setrecursionlimit(100_000)
+        return levels and 1 + sum(map(deep, [levels - 1]))
+
+    with Client(cluster) as client:
+        assert call(client, deep, 1000) == 1000
+        assert call(client, os.getppid) == cluster.worker_pids[0]
+
+
 def test_a_worker_that_joins_later_starts_with_what_the_others_preload():
     with LocalCluster(1, memory_limit="2GB") as cluster:
         for _ in range(2):

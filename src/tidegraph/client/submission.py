@@ -115,6 +115,8 @@ def launch(
             raise SchedulerUnavailable("nothing was submitted: the turn to write was lost")
         described = replace(described, fences=claims.for_executors())
 
+    described = replace(described, libraries=" ".join(sorted(first.libraries | options.libraries)))
+
     def parcels(graph: int) -> Iterator[upload.Parcel]:
         yield upload.preamble_parcel(graph, described, first)
         yield from upload.structure_parcels(graph, compiled)

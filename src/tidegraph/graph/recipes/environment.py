@@ -56,6 +56,7 @@ class Environment(msgspec.Struct, array_like=True, frozen=True):
     cleared: tuple[tuple[str, str, int], ...] = ()  # cached functions: see ``module_caches``
     heirs: tuple[tuple[str, str, tuple[str, ...]], ...] = ()  # see ``values.heirs``
     unfinished: tuple[Unfinished, ...] = ()
+    libraries: str = ""  # that its code names, with spaces between: see ``worker.forking``
     packages: str = ""  # that the client has imported, with spaces between: see ``worker.warming``
     globals: bytes = b""  # from ``values.scripts.roll_call``
     logs: Logs = Logs()

@@ -5,10 +5,13 @@ may be stopped and begun again at will. The pickler shows us every function and 
 a function of the user's is found however deep it lies in a library's objects.
 """
 
+import dis
+import functools
 import re
 import types
 from typing import Final
 
+_IMPORT: Final = dis.opmap["IMPORT_NAME"]
 _ARITHMETIC: Final = re.compile(
     r"(numpy|_?operator|math|_?functools|(cy)?toolz|tlz|flox|numbagg|bottleneck"
     r"|copyreg|cloudpickle|pkgutil"  # these only rebuild what has been judged already
@@ -50,9 +53,13 @@ def is_known(code: object) -> bool:
 
 
 def libraries_named(code: object) -> set[str]:
-    """The top-level modules that a function, a class or a module plainly needs."""
-    named = [code]
+    """The top-level modules that a function, a class or a module plainly needs.
+
+    Those that a function imports only if it gets so far are each given as ``import NAME``.
+    """
+    named, imports = [code], frozenset[str]()
     if isinstance(code, types.FunctionType):
+        imports = imports if is_known(code) else _imports_in(code.__code__)
         named += map(code.__globals__.get, code.__code__.co_names)
     modules = (
         x.__name__ if isinstance(x, types.ModuleType) else x.__module__
@@ -61,7 +68,13 @@ def libraries_named(code: object) -> set[str]:
             type(x), types.ModuleType | types.FunctionType | types.BuiltinFunctionType | type
         )
     )
-    return {str(name).partition(".")[0] for name in modules}
+    return {str(name).partition(".")[0] for name in modules} | imports
+
+
+@functools.lru_cache(256)
+def _imports_in(code: types.CodeType) -> frozenset[str]:
+    steps = dis.get_instructions(code) if _IMPORT in code.co_code[::2] else ()
+    return frozenset(f"import {x.argval.partition('.')[0]}" for x in steps if x.opcode == _IMPORT)
 
 
 class Survey:

@@ -22,6 +22,7 @@ PRELOADABLE: Final = (
     "dask.dataframe",
     "xarray",
     "zarr",
+    "s3fs",
     "scipy.sparse",
     "scipy.stats",
     "numba",
@@ -65,7 +66,7 @@ def imported() -> list[str]:
 
 def expected(modules: set[str]) -> frozenset[str]:
     """What tasks will probably import, if their client has these modules."""
-    later = XARRAY_IMPORTS if "xarray" in modules else ()
+    later = (*XARRAY_IMPORTS, "dask.array", "pint") if "xarray" in modules else ()
     return frozenset(PRELOADABLE).intersection([*modules, *later])
 
 

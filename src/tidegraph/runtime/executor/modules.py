@@ -261,6 +261,7 @@ class ModuleSwitcher:
             settings=b"",
             fences=None,
             classes=(),
+            libraries="",
             heirs=(),
             packages="",
             globals=b"",

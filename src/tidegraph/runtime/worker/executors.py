@@ -17,6 +17,8 @@ from typing import Any, Final, Protocol
 
 import msgspec
 
+from tidegraph.errors import PythonMismatch
+from tidegraph.graph.recipes.environment import unpack_preamble
 from tidegraph.protocol.begun import LONGEST_PATH, Event, FileNews, FileNewsHeard, Run, SetAside
 from tidegraph.protocol.names import Record, client_of
 from tidegraph.protocol.wire import CacheWrites, Draw, Preamble, Printed
@@ -69,6 +71,8 @@ MOST_IDLE: Final = 64
 PRELOAD_FROM: Final = 1_000_000_000
 """With a lower memory limit, a worker cannot spare the room for preloaded libraries."""
 
+_FEW_SLOTS: Final = 4
+_IMPORTED_BYTES: Final = 500_000_000  # twice an executor that has imported xarray and numba
 _MOST_OUTPUT: Final = 2000
 _LONGEST_PRINT: Final = 1 << 16  # an executor keeps well within this, and within the next
 _PRINTS: Final = 20_000, 2000  # at once, and then each second
@@ -363,6 +367,9 @@ class ExecutorPool:
         self.blobs = blobs
         self.printed = printed
         self._has_room = memory_limit >= PRELOAD_FROM
+        # Each executor's own imports would take too long or too much room, as when tasks await I/O.
+        affordable = min(len(os.sched_getaffinity(0)), memory_limit // _IMPORTED_BYTES)
+        self._is_dense = slots > max(affordable, _FEW_SLOTS)
         self._scripts: dict[int, Script] = {}  # by client
         self.server = ForkServer(self._has_room and policy.can_work_apart, popular)
         self.kernels = Kernels(spill_dir, lambda: self.start.policy)
@@ -398,6 +405,9 @@ class ExecutorPool:
 
     def meet(self, preamble: Preamble) -> None:
         """No executor is warmed in an analyst's environment: that would run their code unasked."""
+        if self._is_dense and not preamble.prefix:
+            with contextlib.suppress(PythonMismatch, ValueError, msgspec.DecodeError):
+                self.server.anticipate(set(unpack_preamble(preamble.data)[1].libraries.split()))
         client = client_of(preamble.graph)
         if self._has_room and not preamble.prefix and client not in self._scripts:
             self._scripts[client] = Script(preamble)

@@ -13,7 +13,7 @@ import msgspec
 
 from tidegraph.net.spawn import folder_to_start_in, python_command, working_folder
 from tidegraph.runtime.executor.heap import HUGE_PAGES
-from tidegraph.runtime.executor.libraries import PRELOADABLE, THREAD_LIMITS, XARRAY_IMPORTS
+from tidegraph.runtime.executor.libraries import PRELOADABLE, THREAD_LIMITS, XARRAY_IMPORTS, expected
 from tidegraph.runtime.executor.messages import Descriptors, Start
 from tidegraph.runtime.worker.memory import private_bytes
 
@@ -88,8 +88,8 @@ def _start_server() -> _Server:
 class ForkServer:
     """Keeps one running, with the libraries that tasks import, once there is more than one client.
 
-    A cluster with one client never pays for a copy of the libraries. A worker that joins a busy
-    cluster starts with what the others have found to be ``popular``.
+    One client does not pay for a copy of the libraries, unless the worker has so many slots that it
+    must ``anticipate``. One that joins a busy cluster starts with what is ``popular`` there.
 
     Importing takes seconds, and new executors wait for it. Otherwise each would import the same
     for itself, which takes as long, and leaves it too large to be kept for its client's next turn.
@@ -130,6 +130,11 @@ class ForkServer:
 
     def note_imports(self, names: list[str]) -> None:
         self._imported |= self._preloadable.intersection(names)
+
+    def anticipate(self, named: set[str]) -> None:
+        """Many executors are about to import these modules, even if they all serve one client."""
+        self.note_imports(list(expected(named | self._imported)))
+        self.libraries = self._imported
 
     def expect(self, client: int, crowded: bool) -> None:
         """This client needs a new executor. If ``crowded``, another has a graph under way."""
