@@ -11,6 +11,7 @@ import pytest
 from dask.array.core import getter
 
 from tidegraph import Client, LocalCluster
+from tidegraph.runtime.executor import read_ahead
 
 zarr = pytest.importorskip("zarr")
 DATA = np.arange(24.0 * 4).reshape(24, 4) + 1
@@ -71,6 +72,19 @@ def test_reads_overlap(client, opened, tmp_path):
     began = np.sort(np.loadtxt(tmp_path / "reads"))
     assert (began[3:] - began[:-3]).min() < 0.05  # more than one load's two chunks at once
     assert len(began) <= 2 * (len(DATA) + 8)
+
+
+def test_little_is_read_in_vain_when_loads_have_no_steady_step():
+    asked = []
+    array = read_ahead._Array(lambda cell: asked.append(cell) or True, b"store", is_slow=True)
+    rows = np.cumsum(np.random.default_rng(0).integers(1, 4, 800)).tolist()
+    hits = 0
+    for row in rows:
+        hits += bool(array.coming.pop((row,), None))
+        array.cells.append((row,))
+        array.look_ahead([range(rows[-1] + 1)])
+    assert hits
+    assert len(asked) - hits <= 8 + len(rows) / 16
 
 
 @pytest.mark.parametrize("step", [1, -1])

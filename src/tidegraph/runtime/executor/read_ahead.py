@@ -28,6 +28,7 @@ from tidegraph.graph.recipes.library_hooks import Hooks
 
 SLOW_SECONDS: Final = 0.01
 _MOST_LOADS: Final = 8  # ahead, for each array
+_WASTED_SHARE: Final = 1 / 16  # of the loads, at most, besides that many
 _MOST_BYTES: Final = 32 << 20  # likewise, as stored
 _MOST_ARRAYS: Final = 8
 _CHUNK_KEY: Final = re.compile(r"(.*?)((?:\d+[./])*\d+)")
@@ -47,6 +48,7 @@ class _Array:
     last: list[_Cell] = field(default_factory=list)
     step: _Cell = ()
     depth: int = 0  # doubles while the step stays the same
+    credit: float = _MOST_LOADS  # how many loads it may yet read in vain
     coming: dict[_Cell, Future[Any]] = field(default_factory=dict)
 
     def look_ahead(self, grid: list[range]) -> None:
@@ -55,7 +57,10 @@ class _Array:
         self.cells, self.size, self.last = [], 0, cells
         steps = {tuple(map(operator.sub, *pair)) for pair in zip(cells, last, strict=False)}
         step = steps.pop() if len(steps) == 1 and len(cells) == len(last) else ()
-        self.depth = min(2 * self.depth, _MOST_LOADS) if step == self.step and self.depth else 1
+        if step != self.step:  # as it often is when several slots share the neighbours
+            self.credit -= len(self.coming) / len(last or cells)
+        self.credit = min(self.credit + _WASTED_SHARE, _MOST_LOADS)
+        self.depth = min(2 * self.depth or 1, max(int(self.credit), 0)) * (step == self.step)
         self.step = step
         loads = (
             min(self.depth, _MOST_BYTES // (size + 1))
