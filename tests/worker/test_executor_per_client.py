@@ -14,6 +14,7 @@ from tests.support.waiting import eventually, is_running
 from tests.worker.rig import Bench
 from tidegraph import Client, LocalCluster
 from tidegraph.graph.recipes.environment import Environment
+from tidegraph.protocol.names import graph_id
 from tidegraph.runtime.worker import executors
 
 
@@ -137,6 +138,21 @@ async def test_a_clients_second_executor_goes_before_anothers_only_one(monkeypat
     async with Bench() as bench:
         idle = await idle_executors(bench.executors, [1, 2, 2, 3])
         assert [executor.child.dying for executor in idle] == [False, True, False, False]
+
+
+@pytest.mark.parametrize(("budget", "keeps_heap"), [(8_000_000_000, True), (400_000_000, False)])
+@on_loop
+async def test_an_executor_keeps_its_heap_between_turns_only_if_there_is_room(budget, keeps_heap):
+    async with Bench() as bench:
+        pool = bench.executors
+        executor = pool.take(1, pool)
+        executor.open_graph(graph_id(1, 1), b"")
+        executor.end_batch()
+        pool.shrink_to(budget)
+        executor.rest_if_due(executor.worked_at + 1)
+        assert executor.resting != keeps_heap
+        executor.rest_if_due(executor.worked_at + 6)
+        assert executor.resting
 
 
 @on_loop

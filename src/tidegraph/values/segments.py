@@ -58,9 +58,8 @@ _MAP_FIXED: Final = 0x10
 _RESERVATION: Final = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
 _HUGE_PAGE: Final = 2 << 20
 _MOST_WASTE: Final = 1 / 16  # of a value's size, which the worker does not count
-_MOST_WARM: Final = 256
-_KEPT_PERIODS: Final = int(os.getenv('BY_AGE', 1))
-_RECYCLED_BELOW: Final = int(os.getenv('BY_BIG', 5)) * _HUGE_PAGE  # where there are huge pages
+_MOST_WARM: Final = 64
+_RECYCLED_BELOW: Final = 5 * _HUGE_PAGE  # where there are huge pages
 _HUGE_STRIDE: Final = 16 << 20  # each request waits for every processor, so ask for several
 _HUGE_SLOW_SECONDS: Final = 0.05  # for a stride: more than twice what small pages take
 _HUGE_RETRY_SECONDS: Final = 5.0
@@ -453,7 +452,7 @@ class SegmentPool:
         for spare in spares:
             if not spare[1]:
                 self._blank.append(spare)
-            elif self._released_in[spare[0]] < self._period - _KEPT_PERIODS:
+            elif self._released_in[spare[0]] < self._period - 1:
                 self.discard([spare])
             else:
                 self._warm.append(spare)

@@ -78,14 +78,14 @@ _LONGEST_PRINT: Final = 1 << 16  # an executor keeps well within this, and withi
 _PRINTS: Final = 20_000, 2000  # at once, and then each second
 _STREAMS: Final = frozenset({"stdout", "stderr", "warning", "log"})
 _REST_SECONDS: Final = 0.25
-_TURN_SECONDS: Final = float(os.getenv('BY_TURN', .25))
+_TURN_SECONDS: Final = 5.0  # instead, while it has a graph open and memory is plentiful
 _STALE_SECONDS: Final = 2.0
 _WARM_SECONDS: Final = 1800.0  # for which executors wait for a user's next script
 _MOST_WARM: Final = 4  # for each slot
 _DISUSED_SECONDS: Final = 5.0
 _MOST_DISUSED: Final = 2  # for each slot, of those that are smaller than the next
 _CHEAP_BELOW: Final = 100_000_000  # a larger one has probably imported or compiled a lot
-_ROOMY_BYTES: Final = 1 << 30  # for the heaps of those that are yet to be put back
+_ROOMY_BYTES: Final = 512 << 20  # for the heaps of those that are yet to be put back
 _IDLE_SIZE_SECONDS: Final = 1.0  # for which a resting executor's size is taken not to change
 _MEASURE_SECONDS: Final = 2.0  # for a busy executor, since the worker stands still meanwhile
 _MEASURE_BELOW: Final = 512 << 20  # in a larger process it takes too long, and changes little
@@ -373,7 +373,7 @@ class ExecutorPool:
         self._scripts: dict[int, Script] = {}  # by client
         self.server = ForkServer(self._has_room and policy.can_work_apart, popular)
         self.kernels = Kernels(spill_dir, lambda: self.start.policy)
-        self.is_roomy = False  # idle executors take little of what they may
+        self.is_roomy = False  # idle executors take well under what they may
         self.closed = False
         self.hopeless = False  # none will start, so the worker is leaving
         self._living: set[Executor] = set()
@@ -556,7 +556,7 @@ class ExecutorPool:
         now = clock()
         sizes = {executor: executor.idle_bytes(now) for executor in self._idle}
         total = sum(sizes.values())
-        self.is_roomy = 2 * total + _ROOMY_BYTES < budget
+        self.is_roomy = total + _ROOMY_BYTES < budget
         waiting = sum(size for executor, size in sizes.items() if executor.has_graphs)
         if budget < waiting <= room:
             for executor in [executor for executor in self._idle if not executor.has_graphs]:
