@@ -13,7 +13,12 @@ import msgspec
 
 from tidegraph.net.spawn import folder_to_start_in, python_command, working_folder
 from tidegraph.runtime.executor.heap import HUGE_PAGES
-from tidegraph.runtime.executor.libraries import PRELOADABLE, THREAD_LIMITS, XARRAY_IMPORTS, expected
+from tidegraph.runtime.executor.libraries import (
+    PRELOADABLE,
+    THREAD_LIMITS,
+    XARRAY_IMPORTS,
+    expected,
+)
 from tidegraph.runtime.executor.messages import Descriptors, Start
 from tidegraph.runtime.worker.memory import private_bytes
 
