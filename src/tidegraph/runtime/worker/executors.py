@@ -175,7 +175,7 @@ class Executor:
         self.is_busy = False
 
     def rest_if_due(self, now: float) -> None:
-        """Resting gives back its heap, whose pages its graph's next turn would have to get again."""
+        """Resting gives back its heap, which its graph's next turn would have to get again."""
         patience = _TURN_SECONDS if self._graphs and self._pool.is_roomy else _REST_SECONDS
         if not self.resting and now - self.worked_at > patience:
             self.resting = True
