@@ -78,8 +78,8 @@ def preload(names: Collection[str]) -> None:
         if name in names:  # if it fails, a task that needs it will get the error
             with contextlib.suppress(Exception), _without_numbas_files():
                 importlib.import_module(name)
-                for ours in _OURS.get(name, ()):
-                    importlib.import_module(f"tidegraph.{ours}")
+                for module in _OURS.get(name, ()):
+                    importlib.import_module(f"tidegraph.{module}")
     if "numbagg" in sys.modules:
         with contextlib.suppress(Exception):  # what numba does before its first kernel
             sys.modules["numba.core.registry"].cpu_target.target_context.refresh()
