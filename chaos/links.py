@@ -21,6 +21,8 @@ class Way:
     stalled: bool = False  # as when packets are lost: nothing arrives, and nobody is told
     corrupting: bool = False
     allowance: float = math.inf  # bytes that may yet pass; the rest wait, as in a stall
+    rate: float = math.inf  # bytes a second, which its connections share
+    free_at: float = 0.0
     tamper: Callable[[bytes], bytes | None] = bytes  # None cuts the connection
 
     def heal(self) -> None:
@@ -96,6 +98,9 @@ async def carry(
             sent, data = await flight.get()
             while way.stalled or way.allowance <= 0 or time.monotonic() < sent + way.delay:
                 await asyncio.sleep(0.01)
+            if way.rate < math.inf:
+                way.free_at = max(way.free_at, time.monotonic()) + len(data) / way.rate
+                await asyncio.sleep(way.free_at - time.monotonic())
             if not data or sink.is_closing():
                 return
             if way.corrupting and len(data) >= _LARGE:

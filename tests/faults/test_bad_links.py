@@ -1,11 +1,14 @@
 """Links that drop, stall, lag and corrupt, through a proxy that works on any machine."""
 
+import os
 import random
 import time
 
+import dask.array as da
+import numpy as np
 import pytest
 
-from tests.faults.rig import AMPLE, BRIEF, Outlasting, Stencil, each_form
+from tests.faults.rig import AMPLE, BRIEF, PATIENCE, Outlasting, Stencil, each_form
 from tests.support.waiting import eventually
 
 slow = pytest.mark.slow
@@ -205,4 +208,29 @@ def test_a_worker_that_no_peer_can_reach_is_done_without_until_they_can(rig):
     assert rig.view(walled).state == "isolated"
     walled.port.heal()
     rig.await_state(walled, "active")
+    assert not rig.deaths()
+
+
+@slow
+def test_a_worker_on_a_slow_link_is_named_and_done_without_until_it_is_quick(rig):
+    def load(block, arrived):
+        """Every worker makes some."""
+        (arrived / str(os.getppid())).touch()
+        while len(list(arrived.iterdir())) < 5:
+            time.sleep(0.01)
+        return block
+
+    rig.start(0)
+    for number in range(4):
+        rig.add_worker(f"--machine=sound-{number}", "--no-share-memory")
+    sick = rig.add_worker("--machine=sick", "--no-share-memory", port=True)
+    sick.port.down.rate = 600e3  # each of its chunks would take half a minute
+    (arrived := rig.folder / "arrived").mkdir()
+    rows = da.arange(10, chunks=1)[:, None] * da.ones((10, 2_000_000), chunks=(1, -1))
+    columns = rows.map_blocks(load, arrived, meta=rows._meta).rechunk((-1, 200_000))
+    total = columns.map_blocks(np.sort, axis=0)[-1].sum()
+    assert rig.client.submit(total).result(PATIENCE) == 9 * 2_000_000
+    assert rig.count("isolated values given up") and rig.view(sick).state == "slow"
+    sick.port.heal()
+    rig.await_state(sick, "active")
     assert not rig.deaths()

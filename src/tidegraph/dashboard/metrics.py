@@ -16,7 +16,17 @@ from tidegraph.protocol.wire import StatusReport
 
 CONTENT_TYPE: Final = "text/plain; version=0.0.4; charset=utf-8"
 
-_WORKER_STATES: Final = ("active", "late", "isolated", "paused", "full", "draining", "silent")
+_WORKER_STATES: Final = (
+    "active",
+    "late",
+    "isolated",
+    "slow",
+    "unsteady",
+    "paused",
+    "full",
+    "draining",
+    "silent",
+)
 _GRAPH_STATES: Final = ("queued", "arriving", "running", "rolling back", "done")
 
 

@@ -5,8 +5,12 @@ are batches with one list per column. None of them holds user data.
 """
 
 import enum
+from typing import Final
 
 from tidegraph.protocol.names import Record
+
+SLOW_LINK_RATE: Final = 15e6
+"""Bytes a second. A link that has fallen back to 100 Mbit/s is below this."""
 
 
 class Peer(Record):
@@ -39,7 +43,7 @@ class PeersGone(Record):
 
 
 class PeersSilent(Record):
-    """These have stopped answering. Wait no longer for them, though later hints may name them."""
+    """These are silent, or too slow to wait for. Later hints may name them all the same."""
 
     workers: list[int]
 
@@ -48,6 +52,7 @@ class TryLink(Record):
     """See whether this peer can be reached directly, and say so in a later ``Pong``."""
 
     peer: Peer
+    ballast: bool = False  # fetch a few megabytes, so that a slow link shows in a ``Flow``
 
 
 class Directory(Record):
@@ -206,6 +211,15 @@ class Pong(Record):
     disk: int = -1  # as in ``MemorySampled``
 
 
+class Flow(Record):
+    """The bytes that a worker has lately exchanged with others. Its driver measures them."""
+
+    seconds: float
+    sent: int
+    received: int
+    trickles: dict[int, int]  # by holder: those of fetches that were under way all that time
+
+
 class TaskReport(Record):
     """Base of every report about tasks. The scheduler's gate reads these columns."""
 
@@ -349,6 +363,7 @@ SchedulerMessage = (
 
 WorkerMessage = (
     Pong
+    | Flow
     | Finished
     | Failed
     | Returned

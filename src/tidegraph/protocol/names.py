@@ -62,6 +62,8 @@ PLACES: Final = 1 << 16
 """The size of the space in which a plan lays tasks out."""
 
 FIRST_BUNDLE: Final = 1 << 62
+BALLAST: Final = FIRST_BUNDLE - 1  # a value of zeros that every worker has, to measure links by
+BALLAST_BYTES: Final = 4 << 20
 """Above every assignment."""
 
 MOST_PARTS: Final = 1 << 31

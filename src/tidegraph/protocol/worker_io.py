@@ -6,7 +6,7 @@ and carries out the instructions in order. Values are named by their assignments
 
 from typing import Final
 
-from tidegraph.protocol.control import Peer, SchedulerMessage, Slice, WorkerMessage
+from tidegraph.protocol.control import Flow, Peer, SchedulerMessage, Slice, WorkerMessage
 from tidegraph.protocol.names import Record
 from tidegraph.protocol.scheduler_io import WakeAt
 
@@ -159,6 +159,7 @@ WorkerStimulus = (
     | Fetched
     | FetchFailed
     | Knocked
+    | Flow
     | Spilled
     | Stored
     | Loaded
@@ -243,6 +244,7 @@ class Knock(Record):
 
     peer: Peer
     patience: float
+    ballast: bool = False  # ask for ``BALLAST`` instead, which takes as long as it takes
 
 
 class Keep(Record):

@@ -340,7 +340,9 @@ def _on_drain_ordered(s: Cluster, w: Worker, order: io.DrainOrdered) -> None:
 
 
 # These may be recorded before the ``Finished`` reports that they follow, and so break up no batch.
-_OVERTAKING: Final = frozenset({control.Pong, control.Copied, control.Retracted, control.Saved})
+_OVERTAKING: Final = frozenset(
+    {control.Pong, control.Flow, control.Copied, control.Retracted, control.Saved}
+)
 
 _TASK_REPORTS: Final[dict[type, Callable[[Cluster, Worker, Graph, Any], None]]] = {
     control.Finished: lambda s, w, g, report: _on_finished(s, g, Results([(w, report)])),
@@ -353,6 +355,7 @@ _TASK_REPORTS: Final[dict[type, Callable[[Cluster, Worker, Graph, Any], None]]] 
 
 _WORKER_REPORTS: Final[dict[type, Callable[[Cluster, Worker, Any], None]]] = {
     control.Pong: _on_pong,
+    control.Flow: policy.observe_flow,
     control.Unreachable: reports.on_unreachable,
     control.Saved: storage.on_saved,
     control.Retracted: _on_retracted,

@@ -141,6 +141,20 @@ ROUNDS_PER_TICK: Final = 256
 """More would stall the scheduler when a whole cluster joins."""
 ISOLATED_SHARE: Final = 1 / 3
 """The most workers to do without."""
+SLOW_LINK_RATIO: Final = 4
+"""A link is not slow unless the cluster's fetches are so many times quicker."""
+FLOW_SECONDS: Final = 0.1
+"""Between looks at what workers have been carrying."""
+FLOW_LIFE: Final = 1.3
+"""A worker's flow counts for this many times its own length. By then the next has come."""
+ACCUSED_SECONDS: Final = 0.6
+"""For so long a link must seem slow. One stall can show in one flow, but not in the next too."""
+TRIAL_SECONDS: Final = 3.0
+"""Ballast that has not been seen to trickle by then has passed."""
+BALLAST_SECONDS: Final = 30.0
+"""Between a machine's rounds of ballast, unless it has only just been found slow."""
+UNSTEADY_RATE: Final = 1e6
+"""Bytes a second that a worker which keeps pausing is counted on for."""
 
 # Cuts.
 

@@ -366,6 +366,10 @@ def _worker_view(s: Cluster, w: Worker) -> WorkerView:
 def _condition(s: Cluster, w: Worker) -> str:
     if not s.responsive[w.id]:
         return "silent"
+    if w.status == Status.ACTIVE and w.peer.host in s.pool.slow:
+        return "slow"
+    if w.status == Status.ACTIVE and w.id in s.pool.unsteady and w.isolated:
+        return "unsteady"
     if w.isolated and w.status == Status.ACTIVE:
         return "isolated"
     return "late" if w.lag and w.id in s.accepting else w.status.name.lower()

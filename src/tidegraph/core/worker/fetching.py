@@ -193,7 +193,7 @@ def on_fetch_failed(w: WorkerState, failed: FetchFailed) -> None:
 
 
 def on_try_link(w: WorkerState, order: TryLink) -> None:
-    w.instructions.append(Knock(order.peer, PATIENCE * w.settings.lease))
+    w.instructions.append(Knock(order.peer, PATIENCE * w.settings.lease, order.ballast))
 
 
 def on_knocked(w: WorkerState, knocked: Knocked) -> None:

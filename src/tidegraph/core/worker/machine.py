@@ -240,6 +240,7 @@ _HANDLERS: Final[dict[type, Callable[[WorkerState, Any], None]]] = {
     worker_io.Fetched: fetching.on_fetched,
     worker_io.FetchFailed: fetching.on_fetch_failed,
     worker_io.Knocked: fetching.on_knocked,
+    control.Flow: lambda w, flow: w.reports.append(flow),
     worker_io.Spilled: memory.on_spilled,
     worker_io.Stored: _on_stored,
     worker_io.Loaded: memory.on_loaded,

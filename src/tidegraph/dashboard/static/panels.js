@@ -10,6 +10,8 @@ const TROUBLE = {
   full: "out of memory and disk",
   late: "answering seconds late",
   isolated: "cut off from its peers",
+  slow: "on a slow link",
+  unsteady: "pausing again and again",
   paused: "short of memory",
   draining: "handing over its data",
 };

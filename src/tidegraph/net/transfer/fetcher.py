@@ -35,6 +35,7 @@ from tidegraph.net.transfer.frames import (
     Shared,
     TransferError,
 )
+from tidegraph.net.transfer.metering import Fetches
 from tidegraph.net.transfer.porters import HEAVY, Loan, Porter, lend
 from tidegraph.net.transfer.sealing import dial_sealed
 from tidegraph.protocol.control import Peer, Slice
@@ -143,6 +144,7 @@ class _Fetch(Generic[V]):
         future: asyncio.Future[dict[int, bytes | V]],
         bundle: Slice | None,
     ) -> None:
+        self.name = object()  # which keeps none of its values alive
         self.peer = peer
         self.bundle = bundle
         self.wanted = set(values)
@@ -151,6 +153,7 @@ class _Fetch(Generic[V]):
         self.patience = patience
         self.silence = -TICK  # the first tick can come at once
         self.arrivals = Arrivals(landing)
+        self.arrived = 0  # bytes
         self.future = future
 
 
@@ -197,6 +200,10 @@ class Fetcher(Generic[V]):
     def is_connected(self, peer: Peer) -> bool:
         """Whether a fetch could start without a handshake."""
         return peer.worker in self._idle_to
+
+    def under_way(self) -> Fetches:
+        fetches = filter(None, [connection._fetch for connection in self._busy])
+        return {fetch.name: (fetch.peer.worker, fetch.arrived) for fetch in fetches}
 
     def close(self) -> None:
         while self._queue:
@@ -311,12 +318,13 @@ class _Connection(FrameReader, Generic[V]):
         self._transport = None
 
     def buffer_updated(self, nbytes: int) -> None:
-        self._progressed()
+        self._progressed(nbytes)
         super().buffer_updated(nbytes)
 
-    def _progressed(self) -> None:
+    def _progressed(self, count: int) -> None:
         if (fetch := self._fetch) is not None:
             fetch.silence = -TICK
+            fetch.arrived += count
 
     def _arrivals_for(self, head: Header) -> Arrivals[V]:
         fetch = self._fetch

@@ -50,7 +50,7 @@ class Porter:
             if rest:
                 self._sock.sendall(rest, socket.MSG_NOSIGNAL)
 
-    def receive(self, room: memoryview, progressed: Callable[[], None]) -> memoryview:
+    def receive(self, room: memoryview, progressed: Callable[[int], None]) -> memoryview:
         rest = room
         while rest:
             try:
@@ -60,7 +60,7 @@ class Porter:
             if not count:
                 raise ConnectionError("the connection closed in the middle of a value")
             rest = rest[count:]
-            progressed()
+            progressed(count)
         return room
 
     def _serve(self) -> None:

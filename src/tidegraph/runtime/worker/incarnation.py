@@ -20,11 +20,19 @@ from tidegraph.net.stream.dialer import Dialer
 from tidegraph.net.transfer.fetcher import Fetcher
 from tidegraph.net.transfer.frames import NoRoomError, TransferError
 from tidegraph.net.transfer.hedge import HEDGED_BYTES, HedgedFetcher
+from tidegraph.net.transfer.metering import Meter
 from tidegraph.net.transfer.relay import RelayFetcher
 from tidegraph.net.transfer.server import Source
 from tidegraph.protocol import begun, control, wire
 from tidegraph.protocol import worker_io as io
-from tidegraph.protocol.names import FIRST_BUNDLE, MOST_PARTS, Record, client_of
+from tidegraph.protocol.names import (
+    BALLAST,
+    BALLAST_BYTES,
+    FIRST_BUNDLE,
+    MOST_PARTS,
+    Record,
+    client_of,
+)
 from tidegraph.protocol.scheduler_io import WakeAt
 from tidegraph.runtime.checkpoints.transfers import PackTransfers
 from tidegraph.runtime.confinement import Policy
@@ -142,6 +150,7 @@ class Incarnation:
         )
         self._relay = RelayFetcher(self._send, store.pool)
         self._hedged = HedgedFetcher(self._direct, self._relay)
+        self._meter = Meter(clock(), self._direct.under_way)
         self._host = config.machine_name
         self.machine = self._direct.machine
         self._fetches: dict[int, asyncio.Future[dict[int, Stored]]] = {}
@@ -387,15 +396,15 @@ class Incarnation:
             self.post(io.FetchFailed(fetch, getattr(error, "timed_out", False), own))
 
     def _knock(self, knock: io.Knock) -> None:
-        async def ask_for_nothing() -> None:
+        async def ask() -> None:
             try:
-                await self._direct.fetch(knock.peer, [], knock.patience)
+                await self._direct.fetch(knock.peer, [BALLAST] * knock.ballast, knock.patience)
             except TransferError:
                 self.post(io.Knocked(knock.peer.worker, False))
             else:
                 self.post(io.Knocked(knock.peer.worker, True))
 
-        self._start(ask_for_nothing())
+        self._start(ask())
 
     def _keep(self, keep: io.Keep) -> None:
         future = self._fetches.pop(keep.fetch)
@@ -534,6 +543,8 @@ class Incarnation:
         return [await self._slicer.read(bundle, offset)]
 
     async def read(self, values: list[int], offset: int) -> list[tuple[int, memoryview]]:
+        if values == [BALLAST]:
+            return [(BALLAST_BYTES, memoryview(bytes(wire.PIECE_BYTES)))]
         return await self._store.read(values, offset)
 
     async def source(self, value: int, bundle: control.Slice | None) -> Source | None:
@@ -573,6 +584,9 @@ class Incarnation:
             slot.tick(now)
         reap_orphans()
         self._sample_memory()
+        carried = self.bytes_sent, self._direct.bytes_received, len(self._core.core.peers)
+        if (flow := self._meter.read(now, *carried)) and self._dialer.connected:
+            self.post(flow)
         if now - self._counted_at >= _COUNTERS_SECONDS and self._dialer.connected:
             self._report_counters(now)
 

@@ -34,6 +34,8 @@ _OWN_FAULTS: Final = (control.Failure.RAISED, control.Failure.TIMED_OUT)
 _MOST_CRASHES: Final = 3
 _MOST_UNANSWERED: Final = 5
 _FAILED_COPIES: Final = 10  # after which a detached job no longer waits for one
+_PAUSE_PINGS: Final = 3  # unanswered in a row
+_UNSTEADY_PINGS: Final = 20
 _FAILED_TRIES: Final = 3  # of links, to a worker or from it, before it may be isolated
 _PASSED_TRIES: Final = 12  # in a row, after which it may no longer be
 _LAST_PING: Final = 16  # unanswered, besides the one that greets a new worker
@@ -194,6 +196,9 @@ class Witness:
         self._occupied: dict[tuple[str, int], int] = {}  # by user and worker, before this step
         self._packs: dict[int, tuple[list[int], bool]] = {}  # their values, and if they are saved
         self._unanswered: Counter[int] = Counter()  # pings to each worker since its last pong
+        self._pings: Counter[int] = Counter()
+        self._pauses: defaultdict[int, list[int]] = defaultdict(list)  # the last ping of each
+        self.trickling: set[int] = set()  # workers at either end of a fetch that was slow
         self._tries: defaultdict[tuple[int, str], list[bool]] = defaultdict(list)  # of links
         self._admitted: list[History] = []  # in this step
         self._scheduler = scheduler
@@ -217,11 +222,19 @@ class Witness:
         return not self.statuses.get(worker) and worker not in self.unlinked
 
     def may_be_isolated(self, worker: int) -> bool:
-        """Whether it has failed enough tries of its links, and not passed enough since."""
-        return any(
+        """Whether it seems sick, or has failed enough tries of its links and not passed since."""
+        return self._may_be_sick(worker) or any(
             tries.count(False) >= _FAILED_TRIES and not all(tries[-_PASSED_TRIES:])
             for tries in (self._tries[worker, "from"], self._tries[worker, "to"])
         )
+
+    def _may_be_sick(self, worker: int) -> bool:
+        return self.may_be_unsteady(worker) or worker in self.trickling
+
+    def may_be_unsteady(self, worker: int) -> bool:
+        """Whether it has fallen silent twice, and not long ago."""
+        pauses = self._pauses[worker]
+        return len(pauses) > 1 and self._pings[worker] <= pauses[-1] + _UNSTEADY_PINGS
 
     def is_answering(self, worker: int) -> bool:
         return self._unanswered[worker] <= 1 and worker not in self.unlinked
@@ -323,6 +336,8 @@ class Witness:
                 for peer, reached in report.links_tried.items():
                     self._tries[worker, "from"].append(reached)
                     self._tries[peer, "to"].append(reached)
+            case control.Flow(trickles=trickles) if trickles:
+                self.trickling.update([worker, *trickles])
             case control.StatusChanged(status):
                 self.note_status(worker, status)
 
@@ -417,6 +432,11 @@ class Witness:
                     self._released.setdefault(name, set()).add(worker)
         elif type(order) is control.Ping:
             self._unanswered[worker] += 1
+            self._pings[worker] += 1
+            if self._unanswered[worker] == _PAUSE_PINGS:
+                self._pauses[worker].append(0)
+            if self._unanswered[worker] >= _PAUSE_PINGS:
+                self._pauses[worker][-1] = self._pings[worker]
             patient = self._unanswered[worker] <= _LAST_PING + (not self.pongs[worker])
             check(patient, "a silent worker has outlived its lease:", worker)
             self.leases[worker] = order.heard + self._scheduler.world.conditions.scheduler.lease
@@ -456,8 +476,9 @@ class Witness:
                 self._tickets.update(dict.fromkeys(order.assignments, order.ticket))
         elif type(order) is control.PeersSilent:
             # This step's ping to each may be yet to come.
-            missed = [self._unanswered[x] for x in order.workers if x not in self.unlinked]
-            quiet = all(count >= _FEWEST_UNANSWERED for count in missed)
+            linked = (x for x in order.workers if not (x in self.unlinked or self._may_be_sick(x)))
+            missed = [self._unanswered[x] for x in linked]
+            quiet = self._may_be_sick(worker) or all(x >= _FEWEST_UNANSWERED for x in missed)
             check(quiet, "a worker that answers is said to be silent:", order)
         elif type(order) is control.Drain:
             self.note_status(worker, control.Status.DRAINING)

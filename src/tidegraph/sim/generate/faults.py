@@ -16,6 +16,7 @@ from tidegraph.sim.model.plans import Plan
 from tidegraph.sim.model.timeline import NEVER, Action
 
 _TIMED: Final = (
+    control.Flow,
     control.Ping,
     control.Pong,
     control.Inventory,

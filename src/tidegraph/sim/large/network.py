@@ -1,8 +1,9 @@
 """Machines, and fetches between them."""
 
 from collections.abc import Callable
+from functools import partial
 
-from tidegraph.sim.large.world import Pipe, Values, World, size_of
+from tidegraph.sim.large.world import Pipe, SlowPipe, Trickle, Values, World, size_of
 
 Outcome = Callable[[Values | None, bool], None]  # what arrived, and whether it timed out
 
@@ -11,7 +12,12 @@ _HEDGED_BYTES, _HEDGE_SECONDS = 32 << 10, 0.05
 
 
 class Machine:
-    def __init__(self, world: World, badly_linked: bool = False) -> None:
+    def __init__(self, world: World, number: int = 0, badly_linked: bool = False) -> None:
+        self.id = number
+        self.slow: tuple[SlowPipe, SlowPipe] | None = None  # inward and outward
+        self.trickles: dict[Outcome, Trickle] = {}
+        self.sent = self.received = 0
+        self.frozen_until = 0.0
         self.world = world
         self.badly_linked = badly_linked
         self.alive = True
@@ -49,6 +55,19 @@ class Machine:
             else:
                 world.at(now + patience, then, None, True)
             return
+        if holder.frozen_until > now:
+            if holder.frozen_until > now + patience:
+                world.at(now + patience, then, None, True)
+            else:
+                again = holder, names, relay, patience, then, bundle
+                world.at(holder.frozen_until, self.fetch, *again)
+            return
+        if size > _HEDGED_BYTES and (pipes := holder.slow or self.slow):
+            arrive = partial(self._arrive, holder, values, relay, patience, then)
+            self.trickles[then] = Trickle(holder.id, size, arrive)
+            pipes[pipes is holder.slow].carry(self.trickles[then])
+            return
+        holder.sent, self.received = holder.sent + size, self.received + size
         end = max(ready, holder.outward.carry(now, size), self.inward.carry(now, size))
         if relay:
             end, delay = max(end, world.relay.carry(now, size)), 2 * delay
@@ -60,6 +79,7 @@ class Machine:
     def _arrive(
         self, holder: "Machine", values: Values, relay: bool, patience: float, then: Outcome
     ) -> None:
+        self.trickles.pop(then, None)
         if holder.alive:
             then(values, False)
             self.world.totals["fetches"] += 1

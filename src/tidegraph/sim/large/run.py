@@ -11,10 +11,11 @@ from tidegraph.protocol.worker_io import DrainRequested
 from tidegraph.sim.large.client import Client
 from tidegraph.sim.large.graphs import Graph
 from tidegraph.sim.large.scheduler import Scheduler
-from tidegraph.sim.large.worker import Fleet
-from tidegraph.sim.large.world import Scenario, World
+from tidegraph.sim.large.worker import Fleet, Worker
+from tidegraph.sim.large.world import Scenario, SlowPipe, World
 
 _DRAIN_GRACE = 30.0
+_AWAKE_SECONDS = 2.0
 
 
 @dataclass(frozen=True)
@@ -74,6 +75,11 @@ def simulate(scenario: Scenario, make: Callable[[Scenario, int], Graph] = Graph)
     world.run(start)
     world.now = start
     world.totals.clear()
+    sick = fleet.living()[: scenario.slow_links + scenario.pausing]
+    for worker in sick[: scenario.slow_links]:
+        worker.slow = SlowPipe(world), SlowPipe(world)
+    for worker in sick[scenario.slow_links :]:
+        world.at(start + _AWAKE_SECONDS, _pause, worker, random.Random(scenario.seed + worker.id))
     clients: list[Client] = []
     for number, graph in enumerate(graphs, 1):
         when = start + graph.delay + (rng.uniform(0, scenario.arrivals) if scenario.arrivals else 0)
@@ -117,9 +123,15 @@ def simulate(scenario: Scenario, make: Callable[[Scenario, int], Graph] = Graph)
     )
 
 
+def _pause(worker: Worker, rng: random.Random) -> None:
+    if worker.alive:
+        worker.freeze(rng.uniform(3, 12))
+        worker.world.at(worker.frozen_until + _AWAKE_SECONDS, _pause, worker, rng)
+
+
 def _strike(fleet: Fleet, rng: random.Random, count: int) -> None:
-    world, living = fleet.scheduler.world, fleet.living()
-    scenario = world.scenario
+    world, scenario = fleet.scheduler.world, fleet.scheduler.world.scenario
+    living = fleet.living()[scenario.slow_links + scenario.pausing :]
     for worker in rng.sample(living, min(count, len(living))):
         if scenario.fault == "drain":
             worker.step(DrainRequested(_DRAIN_GRACE))

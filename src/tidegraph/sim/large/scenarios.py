@@ -37,6 +37,19 @@ _WALLED: Final = Scenario(
     give_up=100.0,
 )
 _THOUSAND: Final = replace(_WALLED, workers=1000, start=20.0)
+# The mixture of a real night, on machines of eight slots.
+_MACHINES: Final = replace(
+    _SIXTY,
+    shape="anomaly+rechunk+tree4+overlap",
+    tasks=150_000,
+    workers=100,
+    slots=8,
+    memory=24_000 * _MB,
+    size=16 * _MB,
+    seconds=0.2,
+    link_rate=4e8,
+    give_up=30.0,
+)
 
 SCENARIOS: Final[dict[str, Scenario]] = {
     "stencil": _STENCIL,
@@ -86,6 +99,8 @@ SCENARIOS: Final[dict[str, Scenario]] = {
     "sixty-reductions": replace(_SIXTY, shape="tree4", tasks=1600, size=2 * _MB),
     "sixty-overlaps": replace(_SIXTY, shape="overlap", tasks=5200),
     "sixty-anomalies": replace(_SIXTY, shape="monthly", tasks=22_400, seconds=0.02),
+    "machines": _MACHINES,
+    "machines-sick": replace(_MACHINES, slow_links=1, pausing=1, gap=5.0, replace_after=2.0),
     "chain": Scenario("chain", 100_000, workers=200),
     # The three runs for a thousand real machines.
     "thousand-stencil": replace(

@@ -6,11 +6,13 @@ from functools import partial
 from typing import Any, Final
 
 from tidegraph.core.worker.machine import WorkerCore
+from tidegraph.net.transfer.metering import Fetches, Meter
 from tidegraph.protocol import control
 from tidegraph.protocol import worker_io as io
+from tidegraph.protocol.names import BALLAST, BALLAST_BYTES
 from tidegraph.protocol.scheduler_io import Dismiss, FromWorker, WorkerExited, WorkerJoined
 from tidegraph.sim.large.graphs import Graph, combine, content
-from tidegraph.sim.large.network import Machine
+from tidegraph.sim.large.network import Machine, Outcome
 from tidegraph.sim.large.scheduler import Scheduler
 from tidegraph.sim.large.world import Values, size_of
 
@@ -20,6 +22,7 @@ _HARVEST_SECONDS: Final = 0.01  # after which all but the run in progress is rep
 _RESPAWN_SECONDS: Final = 0.05
 _STORAGE_LATENCY: Final = 5e-3
 _SPILL_BLOCK: Final = 8 << 10  # about this much more is read than each range of a split needs
+_TICK_SECONDS: Final = 0.2
 _KILLED: Final = -9
 
 Run = tuple[int, int, int, int]  # its assignment, size, content and microseconds
@@ -45,15 +48,16 @@ class Fleet:
 
 class Worker(Machine):
     def __init__(self, fleet: Fleet, number: int, badly_linked: bool) -> None:
-        super().__init__(fleet.scheduler.world, badly_linked)
+        super().__init__(fleet.scheduler.world, number, badly_linked)
         scenario, now = self.world.scenario, self.world.now
-        self.id = number
         self._fleet, self._scheduler = fleet, fleet.scheduler
         self._inner: dict[int, set[int]] = {}  # of each slot's latest batch
         self._core = WorkerCore(io.WorkerSettings(number, scenario.slots, scenario.memory))
         self._generations = [0] * scenario.slots
         self._batches: list[list[Run]] = [[] for _ in range(scenario.slots)]  # not yet reported
         self._landed: dict[int, Values] = {}
+        self._outcomes: dict[int, Outcome] = {}  # by fetch
+        self._waiting: list[io.WorkerStimulus] = []  # while it is frozen
         self._replicas: set[int] = set()
         self._cold_start = self._imports = scenario.imports if number > scenario.workers else 0.0
         self._unsent: list[control.WorkerMessage] = []
@@ -62,6 +66,23 @@ class Worker(Machine):
         peer = control.Peer(number, f"worker-{number}", f"host-{number}")
         self._scheduler.send(WorkerJoined(peer, scenario.slots, scenario.memory, now))
         fleet.changes.append((now, scenario.slots))
+        if scenario.slow_links:
+            self.world.at(now + number % 20 / 100, self._measure, Meter(now, self._under_way))
+
+    def _under_way(self) -> Fetches:
+        return {x: (x.holder, int(x.arrived)) for x in self.trickles.values()}
+
+    def _measure(self, meter: Meter) -> None:
+        now = self.world.now
+        if self.alive:
+            self.world.at(max(now, self.frozen_until) + _TICK_SECONDS, self._measure, meter)
+            if flow := meter.read(now, self.sent, self.received, len(self._core.peers)):
+                self.step(flow)
+
+    def freeze(self, seconds: float) -> None:
+        """The batches under way are taken to go on, but nobody hears of them."""
+        self.frozen_until = self.world.now + seconds
+        self.world.at(self.frozen_until, self.step)
 
     def end(self, silently: bool = False) -> None:
         if self.alive:
@@ -72,8 +93,10 @@ class Worker(Machine):
                 self._scheduler.send(WorkerExited(self.id))
 
     def step(self, *stimuli: io.WorkerStimulus) -> None:
-        if self.alive:
-            for order in self._core.step(self.world.now, stimuli):
+        self._waiting += stimuli
+        if self.alive and self.world.now >= self.frozen_until:
+            waiting, self._waiting = self._waiting, []
+            for order in self._core.step(self.world.now, waiting):
                 _PERFORM[type(order).__name__](self, order)
 
     def _receive(self, messages: list[Any]) -> None:
@@ -178,7 +201,7 @@ class Worker(Machine):
 
     def _fetch(self, order: io.Fetch) -> None:
         world, then = self.world, partial(self._fetched, order.fetch)
-        self._landed[order.fetch] = {}
+        self._landed[order.fetch], self._outcomes[order.fetch] = {}, then
         if order.peer.worker > 0:
             holder = self._fleet.workers[order.peer.worker]
             bundle = holder.cut(order.values[0], order.slice) if order.slice else None
@@ -194,6 +217,10 @@ class Worker(Machine):
 
     def _knock(self, order: io.Knock) -> None:
         peer, world = self._fleet.workers[order.peer.worker], self.world
+        if order.ballast:
+            ballast = {BALLAST: (0, BALLAST_BYTES)}, world.now
+            self.fetch(peer, [], False, order.patience, lambda *_: None, ballast)
+            return
         answered = peer.alive and not (self.badly_linked or peer.badly_linked)
         seconds = world.scenario.handshake if answered else order.patience
         world.at(world.now + seconds, self.step, io.Knocked(peer.id, answered))
@@ -223,6 +250,8 @@ class Worker(Machine):
 
     def _keep(self, order: io.Keep) -> None:
         landed = self._landed.pop(order.fetch)
+        if trickle := self.trickles.pop(self._outcomes.pop(order.fetch), None):
+            trickle.is_wanted = False
         self._hold({name: landed[name] for name in order.values})
 
     def _through_storage(self, link: Callable[[float, int], float], values: Values) -> float:

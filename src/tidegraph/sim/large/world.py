@@ -39,6 +39,10 @@ class Scenario:
     one_core: bool = False  # sending, receiving and computing get in each other's way
     disk_rate: float = 5e8
     storage_rate: float = 0.0  # of shared storage in all; 0 if there is none
+    slow_links: int = 0  # machines whose links turn slow as the graphs are submitted
+    slow_rate: float = 3e6
+    slow_for: float = math.inf
+    pausing: int = 0  # workers that run for 2 s, are frozen for 3 to 12 s, and so on
     badly_linked: float = 0.0  # the share of machines that only the scheduler can reach
 
     fault: str = "kill"  # or "silence", or "drain"
@@ -69,6 +73,48 @@ class Pipe:
 
     def is_busy(self, now: float) -> bool:
         return self._free_at > now
+
+
+@dataclass(eq=False)
+class Trickle:
+    """A fetch over a slow link."""
+
+    holder: int
+    size: int
+    then: Callable[[], None]
+    arrived: float = 0.0
+    is_wanted: bool = True
+
+
+class SlowPipe:
+    """A link on which transfers all advance together, so that their progress can be watched."""
+
+    _SECONDS = 0.05
+
+    def __init__(self, world: "World") -> None:
+        self._world = world
+        self._trickles: list[Trickle] = []
+
+    def carry(self, trickle: Trickle) -> None:
+        if not self._trickles:
+            self._world.at(self._world.now + self._SECONDS, self._advance)
+        self._trickles.append(trickle)
+
+    def _advance(self) -> None:
+        world, scenario = self._world, self._world.scenario
+        is_slow = world.now < scenario.start + scenario.slow_for
+        room = self._SECONDS * (scenario.slow_rate if is_slow else scenario.link_rate)
+        wanted = [x for x in self._trickles if x.is_wanted]
+        wanted.sort(key=lambda x: x.size - x.arrived)
+        self._trickles = []
+        for index, trickle in enumerate(wanted):
+            share, left = room / (len(wanted) - index), trickle.size - trickle.arrived
+            room -= min(share, left)
+            trickle.arrived += min(share, left)
+            if share >= left:
+                world.at(world.now, trickle.then)
+            else:
+                self.carry(trickle)
 
 
 class World:

@@ -192,12 +192,15 @@ class Cluster:
             self.changed[g.id] = g
 
     def sources(self, g: Graph, task: int) -> list[int]:
-        """Workers that have a finished task's value, and are answering."""
+        """Workers that have a finished task's value, and are answering. The sick come last."""
         first, second = g.copies.backups
         listed = [g.holder[task], *(x for x in (first[task], second[task]) if x > 0)]
         if caches := g.copies.caches.get(task):
             listed += [worker for worker, confirmed in caches.items() if confirmed]
-        return list(filter(self.responsive.__getitem__, listed))
+        found = list(filter(self.responsive.__getitem__, listed))
+        if self.pool.emptying and len(found) > 1:
+            found.sort(key=self.pool.emptying.__contains__)
+        return found
 
     def running(self) -> list[tuple[Worker, Graph, Running]]:
         """What workers last said that they were executing, less what has ended since."""

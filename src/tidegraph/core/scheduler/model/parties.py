@@ -41,7 +41,7 @@ class Worker:
     noticed: bool = False  # a drain is waiting
     drain_ticket: int = 0  # packs up to this were written before its drain
     linked: bool = True
-    isolated: bool = False  # from its peers, so it is given nothing; see ``policy.links``
+    isolated: bool = False  # it is given nothing; see ``policy.isolating``
     silent_ticks: int = 0
     peers_known: int = 0  # it has been told of every live worker up to this one
     load: Load = field(default_factory=Load)

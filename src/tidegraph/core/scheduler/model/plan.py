@@ -4,6 +4,7 @@ from array import array
 from dataclasses import dataclass, field
 
 from tidegraph.core.scheduler.model.parties import NEVER, Share, User, Worker
+from tidegraph.protocol.control import Flow
 
 
 @dataclass(eq=False)
@@ -146,6 +147,15 @@ class Reach:
 
 
 @dataclass(eq=False)
+class Slowness:
+    """Of a machine's link. See ``policy.speeds``."""
+
+    rate: float  # bytes a second
+    since: float
+    seen_at: float
+
+
+@dataclass(eq=False)
 class Pool:
     """The workers as policy sees them. See ``policy.balance``."""
 
@@ -184,6 +194,17 @@ class Pool:
     bearable_lag: float = 0.0  # a worker that answers later than this is given no tasks
     reach: dict[int, Reach] = field(default_factory=dict)  # by worker
     rounds: int = 0  # of trying links
+    flows: dict[int, tuple[float, Flow]] = field(default_factory=dict)  # by worker, until stale
+    flows_at: float = 0.0  # when to weigh those again; see ``policy.speeds``
+    # By machine: when it first and last seemed slow.
+    accused: dict[str, tuple[float, float]] = field(default_factory=dict)
+    slow: dict[str, Slowness] = field(default_factory=dict)
+    ballast_at: dict[str, float] = field(default_factory=dict)
+    pausing: set[int] = field(default_factory=set)  # workers; see ``policy.lateness``
+    paused: dict[int, int] = field(default_factory=dict)  # ticks for which that is remembered
+    unsteady: set[int] = field(default_factory=set)
+    # Workers isolated as slow or unsteady, and the runs that they had finished at the last look.
+    emptying: dict[int, int] = field(default_factory=dict)
     fetched_bytes: float = 0.0  # lately, between machines; see ``policy.moving``
     fetched_micros: float = 0.0
     booked_until: dict[int, float] = field(default_factory=dict)  # each holder's link, by thefts

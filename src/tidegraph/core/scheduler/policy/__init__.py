@@ -6,7 +6,7 @@ There is one mechanism for each question:
 * ``blocks``: how much connected work it is given at a time.
 * ``balance``: who is served, and evening out queues. ``moving`` says what that costs.
 * ``newcomers``: which workers may be slow over their first tasks.
-* ``lateness`` and ``links``: which workers are better left unused.
+* ``isolating``: which workers are better left unused, by ``links``, ``speeds`` and ``lateness``.
 * ``crews``: whose graph a worker serves, by the clocks of ``fairness``. ``interrupting`` takes
   slots back.
 * ``cuts``: what is copied against failures, which ``replication`` then places.
@@ -14,6 +14,7 @@ There is one mechanism for each question:
 
 from tidegraph.core.scheduler.policy.interrupting import remake_outputs
 from tidegraph.core.scheduler.policy.replication import tend_drains
+from tidegraph.core.scheduler.policy.speeds import observe as observe_flow
 from tidegraph.core.scheduler.policy.turn import choose, observe, observe_worker
 
-__all__ = ["choose", "observe", "observe_worker", "remake_outputs", "tend_drains"]
+__all__ = ["choose", "observe", "observe_flow", "observe_worker", "remake_outputs", "tend_drains"]

@@ -327,6 +327,7 @@ def remake_outputs(s: Cluster, g: Graph) -> None:
 def _suspects(s: Cluster) -> set[int]:
     alarms = s.pool.false_alarms
     patience = {x: SILENT_TICKS << len(alarms.get(x, ())) for x in s.silent}
+    patience |= dict.fromkeys(s.pool.emptying, SILENT_TICKS)  # these are given no more to lose
     return {x for x in s.silent if s.workers[x].silent_ticks > patience[x]}
 
 

@@ -1,6 +1,6 @@
-"""Keeping work from workers whose messages arrive, but seconds late.
+"""Keeping work from workers whose messages arrive, but seconds late, or that keep pausing.
 
-Such a worker is never silent, so it keeps its lease and its values are read as usual. But whatever
+A late worker is never silent, so it keeps its lease and its values are read as usual. But whatever
 follows from one of its tasks waits for its report, and in a deep graph that happens at every layer.
 So it is given tasks only while they would wait even longer for the prompt workers.
 """
@@ -14,6 +14,7 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER, Worker
 from tidegraph.core.scheduler.policy import stretches, suiting
 from tidegraph.core.scheduler.policy.profile import estimate
+from tidegraph.core.scheduler.tuning import SILENT_TICKS, TICKS_PER_LEASE
 
 MARGIN: Final = 2  # the backlog must outlast a late report, and leave time for what follows from it
 _QUEUES_SAMPLED: Final = 16
@@ -33,6 +34,18 @@ def reconsider(s: Cluster) -> None:
         s.touched[w.id] = w
         passed_over = w.lag > s.pool.bearable_lag
         s.counters["late workers passed over" if passed_over else "late workers used"] += 1
+
+
+def note_pauses(s: Cluster) -> None:
+    """Once a tick. A worker that falls silent twice is *unsteady*, until it lasts for a lease."""
+    pool, before = s.pool, s.pool.pausing
+    pool.pausing = {x for x in s.silent if s.workers[x].silent_ticks > SILENT_TICKS}
+    pool.pausing.difference_update(s.returning)
+    pool.unsteady |= (pool.pausing - before) & pool.paused.keys()
+    ticks = TICKS_PER_LEASE + SILENT_TICKS
+    pool.paused = {x: left - 1 for x, left in pool.paused.items() if left > 1}
+    pool.paused |= dict.fromkeys(sorted(pool.pausing), ticks)
+    pool.unsteady.intersection_update(pool.paused)
 
 
 def _backlog(s: Cluster, prompt: list[Worker]) -> float:

@@ -1,22 +1,16 @@
-"""Learning which workers cannot exchange values with their peers, and doing without them.
+"""Learning which workers cannot exchange values with their peers.
 
 Such a worker can still be reached through the scheduler's relay. But a tenth of a cluster that
-relays its chunks makes the whole of it thirty times slower, so it is better left *isolated*: it
-is given nothing new, and serves only what would be slow or unsafe to make again.
+relays its chunks makes the whole of it thirty times slower, so it is better left isolated.
 
 The evidence is a *round*: a worker and a few others, on other machines, try each other's ports.
 Failed fetches only bring a round forward. They are no fair sample, since most go to few peers.
 """
 
-import numpy as np
-
 from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
-from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.plan import Reach
-from tidegraph.core.scheduler.model.tasks import DONE
-from tidegraph.core.scheduler.policy import interrupting, resources
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.protocol.control import Pong, Status
 
@@ -39,8 +33,7 @@ def observe(s: Cluster, w: Worker, pong: Pong) -> None:
             own.doubted = other.doubted = True
 
 
-def reconsider(s: Cluster) -> None:
-    """Once a tick."""
+def tick(s: Cluster) -> None:
     pool = s.pool
     able = [w for w in s.workers.values() if s.responsive[w.id] and w.status == Status.ACTIVE]
     if not pool.reach and len({w.peer.host for w in able}) <= tuning.LINKS_PER_ROUND:
@@ -49,63 +42,27 @@ def reconsider(s: Cluster) -> None:
     for w in s.workers.values():
         if w.silent_ticks >= tuning.SILENT_TICKS:
             pool.reach[w.id].excused_until = s.now + (tuning.SILENT_TICKS + 2) * s.tick_seconds
-    unwanted = _choose_isolated(s, able)
-    for w in able:
-        if w.isolated != (w.id in unwanted):
-            commands.isolate(s, w, not w.isolated)
-    _stop_relaying(s, [w for w in able if w.isolated])
-    partners, rounds = list(s.accepting.values()), 0
     for w in able:
         reach = pool.reach[w.id]
+        reach.bad = reach.failing >= (tuning.SOUND_LINKS if reach.bad else tuning.BAD_LINKS)
+
+
+def begin_rounds(s: Cluster) -> None:
+    """Once a tick."""
+    partners, rounds = list(s.accepting.values()), 0
+    for worker, reach in s.pool.reach.items():
+        w = s.workers[worker]
         doubted = reach.doubted or reach.failing >= tuning.SOUND_LINKS
         ticks = tuning.DOUBTED_LINK_TICKS if doubted else tuning.TRUSTED_LINK_TICKS
-        if s.now >= reach.tried_at + ticks * s.tick_seconds and rounds < tuning.ROUNDS_PER_TICK:
+        is_due = s.now >= reach.tried_at + ticks * s.tick_seconds
+        is_able = s.responsive[worker] and w.status == Status.ACTIVE
+        if is_due and is_able and rounds < tuning.ROUNDS_PER_TICK:
             reach.tried_at, reach.doubted = s.now, False
             rounds += 1
-            _begin_round(s, w, partners)
+            begin_round(s, w, partners)
 
 
-def _choose_isolated(s: Cluster, able: list[Worker]) -> set[int]:
-    failing: list[Worker] = []
-    sound: list[Worker] = []
-    for w in able:
-        reach = s.pool.reach[w.id]
-        reach.bad = reach.failing >= (tuning.SOUND_LINKS if reach.bad else tuning.BAD_LINKS)
-        (failing if reach.bad else sound).append(w)
-    # If many fail, the fault is the network's, and the rest are no better off.
-    if not failing or len(failing) > tuning.ISOLATED_SHARE * len(able):
-        return set()
-    # Relaying small values costs less than the slots would. A new graph's may prove large, though.
-    profiles = [g.profile for g in s.graphs.values() if g.running and g.has_work]
-    if any(x.typical for x in profiles) and not any(x.bulky for x in profiles):
-        return set()
-    kinds = {(w.environment, w.memory_limit, *w.resources.items()): w for w in sound}.values()
-    return {w.id for w in failing if any(_can_stand_in(other, w) for other in kinds)}
-
-
-def _can_stand_in(other: Worker, w: Worker) -> bool:
-    equipped = resources.covers(other.resources, w.resources)
-    return equipped and other.environment == w.environment and other.memory_limit >= w.memory_limit
-
-
-def _stop_relaying(s: Cluster, isolated: list[Worker]) -> None:
-    """Give up their large values, if the rest can make those sooner than the relay passes them."""
-    hopeless = {w.id for w in isolated if s.pool.reach[w.id].failing >= tuning.HOPELESS_LINKS}
-    for g in s.graphs.values() if hopeless else ():
-        holders = sorted(hopeless.intersection(g.loads) - g.queues.emptied)
-        if not (holders and g.profile.bulky and commands.may_write_off(g)) or g.halted:
-            continue
-        # Both sides grow with the share that they hold, so compare them for all that is held.
-        if g.tally.held_bytes / s.settings.relay_rate > g.tally.work / s.slots:
-            stuck = np.isin(view(g.holder), holders) & (view(g.size) >= tuning.BULKY_BYTES)
-            tasks = (stuck & (view(g.state) == DONE)).nonzero()[0].tolist()
-            read = [x for x in tasks if g.reader_count(x) and interrupting.may_speculate(g, x)]
-            commands.give_up_copies(s, g, read)
-            # Only once, so that a link that comes and goes costs no more than a death.
-            g.queues.emptied.update(x for x in holders if not g.loads[x].runs)
-
-
-def _begin_round(s: Cluster, w: Worker, partners: list[Worker]) -> None:
+def begin_round(s: Cluster, w: Worker, partners: list[Worker], ballast: bool = False) -> None:
     """Partners are spread evenly through the cluster, and differ from round to round."""
     s.pool.rounds += 1
     chosen: dict[str, Worker] = {}
@@ -116,5 +73,5 @@ def _begin_round(s: Cluster, w: Worker, partners: list[Worker]) -> None:
             if other.peer.host != w.peer.host and len(chosen) < tuning.LINKS_PER_ROUND:
                 chosen.setdefault(other.peer.host, other)
     for other in chosen.values():
-        commands.try_link(s, w, other)
-        commands.try_link(s, other, w)
+        commands.try_link(s, w, other, ballast)
+        commands.try_link(s, other, w, ballast)

@@ -17,8 +17,8 @@ from tidegraph.protocol.control import Pong
 
 def observe(s: Cluster, w: Worker, pong: Pong) -> None:
     for peer, (size, micros) in pong.fetched.items():
-        far = peer in s.workers and s.workers[peer].peer.host != w.peer.host
-        if far and size > 0 and micros >= 0:
+        hosts = {w.peer.host, s.workers.get(peer, w).peer.host}
+        if len(hosts) > 1 and hosts.isdisjoint(s.pool.slow) and size > 0 and micros >= 0:
             s.pool.fetched_bytes += size
             s.pool.fetched_micros += min(micros, size / tuning.SLOWEST_RATE)
 
@@ -45,11 +45,11 @@ def micros_to_move(s: Cluster, size: int, near: bool = False) -> float:
     """
     if near:
         return size / tuning.LOCAL_RATE
-    return tuning.MOVE_COST * size / min(_rate(s), tuning.NETWORK_RATE)
+    return tuning.MOVE_COST * size / min(rate(s), tuning.NETWORK_RATE)
 
 
-def _rate(s: Cluster) -> float:
-    """The usual rate counts as one more measurement."""
+def rate(s: Cluster) -> float:
+    """Bytes a microsecond. The usual rate counts as one more measurement."""
     micros = s.pool.fetched_micros + tuning.ASSUMED_BYTES / tuning.NETWORK_RATE
     return (s.pool.fetched_bytes + tuning.ASSUMED_BYTES) / micros
 
@@ -87,7 +87,7 @@ def tasks_to_steal(s: Cluster, w: Worker, g: Graph, victim: int, heap: list[int]
     free_at = max(s.now, s.pool.booked_until.get(victim, 0.0))
     if wait < (free_at - s.now) * 1e6 + cost:
         return 0
-    seconds = tuning.MOVE_COST * extra / _rate(s) / 1e6
+    seconds = tuning.MOVE_COST * extra / rate(s) / 1e6
     s.pool.booked_until[victim] = free_at + seconds
     s.pool.longest_booking[victim] = max(seconds, s.pool.longest_booking.get(victim, 0.0))
     return 1

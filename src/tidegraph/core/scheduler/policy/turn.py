@@ -16,6 +16,7 @@ from tidegraph.core.scheduler.policy import (
     generations,
     guards,
     interrupting,
+    isolating,
     lateness,
     limits,
     links,
@@ -26,6 +27,7 @@ from tidegraph.core.scheduler.policy import (
     reserving,
     retention,
     room,
+    speeds,
     windows,
 )
 from tidegraph.core.scheduler.safety import commands
@@ -52,8 +54,16 @@ def observe_worker(s: Cluster, w: Worker, pong: Pong) -> None:
 
 def choose(s: Cluster, ticking: bool) -> None:
     if ticking:
-        links.reconsider(s)
+        links.tick(s)
+        speeds.tick(s)
+        lateness.note_pauses(s)
+        isolating.reconsider(s)
+        links.begin_rounds(s)
         environments.pace_drains(s)
+    if s.pool.flows and s.now >= s.pool.flows_at and speeds.look(s):
+        isolating.reconsider(s)
+    if s.pool.emptying:
+        isolating.remake_values(s)
     if s.pool.roster != s.roster:
         s.pool.roster = s.roster
         affinity.make_rings(s)

@@ -129,8 +129,8 @@ def retract(
         s.outbox(w.id).append(Retract(w.retraction, whole, sparing, graphs))
 
 
-def try_link(s: Cluster, w: Worker, peer: Worker) -> None:
-    s.outbox(w.id).append(TryLink(peer.peer))
+def try_link(s: Cluster, w: Worker, peer: Worker, ballast: bool) -> None:
+    s.outbox(w.id).append(TryLink(peer.peer, ballast))
 
 
 def isolate(s: Cluster, w: Worker, isolated: bool) -> None:
@@ -139,6 +139,14 @@ def isolate(s: Cluster, w: Worker, isolated: bool) -> None:
     membership.set_isolated(s, w, isolated)
     if isolated and w.load.runs:
         retract(s, w, whole=True)
+
+
+def stop_fetching(s: Cluster, isolated: list[Worker], stop_serving: bool) -> None:
+    """End these workers' fetches, so that copies go elsewhere, and perhaps those from them."""
+    for w in isolated:
+        s.outbox(w.id).append(PeersSilent([x for x in s.workers if x != w.id]))
+    for w in s.accepting.values() if stop_serving else ():
+        s.outbox(w.id).append(PeersSilent([x.id for x in isolated]))
 
 
 def defer(s: Cluster, g: Graph, deferred: bool) -> None:

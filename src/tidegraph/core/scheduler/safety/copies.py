@@ -163,6 +163,7 @@ def source_for(s: Cluster, g: Graph, task: int, w: Worker) -> int:
     sources = s.sources(g, task)
     if w.id in sources or g.holder[task] == w.id:
         return w.id
+    sources = [x for x in sources if x not in s.pool.emptying] or sources
     if g.size[task] >= SPREAD_BYTES:
         sources = [x for x in sources if s.workers[x].peer.host == w.peer.host] or sources
     caches = g.copies.caches.get(task)

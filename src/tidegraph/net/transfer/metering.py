@@ -1,0 +1,35 @@
+"""Measure a worker's transfers, so that the scheduler can tell a slow link from a busy one."""
+
+from collections import Counter
+from collections.abc import Callable, Hashable
+from typing import Final
+
+from tidegraph.protocol.control import SLOW_LINK_RATE, Flow
+
+_SECONDS: Final = 0.38  # between readings: two of the driver's ticks
+_PEERS: Final = 200  # with more they are fewer, so that the scheduler gets 500 a second at most
+_LEAST_BYTES: Final = 2048  # a holder that has stalled, or only says so, sends less
+
+Fetches = dict[Hashable, tuple[int, int]]  # those under way: the holder, and the bytes so far
+
+
+class Meter:
+    def __init__(self, now: float, under_way: Callable[[], Fetches]) -> None:
+        self._under_way = under_way
+        self._at, self._sent, self._received = now, 0, 0
+        self._fetches: Fetches = {}
+
+    def read(self, now: float, sent: int, received: int, peers: int) -> Flow | None:
+        """Takes running totals of bytes. Gives nothing too soon, or if there is nothing to tell."""
+        if (seconds := now - self._at) < _SECONDS * max(1, peers / _PEERS):
+            return None
+        before, self._fetches = self._fetches, self._under_way()
+        trickles: Counter[int] = Counter()
+        for fetch, (peer, size) in self._fetches.items():
+            if fetch in before and size >= _LEAST_BYTES:
+                gain = size - before[fetch][1]
+                trickles[peer] += gain * (gain >= _LEAST_BYTES)
+        flow = Flow(seconds, sent - self._sent, received - self._received, dict(trickles))
+        self._at, self._sent, self._received = now, sent, received
+        is_lively = max(flow.sent, flow.received) >= SLOW_LINK_RATE * seconds / 8
+        return flow if trickles or is_lively else None

@@ -1,0 +1,95 @@
+"""Machines with slow links, and workers that keep pausing."""
+
+from dataclasses import replace
+
+import pytest
+
+from tests.sim.test_busy_clusters import cluster
+from tests.sim.test_sharing_slots import flat
+from tidegraph.core.scheduler import views
+from tidegraph.protocol.control import Flow
+from tidegraph.sim.large import Scenario, simulate
+
+MB = 1_000_000
+EIGHT = Scenario(
+    tasks=600, workers=8, size=16 * MB, partial_size=2 * MB, seconds=0.3, link_rate=4e8
+)
+
+
+def run(scenario, **changes):
+    report = simulate(replace(scenario, **changes))
+    assert report.outcome == "ok", report
+    return report
+
+
+@pytest.mark.parametrize("shape", ["rechunk", "anomaly", "overlap", "stencil"])
+def test_a_sick_machine_costs_little_more_than_its_absence(shape):
+    scenario = replace(EIGHT, shape=shape)
+    without = run(scenario, workers=7).seconds
+    assert run(scenario, slow_links=1).seconds < 1.3 * without
+    assert run(scenario, pausing=1).seconds < 1.2 * without
+
+
+def test_a_machine_is_used_again_once_its_link_has_recovered():
+    report = run(EIGHT, tasks=1200, slow_links=1, slow_for=10.0)
+    assert (
+        report.counters["slow links found"] == report.counters["isolated workers used again"] == 1
+    )
+    assert report.seconds < run(EIGHT, tasks=1200, workers=7).seconds
+
+
+def test_a_slow_link_is_left_in_use_for_work_that_it_can_keep_up_with():
+    report = run(EIGHT, shape="rechunk", tasks=64, seconds=30.0, slow_links=1)
+    assert report.counters["slow links found"] and report.seconds < 1.1 * report.ideal, report
+
+
+def test_a_network_that_is_slow_everywhere_does_not_have_its_work_repeated_and_repeated():
+    assert run(EIGHT, shape="rechunk", tasks=200, slow_links=8).rerun < 0.15
+
+
+def states_after(flows, seconds):
+    """``flows`` has what each of six workers keeps saying, by its number."""
+    world, workers = cluster(6)
+    world.run_for(1.5)
+    for _ in range(round(seconds / 0.4)):
+        for worker in workers:
+            if flow := flows.get(worker.id):
+                worker.up.send([flow])
+        world.run_for(0.4)
+    return [view.state for view in views.status(world.scheduler.core).workers]
+
+
+WAITING = {n: Flow(0.4, 0, 0, {1: 200_000}) for n in range(2, 7)}
+
+
+@pytest.mark.parametrize(
+    ("flows", "seconds", "state"),
+    [
+        pytest.param(WAITING, 1.6, "slow", id="sending"),
+        pytest.param({1: Flow(0.4, 0, 0, dict.fromkeys([2, 3, 4], MB))}, 1.6, "slow", id="taking"),
+        pytest.param(WAITING, 0.4, "active", id="one stall"),
+        pytest.param(WAITING | {1: Flow(0.4, 40 * MB, 0, {})}, 3.0, "active", id="much wanted"),
+        pytest.param(dict.fromkeys(WAITING, Flow(0.4, 0, 0, {1: 0})), 3.0, "active", id="frozen"),
+        pytest.param({2: WAITING[2]}, 3.0, "active", id="one witness"),
+        pytest.param(dict.fromkeys(WAITING, Flow(0.0, -1, 0, {1: -5})), 2.0, "active", id="absurd"),
+    ],
+)
+def test_only_a_link_that_holds_up_several_and_carries_little_is_slow(flows, seconds, state):
+    assert states_after(flows, seconds) == [state, *["active"] * 5]
+
+
+def test_a_worker_that_pauses_twice_is_set_aside_until_it_has_lasted_a_lease():
+    world, (worker, *_) = cluster(4)
+    job = world.add_client("ada").submit(flat("long", 400, 0.5))
+    states = []
+    for awake in 2.0, 2.0, 10.0, 0.0:
+        world.run_for(awake)
+        states.append(views.status(world.scheduler.core).workers[0].state)
+        worker.freeze()
+        world.run_for(5.0 if awake else 0.0)
+        worker.thaw()
+    world.run_for(20.0)
+    assert states[:3] == ["active", "active", "unsteady"]
+    assert views.status(world.scheduler.core).workers[0].state == "active"
+    world.run_for(60.0)
+    assert job.outcome == "answered"
