@@ -82,6 +82,19 @@ def test_detached_and_persisted_graphs_and_usage_survive():
 
 
 @slow
+@slow
+def test_an_array_graph_does_not_wait_for_a_worker_that_is_missing_after_a_restart(rig):
+    rig.start(2, 20 * PATIENCE)
+    ones = da.ones(40, chunks=2)
+    assert rig.client.submit(ones.sum()).result(PATIENCE) == 40
+    rig.workers[0].freeze()
+    rig.scheduler.kill()
+    rig.start_scheduler()
+    rig.await_state(rig.workers[1], "active")
+    assert rig.client.submit((ones + 1).sum()).result(PATIENCE) == 80
+    assert rig.view(rig.workers[0]).state == "silent"
+
+
 def test_futures_survive(rig, diary):
     rig.start(2)
     held = rig.client.submit(os.urandom, 99_999)

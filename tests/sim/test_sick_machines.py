@@ -8,7 +8,11 @@ from tests.sim.test_busy_clusters import cluster
 from tests.sim.test_sharing_slots import flat
 from tidegraph.core.scheduler import views
 from tidegraph.protocol.control import Flow
+from tidegraph.protocol.scheduler_io import SchedulerSettings
+from tidegraph.sim.cluster.world import World
 from tidegraph.sim.large import Scenario, simulate
+from tidegraph.sim.model.environment import Conditions
+from tidegraph.sim.model.nodes import Machine
 
 MB = 1_000_000
 EIGHT = Scenario(
@@ -92,4 +96,27 @@ def test_a_worker_that_pauses_twice_is_set_aside_until_it_has_lasted_a_lease():
     assert states[:3] == ["active", "active", "unsteady"]
     assert views.status(world.scheduler.core).workers[0].state == "active"
     world.run_for(60.0)
+    assert job.outcome == "answered"
+
+
+@pytest.mark.parametrize("effects", [False, True])
+@pytest.mark.parametrize("fate", ["dead", "late"])
+def test_work_without_effects_goes_on_after_a_restart_though_a_worker_is_missing(effects, fate):
+    world = World(Conditions(scheduler=SchedulerSettings(durable=True)))
+    missing, *_ = [world.add_worker(Machine(f"w{n}", f"host{n}")) for n in range(4)]
+    job = world.add_client("ada").submit(replace(flat("job", 60, 0.2), harmless=not effects))
+    world.run_for(1.0)
+    missing.freeze()
+    world.scheduler.restart()
+    world.run_for(0.5)
+    world.scheduler.thaw()
+    world.run_for(1.0)
+    before = sum(job.starts)
+    world.run_for(2.0)
+    assert (sum(job.starts) > before) != effects
+    world.run_for(5.0)
+    assert bool(job.outcome) != effects
+    if fate == "late":
+        missing.thaw()
+    world.run_for(20.0)
     assert job.outcome == "answered"

@@ -207,11 +207,13 @@ class SchedulerCore(Cluster):
         if self.gone:
             membership.broadcast_deaths(self)
         draining = self._is_time_for_drains()
-        if draining and self.returning:  # that starts nothing, and cannot wait for the others
-            policy.tend_drains(self)
-        if self.returning:
+        if self.is_on_hold:
+            if draining:  # that starts nothing, and cannot wait for the others
+                policy.tend_drains(self)
             lifecycle.settle(self)
             return
+        if self.resume_at != -NEVER and not self.returning:
+            restart.end(self)
         if self.reachability_changed:
             self.reachability_changed = False
             for g in self.graphs.values():
@@ -227,7 +229,7 @@ class SchedulerCore(Cluster):
             self._repair_some()
         if self.changed:
             lifecycle.settle(self)
-        for g in [g for g in self.stirred.values() if g.lending.holding]:
+        for g in [g for g in self.stirred.values() if g.lending.holding and not self.returning]:
             imports.review_holds(self, g)
         policy.choose(self, ticking)
         if draining:
@@ -292,9 +294,9 @@ class SchedulerCore(Cluster):
 
         unsettled = self.repairing or self.building or self.changed or self.admission_due
         busy = unsettled or self.stirred or self.unblocked or self.cutting or self.budget <= 0
-        deadline = self.tick_at if self.returning else min(self.tick_at, self.pool.balance_at)
-        deadline = min(deadline, self.drains_at)
-        if busy and not self.returning:
+        deadline = self.resume_at if (is_on_hold := self.is_on_hold) else self.pool.balance_at
+        deadline = min(deadline, self.tick_at, self.drains_at)
+        if busy and not is_on_hold:
             self.wake_at = self.now
             instructions.append(io.WakeAt(self.now))
         elif deadline != self.wake_at:

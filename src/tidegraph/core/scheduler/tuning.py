@@ -19,6 +19,8 @@ PATIENT_TICKS: Final = 10
 """How long a graph may lack room or a worker before it fails, or a detached job retry a copy."""
 RETURN_LEASES: Final = 2
 """For so long, a task that fits only a worker that has gone waits for another like it."""
+ARRIVAL_SECONDS: Final = 1.5
+"""After a restart, work goes on once no worker has come for so long. They dial twice a second."""
 MAX_STRIKES: Final = 3
 """Crashes before a task is blamed, and failed fetches before a living holder's copy is."""
 PRECIOUS_STRIKES: Final = 9

@@ -184,6 +184,7 @@ class Witness:
         self.heard: dict[int, float] = {}  # each worker's clock, when it was last heard from
         self.returning: set[int] = set()  # workers not heard from since a restart
         self.unattended: set[int] = set()  # graphs from before it, until their clients rejoin
+        self._inherited: set[int] = set()  # those graphs, for good
         self._returned: set[int] = set()  # in this step
         self.irrevocable = ""  # something in this step that a restart could not undo
         self.pongs: Counter[int] = Counter()  # by worker
@@ -358,6 +359,7 @@ class Witness:
         sessions = self._scheduler.sessions
         self.unattended = {x for x in self.histories if split_graph_id(x)[0] in sessions}
         self.unlinked |= self.returning
+        self._inherited = set(self.histories)
         self._unanswered.clear()
 
     def note_client_heard_of(self, client: int) -> None:
@@ -422,8 +424,16 @@ class Witness:
 
     def judge_order(self, worker: int, order: control.SchedulerMessage) -> None:
         check(worker not in self.returning, "an order for a worker that has not returned:", order)
+        self._judge_order(worker, order)
+
+    def judge_unsent(self, worker: int, order: control.SchedulerMessage) -> None:
+        """The scheduler acts as if a worker that has yet to return had been told this."""
+        if type(order) is control.Cancel or type(order) is control.Release:
+            self._judge_order(worker, order)
+
+    def _judge_order(self, worker: int, order: control.SchedulerMessage) -> None:
         if type(order) is control.Assign:
-            check(not self.returning, "work is given out before every worker has returned:", order)
+            self.judge_resumption(order.graph)
             self._judge_assign(worker, order)
         elif type(order) is control.Release:
             for name in order.assignments:
@@ -489,6 +499,12 @@ class Witness:
             if order.assignment in self._scheduler.ledgers[worker].runs:
                 history.granted.add(task)
 
+    def judge_resumption(self, graph: int) -> None:
+        plan = self.histories[graph].job.plan
+        has_effects = plan.writes or plan.at_most_once or not plan.harmless
+        is_early = self.returning and graph in self._inherited and has_effects
+        check(not is_early, "a graph with effects goes on before every worker has returned:", plan)
+
     def _judge_supersession(self, worker: int, order: control.Cancel) -> None:
         history = self.histories[order.graph]
         history.job.superseded.update(order.assignments)
@@ -511,7 +527,7 @@ class Witness:
         history.preempted.add(task)
 
     def _is_suspect(self, worker: int) -> bool:
-        return self._unanswered[worker] > _FEWEST_UNANSWERED
+        return self._unanswered[worker] > _FEWEST_UNANSWERED or worker in self.returning
 
     def _may_speculate(self, name: int) -> bool:
         """Its graph allows it, it is no known write, and no task of its kind has returned None."""
@@ -695,6 +711,7 @@ class Witness:
 
     def judge_announcement(self, outputs: jobs.Outputs) -> None:
         names, holders = memoryview(outputs.assignments).cast("q"), memoryview(outputs.holders)
+        self.judge_resumption(outputs.graph)
         history = self.histories[outputs.graph]
         detached, exposed = history.job.plan.keep_seconds, []
         for name, holder in zip(names, holders.cast("i"), strict=True):

@@ -288,6 +288,10 @@ class Scheduler(JudgedScheduler):
                 check_suspension(self, job, report)
                 job.suspensions.append(report)
                 job.is_suspended, self.witness.irrevocable = True, "a suspension"
+        for worker, orders in self.core.unsent.items():
+            for order in orders:
+                self.witness.judge_unsent(worker, order)
+                self.ledgers[worker].note_order(order)
         for instruction in instructions:
             if type(instruction) is io.ToWorker:
                 self._to_worker(instruction.worker, instruction.messages)

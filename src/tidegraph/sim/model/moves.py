@@ -15,6 +15,8 @@ from tidegraph.core.scheduler.model.tasks import TASK_TABLE
 from tidegraph.core.transitions import Table
 from tidegraph.core.worker import WorkerCore
 from tidegraph.core.worker.state import RUN_TABLE, VALUE_TABLE, Run, Value
+from tidegraph.protocol.control import SchedulerMessage
+from tidegraph.protocol.scheduler_io import SchedulerInstruction
 from tidegraph.sim.model.timeline import Violation
 
 TABLES: Final = (TASK_TABLE, RUN_TABLE, VALUE_TABLE)
@@ -104,6 +106,11 @@ class CheckedValue(Value):
 
 class CheckedScheduler(SchedulerCore):
     state_column = CheckedColumn
+    unsent: dict[int, list[SchedulerMessage]]  # in the last step, to workers that had not returned
+
+    def _flush(self) -> list[SchedulerInstruction]:
+        self.unsent = {x: orders for x, orders in self.to_workers.items() if x in self.returning}
+        return super()._flush()
 
 
 class CheckedWorker(WorkerCore):

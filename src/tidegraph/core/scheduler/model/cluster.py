@@ -9,7 +9,7 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER, Client, User, Worker
 from tidegraph.core.scheduler.model.plan import Pool
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
-from tidegraph.core.scheduler.tuning import TICKS_PER_LEASE
+from tidegraph.core.scheduler.tuning import ARRIVAL_SECONDS, TICKS_PER_LEASE
 from tidegraph.protocol.control import Assign, Peers, Release, Running, SchedulerMessage
 from tidegraph.protocol.jobs import CallFailed, Ending, GraphFailed, JobMessage
 from tidegraph.protocol.scheduler_io import SchedulerInstruction, SchedulerSettings
@@ -65,6 +65,7 @@ class Cluster:
         self.slots = 0  # of accepting workers
         self.memory_limit = 0  # likewise
         self.returning: dict[int, dict[int, array[int]]] = {}  # see ``safety.restart``
+        self.resume_at = -NEVER  # when to go on without those
         self.deaths: dict[int, DeathView] = {}  # the most recent
         self.sizes_gone: dict[int, float] = {}  # when a worker with so much memory last went
         self.returned_at = -NEVER  # when any worker last handed tasks back
@@ -105,6 +106,15 @@ class Cluster:
         self.to_clients: dict[int, list[JobMessage]] = {}
         self.instructions: list[SchedulerInstruction] = []
         self.afterwards: list[SchedulerInstruction] = []  # these follow the step's messages
+
+    @property
+    def is_on_hold(self) -> bool:
+        """Whether workers are still coming back after a restart, so that nothing is decided."""
+        return bool(self.returning) and self.now < self.resume_at
+
+    def note_arrival(self) -> None:
+        if self.is_on_hold:
+            self.resume_at = self.now + ARRIVAL_SECONDS
 
     def next_ticket(self) -> int:
         self.last_ticket += 1

@@ -227,6 +227,7 @@ class Graph:
         self.collecting = False  # the client has been told, and has not asked again
         self.request = 0  # of its latest ``Locate``
         self.unattended = False  # the client has not been heard from since a restart
+        self.unaccounted = False  # a worker that has yet to return may be having its effects
 
         # Structure. Task t's inputs are inputs[input_start[t]:input_start[t + 1]].
         self.input_start = array("i", [0])
@@ -367,6 +368,7 @@ class Graph:
             awaits_client
             or self.deferred
             or self.setback.is_suspended
+            or self.unaccounted
             or self.repairs.fenced
             or self.pruning
             or bool(self.failure)

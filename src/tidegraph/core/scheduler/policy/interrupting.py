@@ -317,7 +317,7 @@ def speculate(s: Cluster) -> None:
 
 def remake_outputs(s: Cluster, g: Graph) -> None:
     """The client has failed to collect. Do not send it back to workers that are silent."""
-    restarting = bool(s.returning)  # then all are silent, for no fault of theirs
+    restarting = s.is_on_hold  # then all are silent, for no fault of theirs
     if s.silent and not restarting and g.running and not g.halted and commands.may_write_off(g):
         outputs = view(g.outputs)
         outputs = outputs[np.isin(view(g.holder).take(outputs), sorted(_suspects(s)))]

@@ -177,7 +177,7 @@ def tend_drains(s: Cluster) -> None:
         if s.returning and s.settings.storage:
             commands.rely_on_leavers(s, g, irreplaceable(g))
         if (tasks := _on_leaving_workers(s, g)) is not None:
-            if not s.returning:
+            if not s.is_on_hold:
                 _place(s, g, tasks)
             if s.settings.storage:
                 _save_stranded(s, g, tasks)

@@ -212,7 +212,12 @@ def _make_holder(s: Cluster, g: Graph, task: int, heir: int) -> None:
         if column[task] == heir:
             column[task] = NO_WORKER
     if caches.pop(heir, False):
-        _order_one(s, g, s.workers[heir], task, heir, surplus=False)  # so that it is not dropped
+        insist(s, g, task)
+
+
+def insist(s: Cluster, g: Graph, task: int) -> None:
+    """Tell a holder that what it took for a cache is not to be dropped."""
+    _order_one(s, g, s.workers[g.holder[task]], task, g.holder[task], surplus=False)
 
 
 def rely_on_a_leaver(s: Cluster, g: Graph, task: int) -> None:

@@ -29,6 +29,7 @@ def on_joined(s: Cluster, joined: WorkerJoined) -> None:
     for g in () if s.accepting else s.graphs.values():  # nobody has been trying their packs
         g.attempts.bounced_at = {x: at for x, at in g.attempts.bounced_at.items() if x[1] >= 0}
     s.workers[w.id] = w
+    s.note_arrival()
     s.responsive.append(1)
     s.leaving.append(0)
     s.counters["workers joined"] += 1

@@ -8,8 +8,9 @@ an announcement, waits for a ``Sync``.
 What the workers have *said* is not lost, since each says its recent reports again in its
 ``Inventory``. So a run that this state lists goes on, and counts if it has finished meanwhile.
 
-Nothing is assigned or announced until every worker has returned or been dismissed. Before that, one
-of them could be running a write that this state knows nothing of.
+Until every worker has returned or been dismissed, one of them could be running a write that this
+state knows nothing of. So graphs that may have effects wait for that. The others go on once workers
+have stopped arriving, and take the rest for silent. What those miss, their inventories make good.
 """
 
 from array import array
@@ -24,7 +25,7 @@ from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import NEVER, Client, Worker
 from tidegraph.core.scheduler.model.tasks import AHEAD, ASSIGNED
-from tidegraph.core.scheduler.safety import membership, repair, reports, rollback
+from tidegraph.core.scheduler.safety import copies, membership, repair, reports, rollback
 from tidegraph.protocol.control import (
     Cancel,
     Copied,
@@ -39,6 +40,7 @@ from tidegraph.protocol.control import (
     StatusChanged,
 )
 from tidegraph.protocol.jobs import Admitted, Ending, GraphFailed
+from tidegraph.protocol.names import SIDE_EFFECTS
 from tidegraph.protocol.scheduler_io import ClientRejoined, LinkChanged, Restarted
 
 # Far more than the lost steps can have used, so that no number is used twice.
@@ -54,7 +56,7 @@ def on_restarted(s: Cluster, restarted: Restarted) -> None:
     s.restart_ticket = s.last_ticket
     s.must_sync = True
     s.tick_at, s.wake_at = s.now + s.tick_seconds, NEVER
-    s.drains_at = NEVER
+    s.drains_at = s.resume_at = NEVER
     s.returning = {worker: {} for worker in s.workers}
     for w in s.workers.values():
         w.silent_ticks, w.running, w.retraction = 0, [], 0
@@ -62,12 +64,22 @@ def on_restarted(s: Cluster, restarted: Restarted) -> None:
     detached = _detached_and_their_sources(s)
     for g in s.graphs.values():
         g.unattended = g.id not in detached and bool(g.client)
+        is_known = g.running and g.fully_arrived and g.harmless
+        g.unaccounted = not is_known or bool(g.any_flags & SIDE_EFFECTS)
         g.copies.saving, g.shelf.writing, g.shelf.retry_at = {}, False, 0.0
         g.copies.awaited_since = g.heard_at = s.now
         g.attempts.asking = []  # they ask again
         for barrier in g.barriers.values():
             barrier.briefed = set()
         _list_by_worker(s, g)
+
+
+def end(s: Cluster) -> None:
+    """Every worker has returned or been dismissed."""
+    s.resume_at = -NEVER
+    for g in s.graphs.values():
+        g.unaccounted = False
+        s.changed[g.id] = s.unblocked[g.id] = g
 
 
 def _list_by_worker(s: Cluster, g: Graph) -> None:
@@ -99,8 +111,9 @@ def on_inventory(s: Cluster, w: Worker, inventory: Inventory) -> None:
     s.counters["workers returned"] += 1
     trusted = not misses_reports(w, inventory)
     s.counters["workers that returned with reports missing"] += not trusted
+    s.note_arrival()
     expected = s.returning.pop(w.id)
-    w.heard, w.silent_ticks = max(w.heard, inventory.sent), 0
+    w.heard, w.silent_ticks, w.retraction = max(w.heard, inventory.sent), 0, 0
     w.peers_known = max(inventory.peers, default=0)
     outbox = s.outbox(w.id)
     outbox.append(Ping(s.now, w.heard))
@@ -144,6 +157,8 @@ def _reconcile(
         elif name in here and not confirmed:
             copied.tasks.append(task)
             copied.assignments.append(name)
+        elif task in g.copies.caches and g.holder[task] == w.id and s.now >= s.resume_at:
+            copies.insist(s, g, task)  # it may have become the holder while it was away
         here.pop(name, None)
         coming.pop(name, None)
     reports.on_copied(s, w, g, copied)
