@@ -1,5 +1,6 @@
 """Machines with slow links, and workers that keep pausing."""
 
+import itertools
 from dataclasses import replace
 
 import pytest
@@ -11,6 +12,7 @@ from tidegraph.protocol.control import Flow
 from tidegraph.protocol.scheduler_io import SchedulerSettings
 from tidegraph.sim.cluster.world import World
 from tidegraph.sim.large import Scenario, simulate
+from tidegraph.sim.large.graphs import Graph
 from tidegraph.sim.model.environment import Conditions
 from tidegraph.sim.model.nodes import Machine
 
@@ -120,3 +122,22 @@ def test_work_without_effects_goes_on_after_a_restart_though_a_worker_is_missing
         missing.thaw()
     world.run_for(20.0)
     assert job.outcome == "answered"
+
+
+class TwoPasses(Graph):
+    """Slow loads, their mean, and then a quick reduction of their differences from it."""
+
+    def __init__(self, scenario, user):
+        super().__init__(scenario, user)
+        for task, inputs in enumerate(self.edges.counts):
+            self.seconds[task] *= 0.01 if inputs else 1
+
+
+def test_a_death_in_the_last_moments_of_two_passes_costs_about_its_share():
+    job = replace(EIGHT, shape="anomaly", tasks=150, size=8 * MB, seconds=0.6)
+    calm = simulate(job, TwoPasses)
+    for early, seed in itertools.product([0.01, 0.02, 0.04, 0.08], range(8)):
+        late = replace(job, waves=(((calm.seconds - early) / calm.ideal, 1 / 8),), victim=seed)
+        report = simulate(late, TwoPasses)
+        assert report.outcome == "ok", report
+        assert sum(report.usage[0].values()) < 1.25 * sum(calm.usage[0].values()), report

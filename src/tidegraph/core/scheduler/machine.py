@@ -307,6 +307,7 @@ class SchedulerCore(Cluster):
 
 
 def _on_finished(s: Cluster, g: Graph, results: Results) -> None:
+    policy.keep_inputs(s, g, results)
     for task in finishing.on_finished(s, g, results):
         if g.state[task] == DONE:
             repair.do_without(s, g, task)

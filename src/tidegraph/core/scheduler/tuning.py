@@ -182,6 +182,12 @@ WAVE_WORKERS: Final = 32
 """With this many workers, a wave is sure to take some worker and its buddy: use two buddies."""
 BUDDIES: Final = 6
 """Cuts go round this many buddies, so that no three deaths cost a worker its whole history."""
+SUMMARY_MICROS: Final = 200_000
+"""A value that is quicker to remake than this is not worth keeping once it has been read."""
+SUMMARY_RATIO: Final = 50
+"""Nor is one that takes less than so many times as long to remake as to move."""
+SUMMARY_MEMORY_SHARE: Final = 1 / 32
+"""Of the workers' memory, for those that are."""
 LINEAGE_DEPTH: Final = 16
 """A value that lies further than this from any that is safe is not cheap to remake."""
 

@@ -109,6 +109,7 @@ def _audit_graph(s: Cluster, g: Graph, runs: Holdings, values: Holdings) -> None
     kept = Counter(task for cut in g.cuts.held if cut.kept for task in cut.tasks)
     kept.update(g.queues.retained.keys())
     kept.update(g.cuts.storing)
+    kept.update(g.cuts.summaries.keys())
     needed = [kept[task] for task in range(len(state))]
     check(needed == list(g.copies.kept), "the cuts that keep each value are miscounted")
     outputs = [task for task in g.outputs if g.flags[task] & OUTPUT]

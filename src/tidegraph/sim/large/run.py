@@ -85,6 +85,8 @@ def simulate(scenario: Scenario, make: Callable[[Scenario, int], Graph] = Graph)
         when = start + graph.delay + (rng.uniform(0, scenario.arrivals) if scenario.arrivals else 0)
         world.at(when, lambda *who: clients.append(Client(fleet, *who)), number, graph)
 
+    if scenario.victim:
+        rng.seed(scenario.victim)
     calm = work / (count * scenario.slots)
     limit = start + scenario.give_up * calm + 60
     for when, share in scenario.waves:

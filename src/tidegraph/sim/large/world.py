@@ -47,6 +47,7 @@ class Scenario:
 
     fault: str = "kill"  # or "silence", or "drain"
     waves: tuple[tuple[float, float], ...] = ()  # shares: (of the calm ideal time, of workers)
+    victim: int = 0  # varies who is struck, and nothing before that
     gap: float = 0.0  # between single faults; 0 for none
     replace_after: float = math.inf
     imports: float = 0.0  # before the first task of each of a replacement's executors

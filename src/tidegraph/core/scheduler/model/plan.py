@@ -112,6 +112,8 @@ class Cuts:
     mended: int = 0  # and when their backups were last replaced
     lineage: "array[float]" = field(default_factory=lambda: array("f"))  # columns, if it is bulky
     made_at: "array[float]" = field(default_factory=lambda: array("f"))
+    summaries: dict[int, int] = field(default_factory=dict)  # sizes; see ``policy.summaries``
+    summary_bytes: int = 0
     spread: tuple[int, ...] = ()  # how things stood when its copies were last seen to be apart
     history: int = -1  # microseconds to replay it from the last insured generation, once complete
     depth: int = 0  # generations up to and including it

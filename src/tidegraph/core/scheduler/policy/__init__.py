@@ -9,12 +9,22 @@ There is one mechanism for each question:
 * ``isolating``: which workers are better left unused, by ``links``, ``speeds`` and ``lateness``.
 * ``crews``: whose graph a worker serves, by the clocks of ``fairness``. ``interrupting`` takes
   slots back.
-* ``cuts``: what is copied against failures, which ``replication`` then places.
+* ``cuts``: what is copied against failures, which ``replication`` then places. ``summaries``
+  keeps what needs no copying.
 """
 
 from tidegraph.core.scheduler.policy.interrupting import remake_outputs
 from tidegraph.core.scheduler.policy.replication import tend_drains
 from tidegraph.core.scheduler.policy.speeds import observe as observe_flow
+from tidegraph.core.scheduler.policy.summaries import keep_inputs
 from tidegraph.core.scheduler.policy.turn import choose, observe, observe_worker
 
-__all__ = ["choose", "observe", "observe_flow", "observe_worker", "remake_outputs", "tend_drains"]
+__all__ = [
+    "choose",
+    "keep_inputs",
+    "observe",
+    "observe_flow",
+    "observe_worker",
+    "remake_outputs",
+    "tend_drains",
+]

@@ -28,6 +28,7 @@ from tidegraph.core.scheduler.policy import (
     retention,
     room,
     speeds,
+    summaries,
     windows,
 )
 from tidegraph.core.scheduler.safety import commands
@@ -96,6 +97,8 @@ def _take_news(s: Cluster, g: Graph) -> None:
         affinity.queue_fresh(s, g)
     if g.copies.exposed:
         replication.place_exposed(s, g)
+    if g.cuts.summaries:
+        summaries.trim(s, g)
     if g.submit.persist:
         guards.on_news(s, g)
         generations.reconsider(s, g)

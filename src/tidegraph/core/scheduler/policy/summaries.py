@@ -1,0 +1,46 @@
+"""Keeping what one worker has handed to another, where it sums up much work.
+
+Near the end of a reduction one worker's value stands for everybody's work, and its inputs have been
+released. A cut may come too late for that. But if the senders keep their *summaries*, which takes
+no copying, a death costs only the dead worker's own share.
+"""
+
+from tidegraph.core.scheduler import tuning
+from tidegraph.core.scheduler.model import columns
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.results import Results
+from tidegraph.core.scheduler.model.tasks import DONE
+from tidegraph.core.scheduler.safety import commands
+from tidegraph.protocol.names import NO_WORKER
+
+
+def keep_inputs(s: Cluster, g: Graph, results: Results) -> None:
+    """Of tasks that have finished, before that is recorded."""
+    cuts, inputs, starts, holder = g.cuts, g.inputs, g.input_start, g.holder
+    lineage, kept, fresh = cuts.lineage, cuts.summaries, []
+    for task in results.tasks if lineage else ():
+        for x in inputs[starts[task] : starts[task + 1]]:
+            if lineage[x] > tuning.SUMMARY_MICROS and holder[x] not in (holder[task], NO_WORKER):
+                size = g.size[x] + tuning.VALUE_BYTES
+                is_dense = lineage[x] * tuning.NETWORK_RATE > tuning.SUMMARY_RATIO * size
+                is_link = 1 < g.reader_count(x) < tuning.HOT_READERS  # as in a stencil, for cuts
+                if is_dense and g.state[x] == DONE and not (is_link or x in kept):
+                    kept[x] = size
+                    cuts.summary_bytes += size
+                    fresh.append(x)
+    if fresh:
+        commands.keep(g, columns.ints(fresh))
+
+
+def trim(s: Cluster, g: Graph) -> None:
+    """The oldest go first, since a cut has most likely taken their place."""
+    cuts, gone = g.cuts, []
+    room = tuning.SUMMARY_MEMORY_SHARE * s.memory_limit / len(s.graphs)
+    if g.user.memory_cap or g.closed or not g.tally.outputs_left:
+        room = 0
+    while cuts.summary_bytes > room:
+        gone.append(next(iter(cuts.summaries)))
+        cuts.summary_bytes -= cuts.summaries.pop(gone[-1])
+    if gone:
+        commands.let_go(s, g, columns.ints(gone))
