@@ -39,8 +39,12 @@ def trim(s: Cluster, g: Graph) -> None:
     room = tuning.SUMMARY_MEMORY_SHARE * s.memory_limit / len(s.graphs)
     if g.user.memory_cap or g.closed or not g.tally.outputs_left:
         room = 0
-    while cuts.summary_bytes > room:
-        gone.append(next(iter(cuts.summaries)))
-        cuts.summary_bytes -= cuts.summaries.pop(gone[-1])
+    for task, size in cuts.summaries.items() if cuts.summary_bytes > room else ():
+        if cuts.summary_bytes <= 0.75 * room:
+            break
+        gone.append(task)
+        cuts.summary_bytes -= size
+    for task in gone:
+        del cuts.summaries[task]
     if gone:
         commands.let_go(s, g, columns.ints(gone))
