@@ -22,6 +22,7 @@ _WORKER_STATES: Final = (
     "isolated",
     "slow",
     "unsteady",
+    "blind",
     "paused",
     "full",
     "draining",

@@ -245,12 +245,20 @@ class Finished(TaskReport):
 
 
 class Failure(enum.IntEnum):
-    RAISED = 1  # the exception was uploaded under the run's assignment
+    RAISED = 1  # the exception was uploaded under the run's name; ``amount`` is an ``Unseen``
     CRASHED = 2  # ``amount`` is the executor's exit status, negative for a signal
     OUT_OF_MEMORY = 3  # ``amount`` is how many bytes it was using when it was stopped
     TOO_BIG = 4  # it never started: ``amount`` is the bytes of its inputs, or 0 if not known
     TIMED_OUT = 5  # ``amount`` is its timeout, in milliseconds
     CROWDED = 6  # it was stopped for memory, but might fit alone: ``amount`` is what was in use
+
+
+class Unseen(enum.IntEnum):
+    """Whether an exception may only mean that its worker lacks a mount."""
+
+    NO = 0
+    BY_UNKNOWN_CODE = 1  # which it may have cut short in the middle of an effect
+    BY_A_READER = 2  # of a library's
 
 
 class Failed(TaskReport):

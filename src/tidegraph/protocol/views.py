@@ -39,7 +39,7 @@ class WorkerView(msgspec.Struct):
     worker: int
     address: str
     host: str
-    state: str  # active, late, isolated, slow, unsteady, paused, full, draining or silent
+    state: str  # active, late, isolated, slow, unsteady, blind, paused, full, draining or silent
     slots: int
     assigned: int
     finished: int

@@ -49,6 +49,7 @@ class Executed(Record):
     passed_on: list[int] = []  # done, but given straight to their readers and so not in the store
     undone: list[int] = []  # they finished, but in a unit that ended with the one that ``raised``
     current: int = 0  # a run that is taking long, and is not the first of its unit
+    unseen: int = 0  # an ``Unseen``, of what was ``raised``
 
 
 class ExecutorDied(Record):

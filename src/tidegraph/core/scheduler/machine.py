@@ -16,6 +16,7 @@ from tidegraph.core.scheduler.model.parties import NEVER, Client, Worker
 from tidegraph.core.scheduler.model.results import Results
 from tidegraph.core.scheduler.model.tasks import DONE
 from tidegraph.core.scheduler.safety import (
+    blindness,
     calls,
     copies,
     doubling,
@@ -192,6 +193,7 @@ class SchedulerCore(Cluster):
         if ticking:
             self.tick_at = NEVER
             membership.tick(self)
+            blindness.tick(self)
             lifecycle.tend_detached(self)
             self.admission_due |= bool(self.admitting)
             for g in self.graphs.values():

@@ -125,6 +125,11 @@ VICTIMS_TRIED: Final = 4
 
 # Links between workers.
 
+BLIND_TICKS: Final = 4 * TICKS_PER_LEASE
+"""Before a worker that could not see some data is tried again, which costs a few quick failures."""
+MOST_BLIND_MACHINES: Final = 3
+"""If more than these cannot see one task's data, it is taken to be missing."""
+
 LINKS_PER_ROUND: Final = 3
 """Peers that a worker tries, and is tried by. With no more machines than this, none is tried."""
 LINK_WEIGHT: Final = 0.25

@@ -370,6 +370,8 @@ def _condition(s: Cluster, w: Worker) -> str:
         return "slow"
     if w.status == Status.ACTIVE and w.id in s.pool.unsteady and w.isolated:
         return "unsteady"
+    if w.blind_ticks and w.status == Status.ACTIVE:
+        return "blind"
     if w.isolated and w.status == Status.ACTIVE:
         return "isolated"
     return "late" if w.lag and w.id in s.accepting else w.status.name.lower()

@@ -390,18 +390,18 @@ def on_executed(w: WorkerState, news: Executed) -> None:
         if run.state == ENDED:
             _bury(w, run)
         else:
-            _raised(w, run)
+            _raised(w, run, news.unseen)
         _undo(w, slot, news.undone)
     if slot.kill_at != NEVER and all(run.state != ENDED for run in slot.batch.values()):
         slot.kill_at = NEVER
 
 
-def _raised(w: WorkerState, run: Run) -> None:
+def _raised(w: WorkerState, run: Run, unseen: int) -> None:
     if w.status == Status.DRAINING and not run.flags & AT_MOST_ONCE:
         hand_back(w, [run])  # the notice may have ended its subprocess, or taken its files
     else:
         w.instructions.append(Upload(run.lane.graph, [run.name]))
-        fail(w, run, Failure.RAISED, 0)
+        fail(w, run, Failure.RAISED, unseen)
 
 
 def _finish(w: WorkerState, slot: Slot, news: Executed) -> None:

@@ -12,6 +12,7 @@ const TROUBLE = {
   isolated: "cut off from its peers",
   slow: "on a slow link",
   unsteady: "pausing again and again",
+  blind: "cannot see some data",
   paused: "short of memory",
   draining: "handing over its data",
 };

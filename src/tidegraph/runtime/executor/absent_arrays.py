@@ -21,6 +21,7 @@ _METADATA: Final = ("zarr.json", ".zarray")
 # All that some published stores have, by what it stands for.
 _CONSOLIDATED: Final = {".zarray": ".zmetadata", "zarr.json": "zarr.json"}
 _SHARED_STORES: Final = frozenset({"LocalStore", "FsspecStore", "ObjectStore"})
+_CANNOT_SEE: Final = "this worker cannot see the Zarr array of"
 
 
 class AbsentArrays:
@@ -148,9 +149,13 @@ def _is_consolidated_only(root: str, array: str) -> bool:
     return False
 
 
+def is_absent(error: OSError) -> bool:
+    return any(type(text) is str and text.startswith(_CANNOT_SEE) for text in error.args)
+
+
 def _absent(path: Any) -> OSError:
     """Not a ``FileNotFoundError``, which some callers would take for a missing chunk."""
     return OSError(
-        f"this worker cannot see the Zarr array of {path}: it has been removed, or is not on "
+        f"{_CANNOT_SEE} {path}: it has been removed, or is not on "
         "storage that every worker can reach"
     )

@@ -111,6 +111,7 @@ class Raised(Record):
     """The batch has ended, because the run after the last finished one raised this."""
 
     failure: bytes
+    unseen: int = 0  # see ``mounts``
 
 
 class WantBlob(Record):

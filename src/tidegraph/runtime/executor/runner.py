@@ -21,7 +21,7 @@ from tidegraph.protocol.wire import CacheWrites
 from tidegraph.protocol.worker_io import UNIT_SECONDS
 from tidegraph.runtime import half_files
 from tidegraph.runtime.confinement import refusals
-from tidegraph.runtime.executor import heap
+from tidegraph.runtime.executor import heap, mounts
 from tidegraph.runtime.executor.absent_arrays import AbsentArrays
 from tidegraph.runtime.executor.begun import BegunFiles
 from tidegraph.runtime.executor.channel import Channel
@@ -129,6 +129,7 @@ class Runner:
         )
         self._early_reads = EarlyReads()
         heap.tune()
+        self._batch_at = 0.0
         self.printer = Printer(
             channel.send, lambda: (self._graph.id, self._task, self._graph.allowance)
         )
@@ -144,6 +145,7 @@ class Runner:
                 cached_copies.exchange = self._exchange
                 heap.allow(message.room)
                 self._files.is_in_batch = True
+                self._batch_at = clock()
                 failure = self._run(message)
                 self._files.end_batch(has_raised=failure is not None)
                 cached_copies.exchange = None
@@ -156,7 +158,7 @@ class Runner:
                 if failure is None:
                     channel.ring()
                 else:
-                    channel.send(Raised(failure))
+                    channel.send(failure)
             elif type(message) is OpenGraph:
                 has_imported = self._assignment or warmth.is_warmed
                 if has_imported and not self._outdated and edits.outdated():
@@ -191,7 +193,7 @@ class Runner:
         key = self._graph.opened[0].key(self._task)
         return CurrentTask(key, fencing_token(self._epoch, self._assignment))
 
-    def _run(self, batch: Batch) -> bytes | None:
+    def _run(self, batch: Batch) -> Raised | None:
         """Run until the batch or its time is over. Gives the exception that ended it, if any.
 
         This loop is the executor's whole cost for a tiny task, which is why it is flat.
@@ -344,7 +346,7 @@ class Runner:
             return place
         return ((self._graph.id, self._task, number),)
 
-    def _failure(self, error: BaseException, stage: Stage, position: int) -> bytes:
+    def _failure(self, error: BaseException, stage: Stage, position: int) -> Raised:
         opened = self._graph.opened
         notices.after_failure()
         streams.forget()
@@ -352,7 +354,8 @@ class Runner:
             with contextlib.suppress(Exception):
                 error.add_note(f"This worker cannot see {unseen}, where relative paths start.")
         trail = opened[0].take_trail() if opened else b""
-        return encode_failure(error, stage, position, trail, refusals.advice_on(error))
+        failure = encode_failure(error, stage, position, trail, refusals.advice_on(error))
+        return Raised(failure, mounts.judge(error, clock() - self._batch_at))
 
     def _enter(self, graph: _Graph, follows_others: bool) -> Interpreter:
         if graph is not self._graph:

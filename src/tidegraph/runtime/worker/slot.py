@@ -352,7 +352,8 @@ class Slot:
             return
         skipped = out.assignments[finished + bool(raised) : out.allowed]
         undone = self._undone_by_error(out, finished) if raised else []
-        self._report(out, finished - len(undone), skipped, raised=raised, undone=undone)
+        more = {"raised": raised, "undone": undone, "unseen": error.unseen if error else 0}
+        self._report(out, finished - len(undone), skipped, **more)
         if out.forged:
             return
         if error is not None:

@@ -64,6 +64,7 @@ def _audit_workers(s: Cluster) -> None:
             if load := g.loads.get(name):
                 total.add(load.runs, load.ahead, load.micros)
         accepting = w.status == Status.ACTIVE and bool(s.responsive[name]) and not w.isolated
+        accepting &= not w.blind_ticks
         spare = w.load.runs - w.load.ahead - w.slots
         for user in s.users.values():
             if user.runs.get(name, 0) > (most := user.allotted.get(name, 1 << 30)):

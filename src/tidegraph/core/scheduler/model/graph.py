@@ -111,6 +111,7 @@ class Attempts:
     crowded: set[int] = field(default_factory=set)  # their runs are ``SENIOR``
     outgrown: set[int] = field(default_factory=set)  # their need is a guess: they ran out of it
     no_room: dict[int, int] = field(default_factory=dict)  # times that full workers handed it back
+    unseen_on: dict[int, set[str]] = field(default_factory=dict)  # machines that lacked its data
     granted: set[int] = field(default_factory=set)
     asking: list[tuple[int, int]] = field(default_factory=list)  # for a grant, with assignments
     interrupted: set[int] = field(default_factory=set)

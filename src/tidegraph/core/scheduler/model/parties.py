@@ -42,6 +42,8 @@ class Worker:
     drain_ticket: int = 0  # packs up to this were written before its drain
     linked: bool = True
     isolated: bool = False  # it is given nothing; see ``policy.isolating``
+    blind_ticks: int = 0  # for so many more it is given nothing; see ``safety.blindness``
+    blind_to: int = 0  # the graph whose data it could not see
     silent_ticks: int = 0
     peers_known: int = 0  # it has been told of every live worker up to this one
     load: Load = field(default_factory=Load)

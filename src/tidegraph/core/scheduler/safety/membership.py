@@ -50,7 +50,7 @@ def _reassess(s: Cluster, w: Worker) -> None:
     else:
         s.silent.discard(w.id)
 
-    accepting = responsive and w.status == Status.ACTIVE and not w.isolated
+    accepting = responsive and w.status == Status.ACTIVE and not (w.isolated or w.blind_ticks)
     if accepting != (w.id in s.accepting):
         sign = 1 if accepting else -1
         s.slots += sign * w.slots
@@ -85,6 +85,11 @@ def on_pong(s: Cluster, w: Worker, pong: Pong) -> None:
 
 def set_isolated(s: Cluster, w: Worker, isolated: bool) -> None:
     w.isolated = isolated
+    _reassess(s, w)
+
+
+def set_blind(s: Cluster, w: Worker, ticks: int) -> None:
+    w.blind_ticks = ticks
     _reassess(s, w)
 
 

@@ -5,6 +5,7 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
 from tidegraph.core.scheduler.safety import (
+    blindness,
     copies,
     doubling,
     exchanges,
@@ -127,7 +128,7 @@ def _count_bounce(s: Cluster, w: Worker, g: Graph, task: int, peers: set[int]) -
 
 
 def on_failed(s: Cluster, w: Worker, g: Graph, report: Failed) -> None:
-    attempts = g.attempts
+    attempts, is_unseen = g.attempts, report.failure == Failure.RAISED and report.amount
     for task, assignment in zip(report.tasks, report.assignments, strict=True):
         retries = attempts.retries.get(task, g.submit.retries)
         if report.failure == Failure.TOO_BIG:
@@ -137,6 +138,8 @@ def on_failed(s: Cluster, w: Worker, g: Graph, report: Failed) -> None:
         elif report.failure == Failure.CROWDED:  # no strike, and its next run goes first
             attempts.crowded.add(task)
             g.flags[task] |= ALONE
+            again = True
+        elif is_unseen and blindness.excuses(s, w, g, task, report.amount, _suited(s, g, task)):
             again = True
         elif report.failure in (Failure.RAISED, Failure.TIMED_OUT):
             attempts.failures[task] = attempts.failures.get(task, 0) + 1

@@ -1,0 +1,48 @@
+"""Set aside a worker that cannot see a task's data, most likely because it lacks a mount.
+
+The data may just as well be missing everywhere, and only another try can tell. So the worker is
+*blind* for a while: it is given nothing, and the task goes elsewhere. Unknown code is presumed
+to have had effects, so that takes one of its retries.
+If too many cannot see it, the fault is the task's, and they are all used again at once.
+"""
+
+from tidegraph.core.scheduler.model.cluster import Cluster
+from tidegraph.core.scheduler.model.graph import Graph
+from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.core.scheduler.safety import membership
+from tidegraph.core.scheduler.tuning import BLIND_TICKS, MOST_BLIND_MACHINES
+from tidegraph.protocol.control import Unseen
+from tidegraph.protocol.names import SIDE_EFFECTS
+
+
+def excuses(s: Cluster, w: Worker, g: Graph, task: int, unseen: int, suited: list[Worker]) -> bool:
+    """Whether the task is to run elsewhere with its retries unspent."""
+    if task in g.attempts.granted:
+        return False
+    is_read = unseen == Unseen.BY_A_READER and not g.flags[task] & SIDE_EFFECTS
+    is_repeatable = g.may_be_stopped(task) or (is_read and g.submit.speculate)
+    has_retries = g.attempts.failures.get(task, 0) < g.attempts.retries.get(task, g.submit.retries)
+    return _blames(s, w, g, task, suited, is_repeatable or has_retries) and is_repeatable
+
+
+def _blames(s: Cluster, w: Worker, g: Graph, task: int, suited: list[Worker], again: bool) -> bool:
+    machines = g.attempts.unseen_on.setdefault(task, set())
+    machines.add(w.peer.host)
+    staying = [x for x in suited if not s.leaving[x.id] and x is not w]
+    sighted = sum([not x.blind_ticks for x in staying])
+    is_minority = w.blind_ticks > 0 or 2 * sighted > len(staying)
+    if again and g.failure is None and is_minority and len(machines) <= MOST_BLIND_MACHINES:
+        s.counters["workers found blind"] += not w.blind_ticks
+        w.blind_to = g.id
+        membership.set_blind(s, w, BLIND_TICKS)
+        return True
+    for other in s.workers.values():
+        if other.blind_ticks and other.blind_to == g.id:
+            membership.set_blind(s, other, 0)
+    return False
+
+
+def tick(s: Cluster) -> None:
+    for w in s.workers.values():
+        if w.blind_ticks:
+            membership.set_blind(s, w, w.blind_ticks - 1)
