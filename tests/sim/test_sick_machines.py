@@ -15,6 +15,7 @@ from tidegraph.sim.large import Scenario, simulate
 from tidegraph.sim.large.graphs import Graph
 from tidegraph.sim.model.environment import Conditions
 from tidegraph.sim.model.nodes import Machine
+from tidegraph.sim.model.plans import Plan
 
 MB = 1_000_000
 EIGHT = Scenario(
@@ -114,7 +115,7 @@ def test_work_without_effects_goes_on_after_a_restart_though_a_worker_is_missing
     world.scheduler.thaw()
     world.run_for(1.0)
     before = sum(job.starts)
-    world.run_for(2.0)
+    world.run_for(3.0)  # simulated workers take up to 2 s to dial
     assert (sum(job.starts) > before) != effects
     world.run_for(5.0)
     assert bool(job.outcome) != effects
@@ -141,3 +142,19 @@ def test_a_death_in_the_last_moments_of_two_passes_costs_about_its_share():
         report = simulate(late, TwoPasses)
         assert report.outcome == "ok", report
         assert sum(report.usage[0].values()) < 1.25 * sum(calm.usage[0].values()), report
+
+
+def test_a_drain_hands_over_the_irreplaceable_and_then_the_dearest_for_its_size():
+    world = World(Conditions(scheduler=SchedulerSettings(checkpoint_seconds=1000.0)))
+    leaver, client = world.add_worker(Machine("leaver", "a", slots=4)), world.add_client()
+    cheap, dear = (
+        client.submit(Plan(name, [[], [], [0, 1]], [took, 500.0, 0.1], [MB, 8, 8], [0, 1, 2]))
+        for name, took in (("cheap", 0.01), ("dear", 5.0))
+    )
+    kept = client.submit(flat("kept", 1, 0.001, MB, persist=True))
+    world.run_for(6.0)
+    leaver.drain(15.0)
+    heir = world.add_worker(Machine("heir", "b"))
+    world.run_for(2.0)
+    order = list(world.scheduler.ledgers[heir.id].values.values())
+    assert order == [kept.graph, dear.graph, cheap.graph]

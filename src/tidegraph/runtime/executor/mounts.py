@@ -12,9 +12,8 @@ from tidegraph.runtime.executor.absent_arrays import is_absent
 
 _UNMOUNTED: Final = (errno.ESTALE, errno.ENOTCONN)
 _PROMPT_SECONDS: Final = 30.0  # a longer run is too costly to repeat on a suspicion
-_CALLERS: Final = re.compile(r"tidegraph\..*|dask\.(_task_spec|core|optimization|utils)")
 _READERS: Final = re.compile(
-    r"dask\.array\.\w+\.get(ter|item).*|dask\.dataframe\..*io\..*(read|load).*"
+    r"dask\.array\.\w+\.get(ter|item).*|dask\.dataframe\.(.*\.)?io\..*\._?(read|load)\w*"
 )
 _LIBRARIES: Final = sys.stdlib_module_names.union(
     ["tidegraph", "dask", "numpy", "pandas", "pyarrow", "xarray", "zarr", "fsspec", "netCDF4"],
@@ -28,9 +27,9 @@ def judge(error: BaseException, seconds: float) -> Unseen:
         return Unseen.NO
     frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
     names = [(str(x.f_globals.get("__name__")), x.f_code.co_name) for x in frames]
-    called = next((f"{module}.{x}" for module, x in names if not _CALLERS.fullmatch(module)), "")
+    is_read = any(_READERS.fullmatch(f"{module}.{name}") for module, name in names)
     is_known = all(module.partition(".")[0] in _LIBRARIES for module, _ in names)
-    return Unseen.BY_A_READER if is_known and _READERS.fullmatch(called) else Unseen.BY_UNKNOWN_CODE
+    return Unseen.BY_A_READER if is_read and is_known else Unseen.BY_UNKNOWN_CODE
 
 
 def _may_be_lacking(error: BaseException, seconds: float) -> bool:

@@ -224,6 +224,7 @@ class Pool:
     store_rounds: dict[int, tuple[list[int], list[int]]] = field(default_factory=dict)
     suspects: set[int] = field(default_factory=set)  # silent for so long that we do without them
     false_alarms: dict[int, list[float]] = field(default_factory=dict)  # when each came back
+    handing_over: bool = False  # values on draining workers wait for ``replication.hand_over``
     held_back: bool = False  # in this step, a worker was refused a task that it may get later
     full_ticks: int = 0
     share: Share = field(default_factory=Share)  # the front of the users' queue

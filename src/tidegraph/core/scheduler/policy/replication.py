@@ -10,7 +10,7 @@ from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.tasks import DONE, RESTORING
 from tidegraph.core.scheduler.policy import affinity
 from tidegraph.core.scheduler.safety import commands
-from tidegraph.core.scheduler.tuning import BUDDIES, MAX_STRIKES, MEMORY_SECONDS
+from tidegraph.core.scheduler.tuning import BUDDIES, MAX_STRIKES, MEMORY_SECONDS, VALUE_BYTES
 from tidegraph.protocol.control import Status
 from tidegraph.protocol.names import NO_WORKER, OUTPUT
 
@@ -104,7 +104,31 @@ def _candidate(start: int, workers: int, step: int, count: int) -> int:
 
 
 def place_exposed(s: Cluster, g: Graph) -> None:
-    _place(s, g, commands.take_exposed(g))
+    tasks = commands.take_exposed(g)
+    if len(s.accepting) < len(s.workers):
+        leaving = view(s.leaving).take(view(g.holder).take(tasks)) != 0
+        s.pool.handing_over |= bool(leaving.any())
+        tasks = tasks[~leaving]
+    _place(s, g, tasks)
+
+
+def hand_over(s: Cluster) -> None:
+    """Copy what draining workers hold, of all graphs, the most valuable first.
+
+    Notice may be short, and a taker fetches in the order that it was told. First comes what cannot
+    be made again, and then what would take longest to, for its size.
+    """
+    s.pool.handing_over, tiers = False, []
+    for g in [g for g in s.graphs.values() if g.running and g.failure is None]:
+        if (tasks := _on_leaving_workers(s, g)) is not None and len(tasks):
+            sizes = view(g.size).take(tasks) + VALUE_BYTES
+            micros = view(g.cuts.lineage).take(tasks) if g.cuts.lineage else g.tally.work
+            ranks = -np.log10(np.maximum(micros, 1) / sizes).astype(int)
+            ranks[np.isin(tasks, irreplaceable(g))] = -100
+            ranks[backups(g, tasks, confirmed=True) > 0] += 50  # these want only a second
+            tiers += [(rank, g, part) for rank, part in columns.grouped(ranks, tasks)]
+    for _, g, part in sorted(tiers, key=lambda tier: tier[0]):
+        _place(s, g, columns.ints(part))
 
 
 def _place(s: Cluster, g: Graph, tasks: Ints) -> None:
@@ -156,13 +180,11 @@ def top_up(s: Cluster, g: Graph) -> None:
     wanted = [columns.ints(sorted(g.copies.pinned))] if g.copies.pinned else []
     if g.copies.short and len(s.workers) > 1:
         wanted.append(commands.lacking_copies(g))
-    if (stranded := _on_leaving_workers(s, g)) is not None:
-        wanted.append(stranded)
     if g.copies.saved:
         wanted.append((view(g.state) == RESTORING).nonzero()[0])
     if wanted:
         _place(s, g, columns.distinct(np.concatenate(wanted)))
-    if stranded is not None and s.settings.storage:
+    if s.settings.storage and (stranded := _on_leaving_workers(s, g)) is not None:
         _save_stranded(s, g, stranded)
     if g.copies.backed_up and g.cuts.spread != _layout(s, g):
         _spread_over_machines(s, g)
@@ -173,14 +195,13 @@ def tend_drains(s: Cluster) -> None:
 
     While workers are returning to a restarted scheduler, it only has values saved.
     """
+    if not s.is_on_hold:
+        hand_over(s)
     for g in [g for g in s.graphs.values() if g.running and g.failure is None]:
         if s.returning and s.settings.storage:
             commands.rely_on_leavers(s, g, irreplaceable(g))
-        if (tasks := _on_leaving_workers(s, g)) is not None:
-            if not s.is_on_hold:
-                _place(s, g, tasks)
-            if s.settings.storage:
-                _save_stranded(s, g, tasks)
+        if s.settings.storage and (tasks := _on_leaving_workers(s, g)) is not None:
+            _save_stranded(s, g, tasks)
 
 
 def _on_leaving_workers(s: Cluster, g: Graph) -> Ints | None:

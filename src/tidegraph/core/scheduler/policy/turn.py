@@ -83,6 +83,8 @@ def choose(s: Cluster, ticking: bool) -> None:
         del s.stirred[g.id]
         if g.running and g.failure is None:
             _take_news(s, g)
+    if s.pool.handing_over and not s.repairing:  # by then all that is to go has been found
+        replication.hand_over(s)
     if s.cutting:
         cuts.look(s, s.cutting.pop(next(iter(s.cutting))))
     balance.dispatch(s)
@@ -118,6 +120,7 @@ def _tick(s: Cluster) -> None:
     interrupting.preempt(s)
     limits.enforce(s)
     generations.end_rounds(s)
+    replication.hand_over(s)
     for g in s.graphs.values():
         if g.running and g.failure is None:
             environments.reconsider(s, g)
