@@ -37,7 +37,7 @@ def trim(s: Cluster, g: Graph) -> None:
     """The oldest go first, since a cut has most likely taken their place."""
     cuts, gone = g.cuts, []
     room = tuning.SUMMARY_MEMORY_SHARE * s.memory_limit / len(s.graphs)
-    if g.user.memory_cap or g.closed or not g.tally.outputs_left:
+    if g.user.memory_cap or g.closed or not g.has_work:
         room = 0
     for task, size in cuts.summaries.items() if cuts.summary_bytes > room else ():
         if cuts.summary_bytes <= 0.75 * room:
