@@ -27,6 +27,8 @@ from chaos.history import (
 )
 from chaos.nemesis import Nemesis
 from tidegraph import ClusterError
+from tidegraph.client.connection import Patience
+from tidegraph.protocol.jobs import Close
 from tidegraph.protocol.wire import AskCancel
 from tidegraph.runtime.checkpoints.folders import MARKER
 
@@ -227,7 +229,10 @@ class Run:
         cluster.record(Finished(time.time(), status.driver.origin, workers, leftovers))
 
     def _cancel(self, graph: int) -> None:
-        self._observer._connection.ask(AskCancel, graph)
+        """As ``Job.cancel`` does. Unless it is closed too, its error is kept for a collector."""
+        connection = self._observer._connection
+        connection.ask(AskCancel, graph)
+        connection.post(connection.session(Patience()).send, Close(graph))
 
     def _say(self, news: str) -> None:
         elapsed, faults = time.time() - self._began, self._nemesis.count

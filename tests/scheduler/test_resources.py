@@ -291,3 +291,18 @@ def test_every_core_counts_towards_a_cap_and_a_share():
     play.now += play.core.tick_seconds
     play.step()
     assert (g.failure.ending, g.failure.amount) == (Ending.TOO_MANY_CORES, 3)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_tasks_of_several_cores_end_beside_others_under_deaths_and_caps(seed):
+    play = Play(seed)
+    for resources in ({}, {"a": 4.0}, EQUIPPED):
+        play.join(resources | {SLOTS: 4.0})
+    play.step(io.UserChanged("analyst", 1.0, play.draw.choice([0, 4, 7]), 0))
+    graphs = [submit_wide(play, cores, 15, cores) for cores in (1, 2, 3, 4)]
+    graphs += [play.core.graphs[play.submit(5)], pin(play, 6, {"a": 1.0})]
+    for _ in range(4):
+        for _ in range(20):
+            play.finish_one()
+        play.replace_one()
+    finish(play, *graphs)
