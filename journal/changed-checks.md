@@ -1279,3 +1279,5 @@ These have yet to be judged by a tester.
 | The chaos checker counted every slot without a batch as idle | It leaves out the time for which a worker runs a task of several cores, and the 5 s before | Such a task takes slots. Runs without one are judged as before |
 | The scheduler's audit counted a run as one slot | It counts the run's cores, from the graph's own columns | The same |
 | A chaos worker's slots followed only from its number | It has at least two if no sound worker has. Those with a GPU also have the resource `site` | Some worker must be able to run the new workloads |
+| A chaos run ended by cancelling killed clients' detached jobs | It closes them too, as `Job.cancel` does | A cancelled job keeps its spool for a collector, which was counted as a leak |
+| The chaos GPU was a lock on a file that was opened for writing | It is a lock on a folder | A run on another worker raised `UnfinishedFile` for the first one's lock |
