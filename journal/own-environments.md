@@ -13,6 +13,7 @@ which needs the workers' credentials, and so an administrator.
 
 The new Python loads the worker's copy of Tidegraph by its file's name, so that the two ends of the socket agree and the worker's other libraries stay off the path.
 A conda environment with Python 3.12 and pyproj ran on workers of 3.11. Its first call took 1.1 s, trial included, on a loaded machine.
+With a virtual environment, a first call took 0.5 and 2.4 s against 0.03 and 0.4 s without, and later ones 9 to 11 ms against 8 to 10.
 pyproj finds its data by an activation script, so those are run, after confinement.
 
 Such executors are not warmed for the next script. That would run a user's code with no client, for up to half an hour, also after they were revoked.
@@ -38,3 +39,5 @@ machines, which the check of files' times cannot see. Comparing the whole list w
 Since the workers' libraries do not matter to such a graph, it spans workers of any versions.
 
 The chaos run found that a library inherited through a `.pth` file counted as an editable module, so that a change of its `ctime` alone failed jobs. It now counts as installed.
+In a later one, with two script clients and five workers on four cores, a `map` of 3,000 calls took 67 s against the limit of 60. It never stood still on the
+scheduler, and its last 20 s came after its calls had finished. These workloads' cold starts were part of that load.

@@ -7,6 +7,7 @@
 `threadpoolctl` could raise OpenBLAS and OpenMP in an ordinary executor, but not numba, libraries that are loaded later, or subprocesses. Starting every executor with
 numba's limit at the worker's slots would cost all tasks threads, and the shared kernels. So a task with cores gets a fresh Python that was started with that many,
 by the route of [own environments](own-environments.md). Its sums matched a serial run's bit for bit. The cost is one set of imports for each client and count.
+On four cores, a numba loop took 0.29 and 0.32 s against 1.14 and 1.15 s with one, and a matrix product 0.29 and 0.50 s against 1.04 and 1.05 s.
 
 OpenBLAS keeps to the processors that it sees. That is overridden for NumPy's copy, but not for SciPy's, which matters only on a worker with more slots than processors.
 
