@@ -9,7 +9,7 @@ describes it as it is. Most commits after 577b56e that the entries name are [no 
 ## Bugs
 
 Each known bug has a file of its own, `bug-ID-words.md`: who found it, how it showed, its cause, its fix or what was tried, and its test.
-The open ones are the README's [known issues](../README.md#known-issues), and [tests/bugs/](../tests/bugs) shows them on the real programs.
+The open ones are the [known issues](../docs/known-issues.md), and [tests/bugs/](../tests/bugs) shows them on the real programs.
 An id's letter is its group: J for lost jobs, T for users' files, V for wrong answers, C for crashes, I for isolation, H for hangs,
 N for needless failures, and K for what had been written down as a limit.
 
@@ -100,6 +100,7 @@ N for needless failures, and K for what had been written down as a limit.
 - The measurements of the first round, commit by commit: [on one machine](runs-on-one-machine.md),
   [on many](runs-on-many-machines.md), and [under faults](runs-under-faults.md)
 - [The rebuilt scheduler on real processes](runs-of-the-rebuilt-scheduler.md)
+- The tables of runs up to e273d4d: [on one machine](tables-of-one-machine.md), and [on many](tables-of-many-machines.md)
 - [The baseline](baseline.md)
 - [The yardstick: real analyses against their own arithmetic](yardstick.md)
 - [The real night](real-night.md)
@@ -112,6 +113,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [The dashboard](dashboard.md)
 - [Seeing why a job is slow, at no cost by the task](job-pages.md)
 - [Keeping the documentation and deployment files true](docs-and-ci.md)
+- [A short manual, and what left it](short-manual.md)
 - [One queue for all of CI](test-queue.md)
 - [Two refusals by CI, and a history that was lost](landing.md)
 - [A first use, from the README alone](first-use.md)

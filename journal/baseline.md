@@ -2,7 +2,7 @@
 
 The first version that kept the promises is commit
 `6ea11628e2f500a9c607b877628bc9dd96622796`. Later work is measured against it, and the results are in
-[Performance](../docs/performance.md).
+[the tables](tables-of-one-machine.md).
 
 Tasks a second on an idle 32-core AMD EPYC virtual machine: 100,000 zero-work tasks, 8 B values,
 16 workers, three runs. `dca8b11`, an early step in making it faster, took turns with the baseline.

@@ -792,7 +792,7 @@ that the old ones refused, and the other kept an old gap. Each narrowing has a t
 
 **Inner values.** The new count also justified `NOT_REPEATABLE`, and `UNSTABLE` for a value that was lent. A core that gave inner values to a graph with an
 `at_most_once` task failed that graph after one crash: the old check objected, and the new one did not. Now such a loss counts for nothing in a graph that
-[should have none](../docs/architecture.md#inner-values), and never excuses a change to a lent value. See `test_an_inner_value_that_a_graph_should_not_have_excuses_no_failure`.
+[should have none](../docs/architecture.md#units), and never excuses a change to a lent value. See `test_an_inner_value_that_a_graph_should_not_have_excuses_no_failure`.
 
 **Over the cap.** With the cap not enforced, a brief graph every 5 s put off both the old check and the new. Now an ending restarts the rounds only if it was for
 the cap, or left its user within it. See `test_graphs_that_finish_buy_no_time_for_a_user_who_stays_over_the_cap`.
@@ -1281,3 +1281,14 @@ These have yet to be judged by a tester.
 | A chaos worker's slots followed only from its number | It has at least two if no sound worker has. Those with a GPU also have the resource `site` | Some worker must be able to run the new workloads |
 | A chaos run ended by cancelling killed clients' detached jobs | It closes them too, as `Job.cancel` does | A cancelled job keeps its spool for a collector, which was counted as a leak |
 | The chaos GPU was a lock on a file that was opened for writing | It is a lock on a folder | A run on another worker raised `UnfinishedFile` for the first one's lock |
+
+
+## The short manual
+
+| Old | New | Why |
+|---|---|---|
+| Every open bug is among the README's known issues | It is in `docs/known-issues.md`, and so is each that the README names | The list has its own page |
+| The architecture page's map names every package, at any depth | Its layers name every top-level package, and every package at any depth has a docstring | The page no longer lists modules |
+| The README's headline has the range of its generated table | Each of its times is a run in the night's table | The table stands once, in `docs/performance.md`, and is typed |
+| The charts are current | None | The manual has no charts |
+| The manual names no commit but 6ea1162 and 577b56e | None but e273d4d | That is the baseline now |

@@ -51,7 +51,7 @@ What I had not expected:
 ## On 48 machines
 
 The first round was of 78b7c9c, and is in [exchanges.jsonl](../benchmarks/results/exchanges.jsonl). It had one run of each
-case, and two of Dask's smaller ones. [The later rounds](../docs/machines.md#rechunks-and-joins) have what came of its misses.
+case, and two of Dask's smaller ones. [The later rounds](tables-of-many-machines.md#rechunks-and-joins) have what came of its misses.
 
 - **Met:** 1.5 to 1.7 times Dask's better run in each case; 1.0 times the data sent for a rechunk; 0.72 s a GB at
   25 GB and 0.68 at 100; 1.11 times the calm run with a tenth killed; the widest exchange's start, by under a second.

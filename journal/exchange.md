@@ -22,7 +22,7 @@ The aim was to add as few ideas as possible to either core.
 * **Spilled splits have a checksum for each 8 kB.** With the usual megabyte, a 22 kB piece would cost 50 times its size to read.
   Telling the disk of all a bundle's ranges first cut 125 cold reads from 9-13 ms to 3 (`benchmarks.parts.scattered_reads`).
 
-[The runs on 48 machines](../docs/machines.md#rechunks-and-joins) have the verdicts. Below, they are of c6d81b6 unless another commit is named.
+[The runs on 48 machines](tables-of-many-machines.md#rechunks-and-joins) have the verdicts. Below, they are of c6d81b6 unless another commit is named.
 
 ## Pushing against pulling
 
@@ -167,7 +167,7 @@ Such a worker also passed for a veteran after its 30 s, with nothing imported. N
 
 Placement had changed since c6d81b6, so 810ebea was run on two sets of 48 workers at once, each with a scheduler's machine of four cores.
 One set had the deaths and two calm runs of 50 GB (`group` 5 in the records), and the other had the other calm runs (6).
-[The verdicts](../docs/machines.md#rechunks-and-joins) stand, but the join's peak memory is now level with Dask's: 62.6, 65.3, 68.3 and 66.8 GB against 68 to 71.
+[The verdicts](tables-of-many-machines.md#rechunks-and-joins) stand, but the join's peak memory is now level with Dask's: 62.6, 65.3, 68.3 and 66.8 GB against 68 to 71.
 Dask ran once there, at 25 GB on the set that had the deaths. It agreed, and took 31.2 s and 67 GB, where it took 28 to 32 s and 64 to 66 GB before.
 
 * **A tenth killed** 27.5 s into a run of 35.2 s: 40.6, 40.5 and 40.4 s, with 78 to 126 tasks recomputed. The replacements started a second later.

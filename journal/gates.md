@@ -22,7 +22,7 @@ Each row has the latest figure that was recorded. Keep it up to date.
 | 14 | The soak passes on the new core | No failure | CI's 30 million transitions pass. So do the five seeds that [failed beyond them](inner-values.md#the-soak-since): one for a fault in the system, and four for flaws in checks | Every run of CI | Met |
 | 14 | Chaos passes on the new core | No failure | [The default run](crowds.md#the-whole-default-run) passes: 669 faults in 31 minutes. So does CI's short one | 2990a36 | Met |
 | 14 | The planted bugs are caught on the new core | All | 147 of 147 in the cores, and 48 of 48 outside them. Four more are for the model checker's hunt, which CI does not run | Every run of CI | Met |
-| [15](../docs/machines.md#rechunks-and-joins) | Rechunk and median of 25, 50 and 200 GB, 48 machines | Faster than Dask | Medians of 19, 35 and 151 s against 30, 48 and 218. Dask's runs were on earlier machines, and it finished two of three at 200 GB. Its one new run, of 25 GB, took 31 s | 810ebea | Met |
+| [15](tables-of-many-machines.md#rechunks-and-joins) | Rechunk and median of 25, 50 and 200 GB, 48 machines | Faster than Dask | Medians of 19, 35 and 151 s against 30, 48 and 218. Dask's runs were on earlier machines, and it finished two of three at 200 GB. Its one new run, of 25 GB, took 31 s | 810ebea | Met |
 | 15 | ... 25 GB again, since thefts were priced anew | No slower | 19.7, 18.8 and 19.2 s, against 20.3, 20.8 and 20.0 for 2990a36 | df6f7c7 | Met |
 | 15 | A skewed join of 50 GB | Faster than Dask | 32 s against 94. Dask's runs were on earlier machines | 810ebea | Met |
 | 15 | Bytes sent, over the data's | 1.3 | 0.99 to 1.04; 0.41 to 0.44 in the join | 810ebea | Met |
@@ -31,7 +31,7 @@ Each row has the latest figure that was recorded. Keep it up to date.
 | 15 | A death every 10 s, through one rechunk and through five | Finishes | All six runs finished: 1.5 to 1.7x, and 1.6 to 1.9x | 810ebea | Met |
 | 15 | Peak memory | Dask's | Rechunks: 0.63 to 0.94 of it. The join: 63 to 68 GB against 68 to 71, which is scaled up from 46 or 47 earlier machines of 49, and is 64 to 68 unscaled | 810ebea | Met, the join with no margin |
 | 15 | 20,000 chunks in and out | First task in 10 s; 100 MB; right | 1.7 to 2.0 s; 33 MB; right | 810ebea | Met |
-| [16](../docs/performance.md#two-million-xarray-tasks) | 2 million xarray tasks, to the first task | 20 s | 4.1 s | df6f7c7 | Met |
+| [16](tables-of-one-machine.md#two-million-xarray-tasks) | 2 million xarray tasks, to the first task | 20 s | 4.1 s | df6f7c7 | Met |
 | 16 | ... to the answer, over the floor | 4x | 1.53x, with the answer and the floor of a whole serial run | df6f7c7 | Met |
 | 16 | ... the client's memory | 1 GB | 0.43 GB | df6f7c7 | Met |
 | 16 | [Large chunks](yardstick.md#on-a-quiet-machine-at-two-sizes) over the floor, median | 1.4x | 1.53x with 800 MB; 1.22x with 3.2 GB | df6f7c7 | **Missed** at the smaller size |

@@ -3,7 +3,7 @@
 A thousand machines can be had for about a quarter of an hour, so their three runs had to be
 [one script](../benchmarks/README.md#the-runs-for-a-thousand-machines) that had worked at smaller sizes. It was run in the large
 simulator, with 800 workers on one machine, and on 100 machines. **The thousand were not started,** because they can be had only once, and the cores are not yet final.
-[The users' page](../docs/machines.md) has the tables, and `benchmarks/results/machines.json` every run. Each was made once.
+[Another entry](tables-of-many-machines.md) has the tables, and `benchmarks/results/machines.json` every run. Each was made once.
 
 ## Measuring without trusting the engine
 

@@ -1,6 +1,6 @@
 # The runs on many machines, commit by commit
 
-These notes go up to 577b56e, and are not kept current. [The users' page](../docs/machines.md) is.
+These notes go up to 577b56e, and are not kept current. [Later tables](tables-of-many-machines.md) go up to e273d4d.
 
 Tidegraph has finished large graphs on 800 workers on 100 virtual machines, and on 290 workers with a
 machine each, with encryption on and every answer checked against a serial run. **No graph has

@@ -1,6 +1,6 @@
 # The long chaos runs and soaks, commit by commit
 
-These notes are not kept current. [Guarantees](../docs/guarantees.md#latest-results) is.
+These notes are not kept current. [Later runs](tables-of-one-machine.md#the-checks-of-the-promises) go up to e273d4d.
 
 All from one 32-core machine that was shared with other heavy work.
 

@@ -1,1 +1,1 @@
-"""Turn results into the tables and charts of the documents: ``python -m benchmarks.publish``."""
+"""Turn results into the tables of the documents: ``python -m benchmarks.publish``."""

@@ -13,7 +13,6 @@ from typing import Any
 
 Row = dict[str, Any]
 FOLDER = Path(__file__).parents[1] / "results"
-FIRST_VERSION = "6ea1162"
 
 
 def read(name: str) -> list[Row]:
@@ -38,7 +37,7 @@ def newest_first(rows: Iterable[Row]) -> list[Row]:
 
 def version(commit: str) -> str:
     """What the documents call a commit."""
-    return "first version" if commit == FIRST_VERSION else _dates()[commit]
+    return _dates()[commit]
 
 
 def date_new_commits() -> None:

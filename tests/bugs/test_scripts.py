@@ -219,6 +219,9 @@ def test_the_system_behaves(command, tmp_path):
 
 
 def test_every_open_bug_is_a_known_issue():
-    readme = (HERE.parents[1] / "README.md").read_text()
-    known = set(re.findall(r"^- \*\*([A-Z]\d+)\*\*", readme, re.M))
+    known, worst = (
+        set(re.findall(r"^- \*\*([A-Z]\d+)\*\*", (HERE.parents[1] / page).read_text(), re.M))
+        for page in ("docs/known-issues.md", "README.md")
+    )
+    assert worst <= known
     assert {name.partition("-")[0] for name, bug in BUGS.items() if "open" in bug} <= known

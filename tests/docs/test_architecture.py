@@ -1,35 +1,24 @@
-"""The architecture page names only files that exist, and its map has every package."""
+"""The architecture page names only files that exist, and its layers have every package."""
 
 import ast
 import re
 
 from tests.docs.pages import DOCS
 
-_ROOTS = [DOCS.parent, DOCS.parent / "src" / "tidegraph"]
+_SOURCE = DOCS.parent / "src" / "tidegraph"
+_PATHS = re.findall(r"`([\w/]+(?:/|\.py|\.js))`", (DOCS / "architecture.md").read_text())
 
 
 def test_every_path_exists():
-    missing = []
-    for line in (DOCS / "architecture.md").read_text().splitlines():
-        # A row that begins with a package names files relative to it.
-        roots = _ROOTS + [_ROOTS[1] / name for name in re.findall(r"^\| `([\w/]+/)` \|", line)]
-        paths = re.findall(r"`([\w/]+(?:/|\.py|\.js))`", line)
-        missing += [path for path in paths if not any((root / path).exists() for root in roots)]
-    assert not missing
+    assert not [x for x in _PATHS if not (_SOURCE / x).exists() and not (DOCS.parent / x).exists()]
 
 
-def test_the_map_is_complete():
-    source = _ROOTS[1]
-    page = (DOCS / "architecture.md").read_text()
-    named = set()
-    for package, rest in re.findall(r"^\| `([\w/]+/)` \|(.*)", page, re.M):
-        named.add(source / package)
-        named.update(source / package / name for name in re.findall(r"`([\w/.]+)`", rest))
-    wanted = {module.parent for module in source.glob("*/**/*.py")}
-    missing = sorted(str(path.relative_to(source)) for path in wanted - named)
-    assert not missing, "add these to the map in docs/architecture.md"
+def test_the_layers_are_complete():
+    packages = {f"{module.parent.name}/" for module in _SOURCE.glob("*/*.py")}
+    assert packages <= set(_PATHS), "add these to the layers in docs/architecture.md"
 
 
-def test_every_module_says_what_it_is_for():
-    modules = _ROOTS[1].glob("**/*.py")
+def test_every_package_and_module_says_what_it_is_for():
+    modules = set(_SOURCE.glob("**/*.py"))
+    modules |= {module.with_name("__init__.py") for module in modules}
     assert not [x for x in modules if not ast.get_docstring(ast.parse(x.read_text()))]

@@ -12,18 +12,18 @@ def test_the_tables_are_current():
     assert not list(pages.stale_pages()), _ADVICE
 
 
-def test_the_charts_are_current():
-    assert not pages.stale_charts(), _ADVICE
-
-
-def test_only_the_baselines_are_named_by_commit():
+def test_only_the_baseline_is_named_by_commit():
     text = "".join(page.read_text() for page in [DOCS.parent / "README.md", *DOCS.glob("*.md")])
     hashes = re.findall(r"\b(?=[a-f]*\d)(?=\d*[a-f])[0-9a-f]{7}\b", text)
-    assert set(hashes) <= {"6ea1162", "577b56e"}
+    assert set(hashes) <= {"e273d4d"}
 
 
 def test_the_headline_is_in_its_table():
     readme = (DOCS.parent / "README.md").read_text()
-    headline = re.search(r"\*\*A night .* ends in (\d+) to (\d+) s", readme).groups()
-    runs = re.search(r"^\| Tidegraph \| (.*?) \|", readme, re.M)[1].split(", ")
-    assert headline == tuple(f"{pick(map(float, runs)):.0f}" for pick in (min, max))
+    headline = re.search(r"^## How fast it is\n\n\*\*(.*?)\*\*", readme, re.M)[1]
+    night = (DOCS / "performance.md").read_text().split("## The night")[1].split("\n## ")[0]
+    header, _, *rows = (line.split(" | ") for line in re.findall(r"^\|.*", night, re.M))
+    runs = {run for row in rows for run in row[header.index("Seconds")].split(", ")}
+    claimed = set(re.findall(r"([\d.]+) s\b", headline))
+    assert claimed
+    assert claimed <= runs

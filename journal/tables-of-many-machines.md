@@ -1,12 +1,14 @@
-# Many machines
+# Tables of the runs on many machines
+
+These were pages of the manual up to e273d4d, and are not kept current. [Performance](../docs/performance.md) is.
 
 Tidegraph has finished large graphs on 1,000 workers on 100 virtual machines, and on 290 workers with a
 machine each, with encryption on and every answer checked. **No graph has finished on 1,000 machines.**
-That size was tried once, with early code. The [likely cause](../journal/bad-links.md) of that
+That size was tried once, with early code. The [likely cause](bad-links.md) of that
 failure, faulty links between workers, has been treated, but only a simulation has tried the treatment at that size.
 
 Each row is one run, from [machines.json](../benchmarks/results/machines.json). *Code of* is the
-[date of the code](performance.md) that ran, so an older date means an earlier version. Unless a row
+[date of the code](tables-of-one-machine.md) that ran, so an older date means an earlier version. Unless a row
 says otherwise, the graph is a stencil of sleeping tasks with 1 kB values, in which each task reads
 three others. Most workers' machines had one core and 4 GB, which several workers may have shared.
 In a *storm*, one worker holds
@@ -15,8 +17,6 @@ In a *storm*, one worker holds
 ## Targets, on 100 machines
 
 Each figure is one run. The first five are of [the runs for 1,000 machines](../benchmarks/README.md#the-runs-for-a-thousand-machines), at a tenth of their size.
-
-<!-- table: targets machines -->
 
 | What | Target | Newest runs | Verdict | Code of | Earlier code | First version |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -36,20 +36,16 @@ Each figure is one run. The first five are of [the runs for 1,000 machines](../b
 | The nights: longest stall, ms | at most 100 | 149, 234 | **missed in 2 of 2** | 2027-01-05 12:38 | 78 to 93 |  |
 | 1,000 workers, with the power cuts: longest stall, ms | at most 100 | 275 | **missed in 1 of 1** | 2027-01-05 12:10 |  |  |
 
-<!-- end -->
-
 **A thousand slots of 100 ms tasks fill the scheduler's core.** It kept up, but with nothing to spare.
 
 **An anomaly of 50 GB takes 27 s, and sends 68 GB.** The runs of 61 and 80 s below met
-[a flaw that has been mended](../journal/rehearsing-a-thousand.md#on-100-machines).
+[a flaw that has been mended](rehearsing-a-thousand.md#on-100-machines).
 
 ## The night
 
 Sixty users each submit an [analysis](../benchmarks/README.md#the-analyses) at the same moment to 100 new workers. Together they
 read 209 GB, which the workers generate. A preempted worker is replaced after 5 s, and half of the single preemptions come with notice.
 The rows with the oldest code are version 0.1. Reruns are the scheduler's count.
-
-<!-- table: machines_night -->
 
 | Engine | Fault | Outcome | Median wait | Rerun | Live slots | Sent, GB | Peak memory, GB | Code of |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -62,8 +58,6 @@ The rows with the oldest code are version 0.1. Reruns are the scheduler's count.
 | Tidegraph | a preemption every 2 s, and 20% at once | right, in 238 s | 98 s | 12% | 97% | 716 | 200 | 2027-01-05 02:29 |
 | Tidegraph | none | **Failed.** 1 of 60 unfinished after 240 s | 87 s |  | 100% | 688 | 238 | 2027-01-05 02:29 |
 
-<!-- end -->
-
 On such small machines the night is mostly start-up: the arrays' arithmetic alone would take about 7 s on the development
 machine's cores. Each of the newer nights ended with 20 to 30 s of waiting for a few tasks of a median, which were probably
 compiling their kernel. The newest calm night lost a machine; against the one before it, the faulty night took 1.03 times as long.
@@ -74,8 +68,6 @@ Dask's runs, and version 0.1's calm one, had a second set of machines.
 [Another night](../benchmarks/README.md#one-user-and-sixty), of anomalies, reductions, overlaps and rechunks: 150 GB on 48 machines, with sizes that fall as 1/rank.
 Tidegraph has TLS, and Dask has P2P and no TLS. The faults are a worker killed, or frozen for 20 s, every 10 s. Small graphs are another user's, of nine tasks.
 
-<!-- table: shared_night -->
-
 | Engine | Faults | Seconds | Moved, GB | Median user, s | Small graphs, s | ... at worst | Code of |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | Tidegraph | none | 47, 58, 52, 52, 50, 64 | 47 to 55 | 7 to 10 | 0.12 to 0.14 | 1.0 | 2027-01-06 05:59 |
@@ -83,18 +75,14 @@ Tidegraph has TLS, and Dask has P2P and no TLS. The faults are a worker killed, 
 | Dask distributed | none | 173, 176, 176 | 234 to 248 | 52 to 54 | 0.56 to 0.61 | 23.9 |  |
 | Tidegraph 0.1 | none | 119, 117, 118 | 239 to 246 | 28 to 30 | 0.12 to 0.18 | 1.2 | 2027-01-05 02:29 |
 
-<!-- end -->
-
-The tasks' own arithmetic would take 6 to 9 s. [The journal](../journal/shared-night.md) says where the rest goes, and has runs on quicker machines.
+The tasks' own arithmetic would take 6 to 9 s. [The journal](shared-night.md) says where the rest goes, and has runs on quicker machines.
 
 ## The newest run of each kind
 
 A share in *Rerun* was counted inside the tasks, and a number by the scheduler. The targets are right answers, no healthy worker given up, nothing stuck 60 s after a fault, and no
 stall of the scheduler over 100 ms. With tasks of 100 ms and no fault, slots should be at least 80% busy and the
 scheduler's core under half used. That core does not include the process that serves
-[a large cluster's sockets](operating.md#a-large-cluster).
-
-<!-- table: machines newest -->
+a large cluster's sockets.
 
 | Machines, workers | Run | Fault | Outcome | Slots busy | Rerun | Scheduler's core | Longest stall | Code of |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -120,11 +108,7 @@ scheduler's core under half used. That core does not include the process that se
 | 1,000, 999 | 2,000,000 tasks of 100 ms, shared machines | none | **Failed.** TimeoutError: unfinished after 330 s |  | 0 | 53% | 57 ms | 2027-01-04 17:20 |
 | 1,000, 999 | 500,000 tasks | 10% destroyed, and 10% cut off for 30 s | **Failed.** no result when the machines were released, about 2 minutes in |  |  |  |  | 2027-01-04 17:20 |
 
-<!-- end -->
-
 ## Recovery
-
-![Tasks a second, around each fault](recovery.png)
 
 A large silent loss slows or stops a tightly coupled graph until the 15 s lease ends, since more and more
 tasks need a value that a silent worker holds. A loss with notice causes no such stop. On the newest code, in the last panel but one,
@@ -132,18 +116,12 @@ losing a tenth in silence cost about a seventh of the remaining speed for that t
 
 ## Scaling, and Dask
 
-![Tasks a second, against workers](scaling.png)
-
-<!-- table: machines compared -->
-
 | Machines, workers | Run | Fault | Outcome | Slots busy | Rerun | Scheduler's core | Longest stall | Code of |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 100, 800 | 320,000 tasks of 50 ms, shared machines | 25% killed | right, in 36 s | 55% | 30,003 | 96% | 77 ms | 2027-01-04 17:20 |
 | 100, 800 | **Dask**, 320,000 tasks of 50 ms, shared machines | none | right, in 195 s | 10% |  |  |  | 2027-01-04 17:20 |
 | 100, 800 | **Dask**, 320,000 tasks of 50 ms, shared machines | 25% killed | **Failed.** KilledWorker: Attempted to run task ('start-ea0157032d072f136884287706c783e9', 3517) on 4 different workers, but all those workers died while running it. |  |  |  |  | 2027-01-04 17:20 |
 | 100, 800 | 320,000 tasks of 50 ms, shared machines | none | right, in 29 s | 69% | 0 | 98% | 77 ms | 2027-01-04 17:20 |
-
-<!-- end -->
 
 Dask ran without queuing or stealing, and with its default limit of three deaths a task. The two engines
 shared the worker machines, which may have slowed both. Each scheduler had its own.
@@ -155,8 +133,6 @@ chunks of 50 MB. In the rows of 11:14, each run had other machines, and Dask's r
 sets of machines, and their verdicts below are against those earlier runs of Dask. Traffic goes through
 tunnels that use the machines' cores, and their speeds vary. `median` is a rechunk and a median over time, and
 `rechunk-chain` is five rechunks. Memory is that of the whole machines, of which 20 to 22 GB is used before any graph.
-
-<!-- table: exchanges -->
 
 | Work | Deaths | Seconds | Dask's | Sent, over the data | Dask sent | Peak, GB | Dask's peak | Code of |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -188,8 +164,6 @@ tunnels that use the machines' cores, and their speeds vary. `median` is a rechu
 | median of 50 GB, pushing | none | 65.2, 60.8, 57.5 |  | 1.32 to 1.34 |  | 58 to 59 |  | 2027-01-05 11:14 |
 | median of 50 GB, pushing | 5 killed and replaced earlier | 69.6, 74.6, 75.9 |  | 1.44 to 1.50 |  | 53 to 54 |  | 2027-01-05 11:14 |
 
-<!-- end -->
-
 | What | Target | Measured | Verdict |
 |---|---|---|---|
 | Speed against Dask | faster; 2 times is the aim | 1.3 to 1.6 times for a rechunk, and 2.9 for the join | met; the aim only in the join |
@@ -200,15 +174,15 @@ tunnels that use the machines' cores, and their speeds vary. `median` is a rechu
 | Peak memory | Dask's; half is the aim | 0.85 to 0.94 of it at 25 and 50 GB, 0.63 to 0.67 at 200 GB, and 0.91 to 1.00 in the join | met for rechunks; about level in the join |
 | 20,000 chunks in and out | first task in 10 s; scheduler 100 MB larger | 1.7 to 2.0 s; 33 MB, and 37 after three runs. All took 8.3 to 9.9 s | met |
 
-- In the newest rows, the first answer of each kind was [checked in full with NumPy](../journal/exchange.md#the-gates-measured-again), and the others were held to it.
+- In the newest rows, the first answer of each kind was [checked in full with NumPy](exchange.md#the-gates-measured-again), and the others were held to it.
   Dask ran once there, at 25 GB on the set that had the deaths. It agreed, and took 31.2 s and 67 GB, where it took 28 to 32 s and 64 to 66 GB before.
 - In the rows of 11:14 every answer agreed with Dask's, except at 100 GB, where Dask did not finish and a fiftieth of the points were checked with numpy.
 - Machines were lost during Dask's last runs, for a reason that is not known. That is why some are unfinished or absent, and why its bytes and memory
   are scaled up from 46 or 47 machines of the 49. Unscaled, its peak in the join is 64 to 68 GB, about the same as Tidegraph's.
 - The network grew from 147 machines to 245 during Dask's runs of 50 GB, which may have cost its later runs some time and memory.
   An earlier round on 49 machines had Dask slower, but with peaks of 61 GB in the join and 74 at 200 GB.
-- The rows for *not waiting for newcomers* are of a draft of [a later change](../journal/exchange.md#replacements-that-are-slow-to-start). Their machines were slower, had no run of Dask, and peaked at as much
-  as Dask did elsewhere in their first run. *Pushing* is [a design that was dropped](../journal/exchange.md#pushing-against-pulling).
+- The rows for *not waiting for newcomers* are of a draft of [a later change](exchange.md#replacements-that-are-slow-to-start). Their machines were slower, had no run of Dask, and peaked at as much
+  as Dask did elsewhere in their first run. *Pushing* is [a design that was dropped](exchange.md#pushing-against-pulling).
 - **276 workers were slower than 48.** Moving the data took 21 s, and the rest was workers compiling the median, for which they had not been warmed up.
 
 From these runs, `python -m benchmarks.parts.exchange_model` puts a rechunk and median of **15 TB on 800 such workers**
@@ -221,8 +195,6 @@ On 276 machines the network did not: the same arithmetic gives 6 s for those 21.
 The [chaos](../chaos/README.md) workload and its checker on a few machines, without the tasks that have
 side effects.
 
-<!-- table: machines_chaos -->
-
 | Workers | Faults | Graphs | Verdict | Worst recovery | Code of |
 | --- | --- | --- | --- | --- | --- |
 | 12 | 80 ms between two sites; 2 full, 1 one-way and 1 peers-only partition; 5% packet loss; power loss; 2 full disks; 2 clock jumps; a machine sending 3 s late; a worker machine and the scheduler's vanish | 2,350 | Passed. The first verdict on this record failed promise 5: the scheduler's return had been entered 0.22 s later than its own log says. The record was judged again with the logged time. The 28.6 s is a lower bound, since the next fault cut it short. The 38.9 s is for a graph submitted 0.07 s after the scheduler's return, which the checker's figure leaves out. | 39 s | 2027-01-05 01:05 |
@@ -232,8 +204,6 @@ side effects.
 | 12 | a worker machine's disk, then the scheduler's, full for 25 s | 2,049 | **Failed.** No wrong answer, but the checker failed it: two graphs ended with an error that names the scheduler's full spool disk, and seven logs have gaps, which also defeat its count of stored values. |  | 2027-01-04 17:18 |
 | 15 | 80 ms between two sites; 2 full, 2 one-way and 1 peers-only partition; 5% packet loss; power loss; 2 clock jumps; a worker machine and the scheduler machine destroyed | 2,413 | Passed. | 32 s | 2027-01-04 16:48 |
 | 15 | partitions, packet loss, power loss, clock jumps | 0 | **Failed.** Abandoned: the chaos run replaced its clients' PYTHONPATH, so they could not start and there was no load. |  | 2027-01-04 16:43 |
-
-<!-- end -->
 
 ## How much the machines varied
 
@@ -246,10 +216,8 @@ load, about a fifth of them were reported to have links that were missing, full 
 
 ## Every other run
 
-Newest first, with rehearsals and failures. [The journal](../journal/runs-on-many-machines.md) says what
+Newest first, with rehearsals and failures. [The journal](runs-on-many-machines.md) says what
 changed between them.
-
-<!-- table: machines rest -->
 
 | Machines, workers | Run | Fault | Outcome | Slots busy | Rerun | Scheduler's core | Longest stall | Code of |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -320,5 +288,3 @@ changed between them.
 | 8, 800 | 2,000,000 tasks of 50 ms | none | right, in 174 s | 72% | 0 | 90% | 111 ms | 2027-01-04 17:18 |
 | 105, 0 |  | none | **Failed.** The machines could not be had. |  |  |  |  | 2027-01-04 17:07 |
 | 206, 0 |  | none | **Failed.** The machines could not be had. |  |  |  |  | 2027-01-04 16:53 |
-
-<!-- end -->
