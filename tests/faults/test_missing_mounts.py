@@ -50,6 +50,7 @@ def test_reads_go_elsewhere_and_the_worker_is_named(rig, read):
     sick, sound = rig.add_worker(within=hide), rig.add_worker()
     assert rig.client.submit(total, retries=int(read is by_a_function)).result(PATIENCE) == 40
     assert (rig.view(sick).state, rig.view(sound).state) == ("blind", "active")
+    assert rig.count("workers found blind") == 1
 
 
 @pytest.mark.parametrize(

@@ -42,6 +42,7 @@ def test_a_machine_is_used_again_once_its_link_has_recovered():
     assert (
         report.counters["slow links found"] == report.counters["isolated workers used again"] == 1
     )
+    assert report.counters["rounds of ballast"]
     assert report.seconds < run(EIGHT, tasks=1200, workers=7).seconds
 
 

@@ -42,6 +42,11 @@ ONLY_SCRIPTED = [
     "scheduler: saved results damaged",
 ]
 IN_TEST_ROOM = ["scheduler: waits for room", "scheduler: graphs that made way"]
+IN_SICK_TESTS = [  # test_sick_machines.py, and tests/faults/test_missing_mounts.py
+    "scheduler: slow links found",
+    "scheduler: rounds of ballast",
+    "scheduler: workers found blind",
+]
 
 
 def saved_results_in_trouble() -> run.Results:
@@ -71,7 +76,7 @@ def saved_results_in_trouble() -> run.Results:
 def test_a_longer_soak_reaches_every_move_rare_path_and_type_of_stale_message() -> None:
     results = sim.simulate(seed=0, transitions=20_000_000, jobs=min(8, os.cpu_count() or 1))
     assert not results.failures, sim.describe(results)
-    assert set(report.never_reached(results)) <= {*ONLY_SCRIPTED, *IN_TEST_ROOM}
+    assert set(report.never_reached(results)) <= {*IN_SICK_TESTS, *ONLY_SCRIPTED, *IN_TEST_ROOM}
 
 
 def test_a_scripted_run_reaches_what_no_random_run_does() -> None:

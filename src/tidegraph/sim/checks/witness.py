@@ -428,6 +428,7 @@ class Witness:
 
     def judge_unsent(self, worker: int, order: control.SchedulerMessage) -> None:
         """The scheduler acts as if a worker that has yet to return had been told this."""
+        check(type(order) is not control.Assign, "work for a worker that has not returned:", order)
         if type(order) is control.Cancel or type(order) is control.Release:
             self._judge_order(worker, order)
 

@@ -42,6 +42,7 @@ def _reassess(s: Cluster, w: Worker) -> None:
     """Derive from a worker's condition whether its data is relied on, and whether it gets work."""
     alive = w.id in s.workers
     responsive = alive and w.linked and w.silent_ticks <= SILENT_TICKS
+    responsive &= w.id not in s.returning  # whatever its link does, it would be told nothing
     if not alive or (responsive and not s.responsive[w.id]):
         s.reachability_changed = True
     s.responsive[w.id] = responsive
