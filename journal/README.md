@@ -38,6 +38,7 @@ N for needless failures, and K for what had been written down as a limit.
 - [The client: telling a frozen scheduler from a busy graph](client.md)
 - [Compiling a graph on the client](compiling.md)
 - [Compiling a layer at a time](layers.md)
+- [Starting a large graph at once](starting-at-once.md)
 - [The order of tasks](task-order.md)
 - [Streaming by bytes](streaming-by-bytes.md)
 - [Two million tasks on the client](large-graphs.md)

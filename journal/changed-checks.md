@@ -1282,7 +1282,6 @@ These have yet to be judged by a tester.
 | A chaos run ended by cancelling killed clients' detached jobs | It closes them too, as `Job.cancel` does | A cancelled job keeps its spool for a collector, which was counted as a leak |
 | The chaos GPU was a lock on a file that was opened for writing | It is a lock on a folder | A run on another worker raised `UnfinishedFile` for the first one's lock |
 
-
 ## The short manual
 
 | Old | New | Why |
@@ -1292,3 +1291,8 @@ These have yet to be judged by a tester.
 | The README's headline has the range of its generated table | Each of its times is a run in the night's table | The table stands once, in `docs/performance.md`, and is typed |
 | The charts are current | None | The manual has no charts |
 | The manual names no commit but 6ea1162 and 577b56e | None but e273d4d | That is the baseline now |
+
+## Layers built as tables
+
+`test_layers_are_dasks_own` (`tests/client/test_building.py`) watched two functions to see whether a layer was built the quick way.
+It now looks at the layer's type. It compares every layer of the array with Dask's, and not only the last, over eleven more programs.
