@@ -675,3 +675,109 @@ within limits. A writable `np.memmap` arrives as a read-only copy: to fill its f
 Whatever passes between tasks must be picklable. A `delayed` call may return a generator that has not
 been started, if just one task reads it. The reader runs it, as in a serial run. An `h5py` dataset can be sent if its file
 is open for reading only.
+
+### Dask's writers
+
+If one of these returns, it has written what a serial run would. They are recognised by the functions
+that their tasks call, however those are fused or nested, and with `compute=False` too.
+A local write is synced before it counts as done, so a power cut loses none that a job has reported. An Icechunk session lasts once it is committed, and a `ZipStore` once it is closed. A file's name and real path are settled when the graph is planned.
+Before a Zarr store, Parquet data set or `.npy` stack is overwritten on a cluster that confines its tasks, one task tries writing there. If it is refused, the call raises `GraphError` and the old data stays. Such a call waits for a slot, even with `compute=False`.
+A repeat does not undo what a later task has done to a file. fsspec's cached listings are dropped around each write, and after any task that might have written, in the client and on workers.
+After a client or its tasks write a file through `simplecache` or `filecache`, its other processes fetch that file again.
+If a file changes behind such a cache, a process that fetches it raises `GraphError` if another of that client's has fetched other contents. So does a task that finds an old copy which an earlier task left in a `cache_storage` that no client uses, a `blockcache`'s too.
+`pop_from_cache` or `clear_cache` in your script mends both. Fetches are remembered across a restart, and raise once a client has made two million. A copy that no task made, on a disk without extended attributes, or whose storage gives no tag, time or size, is trusted as fsspec trusts it.
+
+| Write | After a death |
+|---|---|
+| New files from `to_csv`, `to_json`, `to_textfiles`, `to_avro`, `to_orc`, `to_npy_stack` and `to_parquet` (with `append` or `overwrite` too) | Repeated. A local file is built out of sight and renamed |
+| The same over existing files; `to_csv` with `single_file`, `mode="a"` or `mode="x"`; `to_parquet` with `partition_on` | The partitions are repeated, in a staging folder. One *commit* for each folder then renames or appends them, at most once. The graph fails if the commit is hit, or if Parquet's summary of a partition is lost after it |
+| Those of the row above that cannot be staged: on remote storage, in a read-only folder, fused with the task that reads their result, or appending to a zip file or in an encoding with a byte order mark | Each runs at most once, so the graph fails if one is hit |
+| New remote files whose write is fused with the task that reads its result | The same |
+| `to_sql`, `to_hdf` | The same. Those to one HDF5 or SQLite file take turns |
+| Zarr: `to_zarr` with `append_dim` or `region` too, and `da.store` with any chunks, shards, or forward strides, by any path or link | Repeated. Each chunk or shard has one writer. If a shard cuts across many of Dask's chunks, they are rechunked first |
+| Zarr, to an array that the graph also reads through `from_zarr`, `from_array` or xarray, by any address | Each store runs at most once. If they share chunks, they take turns |
+| Zarr, where the writers of a chunk cannot be told in advance: stores that overlap or wait for each other, a target that a task computes or your own object holds, two stores that might be one | The stores take turns, each at most once |
+| Icechunk's `store_dask` and `to_icechunk`, where a task covers its chunks and the session has not changed that array's | Repeated |
+| Other stores to Icechunk, and those through a `CacheStore` | The client makes them, since the store's own object must know of them |
+
+A write that runs at most once is not retried, and a rollback that reaches
+it fails the graph. Tests: `tests/faults/test_writers.py` kills a worker inside each writer, and `test_remote_writers.py` does so on an S3 server;
+`tests/compat/test_compat_writes.py` and `test_compat_tables.py` cover the rest.
+
+Not promised:
+
+* A failed graph may leave some of its files, rows or chunks written. The client removes its hidden
+  folders, which have `.tidegraph-` in their names. One can remain if the client is gone, or a write began just as the graph failed.
+* An overwrite that fails later has lost the old data, as in a serial run. Only one worker tries the folder first, so give all the same `--data`. With `compute=False` and no workers yet, none does.
+* A store to remote Zarr with `return_stored` is repeated if its value is lost, over any change that a later task has made to its chunks.
+* A repeated Zarr store reads its input again. If your own function reads that from the array being
+  written, mark it `at_most_once`.
+
+### Two graphs, one target
+
+This covers the writers above, and those below.
+
+* Graphs that write the same file, table, object or Zarr chunk take turns, in the order of their calls, whichever client, user or machine they come from.
+  The later call waits, `submit` too, and says so after 10 s. So do `to_parquet` with `append` or `overwrite`, `to_npy_stack`, Dask's `to_zarr` to a path, and xarray's `to_zarr` with `mode="w"`, `append_dim` or variables in memory.
+  A write with `partition_on` takes its turn at the whole data set. Zarr regions run at once if the boxes around their chunks do not meet.
+* The scheduler grants a turn, and keeps it across restarts. It lasts as long as its graph, even if the client is killed or has detached. A client that is paused or cut off keeps others waiting for a lease at most, once its graph is done. A call that loses its turn in this way before it has sent its graph raises `GraphLost`, and sends none. So does one that has yet to put its file in place.
+  What the library itself writes or removes from the client, such as coordinates, goes through a fence too.
+* While the scheduler is away, a save from memory goes on without it. It raises `SchedulerUnavailable` instead if a job may be writing its target: one that has a fence, or any on remote storage.
+* A Zarr array is looked at again when its turn comes. If it has grown since it was opened, the write allows for that. If it has shrunk, or its chunks, type or encoding have changed, the write is refused. Calls consolidate a store's metadata in turn.
+* An append to Parquet with `compute=False` is numbered when its turn comes. Any append skips the numbers that are in use. If the data set has a `_metadata` file and has grown since the call, it is refused.
+* On a file system, turns hold between clusters too. If the earlier graph cannot be seen to be alive (it is another cluster's
+  detached job, or the file system's locks do not cross machines), that graph fails with an error instead.
+* Once a graph has ended, however it did, none of its runs can replace or delete a file or a Zarr chunk, wherever it was frozen.
+  Nor can a run whose worker has been given up for dead undo its replacement's work.
+* A write that is repeated for a lost value of a finished graph changes nothing, on remote storage too. It fails if the file is no longer what it would write.
+* A graph or a future's call that reads a target waits for its own process's earlier graphs that write it. So do the readers of Dask, xarray, Zarr, Iris, rasterio and h5py, your own `netCDF4.Dataset`, pandas' readers of tables, Arrow's of Parquet, and NumPy's `load`, `loadtxt` and `genfromtxt`.
+  A graph is known to read by a Zarr array, or by text that names the target, its folder or a pattern there. A task that comes by the path in another way fails, and names it, if it opens the target, looks for it in vain or names it to a program. Wait for the write's job first.
+* A netCDF file, raster, archive or JSON file of references that is open is read through to the end as it was opened, if it is moved, replaced or removed before the graph is submitted. One that has lost its name is copied to a hidden folder, which lasts as long as the client's process.
+
+Tests: `tests/faults/test_two_writers.py`, `test_turns.py` and `test_lasting_writes.py`.
+
+Not promised:
+
+* On remote storage and tables, clients of different clusters take turns only if they are on one machine and stay open.
+* `submit` returns before it has written. Your script's own `open` or listing, libraries that are not named above, and other programs see the target as it is meanwhile. So does a task that reads what its own graph writes, without depending on that write.
+  A write does not wait for an earlier reader, and nobody waits to read what another process writes.
+* A folder that a graph writes has its hidden fence. Python's listings in that graph's tasks leave it out, and it goes before a task that depends on all the folder's writes starts a program.
+  Programs see it until then, and so does compiled code (T88). A task raises if its program's output names it. For tasks that run in the client, it goes with the client's last write. Once it has gone, a write that must be repeated fails unless its file is unchanged.
+* Nor does a write that is no graph wait, such as an assignment to a Zarr array, or pandas' own `to_csv`.
+* A Zarr target that a task computes is not known in advance, so it takes turns only with its own process's graphs. Its late writes are stopped only by a later graph's write of the same chunk.
+
+### Files with one writer
+
+This covers `to_netcdf`, `save_mfdataset`, `to_hdf5`, `rio.to_raster` and `iris.save` to
+netCDF, called while a client is open.
+
+* The path holds the complete new file, or what it held before, whether a task raises, the job is
+  cancelled, or a worker, the scheduler or the client dies. If the call returns, it is the new file.
+* That includes a raster's sidecars, and the file's mode, access list and extended attributes.
+* A write takes its turn, as above. It raises if another program is writing the file under HDF5's lock, or changes the file while it is being added to.
+* Every run of a writer fills a temporary file of its own, reads it back, and syncs it. It is renamed on the scheduler's grant.
+  A writer that was given up for dead can change nothing once its job has ended.
+* A writer's death costs a repeat, except between the grant and the report of the rename, when the
+  graph fails. A write that has failed must be built again, and says so if it is computed twice.
+* A save with `compute=False` is refused if another save has replaced its skeleton before it is computed. A second process cannot add to that skeleton with `compute=False`.
+* A writer starts once its chunks exist, so it never waits in a slot, and holds one chunk at a time.
+  Different files are written in parallel, unless the client writes them.
+
+Not promised:
+
+* With `compute=False`, the library's empty skeleton is at the path until its graph is submitted,
+  as on any scheduler. If nothing has written to it when your process ends, the previous file is put back, and the
+  skeleton becomes `NAME.incomplete` with a warning. One that was made before the client opened, or has been written to since, stays where it is if its graph fails.
+* With `compute=False`, the client fills the skeleton where it stands if it is a raster other than
+  GeoTIFF, or has an unlimited dimension under the `scipy` engine. A failure still restores the
+  previous file. The `scipy` engine also allocates each whole variable in the client.
+* A file that a rename cannot replace is written in place, as in a serial run: one with hard links, one that the client has open,
+  or one in a read-only folder. A copy is put back if the write fails or the client dies, unless the client has the file open for writing and is adding to it.
+* A raster replaces a link at its path, as GDAL does, and leaves what it led to alone.
+* The files of one graph, or a raster and its sidecars, are not replaced all at once.
+* If the client's machine dies, or a detached job fails unwatched, a hidden folder
+  `.NAME.tidegraph-*` is left beside the file. It may hold the previous file, as `previous` or `copy-of-previous`.
+  If an untouched skeleton is at the path, the next client to open or save it puts the previous file back. From another machine that takes two minutes of silence.
+  If the file was being written in place, such a client raises when it opens it or adds to it, and says where the copy is.
+
+The tests are `tests/client/test_single_files.py`, `test_previous_files.py` and `tests/faults/test_file_writers.py`.
