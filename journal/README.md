@@ -80,6 +80,9 @@ N for needless failures, and K for what had been written down as a limit.
 - [Transfers: checked pieces, received in place, on the event loop](transfers.md)
 - [Bad links between workers: ask the relay as well](bad-links.md)
 - [Doing without workers that their peers cannot reach](isolated-workers.md)
+- [Slow links, and workers that keep pausing](sick-machines.md)
+- [A worker that lacks the data's mount](blind-workers.md)
+- [A death at the end of a reduction, and the order of a drain](deaths-at-the-end.md)
 - [Thieves that crowd a link, and waits for silent workers](moves-and-silences.md)
 - [Peak memory, and moving large data once](memory.md)
 - [Checkpoints on shared storage, and keeping a freed slot](packs.md)

@@ -1296,3 +1296,13 @@ These have yet to be judged by a tester.
 
 `test_layers_are_dasks_own` (`tests/client/test_building.py`) watched two functions to see whether a layer was built the quick way.
 It now looks at the layer's type. It compares every layer of the array with Dask's, and not only the last, over eleven more programs.
+## Sick machines, and restarts with a worker missing
+
+These have yet to be judged by a tester.
+
+| Old check | New check | Why |
+|---|---|---|
+| The simulator refused any assignment before every worker had returned | It refuses assignments and announcements of earlier graphs that may have effects, and any assignment to a worker that has not returned. Releases and cancellations for such a worker are judged as if sent | Work without effects is to resume |
+| The seeded bug `work-before-all-return` removed that wait, and a model caught it too | It removes the wait of graphs with effects, and only the simulator hunts it | The old patch is no longer a bug for the models' graphs |
+| Only a worker that had failed tries of its links might be isolated, and only a silent one be named in `PeersSilent` | So may one that has fallen silent twice, or is at either end of a trickle | Those are now done without |
+| The long soak reaches every counter but five | And but three more, which other tests assert | Its workers neither measure flows nor lack mounts |

@@ -66,3 +66,13 @@ exhaustively.
 - **That `Locate` was a harmless thing to say on rejoining.** It could cross an announcement, and let a
   write be repeated while the client returned the older answer. Four thousand random runs missed that,
   and the model checker found it. An announcement now names the request that it answers.
+
+## Not waiting for the dead
+
+The lease that one dead worker cost every graph was later given up for harmless graphs that write nothing, and for new ones. They go on once no worker
+has arrived for 1.5 s. Going on from the first arrival would give that worker all the roots, and write off the values of those that are merely slow to dial.
+
+Graphs of unknown code still wait: after a power cut, the missing worker could be running a write that the state does not list. A killed process loses no step, so
+proof that the log is whole would free those too. That was not built, since lapses, mirrors and old copies all bear on it. Persisted and detached graphs run, but are announced only at the end.
+
+The first version gave work to a worker whose link had come up before its inventory, and the order was dropped with everything else for it. Seed -788 found that.

@@ -1,0 +1,65 @@
+# Slow links, and workers that keep pausing
+
+## The problem
+
+One worker of eight on a link of 3 MB/s made a rechunk take 9 to 12 times as long as it did without that worker. One that ran for 2 s and was
+frozen for 3 to 12 s, again and again, made jobs take 1.6 times as long. Both kept their leases, so both kept getting work.
+
+## Telling a slow link from a busy one
+
+Only the last was built. The others were ruled out by reasoning.
+
+| Evidence | Verdict |
+|---|---|
+| The rate of finished fetches, which workers already report | A chunk takes 40 s when seven share the link. And a sound holder that 99 peers want gives each less than the slow link does |
+| A probe when a worker joins | Misses a link that turns slow later |
+| The kernel's `TCP_INFO` | Immune to stalls at either end, but blind to a tunnel or a proxy |
+| The machine's counters of bytes | Traffic to storage on another interface would excuse a slow link |
+| **Fetches that trickle, against what the machine carries in all** | Taken. Each worker reports both every 0.4 s while it moves data |
+
+A trickle is put down to the end with more trickling partners, or those who wait for three popular holders would all seem slow. A verdict takes
+three partners, for 0.6 s. With fewer, the machine is sent ballast. So is a slow one from time to time, since it has no other traffic to recover by.
+
+At first a fetch counted only if it had advanced in that very interval. At 200 kB/s bytes come in lumps, three partners were seldom seen at once, and the test's job
+took 43 s. Now a fetch that has begun counts, and the machine must merely have sent something.
+
+## What is done about it
+
+The worker is [isolated](isolated-workers.md), unless its link could carry all that its slots would make for any running graph. Its large values are sorted by
+the work behind each byte. The link keeps the dearest, for as long as they would come sooner that way, and the rest are made again.
+
+A share of the work in proportion to the link was not built. It is under 1% of a machine's, and each task given there puts a wait of seconds on some graph's path.
+
+A worker that falls silent twice within about a lease is treated likewise, until it has lasted for one. Before, each false alarm doubled the wait for it.
+Holding a worker back after its *first* pause would save the second wait of 4 s, but would cost every worker that stalls once.
+
+## Results
+
+Single runs on four cores of a shared machine, against the same cluster without the sick workers.
+
+| Real processes | Without | With | Ratio |
+|---|---|---|---|
+| Rechunk of 2 GB, one link of eight at 3 MB/s | 7.7 s | 9.4 s | 1.22 |
+| Two passes, a rechunk and one pass, with one worker of eight pausing | 8.8, 9.9, 7.8 s | 11.7, 10.4, 7.9 s | 1.13 in all |
+| Sixty users' 8 GB on 14 workers, plus a slow one and a pausing one, with a kill every 5 s | 33 s | 42 s | 1.27 |
+
+In the large simulator, with eight workers:
+
+| Ratio for a job of 14 s; of 53 s | Slow link | Pausing, the worse of two seeds |
+|---|---|---|
+| Rechunk | 1.16; 1.04 | 1.26; 1.01 |
+| Five rechunks | 1.12; 1.03 | 1.48; 1.07 |
+| Anomaly | 1.03; 1.01 | 1.03; 0.99 |
+| Reduction | 1.31; 0.95 | 1.07; 1.00 |
+| Overlap | 1.27; 0.96 | 1.10; 1.01 |
+| Stencil | 1.15; 1.05 | 1.46; 1.10 |
+
+The cost is nearly fixed: 2 to 4 s to find a slow link, and two waits of 4 s for a pausing worker. So short, tightly coupled jobs miss 1.3 and 1.2.
+Sixty users on 48 sound machines of eight slots took 36.7 s. With two more, one of them slow, they took 36.9 s. With the other pausing too and a kill every 5 s, they took 40.8 s,
+of which the kills alone account for 39.9 (`machines` and `machines-sick`, with 50,000 tasks).
+
+## Left
+
+- A link above 15 MB/s is never called slow, however quick the others are. Nothing is learnt of processors or disks.
+- The values of a persisted graph, or of one that reads persisted data, are never given up. They cross the slow link, unless they have a copy elsewhere.
+- Two machines cannot tell which of them is slow.
