@@ -487,7 +487,8 @@ class Witness:
                 self._tickets.update(dict.fromkeys(order.assignments, order.ticket))
         elif type(order) is control.PeersSilent:
             # This step's ping to each may be yet to come.
-            linked = (x for x in order.workers if not (x in self.unlinked or self._may_be_sick(x)))
+            away = self.unlinked | self.returning
+            linked = (x for x in order.workers if not (x in away or self._may_be_sick(x)))
             missed = [self._unanswered[x] for x in linked]
             quiet = self._may_be_sick(worker) or all(x >= _FEWEST_UNANSWERED for x in missed)
             check(quiet, "a worker that answers is said to be silent:", order)
