@@ -267,6 +267,19 @@ def test_many_slots_in_little_memory_share_one_clients_imports(slots, is_shared)
             assert way(client, inherits) == (is_shared, False)
 
 
+def test_a_second_client_inherits_what_its_own_code_names():
+    def inherits():
+        found = "pandas" in sys.modules
+        import pandas  # noqa: F401
+
+        return found
+
+    with LocalCluster(1, memory_limit="2GB") as cluster, Client(cluster) as first:
+        call(first, int)
+        with Client(cluster) as second:
+            assert call(second, inherits)
+
+
 def test_an_executor_has_a_whole_stack(cluster):
     """It begins part of the way down the fork server's."""
 

@@ -405,12 +405,14 @@ class ExecutorPool:
 
     def meet(self, preamble: Preamble) -> None:
         """No executor is warmed in an analyst's environment: that would run their code unasked."""
-        if self._is_dense and not preamble.prefix:
-            with contextlib.suppress(PythonMismatch, ValueError, msgspec.DecodeError):
-                self.server.anticipate(set(unpack_preamble(preamble.data)[1].libraries.split()))
-        client = client_of(preamble.graph)
-        if self._has_room and not preamble.prefix and client not in self._scripts:
+        if not self._has_room or preamble.prefix:
+            return
+        if is_first := (client := client_of(preamble.graph)) not in self._scripts:
             self._scripts[client] = Script(preamble)
+        if is_first or self._is_dense:
+            with contextlib.suppress(PythonMismatch, ValueError, msgspec.DecodeError):
+                named = unpack_preamble(preamble.data)[1].libraries.split()
+                self.server.anticipate(set(named), self._is_dense)
 
     def note_imports(self, executor: Executor, news: Imported) -> None:
         if executor.variant.prefix:

@@ -93,8 +93,8 @@ def _start_server() -> _Server:
 class ForkServer:
     """Keeps one running, with the libraries that tasks import, once there is more than one client.
 
-    One client does not pay for a copy of the libraries, unless the worker has so many slots that it
-    must ``anticipate``. One that joins a busy cluster starts with what is ``popular`` there.
+    One client does not pay for a copy of the libraries, unless the worker has very many slots.
+    One that joins a busy cluster starts with what the others have found to be ``popular``.
 
     Importing takes seconds, and new executors wait for it. Otherwise each would import the same
     for itself, which takes as long, and leaves it too large to be kept for its client's next turn.
@@ -136,10 +136,12 @@ class ForkServer:
     def note_imports(self, names: list[str]) -> None:
         self._imported |= self._preloadable.intersection(names)
 
-    def anticipate(self, named: set[str]) -> None:
-        """Many executors are about to import these modules, even if they all serve one client."""
-        self.note_imports(list(expected(named | self._imported)))
-        self.libraries = self._imported
+    def anticipate(self, named: set[str], at_once: bool) -> None:
+        """A graph's code names these. If ``at_once``, even one client's executors share them."""
+        later = () if at_once else XARRAY_IMPORTS  # which ``expect`` adds if they are worth it
+        self.note_imports([*named, *expected(named | self._imported).difference(later)])
+        if at_once:
+            self.libraries = self._imported
 
     def expect(self, client: int, crowded: bool) -> None:
         """This client needs a new executor. If ``crowded``, another has a graph under way."""
