@@ -69,6 +69,7 @@ class Machine:
             return
         holder.sent, self.received = holder.sent + size, self.received + size
         end = max(ready, holder.outward.carry(now, size), self.inward.carry(now, size))
+        end = max(end, now + size / scenario.connection_rate)
         if relay:
             end, delay = max(end, world.relay.carry(now, size)), 2 * delay
         elif holder not in self.peers:

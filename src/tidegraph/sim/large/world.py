@@ -36,6 +36,7 @@ class Scenario:
     latency: float = 2e-4  # one way
     handshake: float = 3e-3  # on the first fetch from a peer
     link_rate: float = 1.25e9  # of a machine, each way
+    connection_rate: float = math.inf  # of one fetch
     one_core: bool = False  # sending, receiving and computing get in each other's way
     disk_rate: float = 5e8
     storage_rate: float = 0.0  # of shared storage in all; 0 if there is none

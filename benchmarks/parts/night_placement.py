@@ -1,0 +1,102 @@
+"""The night of ``fleet-shared-night`` on the large simulator, with machines of eight slots.
+
+Tasks' times and links' rates are those measured on such machines.
+Run ``python -m benchmarks.parts.night_placement --help``.
+"""
+
+from array import array
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
+
+import click
+import numpy as np
+from msgspec import structs
+
+from benchmarks.commands.fleet_shared_night import deal
+from benchmarks.support import options
+from benchmarks.workloads.sharing import JOBS
+from tests.graph.serial_runner import columns
+from tidegraph.graph.compile.compiler import compile_graph
+from tidegraph.graph.dask.collections import Arguments
+from tidegraph.protocol.jobs import Structure, Submit
+from tidegraph.sim.large import Report, Scenario, simulate
+from tidegraph.sim.large.graphs import Graph, content
+
+_MACHINES = Scenario(
+    users=60,
+    arrivals=1.0,
+    slots=8,
+    memory=33 * 10**9,
+    latency=1e-3,
+    link_rate=4e8,
+    connection_rate=1.3e8,
+    give_up=20,
+)
+_BYTES_PER_MACHINE = 25 * 10**9
+_MAP, _MAP_BYTES = (360, 720), 360 * 720 * 8
+# By a part of a task's name, first match first: the maps in its result, or -1 for a chunk; its
+# seconds; and its seconds for each GB of a chunk.
+_KINDS = {
+    "data": (0, 3e-4, 0.0),
+    "mean_": (2, 6e-3, 0.0),
+    "nanmean-chunk": (2, 7e-3, 2.9),
+    "transpose": (1, 0.025, 0.0),
+    "reduce-cohorts": (2, 0.022, 0.0),
+    "cohort": (2, 8e-3, 0.0),
+    "_chunk": (-1, 0.0, 2.1),
+    "overlap": (1, 0.0, 2.0),
+    "sum": (1, 0.0, 0.6),
+    "": (1, 3e-3, 0.0),
+}
+_RECHUNK = {0: 0.3, 1: 3.0, 2: 0.1, 4: 0.0, 5: 0.5}  # seconds a GB, by the simulator's groups
+
+
+class _Job(Graph):
+    def __init__(self, job: str, chunks: int, steps: int, seed: list[int]) -> None:
+        collection = JOBS[job].build(chunks, (8, 8), steps, 0)
+        self._compiled = compiled = compile_graph(*Arguments((collection,), True).graph())
+        inputs, groups, _ = columns(compiled)  # type: ignore[no-untyped-call]
+        kinds = [next(v for k, v in _KINDS.items() if k in name) for name in compiled.group_names]
+        maps, fixed, rate = np.array(kinds)[groups].T
+        noise = np.random.default_rng(seed).uniform(0.7, 1.3, len(groups))
+        self.seconds = array("d", (fixed + rate * steps * _MAP_BYTES / 1e9) * noise)
+        self.sizes = array("q", np.where(maps < 0, steps, maps).astype(int) * _MAP_BYTES + 100)
+        self.started, self.exchanges = bytearray(len(groups)), []
+        values: list[int] = []
+        for task, read in enumerate(inputs):
+            values.append(content(task, [values[x] for x in read]))
+        self.answer = [values[task] for task in compiled.outputs]
+
+    def submission(self, graph: int) -> tuple[Submit, list[Structure]]:
+        submit = structs.replace(self._compiled.submit(graph), environment={})
+        return submit, list(self._compiled.structure(graph))
+
+
+def _job(scenario: Scenario, user: int) -> Graph:
+    total = _BYTES_PER_MACHINE * scenario.workers
+    job, chunks, _, steps = deal(scenario.users, total, [32 * 10**6, 4 * 10**6], _MAP)[user]
+    if job != "rechunk":
+        return _Job(job, chunks, steps, [scenario.seed, user])
+    size = steps * _MAP_BYTES
+    graph = Graph(replace(scenario, shape=job, tasks=4 * chunks, users=1, size=size), user)
+    graph.seconds = array("d", [_RECHUNK[group] * size / 1e9 for group in graph.groups])
+    return graph
+
+
+def play(scenario: Scenario) -> Report:
+    return simulate(scenario, _job)
+
+
+@click.command(context_settings={"show_default": True})
+@options.one("--machines", int, "14", "Each has 25 GB of the data.")
+@options.one("--seeds", int, "4", "Runs, all at once.")
+@options.one("--lost", float, "0", "The share of the machines that are destroyed midway.")
+def main(machines: int, seeds: int, lost: float) -> None:
+    night = replace(_MACHINES, workers=machines, waves=((0.7, lost),), fault="silence")
+    with ProcessPoolExecutor(seeds) as pool:
+        for report in pool.map(play, [replace(night, seed=seed) for seed in range(seeds)]):
+            print(report, f"median wait {np.median(report.waits):.1f}s")
+
+
+if __name__ == "__main__":
+    main()
