@@ -95,6 +95,10 @@ PROMPT_TASKS: Final = 64
 """A graph with no more that are ready does not wait behind other graphs' long queues."""
 MERGE_MICROS_PER_SPLIT: Final = 200
 """The window for merges. Each group of them reads every split once, in a tenth of this time."""
+MERGE_BYTES: Final = 256 << 20
+"""For one graph's merges on a worker. That keeps its link busy for most of a second."""
+MERGE_BYTES_PER_SPLIT: Final = 128 << 10
+"""Or this, so that merges share reads that are long enough."""
 MERGE_MEMORY_SHARE: Final = 1 / 8
 """Of a worker's memory, for the inputs of merges that are assigned past its usual window."""
 MEMORY_SECONDS: Final = 120.0
@@ -221,6 +225,12 @@ PILE_SHARE: Final = 0.1
 """Of a worker's memory. Past it a graph that piles up moves on, or its end would wait for a few."""
 PILE_OVER_MEAN: Final = 1.5
 """Unless it has piled up everywhere. Then a worker may have this much of an even part."""
+LOCAL_SHARE: Final = 0.1
+"""Of a worker's memory. An exchange that is no larger may stay on one worker, and move nothing."""
+SPLIT_BYTES: Final = 512 << 20
+"""A larger one is spread evenly, but no thinner than this. A link sends that in a second or two."""
+SPLITS_OVER_MEAN: Final = 1.2
+"""Evenly, to within this factor."""
 STARVED_SECONDS: Final = 10.0
 """After so long without a slot, a user is given one. The promise is 30 s."""
 OVERDRAFT_SECONDS: Final = 25.0

@@ -50,6 +50,7 @@ RETRY_DELAY: Final = 0.25
 # The direct path gets another chance after a spell of relaying, which doubles each time.
 FIRST_RELAY_SPELL: Final = 5.0
 LONGEST_RELAY_SPELL: Final = 300.0
+_AGAIN: Final = -1  # in ``Link.queues``, for values whose fetch has failed
 
 
 def start_fetches(w: WorkerState) -> None:
@@ -62,7 +63,8 @@ def start_fetches(w: WorkerState) -> None:
         if link.retry_at > w.now:
             continue
         is_pack = link.peer.worker < 0
-        if is_pack and restoring and link.queue and restoring + link.queue[0].size > room:
+        heads = (queue[0].size for queue in link.queues.values())
+        if is_pack and restoring and link.queues and restoring + next(heads) > room:
             continue
         del w.backlogged[link.peer.worker]
         values = _take_wanted(link)
@@ -80,9 +82,20 @@ def start_fetches(w: WorkerState) -> None:
 
 
 def _take_wanted(link: Link) -> list[Value]:
+    """Graphs take turns, or one value that a whole graph awaits could queue behind an exchange."""
+    values: list[Value] = []
+    while link.queues and not values:
+        queue = link.queues.pop(graph := next(iter(link.queues)))
+        values = _take_from(queue)
+        if queue:
+            link.queues[graph] = queue
+    return values
+
+
+def _take_from(queue: list[Value]) -> list[Value]:
     values: list[Value] = []
     size = taken = 0
-    for value in link.queue:
+    for value in queue:
         if value.state == WANTED:
             size += value.size
             full = size > FETCH_BYTES or len(values) >= FETCH_VALUES
@@ -91,7 +104,7 @@ def _take_wanted(link: Link) -> list[Value]:
             value.state = TO_FETCHING[value.state]
             values.append(value)
         taken += 1
-    del link.queue[:taken]
+    del queue[:taken]
     return values
 
 
@@ -99,7 +112,7 @@ def _end(w: WorkerState, transfer: Transfer, keep: list[int]) -> None:
     del w.transfers[transfer.name]
     link = transfer.link
     link.transfer = None
-    if link.queue:
+    if link.queues:
         w.backlogged[link.peer.worker] = link
     else:
         _close_if_pack(w, link)
@@ -169,7 +182,8 @@ def on_fetch_failed(w: WorkerState, failed: FetchFailed) -> None:
     again = [value for value in transfer.values if value.state == FETCHING]
     for value in again:
         value.state = TO_WANTED[value.state]
-    link.queue[:0] = again
+    if again:
+        link.queues = {_AGAIN: again + link.queues.pop(_AGAIN, []), **link.queues}
     _end(w, transfer, [])
 
     if failed.own_fault and link.peer.worker > 0:
@@ -223,7 +237,7 @@ def _give_up_on(w: WorkerState, peers: list[int]) -> None:
     for peer in peers:
         link = w.links.get(peer)
         if link is not None:
-            expected += link.queue
+            expected += link.queued()
             if link.transfer is not None:
                 expected += link.transfer.values
     lost = {

@@ -92,7 +92,9 @@ def queue_fetch(w: WorkerState, value: Value) -> None:
     link = w.links.get(holder)
     if link is None:
         link = w.links[holder] = Link(w.peers[holder], PATIENCE * w.settings.lease)
-    link.queue.append(value)
+    reader = next(iter(value.readers.values()), None)
+    lane = reader.lane if reader else w.surplus.get(value.name) and value.lane
+    link.queues.setdefault(lane.graph if lane else 0, []).append(value)
     if link.transfer is None:
         w.backlogged[holder] = link
 

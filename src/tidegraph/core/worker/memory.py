@@ -99,7 +99,7 @@ def stand_down(w: WorkerState, status: Status) -> None:
     w.reports.append(StatusChanged(status))
     if status != Status.ACTIVE:
         hand_back_queue(w)
-        expected = [value for link in w.links.values() for value in link.queue]
+        expected = [value for link in w.links.values() for value in link.queued()]
         stop_keeping(w, expected)
 
 

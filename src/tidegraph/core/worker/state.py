@@ -247,13 +247,17 @@ class Link:
 
     def __init__(self, peer: Peer, patience: float) -> None:
         self.peer = peer
-        self.queue: list[Value] = []  # values that are no longer wanted linger
+        # By graph, in turn, with all backups under 0. Values that are no longer wanted linger.
+        self.queues: dict[int, list[Value]] = {}
         self.transfer: Transfer | None = None
         self.failures = 0
         self.retry_at = -NEVER
         self.patience = patience
         self.relay_until = -NEVER
         self.relay_spell = 0.0
+
+    def queued(self) -> list[Value]:
+        return [value for queue in self.queues.values() for value in queue]
 
 
 class Transfer:

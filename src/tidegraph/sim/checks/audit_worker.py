@@ -131,8 +131,8 @@ def _coming(w: WorkerState) -> dict[Value, int]:
     for values in w.loads.values():
         coming.update(dict.fromkeys(values, LOADING))
     for peer, link in w.links.items():
-        if link.queue and (link.transfer is not None or peer in w.backlogged):
-            coming.update(dict.fromkeys(link.queue, WANTED))
+        if link.queues and (link.transfer is not None or peer in w.backlogged):
+            coming.update(dict.fromkeys(link.queued(), WANTED))
     for transfer in w.transfers.values():
         coming.update(dict.fromkeys(transfer.values, FETCHING))
     return coming

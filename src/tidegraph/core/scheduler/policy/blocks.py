@@ -88,9 +88,26 @@ class Block:
                 self._grow(iter(()), [task])
 
     def take_ready(self, heap: list[int], most: int = 1 << 30) -> None:
+        if self.g.barriers and heap:
+            most = min(most, self._merges_allowed(heap[0]))
         most -= self._grow(islice(self._pop_ready(heap), most), [])
         if self.g.barriers and self.tasks and heap:
             self._take_more_merges(heap, most)
+
+    def _merges_allowed(self, task: int) -> int:
+        """Merges take little of a slot but much of a link, so a window of them would clog it."""
+        g, w = self.g, self.w
+        barriers = g.barriers_read_by(task)
+        if not barriers or (directory := g.barriers[barriers[0]].directory) is None:
+            return len(g.state)
+        splits = g.input_start[barriers[0] + 1] - g.input_start[barriers[0]]
+        ample = max(tuning.MERGE_BYTES, tuning.MERGE_BYTES_PER_SPLIT * splits)
+        most = max(2 * w.slots, ample * directory.merges // max(1, sum(directory.sizes)))
+        queued = load.runs - load.ahead if (load := g.loads.get(w.id)) else 0
+        if 2 * queued > most:
+            self.s.pool.held_back = True
+            return 0
+        return max(0, most - queued - len(self.tasks) + self._ahead)
 
     def _take_more_merges(self, heap: list[int], most: int) -> None:
         """Merges share their reads only if they are assigned together, so give more at a time."""
@@ -113,7 +130,7 @@ class Block:
         if load := g.loads.get(w.id):  # earlier blocks' roots, if no readers came with them
             most = min(most, 2 * most - load.runs + load.ahead * tuning.FAMILY // 2)
             self.s.pool.held_back |= most <= 0
-        self.seeds = min(self.seeds, most)
+        self.seeds = min(self.seeds, most, stretches.room_for_splits(self.s, w, g) or w.slots)
         if tuning.FAMILY * len(g.profile.estimates) <= len(g.state):
             # Its kinds are few, and will soon be measured. Until then a root may be a load, though
             # the others were constants, and what is loaded stays where it is.

@@ -8,6 +8,7 @@ That suits a graph that streams. If a serial run would hold much, so would every
 workers divide only as much of the graph as a serial run holds, and move through it together.
 """
 
+import math
 from bisect import bisect_left
 
 from tidegraph.core.scheduler import tuning
@@ -59,11 +60,25 @@ def has_piled_up(s: Cluster, w: Worker, g: Graph) -> bool:
     What a worker holds is work that it must do later, or send away through its one link. We take
     the graph's bytes to be spread as its roots were.
     """
+    if g.barriers and not room_for_splits(s, w, g):
+        return bool(roots_left(g))
     held, queues, most = g.tally.held_bytes, g.queues, tuning.PILE_SHARE * w.memory_limit
     if held <= most or len(s.runnable) < 2 or not roots_left(g):
         return False
     own = held * queues.loaded.get(w.id, 0) / max(1, queues.roots_taken)
     return own > max(most, tuning.PILE_OVER_MEAN * held * w.slots / max(1, s.slots))
+
+
+def room_for_splits(s: Cluster, w: Worker, g: Graph) -> int:
+    """The roots that it may still load, if an exchange is too large to stay on one worker.
+
+    Nearly all that it loads must then leave by its one link, so it gets only an even part.
+    """
+    roots, each = len(g.roots), g.profile.root_bytes
+    if not g.barriers or len(s.runnable) < 2 or roots * each <= tuning.LOCAL_SHARE * w.memory_limit:
+        return roots
+    part = max(tuning.SPLIT_BYTES / each, tuning.SPLITS_OVER_MEAN * roots * w.slots / s.slots)
+    return max(0, math.ceil(part) - g.queues.loaded.get(w.id, 0))
 
 
 def give_up(g: Graph, worker: int) -> None:
