@@ -60,7 +60,7 @@ def stage(w: WorkerState, run: Run) -> None:
 def make_ready(w: WorkerState, run: Run) -> None:
     run.state = TO_READY[run.state]
     lane = run.lane
-    heappush(lane.ready, (run.task, run.name))
+    heappush(lane.ready, (run.rank, run.name))
     w.turns[lane.graph] = lane
 
 

@@ -70,6 +70,8 @@ TRIVIAL_BYTES: Final = 4096  # a run that needs no more than this does not queue
 STARVED_AFTER: Final = 0.5
 BATCH_MICROS: Final = 3000
 BATCH_RUNS: Final = 256
+_MANY_READERS: Final = 8
+_FIRST: Final = 1 << 31  # more than any task's number
 _COMING: Final = WANTED, FETCHING, LOADING
 
 
@@ -102,6 +104,8 @@ def on_assign(w: WorkerState, assign: Assign) -> None:
         if assign.readers:
             at = name - assign.first
             run.readers, run.micros = assign.readers[at], assign.micros[at]
+            if count > 1 and _is_join(w, run, assign.holders[start:end]):
+                run.rank -= _FIRST
         if not active or (count and not _claim_inputs(w, run, assign, start, groups)):
             abandon(w, [run])
             refused.tasks.append(task)
@@ -127,6 +131,16 @@ def on_assign(w: WorkerState, assign: Assign) -> None:
         w.counters["assignments refused"] += len(refused.tasks)
         w.reports.append(refused)
     lane.hold, w.low_water = assign.hold, len(w.runs) // 2
+
+
+def _is_join(w: WorkerState, run: Run, holders: list[int]) -> bool:
+    """Whether others are likely to wait for it, since it has many readers or reads from afar."""
+    if run.readers >= _MANY_READERS:
+        return True
+    if holders.count(me := w.settings.worker) == len(holders):
+        return False
+    pairs = zip(run.arguments, holders, strict=True)
+    return any(holder not in (me, NO_WORKER) and name not in w.surplus for name, holder in pairs)
 
 
 def _claim_inputs(
@@ -215,7 +229,7 @@ def _inputs_are_coming(w: WorkerState) -> bool:
 def release_held(w: WorkerState) -> None:
     for run in [run for run in w.held.values() if not crowding.must_wait(w, run)]:
         del w.held[run.name]
-        heappush(run.lane.ready, (run.task, run.name))
+        heappush(run.lane.ready, (run.rank, run.name))
         w.turns[run.lane.graph] = run.lane
 
 
@@ -442,6 +456,8 @@ def _finish(w: WorkerState, slot: Slot, news: Executed) -> None:
         let_go(w, run, staged=True)
         if run.flags & INLINE and 0 < size <= INLINE_BYTES:
             uploads.append(name)
+        if run.rank < 0 and run.readers >= _MANY_READERS:
+            w.report_by = w.now
         if run.flags & SIDE_EFFECTS or not size:
             w.report_by = w.now  # were its report lost with us, a side effect would be repeated
         finished.tasks.append(run.task)

@@ -162,6 +162,7 @@ class Run:
         "missing",
         "name",
         "need",
+        "rank",
         "readers",
         "state",
         "task",
@@ -179,7 +180,7 @@ class Run:
     ) -> None:
         self.name = name
         self.lane = lane
-        self.task = task
+        self.task = self.rank = task  # the lowest rank runs first
         self.flags = flags
         self.arguments = arguments  # names of its inputs, with 0 for None
         self.inputs = inputs
@@ -197,7 +198,7 @@ class Lane:
 
     def __init__(self, graph: int) -> None:
         self.graph = graph
-        self.ready: list[tuple[int, int]] = []  # a heap of (task, run); ended runs linger
+        self.ready: list[tuple[int, int]] = []  # a heap of (rank, run); ended runs linger
         self.owned: dict[int, Value] = {}
         self.batch_limit = 16
         self.hold = 0.0  # for how long its results may go unreported

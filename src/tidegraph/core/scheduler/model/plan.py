@@ -38,6 +38,7 @@ class Queues:
     full_ticks: int = 0  # in which every worker that suits some task was full
     equipped: dict[int, set[int]] = field(default_factory=dict)  # needy tasks given to each worker
     following: dict[int, list[int]] = field(default_factory=dict)  # wait only for that worker
+    joins: dict[int, list[int]] = field(default_factory=dict)  # in its home too, and to go first
     unstoppable: dict[int, int] = field(default_factory=dict)  # assignments; see ``policy.limits``
     served: set[int] = field(default_factory=set)  # workers that have been given some
     deserted: set[int] = field(default_factory=set)  # silent workers whose runs were taken back
@@ -64,6 +65,7 @@ class Crew:
     """The workers that have a part of a graph. See ``policy.crews``."""
 
     members: set[int] = field(default_factory=set)
+    merging: bool = False  # its latest ready tasks were merges, which mostly wait for links
     share: float = -1.0  # of the cluster; negative until that has been worked out
     seconds_left: float = 0.0  # of slot time
 

@@ -145,3 +145,18 @@ def queue_fresh(s: Cluster, g: Graph) -> None:
         else:
             heappush(queues.homes.setdefault(w.id, []), task)
             s.touched[w.id] = w
+            if g.profile.bulky and _is_join(g, task, w.id):
+                heappush(queues.joins.setdefault(w.id, []), task)
+
+
+def _is_join(g: Graph, task: int, worker: int) -> bool:
+    """Whether it combines several workers' results, or makes one that many tasks read.
+
+    Other workers are then likely to be waiting for it, however late it comes in the serial order.
+    """
+    inputs = g.inputs_of(task)
+    if not 1 < len(inputs) <= tuning.FAMILY:
+        return False
+    if g.reader_count(task) >= tuning.HOT_READERS:
+        return True
+    return all(g.reader_count(x) == 1 for x in inputs) and any(g.holder[x] != worker for x in inputs)

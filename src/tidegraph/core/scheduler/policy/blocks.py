@@ -98,7 +98,9 @@ class Block:
         """Merges take little of a slot but much of a link, so a window of them would clog it."""
         g, w = self.g, self.w
         barriers = g.barriers_read_by(task)
-        if not barriers or (directory := g.barriers[barriers[0]].directory) is None:
+        directory = g.barriers[barriers[0]].directory if barriers else None
+        g.crew.merging = directory is not None and g.profile.bulky
+        if directory is None:
             return len(g.state)
         splits = g.input_start[barriers[0] + 1] - g.input_start[barriers[0]]
         ample = max(tuning.MERGE_BYTES, tuning.MERGE_BYTES_PER_SPLIT * splits)
@@ -373,6 +375,10 @@ def fill(
 ) -> bool:
     """Give a worker a block, if the graph has anything for it."""
     block, queues = Block(s, w, g, seeds, most, prompt), g.queues
+    if joins := queues.joins.pop(w.id, None):
+        queues.count += len(joins)
+        block.take_ready(joins)
+        queues.count -= len(joins)
     if followers := queues.following.pop(w.id, None):
         block.take_followers(followers)
         if followers:
