@@ -40,7 +40,7 @@ class Network(VirtualLoop):
         return [s for s in self.sockets.values() if s.host == host and other in (None, s.peer.host)]
 
     def kill(self, process):
-        process.dead = True
+        self.bury(process)
         for sock in [*self.ports.values(), *self.sockets.values()]:
             if sock.process is process:
                 sock.destroy()

@@ -69,6 +69,7 @@ class VirtualLoop(asyncio.SelectorEventLoop):
         super().__init__(self._clock)
         self.rng = random.Random(f"loop {seed}")
         self.escaped = []  # what callbacks raised, and tasks that nobody waited for
+        self._buried = []
         super().set_exception_handler(lambda _, info: self.escaped.append(info))
 
     def time(self):
@@ -85,6 +86,16 @@ class VirtualLoop(asyncio.SelectorEventLoop):
         owned = _Callback(callback, args, context)
         owned.handle = super().call_at(when, owned, context=owned.context)
         return owned.handle
+
+    def create_task(self, coro, *, context=None, **options):
+        task = super().create_task(coro, context=context, **options)
+        task.process = context.get(current) if context else current.get()
+        return task
+
+    def bury(self, process):
+        """A dead process runs nothing more, so the collector must not unwind its tasks."""
+        process.dead = True
+        self._buried += [task for task in asyncio.all_tasks(self) if task.process is process]
 
     def run_in_executor(self, executor, func, *args):
         """A thread's work is done on the loop, between delays that the seed decides."""
@@ -114,7 +125,7 @@ class VirtualLoop(asyncio.SelectorEventLoop):
             tidy()
             self.close()
         for info in escaped:
-            raise AssertionError(info["message"]) from info.get("exception")
+            raise AssertionError(info["message"], info.get("task")) from info.get("exception")
         return outcome
 
     @staticmethod

@@ -54,6 +54,7 @@ class Queues:
     stretches: dict[int, range] = field(default_factory=dict)  # by worker
     dealt: int = 0  # none from here on is in a stretch, or has been assigned
     roots_taken: int = 0
+    rooted_at: float = 0.0  # when some were last assigned
     loaded: dict[int, int] = field(default_factory=dict)  # how many of those went to each worker
     oldest_active: int = 0
     roots_allowed: int = 0  # however far behind the oldest active task is
@@ -65,7 +66,6 @@ class Crew:
     """The workers that have a part of a graph. See ``policy.crews``."""
 
     members: set[int] = field(default_factory=set)
-    merging: bool = False  # its latest ready tasks were merges, which mostly wait for links
     share: float = -1.0  # of the cluster; negative until that has been worked out
     seconds_left: float = 0.0  # of slot time
 
@@ -221,6 +221,7 @@ class Pool:
     # By worker, a number for its machine. 0 if it is not accepting, as in the last place.
     hosts: "array[int]" = field(default_factory=lambda: array("i", [0]))
     untimed: dict[int, None] = field(default_factory=dict)  # graphs that may have such runs
+    merging: dict[int, None] = field(default_factory=dict)  # graphs whose ready tasks are merges
     queued: dict[int, None] = field(default_factory=dict)  # graphs; see ``policy.load_control``
     # By the graph that began it: those of a round, and those that it replaces. See ``generations``.
     store_rounds: dict[int, tuple[list[int], list[int]]] = field(default_factory=dict)

@@ -43,7 +43,7 @@ def offer(s: Cluster, g: Graph) -> None:
 def _classify(s: Cluster, w: Worker) -> None:
     pool, name = s.pool, w.id
     assert 0 <= w.load.ahead <= w.load.runs and w.load.micros >= 0
-    load = windows.load_of(s, w) if w.capped or name in pool.widened else w.load
+    load = windows.load_of(s, w)
     spare = load.runs - load.ahead - w.slots
     accepting = name in s.accepting
     wanted = accepting and w.lag <= pool.bearable_lag
@@ -248,4 +248,10 @@ def _moving(s: Cluster, w: Worker) -> float:
     size = min([g.profile.bulky * g.profile.root_bytes for g in graphs], default=0)
     near = next(iter(s.pool.idle.values())).peer.host == w.peer.host  # the likeliest taker
     doubt = moving.doubtful_stall(s, w) if size and not near else 0.0
-    return moving.micros_to_move(s, size, near) / 1e6 + doubt
+    micros, stalled = moving.micros_to_move(s, size, near), s.now - w.progress_at
+    since = s.now - windows.window(s, w) / w.slots / 1e6 - s.tick_seconds
+    has_roots = any(g.queues.rooted_at > since for g in graphs)
+    gain = tuning.THEFT_COST_RATIO * max([g.profile.typical for g in graphs], default=0)
+    if not (near or has_roots) and micros > gain + 1e6 * stalled:
+        return NEVER  # nobody would take them, and they would come back without their units
+    return micros / 1e6 + doubt

@@ -47,7 +47,7 @@ class Block:
         self.seeds = seeds
         self._unmet: dict[int, int] = {}  # by reader: inputs that neither exist nor are coming
         self._ahead = self._micros = self._overruns = self._inputs = 0
-        load = self.load = windows.load_of(s, w, g.user) if w.capped or s.pool.widened else w.load
+        load = self.load = windows.load_of(s, w, g)
         self._extra = guests.slots(s, w, g.user) if s.pool.guests else 0
         if self._extra:
             load = self.load = guests.load(s, w, g.user)
@@ -99,9 +99,11 @@ class Block:
         g, w = self.g, self.w
         barriers = g.barriers_read_by(task)
         directory = g.barriers[barriers[0]].directory if barriers else None
-        g.crew.merging = directory is not None and g.profile.bulky
         if directory is None:
+            self.s.pool.merging.pop(g.id, None)
             return len(g.state)
+        if g.profile.bulky:
+            self.s.pool.merging[g.id] = None
         splits = g.input_start[barriers[0] + 1] - g.input_start[barriers[0]]
         ample = max(tuning.MERGE_BYTES, tuning.MERGE_BYTES_PER_SPLIT * splits)
         most = max(2 * w.slots, ample * directory.merges // max(1, sum(directory.sizes)))
@@ -144,6 +146,7 @@ class Block:
                 roots = takewhile(lambda root: not self._is_over_cap(root), roots)
             count = self._grow(roots, [])
             stretches.took(g, self.w.id, count)
+            g.queues.rooted_at = self.s.now
             if count < len(offered):
                 return
 

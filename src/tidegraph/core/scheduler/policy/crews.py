@@ -56,7 +56,7 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
         del tolls[g]
     ranks = _ranks(tolls)
     graphs = sorted(ranks, key=ranks.__getitem__)
-    if idle := w.id in s.pool.idle or _is_only_merging(w, known):
+    if idle := w.id in s.pool.idle:
         graphs += sorted(last_resorts, key=last_resorts.__getitem__)
     else:  # it is only adding to its queue, which can wait for work of its own
         users, front = {g.user for g in own}, (True, s.pool.share.front)
@@ -68,13 +68,6 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
         graphs = load_control.reorder(s, graphs)
     second = [g for g in own if g in tolls] + doubtful
     return [(g, g not in own) for g in graphs] + [(g, True) for g in second if idle]
-
-
-def _is_only_merging(w: Worker, graphs: list[Graph]) -> bool:
-    """Whether a slot is likely to be idle, since the runs that would fill it wait for links."""
-    loads = [g.loads.get(w.id) for g in graphs if g.crew.merging]
-    merges = sum([load.runs - load.ahead for load in loads if load])
-    return w.load.runs - w.load.ahead - merges < w.slots
 
 
 def _is_crowded_out(s: Cluster, g: Graph) -> bool:
