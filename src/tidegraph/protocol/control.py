@@ -166,7 +166,7 @@ class Retract(Record):
     ticket: int
     whole: bool = False  # give back all of it
     sparing: bool = False  # but for runs whose inputs are arriving, or have just arrived
-    graphs: list[int] | None = None  # all of these graphs' runs only
+    graphs: list[int] | None = None  # of these graphs' runs only
 
 
 class Preempt(Record):

@@ -108,6 +108,7 @@ class ShelfDamaged(Record):
 
     graph: int
     ticket: int
+    on_storage: bool = False  # which has been seen to be mounted
 
 
 class CancelRequested(Record):

@@ -3,6 +3,7 @@
 The job is deterministic, and could be made again. ``--checkpoint-dir`` is the very folder that it was, which
 proves that the storage is mounted. But that proof is looked at only if somebody has made the cluster's
 own folder in it again, and the scheduler will not. With --restart the scheduler is restarted as well.
+With --slow one chunk takes long enough for the other to have a checkpoint there too.
 --control: the operator makes the cluster's folder again.
 """
 
@@ -24,7 +25,10 @@ def shows_bug():
         cluster.start_scheduler()
         workers = cluster.start_workers(2)
         with tidegraph.Client(cluster.file, progress=False) as client:
-            job = client.submit(da.arange(100_000, chunks=50_000) + 1, detach=True)
+            array = da.arange(100_000, chunks=50_000) + 1
+            if "--slow" in sys.argv:
+                array = array.map_blocks(lambda x: time.sleep(3 * (x[0] == 1)) or x, dtype=int)
+            job = client.submit(array, detach=True)
             name, total = job.id, job.result(60).sum()
         for worker in workers:
             worker.kill()

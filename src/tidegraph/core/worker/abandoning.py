@@ -145,6 +145,9 @@ def on_retract(w: WorkerState, retract: Retract) -> None:
         if run.state <= READY and not any(value.state == UNMADE for value in run.inputs)
     ]
     spare = len(movable) - len(free_slots(w))
+    if retract.graphs is not None:
+        movable = [run for run in movable if run.lane.graph in retract.graphs]
+        spare = min(spare, len(movable))
     if retract.whole:
         hand_back_queue(w, retract.sparing, retract.graphs)
     elif spare > 0:

@@ -64,6 +64,7 @@ class Copies:
     seen: dict[int, int] = field(default_factory=dict)  # by pack: the ticket that last found it
     sought: dict[int, float] = field(default_factory=dict)  # restoring: when a client last asked
     pack_lost_at: float = -NEVER  # when a value of it or of a reader was waited for in vain
+    mounted_at: int = -1  # the ticket of the restart after which storage was seen to be there
     failed_saves: dict[int, int] = field(default_factory=dict)  # in a row, by draining worker
     saving: "dict[int, tuple[int, list[int], list[int]]]" = field(default_factory=dict)
     """By pack: the worker that is writing it, its tasks and their assignments."""

@@ -220,10 +220,12 @@ def even_out(s: Cluster) -> None:
             wait = max(stalled, w.load.micros / w.slots / 1e6 / 4) - w.round_trip
             # Backing off as the stall grows stops a task that nobody else wants from shuttling.
             rested = s.now >= w.retracted_at + min(1.0, (w.retracted_at - w.progress_at) / 4)
-            if wait > 2 * BALANCE_SECONDS and rested and not w.retraction and wait > _moving(s, w):
+            is_due = wait > 2 * BALANCE_SECONDS and rested and not w.retraction
+            if is_due and (graphs := _worth_moving(s, w, wait)):
                 if pool.kinds and pinning.is_alone_with_its_work(s, w):
                     continue
-                commands.retract(s, w, whole=_may_be_indispensable(s, w))
+                whole = _may_be_indispensable(s, w)
+                commands.retract(s, w, whole, graphs=None if whole else graphs)
                 wanted -= 1
     if pool.balance_at == NEVER and ((pool.idle and pool.loaded) or pool.held_back):
         pool.balance_at = s.now + BALANCE_SECONDS * (1 + len(pool.loaded) // 100)
@@ -242,16 +244,23 @@ def _may_be_indispensable(s: Cluster, w: Worker) -> bool:
     return any(queued)
 
 
-def _moving(s: Cluster, w: Worker) -> float:
-    """The least seconds that moving one of a worker's tasks is likely to cost in transfers."""
-    graphs = [g for g in s.graphs.values() if (load := g.loads.get(w.id)) and load.runs]
-    size = min([g.profile.bulky * g.profile.root_bytes for g in graphs], default=0)
+def _worth_moving(s: Cluster, w: Worker, wait: float) -> list[int]:
+    """The graphs whose runs could start sooner elsewhere, if they have ``wait`` seconds to go here.
+
+    Those that nobody would take would only come back, without their units.
+    """
     near = next(iter(s.pool.idle.values())).peer.host == w.peer.host  # the likeliest taker
-    doubt = moving.doubtful_stall(s, w) if size and not near else 0.0
-    micros, stalled = moving.micros_to_move(s, size, near), s.now - w.progress_at
-    since = s.now - windows.window(s, w) / w.slots / 1e6 - s.tick_seconds
-    has_roots = any(g.queues.rooted_at > since for g in graphs)
-    gain = tuning.THEFT_COST_RATIO * max([g.profile.typical for g in graphs], default=0)
-    if not (near or has_roots) and micros > gain + 1e6 * stalled:
-        return NEVER  # nobody would take them, and they would come back without their units
-    return micros / 1e6 + doubt
+    stalled, found = s.now - w.progress_at, []
+    lately = s.now - windows.window(s, w) / w.slots / 1e6 - s.tick_seconds
+    for g in s.graphs.values():
+        if (load := g.loads.get(w.id)) and load.runs:
+            size = g.profile.bulky * g.profile.root_bytes
+            seconds = moving.micros_to_move(s, size, near) / 1e6
+            if size and not near:
+                gain = tuning.THEFT_COST_RATIO * g.profile.typical / 1e6 + stalled
+                if seconds > gain and g.queues.rooted_at < lately:
+                    continue
+                seconds += moving.doubtful_stall(s, w)
+            if wait > seconds:
+                found.append(g.id)
+    return found

@@ -73,6 +73,8 @@ def on_damaged(s: Cluster, g: Graph, report: ShelfDamaged) -> None:
     if not shelf.saved or report.ticket != shelf.ticket:
         return
     s.counters["saved results damaged"] += 1
+    if report.on_storage:
+        g.copies.mounted_at = s.restart_ticket
     if shelf.is_inherited:
         s.fail(g, Ending.RESULTS_DAMAGED)
         return

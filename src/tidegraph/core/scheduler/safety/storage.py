@@ -114,7 +114,8 @@ def _is_worth_waiting_for(s: Cluster, w: Worker, g: Graph, task: int) -> bool:
     promised = kept or g.flags[task] & AT_MOST_ONCE
     if not (promised or task in g.copies.pinned):
         return False
-    if s.settings.storage_away and (promised or _has_results_to_match(g)):
+    is_away = s.settings.storage_away and g.copies.mounted_at != s.restart_ticket
+    if is_away and (promised or _has_results_to_match(g)):
         return True  # until the scheduler is restarted, with the storage or without asking for it
     tries, lease = (task, -g.copies.saved[task]), s.settings.lease
     # Giving one up calls for those that it was made from, which must not each wait in turn,

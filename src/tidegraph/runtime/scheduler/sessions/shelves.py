@@ -330,7 +330,7 @@ class Shelves:
             job = format_job_id(self._origin, graph)
             logger.error("cannot read the saved results of job %s: %s", job, error)
             if isinstance(error, Damaged):
-                self._post(ShelfDamaged(graph, ticket))
+                self._post(ShelfDamaged(graph, ticket, place != _WITH_STATE))
             return RelayRefused(pull.ticket)
         if graph in self._places:
             self._readers[graph] = ticket, reader
