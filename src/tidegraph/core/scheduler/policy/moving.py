@@ -5,6 +5,8 @@ fetched, and each theft is booked on it, or every idle worker would find the sam
 """
 
 import math
+from heapq import nsmallest
+from itertools import compress, count
 
 from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
@@ -80,7 +82,10 @@ def tasks_to_steal(s: Cluster, w: Worker, g: Graph, victim: int, heap: list[int]
     extra, near = _bytes_to_move(s, g, task, victim, w.id), other.peer.host == w.peer.host
     cost = micros_to_move(s, extra, near)
     if near or extra < tuning.BULKY_BYTES:
-        return half if wait >= cost else 0
+        # That the first one's inputs are here already says little of the others'.
+        sample = [] if near else nsmallest(min(half, 4 * tuning.FAMILY), heap)
+        costly = (_bytes_to_move(s, g, x, victim, w.id) >= tuning.BULKY_BYTES for x in sample)
+        return next(compress(count(), costly), len(sample) or half) if wait >= cost else 0
     if cost > tuning.THEFT_COST_RATIO * estimate(g, task) + stalled * 1e6:
         return 0
     wait -= doubtful_stall(s, other) * 1e6
