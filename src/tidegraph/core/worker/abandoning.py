@@ -13,6 +13,7 @@ from tidegraph.core.worker.state import (
     ASKING,
     DEFERRED,
     ENDED,
+    GATHERING,
     NEVER,
     READY,
     RUNNING,
@@ -143,6 +144,7 @@ def on_retract(w: WorkerState, retract: Retract) -> None:
         run
         for run in w.runs.values()
         if run.state <= READY and not any(value.state == UNMADE for value in run.inputs)
+        if not (run.gathers and run.state == GATHERING)  # its bundles would come again as slowly
     ]
     spare = len(movable) - len(free_slots(w))
     if retract.graphs is not None:

@@ -221,7 +221,7 @@ class Pool:
     # By worker, a number for its machine. 0 if it is not accepting, as in the last place.
     hosts: "array[int]" = field(default_factory=lambda: array("i", [0]))
     untimed: dict[int, None] = field(default_factory=dict)  # graphs that may have such runs
-    merging: dict[int, None] = field(default_factory=dict)  # graphs whose ready tasks are merges
+    merging: dict[int, int] = field(default_factory=dict)  # see ``policy.merges``
     queued: dict[int, None] = field(default_factory=dict)  # graphs; see ``policy.load_control``
     # By the graph that began it: those of a round, and those that it replaces. See ``generations``.
     store_rounds: dict[int, tuple[list[int], list[int]]] = field(default_factory=dict)

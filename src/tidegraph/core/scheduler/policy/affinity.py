@@ -159,4 +159,6 @@ def _is_join(g: Graph, task: int, worker: int) -> bool:
         return False
     if g.reader_count(task) >= tuning.HOT_READERS:
         return True
-    return all(g.reader_count(x) == 1 for x in inputs) and any(g.holder[x] != worker for x in inputs)
+    return all(g.reader_count(x) == 1 for x in inputs) and any(
+        g.holder[x] != worker for x in inputs
+    )

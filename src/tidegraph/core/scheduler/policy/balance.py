@@ -16,6 +16,7 @@ from tidegraph.core.scheduler.policy import (
     environments,
     fairness,
     limits,
+    merges,
     moving,
     newcomers,
     pinning,
@@ -157,6 +158,8 @@ def _serve(s: Cluster, w: Worker, sharing: bool) -> bool:
             wanted = seeds or w.id in queues.following
             if g.barriers and not newcomers.is_veteran(s, g, w) and _veterans_suffice(s, g):
                 wanted, s.pool.held_back = False, True
+            if s.pool.merging and merges.has_enough(s, w, g):
+                wanted, s.pool.held_back = False, True
             most = wanted and limits.most_runs(s, w, g)
             if most:
                 is_barren = not blocks.fill(s, w, g, seeds, most, stealing)
@@ -257,9 +260,13 @@ def _worth_moving(s: Cluster, w: Worker, wait: float) -> list[int]:
             size = g.profile.bulky * g.profile.root_bytes
             seconds = moving.micros_to_move(s, size, near) / 1e6
             if size and not near:
-                gain = tuning.THEFT_COST_RATIO * g.profile.typical / 1e6 + stalled
-                if seconds > gain and g.queues.rooted_at < lately:
-                    continue
+                typical = g.profile.typical / 1e6
+                if g.id in s.pool.merging:  # what has been fetched would be wasted
+                    if seconds > typical and stalled < s.tick_seconds:
+                        continue
+                elif g.queues.rooted_at < lately:
+                    if seconds > tuning.THEFT_COST_RATIO * typical + stalled:
+                        continue
                 seconds += moving.doubtful_stall(s, w)
             if wait > seconds:
                 found.append(g.id)

@@ -24,6 +24,7 @@ from tidegraph.core.scheduler.policy import (
     fairness,
     guests,
     limits,
+    merges,
     moving,
     reserving,
     resources,
@@ -89,29 +90,11 @@ class Block:
 
     def take_ready(self, heap: list[int], most: int = 1 << 30) -> None:
         if self.g.barriers and heap:
-            most = min(most, self._merges_allowed(heap[0]))
-        most -= self._grow(islice(self._pop_ready(heap), most), [])
+            taken = len(self.tasks) - self._ahead
+            most = min(most, merges.allowed(self.s, self.w, self.g, heap[0]) - taken)
+        most -= self._grow(islice(self._pop_ready(heap), max(0, most)), [])
         if self.g.barriers and self.tasks and heap:
             self._take_more_merges(heap, most)
-
-    def _merges_allowed(self, task: int) -> int:
-        """Merges take little of a slot but much of a link, so a window of them would clog it."""
-        g, w = self.g, self.w
-        barriers = g.barriers_read_by(task)
-        directory = g.barriers[barriers[0]].directory if barriers else None
-        if directory is None:
-            self.s.pool.merging.pop(g.id, None)
-            return len(g.state)
-        if g.profile.bulky:
-            self.s.pool.merging[g.id] = None
-        splits = g.input_start[barriers[0] + 1] - g.input_start[barriers[0]]
-        ample = max(tuning.MERGE_BYTES, tuning.MERGE_BYTES_PER_SPLIT * splits)
-        most = max(2 * w.slots, ample * directory.merges // max(1, sum(directory.sizes)))
-        queued = load.runs - load.ahead if (load := g.loads.get(w.id)) else 0
-        if 2 * queued > most:
-            self.s.pool.held_back = True
-            return 0
-        return max(0, most - queued - len(self.tasks) + self._ahead)
 
     def _take_more_merges(self, heap: list[int], most: int) -> None:
         """Merges share their reads only if they are assigned together, so give more at a time."""

@@ -19,7 +19,7 @@ def size(s: Cluster) -> None:
     prompt = flooded and s.now < s.small_graph_at + tuning.MEMORY_SECONDS
     runs = (tuning.PROMPT_CLUSTER_RUNS if prompt else tuning.CLUSTER_RUNS) // max(1, s.slots)
     pool.runs_per_slot = max(per_slot[0], min(runs, per_slot[-1]))
-    pool.merging = {graph: None for graph in pool.merging if graph in s.graphs}
+    pool.merging = {graph: most for graph, most in pool.merging.items() if graph in s.graphs}
     _size_units(s)
 
 
