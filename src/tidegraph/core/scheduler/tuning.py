@@ -46,6 +46,8 @@ LOCAL_RATE: Final = 2000
 """The rate within a machine."""
 MOVE_COST: Final = 2
 """Moving a task costs its inputs' transfer twice: the holder spends its link on it as well."""
+CROWDED_LINK: Final = 8
+"""While exchanges are merged, a fetch shares both its links with about so many others."""
 VALUE_BYTES: Final = 512
 """What it costs to hold or move any value, besides its size."""
 BULKY_BYTES: Final = 32 << 10
@@ -225,11 +227,11 @@ PILE_SHARE: Final = 0.1
 """Of a worker's memory. Past it a graph that piles up moves on, or its end would wait for a few."""
 PILE_OVER_MEAN: Final = 1.5
 """Unless it has piled up everywhere. Then a worker may have this much of an even part."""
-LOCAL_SHARE: Final = 0.1
+LOCAL_SHARE: Final = 0.2
 """Of a worker's memory. An exchange that is no larger may stay on one worker, and move nothing."""
 SPLIT_BYTES: Final = 512 << 20
 """A larger one is spread evenly, but no thinner than this. A link sends that in a second or two."""
-SPLITS_OVER_MEAN: Final = 1.2
+SPLITS_OVER_MEAN: Final = 1.1
 """Evenly, to within this factor."""
 STARVED_SECONDS: Final = 10.0
 """After so long without a slot, a user is given one. The promise is 30 s."""

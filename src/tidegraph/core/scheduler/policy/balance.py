@@ -260,13 +260,12 @@ def _worth_moving(s: Cluster, w: Worker, wait: float) -> list[int]:
             size = g.profile.bulky * g.profile.root_bytes
             seconds = moving.micros_to_move(s, size, near) / 1e6
             if size and not near:
-                typical = g.profile.typical / 1e6
+                typical, has_roots = g.profile.typical / 1e6, g.queues.rooted_at >= lately
                 if g.id in s.pool.merging:  # what has been fetched would be wasted
                     if seconds > typical and stalled < s.tick_seconds:
                         continue
-                elif g.queues.rooted_at < lately:
-                    if seconds > tuning.THEFT_COST_RATIO * typical + stalled:
-                        continue
+                elif seconds > tuning.THEFT_COST_RATIO * typical + stalled and not has_roots:
+                    continue
                 seconds += moving.doubtful_stall(s, w)
             if wait > seconds:
                 found.append(g.id)

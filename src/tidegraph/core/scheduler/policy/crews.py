@@ -47,7 +47,8 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
         backlog = g.crew.seconds_left / (crew + 1) / w.slots
         # Near its end, the part of a machine that a graph is still due is not worth a cut.
         ending = g.profile.bulky and crew + 1 > _due(s, g) and backlog < tuning.CUT_WORTHY_SECONDS
-        if (ending and not _is_crowded_out(s, g)) or stretches.has_piled_up(s, w, g):
+        is_local = crew and g.barriers and stretches.can_stay_local(w, g)
+        if ((ending or is_local) and not _is_crowded_out(s, g)) or stretches.has_piled_up(s, w, g):
             last_resorts[g] = -backlog
         else:
             tolls[g] = _toll(s, g, crew)

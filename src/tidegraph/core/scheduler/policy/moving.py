@@ -47,7 +47,8 @@ def micros_to_move(s: Cluster, size: int, near: bool = False) -> float:
     """
     if near:
         return size / tuning.LOCAL_RATE
-    return tuning.MOVE_COST * size / min(rate(s), tuning.NETWORK_RATE)
+    crowd = min(len(s.accepting) / 2, tuning.CROWDED_LINK) if len(s.pool.merging) > 1 else 1
+    return max(1, crowd) * tuning.MOVE_COST * size / min(rate(s), tuning.NETWORK_RATE)
 
 
 def rate(s: Cluster) -> float:

@@ -60,8 +60,8 @@ def has_piled_up(s: Cluster, w: Worker, g: Graph) -> bool:
     What a worker holds is work that it must do later, or send away through its one link. We take
     the graph's bytes to be spread as its roots were.
     """
-    if g.barriers and not room_for_splits(s, w, g):
-        return bool(roots_left(g))
+    if g.barriers:
+        return bool(roots_left(g)) and not room_for_splits(s, w, g)
     held, queues, most = g.tally.held_bytes, g.queues, tuning.PILE_SHARE * w.memory_limit
     if held <= most or len(s.runnable) < 2 or not roots_left(g):
         return False
@@ -72,13 +72,30 @@ def has_piled_up(s: Cluster, w: Worker, g: Graph) -> bool:
 def room_for_splits(s: Cluster, w: Worker, g: Graph) -> int:
     """The roots that it may still load, if an exchange is too large to stay on one worker.
 
-    Nearly all that it loads must then leave by its one link, so it gets only an even part.
+    Nearly all that it loads must then leave by its one link. So it gets only about an even part of
+    that exchange, and of all such exchanges together.
     """
-    roots, each = len(g.roots), g.profile.root_bytes
-    if not g.barriers or len(s.runnable) < 2 or roots * each <= tuning.LOCAL_SHARE * w.memory_limit:
-        return roots
-    part = max(tuning.SPLIT_BYTES / each, tuning.SPLITS_OVER_MEAN * roots * w.slots / s.slots)
-    return max(0, math.ceil(part) - g.queues.loaded.get(w.id, 0))
+    if len(s.runnable) < 2 or not _is_spread(w, g):
+        return len(g.roots)
+    even, each = tuning.SPLITS_OVER_MEAN * w.slots / s.slots, g.profile.root_bytes
+    own = max(tuning.SPLIT_BYTES / each, 2 * even * len(g.roots)) - g.queues.loaded.get(w.id, 0)
+    room = sum(
+        x.profile.root_bytes * (even * len(x.roots) - x.queues.loaded.get(w.id, 0))
+        for x in s.graphs.values()
+        if x.barriers and _is_spread(w, x) and x.has_work
+    )
+    return max(0, math.ceil(min(own, room / each)))
+
+
+def can_stay_local(w: Worker, g: Graph) -> bool:
+    """Whether a graph with an exchange is quick enough to be left to the one worker that has it."""
+    is_brief = g.crew.seconds_left < tuning.CUT_WORTHY_SECONDS * w.slots
+    return g.profile.bulky and is_brief and not _is_spread(w, g)
+
+
+def _is_spread(w: Worker, g: Graph) -> bool:
+    size = len(g.roots) * g.profile.root_bytes
+    return bool(g.barriers) and size > tuning.LOCAL_SHARE * w.memory_limit
 
 
 def give_up(g: Graph, worker: int) -> None:

@@ -56,6 +56,7 @@ from tidegraph.protocol.scheduler_io import (
 
 _MAX_ITEMS: Final = (1 << 31) - 2
 _MAX_GROUPS: Final = 1 << 16
+_LONGEST_EXCUSE: Final = 600.0  # as long as a client waits for a scheduler
 
 
 def on_client_joined(s: Cluster, joined: ClientJoined) -> None:
@@ -480,9 +481,9 @@ def on_revoked(s: Cluster, graph: int) -> None:
 
 
 def excuse_stall(s: Cluster, seconds: float) -> None:
-    """Nobody could collect a result meanwhile, so that time does not count towards its expiry."""
+    """Nobody could collect a result meanwhile, so a short stall does not count towards its expiry."""
     for record in s.detached.values():
-        record.expires += seconds * (record.expires > s.now - seconds)
+        record.expires += min(seconds, _LONGEST_EXCUSE) * (record.expires > s.now - seconds)
 
 
 def tend_detached(s: Cluster) -> None:
