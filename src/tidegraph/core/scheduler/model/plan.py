@@ -23,6 +23,9 @@ class Profile:
     quick: bool = False  # its tasks are best run wherever there is room
 
 
+from tidegraph.protocol.control import Directory
+
+
 @dataclass(eq=False)
 class Queues:
     """A graph's tasks that could be assigned. One that no longer could is skipped in its turn."""
@@ -48,6 +51,8 @@ class Queues:
     split_ticks: int = 0  # in which a task could run only in another
     versions: dict[str, str] | None = None  # of every library that it may have used
 
+    # By barrier: see ``policy.merges``.
+    spreads: dict[int, tuple[Directory, list[int], float]] = field(default_factory=dict)
     retained: dict[int, None] = field(default_factory=dict)  # barriers; see ``policy.retention``
 
     # Roots, by their positions in ``Graph.roots``. See ``policy.stretches``.

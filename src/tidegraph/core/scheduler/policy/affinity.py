@@ -8,17 +8,15 @@ busy with other graphs. Merges go to the holders of their splits, if those are f
 """
 
 from array import array
-from bisect import bisect_left
 from heapq import heappush
 
 from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.tasks import DONE, READY
-from tidegraph.core.scheduler.policy import resources, retention
+from tidegraph.core.scheduler.policy import merges, resources, retention
 from tidegraph.core.scheduler.policy.profile import estimate
 from tidegraph.core.scheduler.safety import commands
-from tidegraph.protocol.control import Directory
 from tidegraph.protocol.names import NO_WORKER, PLACES
 
 
@@ -66,24 +64,10 @@ def inputs_to_weigh(s: Cluster, g: Graph, task: int) -> list[tuple[Graph, int]]:
     return inputs
 
 
-def narrow_exchange(s: Cluster, g: Graph, task: int) -> Directory | None:
-    """The one that this task is a merge of, if its splits are on half of the workers at most.
-
-    Their links then set the pace, and any more workers that took merges would only queue on them.
-    """
-    for barrier in g.barriers_read_by(task) if g.barriers and g.profile.bulky else ():
-        directory = g.barriers[barrier].directory
-        if directory and 2 * len(directory.holders) <= len(s.accepting):
-            return directory
-    return None
-
-
 def home(s: Cluster, g: Graph, task: int, maker: int = NO_WORKER) -> int:
     """``maker`` will have whichever inputs do not exist yet."""
-    if exchange := narrow_exchange(s, g, task):
-        start, end = g.reader_start[exchange.barrier : exchange.barrier + 2]
-        place = bisect_left(g.readers, task, start, end) - start
-        return exchange.holders[place * len(exchange.holders) // exchange.merges]
+    if g.barriers and (holder := merges.home(s, g, task)):
+        return holder
     weights: dict[int, float] = {}
     hot: list[tuple[Graph, int]] = []
     for owner, x in inputs_to_weigh(s, g, task):

@@ -1,14 +1,19 @@
-"""How many of an exchange's merges a worker has at a time.
+"""Where an exchange's merges go, and how many a worker has at a time.
 
 A merge takes little of a slot but much of a link, so a window of them would clog the link and
 leave the slots idle. They are limited by their bytes, and other graphs' windows leave them out.
 ``Pool.merging`` has the graphs whose latest ready tasks were merges, each with its limit.
 """
 
+from bisect import bisect_left, bisect_right
+from itertools import accumulate
+
 from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
+from tidegraph.protocol.control import Directory
+from tidegraph.protocol.names import NO_WORKER
 
 
 def allowed(s: Cluster, w: Worker, g: Graph, task: int) -> int:
@@ -35,3 +40,38 @@ def _most(s: Cluster, w: Worker, g: Graph) -> int:
 
 def _queued(w: Worker, g: Graph) -> int:
     return load.runs - load.ahead if (load := g.loads.get(w.id)) else 0
+
+
+def _narrow(s: Cluster, g: Graph, task: int) -> tuple[Directory, list[int]] | None:
+    """The exchange that it is a merge of, if most splits are on half of the workers at most.
+
+    Their links then set the pace, and any more workers that took merges would only queue on them.
+    Also gives the running total of its holders' bytes.
+    """
+    for barrier in g.barriers_read_by(task) if g.profile.bulky else ():
+        if directory := g.barriers[barrier].directory:
+            known = g.queues.spreads.get(barrier)
+            if known is None or known[0] is not directory:
+                totals = list(accumulate(directory.sizes))
+                holders = totals[-1] ** 2 / max(1, sum([x * x for x in directory.sizes]))
+                known = g.queues.spreads[barrier] = directory, totals, holders
+            if 0 < 2 * known[2] <= len(s.accepting):
+                return known[:2]
+    return None
+
+
+def home(s: Cluster, g: Graph, task: int) -> int:
+    """A narrow exchange's holders each merge as large a part of it as they hold."""
+    if not (narrow := _narrow(s, g, task)):
+        return NO_WORKER
+    directory, totals = narrow
+    start, end = g.reader_start[directory.barrier : directory.barrier + 2]
+    place = bisect_left(g.readers, task, start, end) - start
+    return directory.holders[bisect_right(totals, (place + 0.5) * totals[-1] / (end - start))]
+
+
+def bytes_at(s: Cluster, g: Graph, task: int, worker: int) -> int:
+    """Of a narrow exchange's merge."""
+    if (narrow := _narrow(s, g, task)) and worker in (directory := narrow[0]).holders:
+        return directory.sizes[directory.holders.index(worker)] // directory.merges
+    return 0

@@ -12,7 +12,7 @@ from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
-from tidegraph.core.scheduler.policy import affinity, windows
+from tidegraph.core.scheduler.policy import affinity, merges, windows
 from tidegraph.core.scheduler.policy.profile import estimate
 from tidegraph.protocol.control import Pong
 
@@ -105,8 +105,8 @@ def _bytes_to_move(s: Cluster, g: Graph, task: int, victim: int, thief: int) -> 
         owner.size[x] * (owner.is_at(x, victim) - owner.is_at(x, thief))
         for owner, x in affinity.inputs_to_weigh(s, g, task)
     )
-    if exchange := affinity.narrow_exchange(s, g, task):
-        extra += sum(exchange.sizes) // exchange.merges // len(exchange.holders)
+    if g.barriers:
+        extra += merges.bytes_at(s, g, task, victim)
     if extra >= 0 and g.reader_count(task) == 1:
         reader = g.readers[g.reader_start[task]]
         if g.input_start[reader + 1] - g.input_start[reader] > 1:
