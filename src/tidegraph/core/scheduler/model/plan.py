@@ -4,7 +4,7 @@ from array import array
 from dataclasses import dataclass, field
 
 from tidegraph.core.scheduler.model.parties import NEVER, Share, User, Worker
-from tidegraph.protocol.control import Flow
+from tidegraph.protocol.control import Directory, Flow
 
 
 @dataclass(eq=False)
@@ -21,9 +21,6 @@ class Profile:
     per_seed: int = 0  # the work that has lately followed from one ready task
     bulky: bool = False  # it has made a value that is costly to move
     quick: bool = False  # its tasks are best run wherever there is room
-
-
-from tidegraph.protocol.control import Directory
 
 
 @dataclass(eq=False)

@@ -481,7 +481,7 @@ def on_revoked(s: Cluster, graph: int) -> None:
 
 
 def excuse_stall(s: Cluster, seconds: float) -> None:
-    """Nobody could collect a result meanwhile, so a short stall does not count towards its expiry."""
+    """Nobody could collect a result meanwhile, so a short stall puts off its expiry."""
     for record in s.detached.values():
         record.expires += min(seconds, _LONGEST_EXCUSE) * (record.expires > s.now - seconds)
 
