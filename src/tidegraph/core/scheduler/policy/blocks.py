@@ -48,7 +48,7 @@ class Block:
         self.seeds = seeds
         self._unmet: dict[int, int] = {}  # by reader: inputs that neither exist nor are coming
         self._ahead = self._micros = self._overruns = self._inputs = 0
-        load = self.load = windows.load_of(s, w, g)
+        load = self.load = windows.load_on_slots(s, w, g)
         self._extra = guests.slots(s, w, g.user) if s.pool.guests else 0
         if self._extra:
             load = self.load = guests.load(s, w, g.user)

@@ -19,7 +19,7 @@ from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
-from tidegraph.core.scheduler.policy import fairness, load_control, stretches, suiting
+from tidegraph.core.scheduler.policy import fairness, load_control, stretches, suiting, windows
 
 
 def tick(s: Cluster) -> None:
@@ -57,7 +57,7 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
         del tolls[g]
     ranks = _ranks(tolls)
     graphs = sorted(ranks, key=ranks.__getitem__)
-    if idle := w.id in s.pool.idle:
+    if idle := windows.has_idle_slot(s, w):
         graphs += sorted(last_resorts, key=last_resorts.__getitem__)
     else:  # it is only adding to its queue, which can wait for work of its own
         users, front = {g.user for g in own}, (True, s.pool.share.front)

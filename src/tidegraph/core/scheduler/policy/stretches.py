@@ -140,7 +140,7 @@ def _split_longest(s: Cluster, w: Worker, g: Graph, longest: int) -> None:
         cut = _best_edge(g, stretch.start, stretch[middle], stretch[-1], slack)
         queued = (cut - stretch.start) * estimate(g, g.roots[cut]) + other.load.micros
         wait = queued / other.slots + (s.now - other.progress_at) * 1e6
-        if w.id not in s.pool.idle:
+        if not windows.has_idle_slot(s, w):
             wait -= (windows.window(s, w) + w.load.micros) / w.slots
         if cut and g.roots[cut] - g.roots[cut - 1] == 1:  # this parts a family
             each = moving.micros_to_move(s, g.profile.root_bytes) + estimate(g, g.roots[cut])

@@ -3,10 +3,12 @@
 While graphs with large values have a backlog, it is also enough for each slot's next unit.
 """
 
+from dataclasses import replace
+
 from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
-from tidegraph.core.scheduler.model.parties import Load, Worker
+from tidegraph.core.scheduler.model.parties import Load, User, Worker
 from tidegraph.core.scheduler.policy import cores
 
 
@@ -54,29 +56,40 @@ def _plain_window(s: Cluster, w: Worker) -> int:
     return max(s.pool.window_micros, int(3e6 * w.round_trip)) * w.slots
 
 
-def load_of(s: Cluster, w: Worker, asking: Graph | None = None) -> Load:
-    """As other graphs meet it.
-
-    A capped user's queue is for their own slots, and merges mostly wait for links.
-    """
-    if not (w.capped or s.pool.merging or w.id in s.pool.widened):
+def load_of(s: Cluster, w: Worker, asking: User | None = None) -> Load:
+    """As others meet it: a capped user's queue is for their own slots, and is in nobody's way."""
+    if not (w.capped or w.id in s.pool.widened):
         return w.load
-    load, user = Load(w.load.runs, w.load.ahead, w.load.micros), asking and asking.user
-    users = [x for x in w.capped if x is not user and x.runs.get(w.id, 0) > x.allotted[w.id]]
+    users = [x for x in w.capped if x is not asking and x.runs.get(w.id, 0) > x.allotted[w.id]]
+    load = replace(w.load)
     load.add(sum([x.allotted[w.id] for x in users]) + cores.rest_on(s, w), 0, 0)
-    aside = [g for g in s.graphs.values() if g.user in users] if users else []
-    if len(s.graphs) > len(s.pool.merging):
-        merging = filter(None, map(s.graphs.get, s.pool.merging))
-        aside += [g for g in merging if g is not asking and g.user not in users]
-    for g in aside:
-        if own := g.loads.get(w.id):
+    for g in s.graphs.values():
+        if g.user in users and (own := g.loads.get(w.id)):
             load.add(-own.runs, -own.ahead, -own.micros)
     return load
 
 
+def load_on_slots(s: Cluster, w: Worker, asking: Graph | None = None) -> Load:
+    """The same, without other graphs' merges, which mostly wait for links."""
+    load = load_of(s, w, asking.user if asking else None)
+    if s.pool.merging and not w.capped and len(s.graphs) > len(s.pool.merging):
+        load = Load(load.runs, load.ahead, load.micros)
+        for g in map(s.graphs.get, s.pool.merging):
+            if g and g is not asking and (own := g.loads.get(w.id)):
+                load.add(-own.runs, -own.ahead, -own.micros)
+    return load
+
+
+def has_idle_slot(s: Cluster, w: Worker) -> bool:
+    if w.id in s.pool.idle or not s.pool.merging:
+        return w.id in s.pool.idle
+    load = load_on_slots(s, w)
+    return load.runs - load.ahead < w.slots
+
+
 def has_room(s: Cluster, w: Worker) -> bool:
     """Is it worth a message? A window is refilled when half empty, not after every task."""
-    load = load_of(s, w)
+    load = load_on_slots(s, w)
     return (
         load.runs - load.ahead < w.slots
         or load.runs < 2 * w.slots
