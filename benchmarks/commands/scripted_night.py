@@ -101,6 +101,7 @@ async def _night(
         figure("tasks a batch", tasks / status.driver.received["Finished"]),
         figure("handed back, a task", status.cluster.counters.get("tasks handed back", 0) / tasks),
         figure("tasks a step", tasks / status.driver.steps),
+        figure("small graph's median, ms", 1e3 * percentile(waits or [wall], 50)),
         figure("small graph's p99, ms", 1e3 * percentile(waits or [wall], 99), "<=", 250),
         figure("longest stall, ms", 1e3 * status.driver.longest_stall, "<=", 100),
         figure("scheduler's GB", status.driver.memory / 1e9),

@@ -11,7 +11,7 @@ from tidegraph.core.worker import WorkerCore
 from tidegraph.net.stream.dialer import worker_dialer
 from tidegraph.protocol import wire
 from tidegraph.protocol import worker_io as io
-from tidegraph.protocol.control import Assign, SchedulerMessage, WorkerMessage
+from tidegraph.protocol.control import Assign, SchedulerMessage, WorkerMessage, joined
 from tidegraph.protocol.scheduler_io import WakeAt
 
 _FOR_CORE = frozenset(get_args(SchedulerMessage))
@@ -67,7 +67,7 @@ class ScriptedWorker(Party):
                 case io.Report():
                     self._held += order.messages
                     if self._held and not order.held:
-                        self._dialer.send(self._held)
+                        self._dialer.send(joined(self._held))
                         self._held = []
                 case io.Fetch():
                     self._post(io.Fetched(order.fetch, order.values))

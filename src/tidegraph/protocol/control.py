@@ -5,7 +5,9 @@ are batches with one list per column. None of them holds user data.
 """
 
 import enum
-from typing import Final
+from collections.abc import Iterator
+from itertools import groupby
+from typing import Final, cast
 
 from tidegraph.protocol.names import Record
 
@@ -234,15 +236,6 @@ class Finished(TaskReport):
     micros: list[int]
     passed_on: tuple[int, ...] = ()  # those of the tasks whose values were inner, and are gone
 
-    def extend(self, later: "Finished") -> None:
-        """Take in a later report on the same graph. Only whoever made this one may."""
-        self.tasks += later.tasks
-        self.assignments += later.assignments
-        self.sizes += later.sizes
-        self.fingerprints += later.fingerprints
-        self.micros += later.micros
-        self.passed_on += later.passed_on
-
 
 class Failure(enum.IntEnum):
     RAISED = 1  # the exception was uploaded under the run's name; ``amount`` is an ``Unseen``
@@ -386,3 +379,27 @@ WorkerMessage = (
     | Goodbye
     | Inventory
 )
+
+
+def joined(messages: list[WorkerMessage]) -> list[WorkerMessage]:
+    """The same, with one ``Finished`` for each graph in a row of them.
+
+    Each message costs the scheduler as much as several tasks do.
+    """
+    result: list[WorkerMessage] = []
+    for is_finished, row in groupby(messages, lambda message: type(message) is Finished):
+        if not is_finished:
+            result += row
+            continue
+        by_graph: dict[int, Finished] = {}
+        for part in cast("Iterator[Finished]", row):
+            if (whole := by_graph.get(part.graph)) is None:
+                whole = by_graph[part.graph] = Finished(part.graph, [], [], [], [], [])
+            whole.tasks += part.tasks
+            whole.assignments += part.assignments
+            whole.sizes += part.sizes
+            whole.fingerprints += part.fingerprints
+            whole.micros += part.micros
+            whole.passed_on += part.passed_on
+        result += by_graph.values()
+    return result

@@ -93,6 +93,8 @@ UNIT_RUNS_PER_SLOT: Final = 256
 """While units are formed. Fewer tasks of a few milliseconds would not fill that window."""
 BUSY_SLOTS: Final = 100
 """In a cluster this large that has a backlog, even large values are reported late."""
+PACE_SECONDS: Final = 0.025
+"""There, reports gather for so long between steps. Each step costs as much as a hundred tasks."""
 PROMPT_TASKS: Final = 64
 """A graph with no more that are ready does not wait behind other graphs' long queues."""
 MERGE_MICROS_PER_SPLIT: Final = 200
@@ -177,6 +179,8 @@ WORKERS_PER_LOSS: Final = 100
 """And it is expected to take one worker in this many."""
 LOOK_SECONDS: Final = 0.04
 """For each graph, between looks at whether a cut is due. A look takes about a millisecond."""
+LOOKS_PER_STEP: Final = 4
+"""While steps are paced. Any that are left over call for another step at once."""
 CUT_SHARE: Final = 0.1
 """The most of a graph's time that cuts may cost while nobody dies."""
 STORMY_CUT_SHARE: Final = 0.6

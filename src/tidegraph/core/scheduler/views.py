@@ -146,6 +146,8 @@ def times_retried(s: Cluster, graph: int) -> int:
 
 def leisure(s: Cluster) -> float:
     """Seconds for which reports can gather before a step, at little risk of a slot running dry."""
+    if s.pool.pace:
+        return s.pool.pace
     if _FEW_IDLE * len(s.pool.idle) >= len(s.accepting):
         return 0.0
     return min(s.pool.window_micros / _GATHERINGS_PER_WINDOW / 1e6, _LONGEST_GATHERING)

@@ -99,7 +99,7 @@ class Incarnation:
         self._runs_finished = 0
         self._stepping = False
         self._outbox: list[Record] = []
-        self._held: list[Record] = []
+        self._held: list[control.WorkerMessage] = []
         self._uploads: deque[tuple[float, wire.Uploaded]] = deque()  # that a restart could lose
         self._wake_at = math.inf
         self._alarm: asyncio.TimerHandle | None = None
@@ -457,7 +457,7 @@ class Incarnation:
         self._activity.reported(report.messages)
         self._held += report.messages
         if not report.held:
-            self._outbox += self._held
+            self._outbox += control.joined(self._held) if len(self._held) > 1 else self._held
             self._held = []
 
     def _exit(self, _: io.Exit) -> None:

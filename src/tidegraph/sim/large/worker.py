@@ -284,7 +284,7 @@ class Worker(Machine):
     def _report(self, order: io.Report) -> None:
         self._unsent += order.messages
         if self._unsent and not order.held:
-            self._scheduler.send(FromWorker(self.id, self._unsent))
+            self._scheduler.send(FromWorker(self.id, control.joined(self._unsent)))
             self._unsent = []
 
     def _upload(self, order: io.Upload) -> None:

@@ -194,6 +194,7 @@ class Pool:
     runs_per_slot: int = 0
     unit_micros: int = 0
     is_busy: bool = False  # reports come so fast that they are worth holding back
+    pace: float = 0.0  # seconds between steps, if it has been decided that they can wait
     sized_at: float = 0.0  # when those were set; see ``policy.windows``
     finished: int = 0  # ``Cluster.finished`` then
     prompted: int = 0  # how many workers have been tried in turn; see ``policy.prompting``

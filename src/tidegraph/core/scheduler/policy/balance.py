@@ -231,7 +231,9 @@ def even_out(s: Cluster) -> None:
                 commands.retract(s, w, whole, graphs=None if whole else graphs)
                 wanted -= 1
     if pool.balance_at == NEVER and ((pool.idle and pool.loaded) or pool.held_back):
-        pool.balance_at = s.now + BALANCE_SECONDS * (1 + len(pool.loaded) // 100)
+        pool.balance_at = s.now + max(
+            BALANCE_SECONDS * (1 + len(pool.loaded) // 100), 2 * pool.pace
+        )
 
 
 def _may_be_indispensable(s: Cluster, w: Worker) -> bool:

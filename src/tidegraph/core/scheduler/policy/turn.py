@@ -32,7 +32,7 @@ from tidegraph.core.scheduler.policy import (
     windows,
 )
 from tidegraph.core.scheduler.safety import commands
-from tidegraph.core.scheduler.tuning import SIZING_SECONDS
+from tidegraph.core.scheduler.tuning import LOOKS_PER_STEP, SIZING_SECONDS
 from tidegraph.protocol.control import Pong
 
 
@@ -85,7 +85,7 @@ def choose(s: Cluster, ticking: bool) -> None:
             _take_news(s, g)
     if s.pool.handing_over and not s.repairing:  # by then all that is to go has been found
         replication.hand_over(s)
-    if s.cutting:
+    for _ in range(min(len(s.cutting), LOOKS_PER_STEP if s.pool.pace else 1)):
         cuts.look(s, s.cutting.pop(next(iter(s.cutting))))
     balance.dispatch(s)
     balance.even_out(s)

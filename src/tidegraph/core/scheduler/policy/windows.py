@@ -40,6 +40,8 @@ def _size_units(s: Cluster) -> None:
     runs = min(tuning.UNITS_PER_WINDOW * runs // parts, tuning.UNIT_RUNS_PER_SLOT)
     pool.runs_per_slot = max(pool.runs_per_slot, runs)
     pool.is_busy = s.slots >= tuning.BUSY_SLOTS and runs > 1
+    is_paced = pool.is_busy or (pool.merging and s.slots >= tuning.BUSY_SLOTS)
+    pool.pace = min(tuning.PACE_SECONDS, pool.window_micros / 1e7) if is_paced else 0.0
 
 
 def window(s: Cluster, w: Worker) -> int:

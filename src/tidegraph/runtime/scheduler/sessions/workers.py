@@ -125,14 +125,9 @@ class WorkerSession(Party):
     # From the worker.
 
     def received(self, payloads: list[Payload]) -> None:
-        """Consecutive ``Finished`` reports on a graph become the one that it might have sent.
-
-        That is cheaper to log and to check, and frees their parts while they are still in cache.
-        """
         inbox, counts = self._context.inbox, self._context.received
         self._context.turns.heard.add(self.id)
         reports: list[WorkerMessage] = []
-        joined: Finished | None = None  # the last of the reports, if it is one
         cost = 0
         for payload in payloads:
             for message in decode(_decoder, payload):
@@ -140,13 +135,8 @@ class WorkerSession(Party):
                 counts[kind] += 1
                 if kind is Finished:
                     cost += len(message.tasks)
-                    if joined is not None and joined.graph == message.graph:
-                        joined.extend(message)
-                        continue
-                    joined = message
                 elif kind in _FOR_CORE:
                     cost += _tasks_in(message)
-                    joined = None
                 else:
                     self._handle(message)
                     continue
@@ -155,7 +145,7 @@ class WorkerSession(Party):
                 self._has_drained |= kind is Goodbye
             if cost >= _JOINED_COST:
                 inbox.post(FromWorker(self.id, reports), cost)
-                reports, joined, cost = [], None, 0
+                reports, cost = [], 0
         if reports:
             inbox.post(FromWorker(self.id, reports), cost)
 
