@@ -61,6 +61,8 @@ WINDOW_MICROS: Final = 40_000
 """Work assigned ahead to each slot: enough to hide a round trip to a busy scheduler."""
 WINDOW_MICROS_PER_SLOT: Final = 1000
 """In a large cluster the window grows, so that refills come no faster than 2,000 a second."""
+WINDOW_SLOTS: Final = 1000
+"""Past this many it grows only with the workers, since each is refilled for all its slots."""
 CLUSTER_RUNS: Final = 20_000
 """Unfinished assignments in all. They bound how many reports can queue at the scheduler."""
 PROMPT_CLUSTER_RUNS: Final = 3000

@@ -275,14 +275,16 @@ class Block:
     def send(self) -> None:
         s, g, count = self.s, self.g, len(self.tasks)
         # A report that is held back delays releases, which matters if values are large.
-        is_held = not (self._prompt or (g.profile.bulky and not s.pool.is_busy))
+        is_ending = s.pool.pace and len(g.state) - g.tally.done <= tuning.PROMPT_TASKS
+        prompt = self._prompt or bool(is_ending)
+        is_held = not (prompt or (g.profile.bulky and not s.pool.is_busy))
         hold = s.pool.window_micros / 2e6 * is_held
         if self._inputs >= tuning.BLOCK_INPUTS:  # or block after block would follow at once
             self.tasks[next(reversed(self.tasks))] += self._inputs
             self._micros += self._inputs
         slots = limits.allotment(s, self.w, g.user)
         unit = 0 if self._prompt else s.pool.unit_micros
-        terms = commands.Terms(hold, slots, self._extra, self._prompt, unit)
+        terms = commands.Terms(hold, slots, self._extra, prompt, unit)
         commands.assign(s, self.w, g, self.tasks, terms)
         if g.profile.typical and count > self._ahead:
             g.profile.per_seed = self._micros // (count - self._ahead)

@@ -15,7 +15,8 @@ from tidegraph.core.scheduler.policy import cores
 def size(s: Cluster) -> None:
     """Runs are kept few for small graphs' sake only while their reports would meet a flood."""
     pool, per_slot = s.pool, tuning.RUNS_PER_SLOT
-    pool.window_micros = max(tuning.WINDOW_MICROS, tuning.WINDOW_MICROS_PER_SLOT * s.slots)
+    refilled = max(len(s.accepting), min(s.slots, tuning.WINDOW_SLOTS))
+    pool.window_micros = max(tuning.WINDOW_MICROS, tuning.WINDOW_MICROS_PER_SLOT * refilled)
     flooded = s.finished - pool.finished > tuning.FLOOD_RATE * (s.now - pool.sized_at)
     pool.finished, pool.sized_at = s.finished, s.now
     prompt = flooded and s.now < s.small_graph_at + tuning.MEMORY_SECONDS
