@@ -111,6 +111,7 @@ class Assign(Record):
     readers: list[int] = []  # how many each task has, or 0 if its value must be stored regardless
     micros: list[int] = []  # that each is expected to take, or 0 if that is not known
     unit: int = 0  # microseconds of work that one slot may take on, to spare storing values
+    gap: float = 0.0  # the least seconds from one report to the next, even while slots are free
     retried: bool = False  # a task that raises may run again, and will need its inputs
     # For a graph that needs resources. See ``core.worker.needs``.
     needs: dict[int, dict[str, float]] = {}  # by task

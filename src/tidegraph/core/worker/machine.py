@@ -118,6 +118,7 @@ class WorkerCore(WorkerState):
                 rejoining.remember(self)
             if not (held := self._may_hold_reports()):
                 self.report_by, self.low_water, self.unreported = NEVER, len(self.runs) // 2, 0
+                self.reported_at, self.hurry_at = self.now, NEVER
             if self.reports or not held:
                 instructions.append(worker_io.Report(self.reports, held))
                 self.reports = []
@@ -140,10 +141,13 @@ class WorkerCore(WorkerState):
         return (
             self.now < self.report_by < NEVER
             and self.unreported <= _UNREPORTED_SHARE * self.settings.memory_limit
-            and len(self.runs) > max(self.low_water, self.settings.slots)
             and all(type(report) in _UNHURRIED for report in self.reports)
-            and not any(slot.free for slot in self.slots)
+            and (self.now < self.hurry_at or not self._is_running_low())
         )
+
+    def _is_running_low(self) -> bool:
+        is_short = len(self.runs) <= max(self.low_water, self.settings.slots)
+        return is_short or any(slot.free for slot in self.slots)
 
     def _next_deadline(self) -> float:
         deadlines = [self.exit_at, self.spill_retry_at, self.throttled_since + memory.PAUSE_AFTER]
@@ -151,6 +155,7 @@ class WorkerCore(WorkerState):
         deadlines += (self.drain_at, self.collecting[1])
         for slot in self.slots:
             deadlines += (slot.kill_at, slot.inspect_at, slot.make_way_at)
+        deadlines.append(self.hurry_at)
         for link in self.backlogged.values():
             deadlines.append(link.retry_at)
         return min([time for time in deadlines if time > self.now], default=NEVER)

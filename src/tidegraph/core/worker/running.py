@@ -130,7 +130,7 @@ def on_assign(w: WorkerState, assign: Assign) -> None:
     if refused.tasks:
         w.counters["assignments refused"] += len(refused.tasks)
         w.reports.append(refused)
-    lane.hold, w.low_water = assign.hold, len(w.runs) // 2
+    lane.gap, lane.hold, w.low_water = assign.gap, assign.hold, len(w.runs) // 2
 
 
 def _is_join(w: WorkerState, run: Run, holders: list[int]) -> bool:
@@ -478,6 +478,7 @@ def _finish(w: WorkerState, slot: Slot, news: Executed) -> None:
         w.instructions.append(Upload(lane.graph, uploads))
     if finished.tasks:
         w.report_by = min(w.report_by, w.now + lane.hold)
+        w.hurry_at = min(w.hurry_at, w.reported_at + lane.gap)
         w.reports.append(finished)
     if passed:
         w.counters["values passed on"] += len(passed)

@@ -202,6 +202,7 @@ class Lane:
         self.owned: dict[int, Value] = {}
         self.batch_limit = 16
         self.hold = 0.0  # for how long its results may go unreported
+        self.gap = 0.0  # as in ``Assign``
         self.user = ""
         self.copied = False  # it has been given backups, which the scheduler might do without
         self.pin: dict[str, float] = {}  # as in ``Assign``
@@ -305,6 +306,8 @@ class WorkerState:
         self.report_by = NEVER  # when the reports that are being held back must go
         self.unreported = 0  # bytes that those runs have stored or read, and a release may free
         self.hurried = False  # the last batch was a prompt lane's, and went out of turn
+        self.reported_at = -NEVER
+        self.hurry_at = NEVER  # from when those reports go at once if work is running low
         self.low_water = 0  # they go once no more runs than this are left
         self.stopping: list[tuple[int, int]] = []  # (graph, ticket) of unanswered cancellations
 

@@ -194,7 +194,7 @@ def _fair_part(s: Cluster, w: Worker, g: Graph) -> int:
     to keep the idle workers busy.
     """
     ready, rivals = g.queues.count + stretches.roots_left(g), len(s.pool.idle)
-    if g.profile.quick:
+    if g.profile.quick or crews.has_lineup(s):
         rivals = -(-rivals // len(s.runnable))
     part = -(-ready // rivals) if w.id in s.pool.idle else ready // (rivals + 1)
     if g.profile.quick and w.id in s.pool.idle:

@@ -284,7 +284,8 @@ class Block:
             self._micros += self._inputs
         slots = limits.allotment(s, self.w, g.user)
         unit = 0 if self._prompt else s.pool.unit_micros
-        terms = commands.Terms(hold, slots, self._extra, prompt, unit)
+        gap = 0.0 if prompt or not g.profile.bulky else windows.report_gap(s, self.w)
+        terms = commands.Terms(max(hold, gap), slots, self._extra, prompt, unit, gap)
         commands.assign(s, self.w, g, self.tasks, terms)
         if g.profile.typical and count > self._ahead:
             g.profile.per_seed = self._micros // (count - self._ahead)

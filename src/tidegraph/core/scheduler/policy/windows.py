@@ -41,8 +41,15 @@ def _size_units(s: Cluster) -> None:
     runs = min(tuning.UNITS_PER_WINDOW * runs // parts, tuning.UNIT_RUNS_PER_SLOT)
     pool.runs_per_slot = max(pool.runs_per_slot, runs)
     pool.is_busy = s.slots >= tuning.BUSY_SLOTS and runs > 1
-    is_paced = pool.is_busy or (pool.merging and s.slots >= tuning.BUSY_SLOTS)
+    is_crowded = bool(pool.merging) or sum([g.profile.bulky for g in s.graphs.values()]) > 1
+    is_paced = pool.is_busy or (is_crowded and s.slots >= tuning.BUSY_SLOTS)
     pool.pace = min(tuning.PACE_SECONDS, pool.window_micros / 1e7) if is_paced else 0.0
+
+
+def report_gap(s: Cluster, w: Worker) -> float:
+    """Without it, a scheduler that falls behind leaves slots free, and so gets yet more reports."""
+    gap = tuning.REPORT_SECONDS * len(s.accepting) * bool(s.pool.pace)
+    return min(gap, tuning.WINDOW_MICROS * (w.slots - 1) / 1e6)
 
 
 def window(s: Cluster, w: Worker) -> int:

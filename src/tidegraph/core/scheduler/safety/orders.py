@@ -31,6 +31,7 @@ class Terms(NamedTuple):
     extra: int
     prompt: bool
     unit: int
+    gap: float
 
 
 def may_be_followed(g: Graph, task: int) -> bool:
@@ -86,7 +87,7 @@ def assign(s: Cluster, w: Worker, g: Graph, block: dict[int, int], terms: Terms)
         assert covers(w.resources, g.pin)
         message.needs = {x: g.submit.needs[g.needs[x]] for x in block if x in g.needs}
         message.pin, message.resources = g.pin, w.resources
-    message.hold, message.slots, message.extra, message.prompt, message.unit = terms
+    message.hold, message.slots, message.extra, message.prompt, message.unit, message.gap = terms
     message.retried = _is_retried(g)
     if terms.slots or g.user.allotted:
         _allot(w, g.user, terms.slots)
