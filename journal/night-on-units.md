@@ -5,3 +5,59 @@
 One machine cannot show what links between machines cost, nor what sixty clients cost thirty
 workers that each meet most of them. With units and one worker a machine, does the night of 750 GB
 take 35 s? If not, is the limit the scheduler, the links, the workers' processors, or the largest job?
+
+## What the machines showed
+
+Clusters of more than 16 machines were refused at first, so the first runs were on 14, with the same 25 GB for each.
+Machines had 8 cores and 32 GB. One connection carried 100 to 200 MB/s, and a machine about 400 when idle and 200 to 300 when busy.
+All sixty clients were on one more machine. Processors differ between machines and between days, by up to a factor of two.
+
+On 14 machines the night took 39 and 52 s. Its serial arithmetic is 6.2 s. Tasks' own times came to 16 s, since a stored chunk needs new pages
+and eight cores share their memory. Slots were full for the first 14 s, and then **the night waited for links**:
+
+* The largest rechunk had 7 of its 19 GB on one worker, whose link sent for 20 s.
+* The largest job stood still for 12 s between its passes. Its partial means queued behind the rechunks' bundles, first come, first served.
+* A worker's window was full of merges that waited for bundles, so it was given nothing else.
+
+So a machine computes about 1.7 GB/s of this night, and sends a quarter of that. We had guessed that the scheduler would be the limit.
+
+## What was tried
+
+`python -m benchmarks.parts.night_placement` runs the night on the large simulator with those times and rates. It showed the same
+pattern, with an ideal of 17.7 s. Each row adds to the one before. Cells are each seed's seconds.
+
+| | 14 machines | 30 | 100 |
+|---|---|---|---|
+| Before | 33.1, 28.7 | | |
+| Graphs take turns on a link | 27.5, 29.6 | | |
+| Merges limited by bytes, and large exchanges spread evenly | 24.0, 28.1 | | 42.9 |
+| Joins first, and other work beside merges | 24.6, 25.4, 25.4 | | |
+| Merges left out of other graphs' windows | 32.5, 25.1, 25.1 | | |
+| Retracting only what would be taken | 31.2, 24.0, 24.0 | | |
+| A thief takes only tasks whose inputs it has | 24.2, 23.4, 24.0 | 32.6 | |
+| Merges are not retracted while their bundles arrive | | 31.5, 33.2 | 40.8 |
+
+With that last row, 30 real machines took 51 and 41 s. Each exchange was spread evenly, but the small ones all lay on the same few
+workers, one of which sent 12.9 GB where the mean was 5.4. Balancing them together, and leaving those under a fifth of a worker's
+memory on one worker, gave 36 and 41 s. The slower of those ended with 29 workers stealing one local exchange's merges through one link,
+so holders now merge in proportion to their bytes, and a move costs more while links are crowded.
+
+A *join* combines several workers' results, or makes a value that many read. It is late in the serial order, so a worker did four
+seconds of its own second pass before the monthly mean that everybody else needed.
+
+**What failed.** Calling a worker idle while it had only merges made others hand back 124,000 of 183,000 tasks, which came straight
+back. Now only the windows and the choice of graphs leave merges out. A thief that had one task's input took half of the victim's queue, and fetched
+a chunk of 33 MB for each task of 5 ms: that was a tail of 7 s in one seed of three.
+
+## The scheduler under 10,000 slots
+
+`scripted-night --tasks 20k` on a busy machine, one run each. The ideal is 11 s.
+
+| | Seconds | Tasks a report | Microseconds a task |
+|---|---|---|---|
+| Reports joined by the worker, steps paced, windows bounded by workers (25k) | 70 (of 13) | 2.8 | 53 |
+| Idle workers shared among the graphs | 54 | 2.9 | 52 |
+| A gap between a worker's reports | 35 | 15 | 32 |
+
+Once the scheduler was behind, slots came free, and a worker with a free slot reported each unit at once. That put it further behind.
+These runs joined a worker's reports by graph. They are now joined only where they are consecutive, which keeps their order.

@@ -383,24 +383,23 @@ WorkerMessage = (
 
 
 def joined(messages: list[WorkerMessage]) -> list[WorkerMessage]:
-    """The same, with one ``Finished`` for each graph in a row of them.
+    """The same, with one ``Finished`` for each row of them that is about one graph.
 
     Each message costs the scheduler as much as several tasks do.
     """
     result: list[WorkerMessage] = []
-    for is_finished, row in groupby(messages, lambda message: type(message) is Finished):
-        if not is_finished:
-            result += row
+    whole = None
+    for part in messages:
+        if type(part) is not Finished:
+            result.append(part)
+            whole = None
             continue
-        by_graph: dict[int, Finished] = {}
-        for part in cast("Iterator[Finished]", row):
-            if (whole := by_graph.get(part.graph)) is None:
-                whole = by_graph[part.graph] = Finished(part.graph, [], [], [], [], [])
-            whole.tasks += part.tasks
-            whole.assignments += part.assignments
-            whole.sizes += part.sizes
-            whole.fingerprints += part.fingerprints
-            whole.micros += part.micros
-            whole.passed_on += part.passed_on
-        result += by_graph.values()
+        if whole is None or whole.graph != part.graph:
+            result.append(whole := Finished(part.graph, [], [], [], [], []))
+        whole.tasks += part.tasks
+        whole.assignments += part.assignments
+        whole.sizes += part.sizes
+        whole.fingerprints += part.fingerprints
+        whole.micros += part.micros
+        whole.passed_on += part.passed_on
     return result
