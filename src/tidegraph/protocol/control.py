@@ -5,9 +5,7 @@ are batches with one list per column. None of them holds user data.
 """
 
 import enum
-from collections.abc import Iterator
-from itertools import groupby
-from typing import Final, cast
+from typing import Final
 
 from tidegraph.protocol.names import Record
 
