@@ -10,6 +10,7 @@ from pathlib import Path
 import dask
 import dask.array as da
 import dask.bag as db
+import dask.dataframe as dd
 import numpy as np
 import pytest
 import xarray as xr
@@ -124,6 +125,57 @@ def test_an_error_stands_for_the_call_that_raised_it(client, source, call):
     source.mend()
     assert (np.asarray(client.gather(client.retry(error))) == expected(5)).all()
     assert source.runs() == 5
+
+
+def frame_of(source, count):
+    return dd.from_dask_array(source.array(count)[:, :1], columns=["a"])
+
+
+CALLS = {
+    "array": lambda source: source.array(3).compute(),
+    "several": lambda source: dask.compute({"x": source.array(3).sum()}, 7),
+    "persist": lambda source: source.array(3).persist(),
+    "dataset": lambda source: source.dataset(3).compute(),
+    "loaded": lambda source: source.dataset(3).x.load(),
+    "variable": lambda source: source.dataset(3).x.variable.compute(),
+    "tree": lambda source: xr.DataTree.from_dict({"a": source.dataset(3)}).compute(),
+    "xarray's persist": lambda source: source.dataset(3).x.persist(),
+    "values": lambda source: source.dataset(3).x.values,
+    "frame": lambda source: frame_of(source, 3).compute(),
+    "length": lambda source: len(frame_of(source, 3).query("a > 1")),
+}
+
+
+@pytest.mark.parametrize("call", CALLS)
+def test_a_retry_gives_what_a_librarys_call_would_have(client, source, call, monkeypatch):
+    monkeypatch.setattr(client, "keep_going", True)
+    source.spoil(1)
+    error = failure_of(client.retry, failure_of(CALLS[call], source))
+    source.mend()
+    got = client.retry(error)
+    assert dask.is_dask_collection(got) == ("persist" in call)
+    (value,), runs = dask.compute(got), source.runs()
+    (wanted,) = dask.compute(CALLS[call](source))
+    assert type(value) is type(wanted) and repr(value) == repr(wanted) and runs == 3
+
+
+@pytest.mark.filterwarnings("ignore:variable None has data in the form of a dask array")
+@pytest.mark.parametrize("call", ["divisions", "sorted", "objects", "publish"])
+def test_a_call_that_had_more_to_do_is_not_passed_off_as_done(client, source, tmp_path, call):
+    source.spoil(1)
+    error = failure_of(
+        {
+            "divisions": lambda: frame_of(source, 3).set_index("a").to_parquet(tmp_path / "out"),
+            "sorted": lambda: frame_of(source, 3).set_index("a").compute(),
+            "objects": lambda: source.dataset(3).astype(object).to_zarr(tmp_path / "out"),
+            "publish": lambda: client.publish_dataset(
+                x=client.persist(source.array(3), wait=False)[1:]
+            ),
+        }[call]
+    )
+    source.mend()
+    with pytest.raises(CannotRetry, match="only one step"):
+        client.retry(error)
 
 
 def test_keep_going_reports_every_failure(client, source):

@@ -348,10 +348,11 @@ class Client(Publishing):
         """Run again only what is missing of these futures, jobs or persisted collections.
 
         That does not wait: see ``Job.retry`` and ``Future.retry``. Given instead the error of a
-        call that waited, such as ``compute``, it waits too, and returns what that call would have.
+        call that waited, such as ``compute``, it waits too, and returns what that call would have,
+        or None for a writer. It raises ``CannotRetry`` if that call had more to do than this job.
         """
         if isinstance(failed, BaseException):
-            return retrying.attempt_of(failed).go_on()
+            return retrying.go_on(failed)
         handles = list(dict.fromkeys(waiting.handles_in(failed)))
         if not handles and not (isinstance(failed, _PLAIN) and not failed):
             raise TypeError("only jobs, futures, persisted collections and errors can be retried")

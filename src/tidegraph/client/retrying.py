@@ -1,9 +1,14 @@
 """Let the error of a call that waited for its job stand for that call, in ``Client.retry``."""
 
+import sys
+import traceback
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
+from types import FrameType
 from typing import Any, TypeVar
 
+from tidegraph.client import callers
 from tidegraph.client.job import Job
 from tidegraph.client.writing import WritingJob
 from tidegraph.errors import CannotRetry, TidegraphError
@@ -14,7 +19,9 @@ _T = TypeVar("_T")
 @dataclass
 class Attempt:
     job: Job
-    go_on: Callable[[], Any]  # gives what the call would have
+    finish: Callable[[], Any]
+    stack: list[FrameType]  # as it was at the failure, from the client's method outwards
+    redo: Callable[[], Any] | None = None  # instead of going on
 
     def __reduce__(self) -> tuple[Any, ...]:
         return bool, ()  # an error may be pickled, and the job stays here
@@ -22,21 +29,31 @@ class Attempt:
 
 def waiting(job: Job, finish: Callable[[], _T]) -> _T:
     """``finish`` is the rest of a call, from where it waits for the job."""
-
-    def go_on() -> _T:
-        job.retry()
-        return waiting(job, finish)
-
     try:
         return finish()
     except TidegraphError as error:
-        vars(error)["_attempt"] = Attempt(job, go_on)
+        stack = [frame for frame, _ in traceback.walk_stack(sys._getframe(1))]
+        vars(error)["_attempt"] = Attempt(job, finish, stack)
         raise
+
+
+def go_on(error: BaseException) -> Any:
+    """Gives what the call that raised this would have, but nothing for a writer."""
+    attempt = attempt_of(error)
+    if attempt.redo is not None:
+        return attempt.redo()
+    job, finish = attempt.job, attempt.finish
+    rest = callers.rest_of_call(attempt.stack, error, writes=isinstance(job, WritingJob))
+    job.retry()
+    return waiting(job, lambda: rest(finish()))
 
 
 def attempt_of(error: BaseException) -> Attempt:
     if not isinstance(attempt := getattr(error, "_attempt", None), Attempt):
-        raise CannotRetry(f"no call that waited for a job has raised {error!r}")
+        raise CannotRetry(
+            f"no call that waited for a job has raised {error!r}. If it is a job's or a future's, "
+            "give that instead"
+        )
     return attempt
 
 
@@ -49,9 +66,5 @@ def note_saver(again: Callable[[], Any], error: BaseException, is_append: bool) 
     if not (isinstance(attempt, Attempt) and isinstance(job := attempt.job, WritingJob)):
         return
     job.mark_now()
-
-    def redo() -> Any:
-        return job.replace_by(again)
-
     if is_append:
-        attempt.go_on = redo
+        attempt.redo = partial(job.replace_by, again)
