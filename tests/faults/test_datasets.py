@@ -1,9 +1,11 @@
 """Published datasets, on a cluster with analysts."""
 
 import gc
+import operator
 import os
 import subprocess
 import sys
+import types
 
 import dask
 import dask.array as da
@@ -18,6 +20,7 @@ from tests.faults.rig import AMPLE, PATIENCE, Rig, is_served
 from tests.support.tasks import count_run, runs
 from tests.support.waiting import eventually, holds_nothing
 from tidegraph import ClusterError, GraphError, GraphLost, TaskError, wait
+from tidegraph.client.connection import Patience
 from tidegraph.graph.dask.persisted import Persisted
 from tidegraph.net.auth.users import add_user, revoke_user
 from tidegraph.protocol.jobs import Attach, Close
@@ -288,3 +291,40 @@ def test_it_counts_against_its_owners_cap(rig):
     assert [x.is_lost for x in ada.status().cluster.datasets] == [False]
     ada.unpublish_dataset("x")
     assert value_of(ada, ada.persist(da.ones(20_000)).sum()) == 20_000
+
+
+@pytest.mark.parametrize("holder", ["tree", "object", "closure"])
+def test_a_reader_gets_no_source_that_dask_would_not_find(users, holder):
+    ada, grace, _ = users
+    part = da.from_array(np.array([b"public"] + [b"secret"] * 9))[:1]
+    value, opened = {
+        "tree": (
+            xr.DataTree.from_dict({"a": xr.Dataset({"x": ("n", part)})}),
+            lambda x: x.a.x.data,
+        ),
+        "object": (types.SimpleNamespace(x=part), lambda own: own.x),
+        "closure": (lambda: part, lambda own: own()),
+    }[holder]
+    ada.publish_dataset(x=value, readers="grace")
+    session, graph = grace._connection.session(Patience()), grace._find("x", "ada").graph
+    assert b"secret" not in bytes(grace._connection.pull(session, graph, DATASET_BLOB))
+    assert value_of(grace, opened(grace.get_dataset("x", owner="ada"))).tolist() == [b"public"]
+
+
+@pytest.mark.parametrize("kind", ["array", "xarray", "frame", "bag", "delayed", "derived"])
+def test_two_days_of_one_recipe_are_told_apart(users, tmp_path, kind):
+    def make():
+        loaded = dask.delayed(np.load, pure=True)(tmp_path / "today.npy")
+        array = da.from_delayed(loaded, (4,), float)
+        kinds = {"xarray": xr.DataArray(array), "frame": dd.from_dask_array(array)}
+        return (kinds | {"bag": db.from_delayed([loaded]), "delayed": loaded}).get(kind, array)
+
+    ada = users[0]
+    for number, day in enumerate(["monday", "tuesday"]):
+        np.save(tmp_path / "today.npy", np.full(4, 5.0 * number))
+        kept = ada.persist(make())
+        ada.publish_dataset(kept + 1 if kind == "derived" else kept, name=day)
+    monday, tuesday = ada.get_dataset("monday"), ada.get_dataset("tuesday")
+    for later in [tuesday] + [make()] * (kind != "derived"):
+        change = later.map(operator.sub, monday) if kind == "bag" else later - monday
+        assert value_of(ada, change.sum()) == 20

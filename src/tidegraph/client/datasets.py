@@ -7,13 +7,19 @@ A dataset is a pickle in which each persisted chunk is only its graph and its ta
 
 import contextlib
 import dataclasses
+import operator
+import uuid
 from collections import defaultdict
-from collections.abc import Hashable, Iterable
+from collections.abc import Callable, Hashable, Iterable
 from contextvars import ContextVar
 from typing import Any, Final
 
+from dask._collections import new_collection
 from dask._expr import Expr
+from dask.base import DaskMethodsMixin, get_name_from_key, is_dask_collection, replace_name_in_key
 from dask.core import flatten
+from dask.delayed import Delayed
+from dask.utils import key_split
 
 from tidegraph.client import submission
 from tidegraph.client.connection import Connection, Patience
@@ -23,7 +29,7 @@ from tidegraph.client.remote_graph import RemoteGraph
 from tidegraph.client.session import Session
 from tidegraph.errors import ClusterError, GraphError, GraphLost
 from tidegraph.graph.compile.compiler import compile_graph
-from tidegraph.graph.dask.collections import is_frame, unpack_by_kind
+from tidegraph.graph.dask.collections import is_frame
 from tidegraph.graph.dask.persisted import FutureKey, Persisted, PersistedKey
 from tidegraph.graph.recipes.environment import checked_for_this_python, for_this_python
 from tidegraph.protocol.jobs import Attach, Close, GraphFailed, Publication
@@ -32,6 +38,8 @@ from tidegraph.protocol.views import DatasetView
 from tidegraph.protocol.wire import DATASET_BLOB, AskDatasets, AskSaved, Datasets
 from tidegraph.values.classes import OfScript
 from tidegraph.values.codec import SuppliedPickler, decode, encode
+
+_StandIn = Callable[[Any], Any]  # gives what to pickle for a collection
 
 _NO_DEFAULT: Final = object()
 _opening: Final = ContextVar["_Published"]("opening")
@@ -159,18 +167,33 @@ def _pack(client: Any, name: str, value: Any, is_shared: bool) -> tuple[list[Per
             return bool(owner.user == session.user)
         return isinstance(owner, PersistedOutputs)
 
-    def pickle() -> tuple[list[Any], bytes]:
+    def pickle(part: Any, stand_in: _StandIn = lambda x: x) -> tuple[list[Any], bytes]:
         try:
-            return (keys := list[Any]()), bytes(encode(value, None, _Pickler, (keys,)))
+            return (keys := list[Any]()), bytes(encode(part, None, _Pickler, (keys, stand_in)))
         except Exception as error:
             raise GraphError(f"dataset {name!r} cannot be pickled: {error}") from error
 
-    keys, pickled = pickle()
-    is_lazy = is_shared and not all(map(_is_only_chunks, unpack_by_kind(value)[0]))
-    if is_lazy or not all(map(is_lasting, keys)):
-        with contextlib.suppress(TypeError):  # a future, as below
-            value = client.persist(value)
-        keys, pickled = pickle()
+    def must_persist(collection: Any) -> bool:
+        """Work on persisted chunks has names that follow from theirs: see ``_renamed``."""
+        is_lazy = _chunks(collection) is None
+        if is_lazy and is_shared:
+            return True
+        keys = pickle(collection)[0]
+        is_derived = is_lazy and keys and not isinstance(collection, Delayed)  # which may write
+        return bool(is_derived) or not all(map(is_lasting, keys))
+
+    def stand_in(collection: Any) -> Any:
+        if is_shared and id(collection) not in ready and _chunks(collection) is None:
+            raise TypeError("it makes a lazy collection as it is pickled, which readers would get")
+        return ready.get(id(collection), collection)
+
+    # Dask would not find those in a DataTree, or in an object of the user's.
+    found = list[Any]()
+    pickle(value, found.append)
+    lazy = list(filter(must_persist, found))
+    persisted = dict(zip(map(id, lazy), client.persist(lazy) if lazy else (), strict=True))
+    ready = {id(x): _renamed(persisted.get(id(x), x)) for x in found}
+    keys, pickled = pickle(value, stand_in)
     if not all(map(is_lasting, keys)):
         raise GraphError(
             f"dataset {name!r} holds a future, which ends with its client, or another user's "
@@ -183,14 +206,30 @@ def _pack(client: Any, name: str, value: Any, is_shared: bool) -> tuple[list[Per
     return keys, for_this_python(bytes(encode([bytes(encode(OfScript())), pickled])))
 
 
-def _is_only_chunks(collection: Any) -> bool:
+def _chunks(collection: Any) -> dict[Any, Persisted] | None:
+    """By their keys, if it consists of nothing else."""
     if is_frame(collection):
         if type(source := collection.expr).__name__ != "FromGraph":
-            return False
+            return None
         graph, keys = source.operand("layer"), source.operand("keys")
     else:
         graph, keys = collection.__dask_graph__(), list(flatten(collection.__dask_keys__()))
-    return len(graph) == len(keys) and all(type(graph.get(key)) is Persisted for key in keys)
+    if len(graph) == len(keys) and all(type(graph.get(key)) is Persisted for key in keys):
+        return {key: graph[key] for key in keys}
+    return None
+
+
+def _renamed(collection: Any) -> Any:
+    """Dask names chunks by their recipe, and would take Monday's and Tuesday's to be the same."""
+    if not (is_dask_collection(collection) and (chunks := _chunks(collection))):
+        return collection
+    names = {x: f"{key_split(x)}-{uuid.uuid4().hex}" for x in set(map(get_name_from_key, chunks))}
+    graph = {replace_name_in_key(key, names): chunk for key, chunk in chunks.items()}
+    if is_frame(collection):
+        changes = {"layer": graph, "keys": list(graph)}
+        return new_collection(collection.expr.substitute_parameters(changes))
+    rebuild, arguments = collection.__dask_postpersist__()
+    return rebuild(graph, *arguments, rename=names)
 
 
 def _publish(client: Any, publication: Publication, pickled: bytes) -> None:
@@ -207,11 +246,13 @@ def _publish(client: Any, publication: Publication, pickled: bytes) -> None:
 
 
 class _Pickler(SuppliedPickler):
-    def __init__(self, keys: list[Any], *arguments: Any) -> None:
-        self._keys = keys
+    def __init__(self, keys: list[Any], stand_in: _StandIn, *arguments: Any) -> None:
+        self._keys, self._stand_in = keys, stand_in
         super().__init__(*arguments)
 
     def reducer_override(self, obj: Any) -> Any:
+        if isinstance(obj, DaskMethodsMixin) and (other := self._stand_in(obj)) is not obj:
+            return operator.getitem, ([other], 0)
         if isinstance(obj, Future | FutureKey):
             self._keys.append(None)
             return tuple, ()
