@@ -1,6 +1,7 @@
 """A file that a lost run had begun ends complete, or the graph fails and names it."""
 
 import contextlib
+import fcntl
 import io
 import os
 import pickle
@@ -12,6 +13,7 @@ import uuid
 import numpy as np
 import pytest
 
+from tests.bugs.marks import expect, open_bug
 from tests.faults.rig import AMPLE, PATIENCE
 from tests.support.waiting import eventually
 from tidegraph import Client, LocalCluster, TaskError
@@ -198,6 +200,36 @@ def test_a_retry_does_not_skip_what_an_exception_cut_short(client, tmp_path):
 
     client.get({"a": (unless_there, text, tmp_path / "day", fail_once)}, "a", retries=1)
     assert values(text, tmp_path / "day") == [1, 1]
+
+
+@pytest.mark.parametrize("keep_going", [False, True])
+def test_nor_does_a_failed_jobs_retry(client, tmp_path, keep_going):
+    task = unless_there, text, tmp_path / "day", (tmp_path / "mended").rmdir
+    job = client.submit({"a": task}, "a", keep_going=keep_going)
+    with pytest.raises(FileNotFoundError):
+        job.result(PATIENCE)
+    assert client.submit(values, text, tmp_path / "day").result(PATIENCE) == [1]
+    (tmp_path / "mended").mkdir()
+    job.retry().result(PATIENCE)
+    assert values(text, tmp_path / "day") == [1, 1]
+
+
+@pytest.mark.parametrize(
+    "suffix",
+    [".lock", pytest.param("", marks=open_bug("N87: it passes for a half-written result"))],
+)
+def test_a_rerun_may_take_another_lock(client, tmp_path, crash, suffix):
+    def on_a_free_gpu():
+        with open(locks[(tmp_path / "busy").exists()], "wb") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            (tmp_path / "busy").mkdir(exist_ok=True)
+            crash()
+
+    for path in (locks := [tmp_path / f"gpu-{number}{suffix}" for number in range(2)]):
+        path.touch()
+    error = client.submit(on_a_free_gpu).exception(PATIENCE)
+    expect("may be half written" not in str(error), "it was refused")
+    assert error is None
 
 
 def test_a_task_that_raises_leaves_its_file_as_a_serial_run_would(client, tmp_path):

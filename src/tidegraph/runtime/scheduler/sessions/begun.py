@@ -90,7 +90,10 @@ class BegunFiles:
         for key, entry in list(self._entries.items()):
             if entry.is_running and entry.worker not in self._core.workers:
                 self._put(replace(self._dated(entry), is_running=False))
-            if self._is_orphan(entry.run):
+            if entry.has_raised:  # it stays as it is, unless a retry inherits it
+                if self._is_over(entry.run):
+                    self._end(entry)
+            elif self._is_orphan(entry.run):
                 self._orphans.setdefault(key, self._core.now)
         self.review()
 
@@ -102,7 +105,7 @@ class BegunFiles:
         due = defaultdict[Run, list[FileEntry]](list)
         for key in self._lost - self._being_set_aside():
             if self._is_orphan((entry := self._entries[key]).run):
-                if entry.file.start is Start.NEW and not entry.has_raised:
+                if entry.file.start is Start.NEW:
                     self._orphans.setdefault(key, self._core.now)
                     due[entry.run].append(entry)
                 else:
@@ -168,9 +171,8 @@ class BegunFiles:
                 return
 
     def _give_up(self, entry: FileEntry) -> None:
-        if not entry.has_raised:
-            path = os.fsdecode(entry.file.path)
-            logger.warning("a stopped task of %s may have left %r half written", entry.user, path)
+        path = os.fsdecode(entry.file.path)
+        logger.warning("a stopped task of %s may have left %r half written", entry.user, path)
         self._end(entry)
 
     def _must_wait(self, user: str, file: BegunFile | None) -> bool:
@@ -191,8 +193,11 @@ class BegunFiles:
         return g.assignment[run.task] > run.assignment
 
     def _is_orphan(self, run: Run) -> bool:
+        return self._is_over(run) or self._core.graphs[run.graph].setback.report is not None
+
+    def _is_over(self, run: Run) -> bool:
         g = self._core.graphs.get(run.graph)
-        return g is None or bool(g.failure or g.setback.report) or run.task in g.lending.dropped
+        return g is None or g.failure is not None or run.task in g.lending.dropped
 
     def _of_task(self, run: Run) -> list[FileEntry]:
         return list(self._by_graph.get(run.graph, {}).get(run.task, {}).values())
@@ -209,7 +214,7 @@ class BegunFiles:
     def _index(self, entry: FileEntry) -> None:
         self._entries[key := entry.key] = entry
         self._by_graph.setdefault(entry.run.graph, {}).setdefault(entry.run.task, {})[key] = entry
-        if not entry.is_running:
+        if not (entry.is_running or entry.has_raised):
             self._lost.add(key)
 
     def _unindex(self, key: bytes) -> None:
