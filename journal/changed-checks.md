@@ -1306,3 +1306,36 @@ These have yet to be judged by a tester.
 | The seeded bug `work-before-all-return` removed that wait, and a model caught it too | It removes the wait of graphs with effects, and only the simulator hunts it | The old patch is no longer a bug for the models' graphs |
 | Only a worker that had failed tries of its links might be isolated, and only a silent one be named in `PeersSilent` | So may one that has fallen silent twice, or is at either end of a trickle | Those are now done without |
 | The long soak reaches every counter but five | And but three more, which other tests assert | Its workers neither measure flows nor lack mounts |
+
+
+## Verdicts from units to layers
+
+An independent tester read the old checks beside the new, in the history. No faults were planted.
+
+| Checks | Verdict |
+|---|---|
+| Units: the three tests of inner values, the two scenarios, and the unit reported in part | As strict about the behaviour that was ordered. The scenarios are stricter |
+| Units: a crash excuses no change | Stricter for crashes. But the judge had come to let a superseded unit excuse a change in *any* graph, which was not listed. **Tightened**: only in its own, unless that is persisted or imports |
+| Units: three scenarios with a timeout | As strict. Only their options differ |
+| The hog's preemption, C5 and H38 | As strict under the option. H38's light user is not tried beside code that has side effects |
+| The soak's two counters | Weaker, and nothing asserted one of them. **Tightened**: `test_room.py` now demands both. The soak still draws no such cluster |
+| T9, H35, the moment to read a new file | As strict. Only the staging differs |
+| Faults within the lease | Stricter, since the client has less time |
+| V65, V66, T88 and T89 | As strict or stricter. T88 passes by an error, which its old form allowed too |
+| Idle slots beside a task of several cores | Weaker: one such task excused every slot of its worker. **Tightened** to as many as it takes |
+| The audit's count of cores, and the chaos workers' slots | As strict |
+| Closing cancelled jobs in chaos | As strict for leaks. Chaos no longer sees what a bare cancellation keeps until it expires |
+| The chaos GPU's lock | As strict about GPUs. But the old form was right code, and its refusal is a bug: N87, which now has an expected failure |
+| Known issues, and the commits that the manual names | Stricter |
+| The map of packages, and the charts | What they checked is gone. What is left is checked as strictly |
+| The headline | Weaker: it could quote a row's best run alone. **Tightened**: it must give the slowest too |
+| Layers built as tables | Stricter. The new reductions' functions are compared only by their layers' names |
+
+Two changes had not been listed:
+
+| Change | Verdict |
+|---|---|
+| `test_what_is_kept_is_insured_against_a_death` came to allow three repeated loads, where it had allowed none | The policy does leave a sliver uninsured. **Tightened**: only as many as the exposure that was reported can explain, so none if there was none |
+| `test_most_values_of_a_wide_graph_are_never_stored` went from 60% to 50%, and the slow tasks beside it gained side effects | Weaker, and left so. Both tests were new, and measure speed with no faults |
+
+That tester's tightenings have been judged by nobody else.

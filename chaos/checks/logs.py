@@ -15,6 +15,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
+from itertools import accumulate
 from multiprocessing import get_context
 from pathlib import Path
 from typing import Any
@@ -191,6 +192,24 @@ class _Scheduler:
         return msgspec.structs.replace(report, **columns) if any(fresh) else None
 
 
+def unexcused(
+    idle: list[tuple[float, float]], taken: list[tuple[float, float, int]]
+) -> list[tuple[float, float]]:
+    """The parts of slots' idle spells in which more were idle than wide runs had taken."""
+    changes = Counter[float]()
+    for start, end, count in [*taken, *((start, end, -1) for start, end in idle)]:
+        changes.update({start: count})
+        changes.update({end: -count})
+    times = sorted(changes)
+    spans = zip(times, times[1:], accumulate(changes[x] for x in times), strict=False)
+    excess: list[tuple[float, float]] = []
+    for start, end, spare in spans:
+        if spare < 0:
+            excess.append((excess.pop()[0] if excess and excess[-1][1] == start else start, end))
+    parts = ((max(a, c), min(b, d)) for a, b in idle for c, d in excess)
+    return [(start, end) for start, end in parts if start < end]
+
+
 class _Worker:
     """Once a run is cancelled, no late news of it or of its inputs may start it or report it."""
 
@@ -202,8 +221,8 @@ class _Worker:
         self._running: list[set[int]] = [set() for _ in range(settings.slots)]
         self._graphs = [0] * settings.slots
         self._idle_since: dict[int, float] = dict.fromkeys(range(settings.slots), -math.inf)
-        self._wide_since: dict[int, float] = {}  # by slot, of a run that takes several
-        self._taken: list[tuple[float, float]] = []  # by such runs
+        self._wide_since: dict[int, tuple[float, int]] = {}  # by slot, with the run's cores
+        self._taken: list[tuple[float, float, int]] = []  # so many slots, for such runs
 
     def see(self, replayed: Replayed) -> None:
         for stimulus in replayed.step.stimuli:
@@ -215,7 +234,9 @@ class _Worker:
             if not running:
                 self._idle_since.setdefault(slot, replayed.wall)
                 if slot in self._wide_since:
-                    self._taken.append((self._wide_since.pop(slot), replayed.wall))
+                    since, cores = self._wide_since.pop(slot)
+                    self._taken.append((since - _COLLECTING, since, cores))
+                    self._taken.append((since, replayed.wall, cores - 1))
         for instruction in replayed.instructions:
             self._learn(replayed, instruction)
         # What a step decides may come of stimuli that were ahead of a cancellation in its batch.
@@ -228,9 +249,8 @@ class _Worker:
 
     def finish(self) -> None:
         self._audit.idle += [(since, math.inf) for since in self._idle_since.values()]
-        for start, end in self._taken:
-            parts = [((a, min(b, start)), (max(a, end), b)) for a, b in self._audit.idle]
-            self._audit.idle = [(a, b) for pair in parts for a, b in pair if a < b]
+        if self._taken:
+            self._audit.idle = unexcused(self._audit.idle, self._taken)
         self._audit.stored = sorted(self._stored)
 
     def _executed(self, news: worker_io.Executed) -> None:
@@ -249,7 +269,7 @@ class _Worker:
                 self._running[slot].update(instruction.assignments)
                 self._graphs[slot] = instruction.graph
                 if instruction.cores > 1:
-                    self._wide_since[slot] = replayed.wall - _COLLECTING
+                    self._wide_since[slot] = replayed.wall, instruction.cores
                 since = self._idle_since.pop(slot, replayed.wall)
                 if replayed.wall - since > _NOTABLE_GAP:
                     self._audit.idle.append((since, replayed.wall))

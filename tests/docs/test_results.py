@@ -23,7 +23,9 @@ def test_the_headline_is_in_its_table():
     headline = re.search(r"^## How fast it is\n\n\*\*(.*?)\*\*", readme, re.M)[1]
     night = (DOCS / "performance.md").read_text().split("## The night")[1].split("\n## ")[0]
     header, _, *rows = (line.split(" | ") for line in re.findall(r"^\|.*", night, re.M))
-    runs = {run for row in rows for run in row[header.index("Seconds")].split(", ")}
+    runs = [set(row[header.index("Seconds")].split(", ")) for row in rows]
     claimed = set(re.findall(r"([\d.]+) s\b", headline))
     assert claimed
-    assert claimed <= runs
+    quoted = [own for own in runs if own & claimed]
+    assert claimed <= set().union(*quoted)
+    assert all(max(own, key=float) in claimed for own in quoted), "give the slowest run too"

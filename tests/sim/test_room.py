@@ -59,6 +59,7 @@ def test_a_small_job_does_not_wait_in_line_and_those_that_do_say_so():
     world.run_for(5.0)
     core = world.scheduler.core
     (*_, last) = (x for x in views.status(core).graphs if x.state == "queued")
+    assert core.counters["waits for room"]
     assert "have room" in views.explain(core, last.graph, last.tasks - 1).reason
     (small,), seconds = finish(world, [two_passes("small", chunks=1)])
     assert small.outcome == "answered" and seconds < 1 and not all(job.outcome for job in large)

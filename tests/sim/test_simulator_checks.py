@@ -196,7 +196,7 @@ def test_a_crash_excuses_no_change_even_in_a_unit(size, last, crash) -> None:
     if crash:
         executor.kill(crash=True)
     world.run_for(0.1)
-    assert not world.scheduler.losses() and job.starts[0] == 1
+    assert not world.scheduler.losses(job.graph) and job.starts[0] == 1
 
 
 def _hoard(name: str) -> Plan:

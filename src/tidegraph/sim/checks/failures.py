@@ -38,7 +38,7 @@ def _is_justified(scheduler: JudgedScheduler, job: Job, failure: GraphFailed) ->
     world, plan, task = scheduler.world, job.plan, failure.task
     retries = 0 if task in plan.at_most_once else plan.task_retries.get(task, plan.retries)
     forgiven = 0 if task in plan.at_most_once else max(retries, _CRASHES_FORGIVEN)
-    losses = scheduler.losses()
+    losses = scheduler.losses(job.graph)
     lossy = world.lossy or losses > 0
     failures = job.raised[task] + job.overran[task]
     history = scheduler.witness.histories[job.graph]
@@ -117,7 +117,7 @@ def _suits_only_full_workers(scheduler: JudgedScheduler, history: History) -> bo
     witness, plan = scheduler.witness, history.job.plan
     workers = [w for w in scheduler.members() if history.versions in (None, w.machine.versions)]
     workers = [w for w in workers if witness.statuses.get(w.id) != Status.DRAINING]
-    again = scheduler.world.lossy or scheduler.losses() or history.changed
+    again = scheduler.world.lossy or scheduler.losses(history.job.graph) or history.changed
     tasks = [task for task in range(len(plan.inputs)) if again or task not in history.fingerprints]
     for size in {_input_bytes(plan, task) for task in tasks}:
         able = [w.id for w in workers if size <= w.memory_limit]

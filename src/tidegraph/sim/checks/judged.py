@@ -11,14 +11,15 @@ class JudgedScheduler(SchedulerNode):
     restarts = 0
     lost_suffixes = 0  # those from a log that lacked its last steps, which may have freed values
 
-    def losses(self) -> float:
-        """The most times that a value can have been lost. Rollbacks end with them."""
+    def losses(self, graph: int) -> float:
+        """The most times that one of its values can have been lost. Rollbacks end with them."""
         if self.world.copies_spoilt:
             return NEVER
         # A dead worker's copies can be written off before its death is known, on a peer's word.
         unnoticed = [w for w in self.members() if w.id in self.witness.accused and not w.alive]
         deaths = len(self.workers) - len(self.ledgers) + len(unnoticed)
-        return deaths + self.witness.write_offs + self.lost_suffixes
+        own = self.witness.histories[graph].lost_units
+        return deaths + own + self.witness.write_offs + self.lost_suffixes
 
 
 class JudgedWorker(WorkerNode):

@@ -76,6 +76,7 @@ class History:
         self.moved = 0  # the last assignment of all, when it went on with other libraries
         self.outdated: set[int] = set()  # values that were made with other libraries
         self.preempted: set[int] = set()
+        self.lost_units = 0  # superseded after they had passed values on
         self._read = self.unread.copy()
 
     def needs_no_holder(self, task: int) -> bool:
@@ -297,8 +298,12 @@ class Witness:
         match report:
             case control.Finished():
                 if report.passed_on:  # whose readers may have been taken away meanwhile
-                    superseded = self.histories[report.graph].job.superseded
-                    self.write_offs += not superseded.isdisjoint(report.assignments)
+                    history = self.histories[report.graph]
+                    is_lost = not history.job.superseded.isdisjoint(report.assignments)
+                    if history.job.plan.persist or history.job.plan.imports:  # so others lose too
+                        self.write_offs += is_lost
+                    else:
+                        history.lost_units += is_lost
                 rows = zip(report.tasks, report.assignments, report.fingerprints, strict=True)
                 for task, name, fingerprint in rows:
                     if name in ledger.runs:

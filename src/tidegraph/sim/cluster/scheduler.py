@@ -260,7 +260,7 @@ class Scheduler(JudgedScheduler):
         audit_scheduler(self.core, self.ledgers, self.wake_at)
         for g in self.core.graphs.values():
             changes = max(g.attempts.mismatches.values(), default=0)
-            explained = changes <= self.losses()
+            explained = changes <= self.losses(g.id)
             check(explained, "a value changed more often than any was lost:", changes)
             for task, pack in enumerate(() if g.failure else g.copies.saved):
                 name = g.assignment[task]
