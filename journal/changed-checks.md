@@ -1263,8 +1263,6 @@ The issue on units orders that a unit is reported and remade as one, and that un
 
 ## V65, V66, T88 and T89
 
-These have yet to be judged by a tester.
-
 | Old check | New check | Why |
 |---|---|---|
 | Four expected failures of V65, V66 and T89 | They must pass, unchanged | They are closed |
@@ -1298,8 +1296,6 @@ These have yet to be judged by a tester.
 It now looks at the layer's type. It compares every layer of the array with Dask's, and not only the last, over eleven more programs.
 ## Sick machines, and restarts with a worker missing
 
-These have yet to be judged by a tester.
-
 | Old check | New check | Why |
 |---|---|---|
 | The simulator refused any assignment before every worker had returned | It refuses assignments and announcements of earlier graphs that may have effects, and any assignment to a worker that has not returned. Releases and cancellations for such a worker are judged as if sent | Work without effects is to resume |
@@ -1308,7 +1304,7 @@ These have yet to be judged by a tester.
 | The long soak reaches every counter but five | And but three more, which other tests assert | Its workers neither measure flows nor lack mounts |
 
 
-## Verdicts from units to layers
+## Verdicts from units to sick machines
 
 An independent tester read the old checks beside the new, in the history. No faults were planted.
 
@@ -1330,6 +1326,10 @@ An independent tester read the old checks beside the new, in the history. No fau
 | The map of packages, and the charts | What they checked is gone. What is left is checked as strictly |
 | The headline | Weaker: it could quote a row's best run alone. **Tightened**: it must give the slowest too |
 | Layers built as tables | Stricter. The new reductions' functions are compared only by their layers' names |
+| Assignments before every worker has returned | As strict for graphs with effects, and it now covers their announcements |
+| The seeded bug `work-before-all-return` | The new patch fits the new rule. It is hunted less widely, since no model has a graph with effects |
+| Who may be isolated, or named as silent | As strict for pauses, whose excuse expires. That for a trickle never does, but no worker of the soak reports one, and `test_sick_machines.py` demands the recovery |
+| The soak's three further counters | Each is asserted by the test that is named. The soak does not try them under random faults |
 
 Two changes had not been listed:
 
