@@ -186,6 +186,7 @@ class Witness:
         self.returning: set[int] = set()  # workers not heard from since a restart
         self.unattended: set[int] = set()  # graphs from before it, until their clients rejoin
         self._inherited: set[int] = set()  # those graphs, for good
+        self._strays: dict[tuple[int, int], set[int]] = {}  # to release in this step, by graph
         self._returned: set[int] = set()  # in this step
         self.irrevocable = ""  # something in this step that a restart could not undo
         self.pongs: Counter[int] = Counter()  # by worker
@@ -391,6 +392,8 @@ class Witness:
                 self._dropped.add(name)
         listed = here.union(*(x.coming for x in inventory.holdings))
         ledger.values = {name: graph for name, graph in ledger.values.items() if name in listed}
+        for x in inventory.holdings:
+            self._strays[worker, x.graph] = set(x.here) - ledger.values.keys()
         self.heard[worker] = inventory.sent
         self.pongs[worker] += 1
         self._unanswered[worker] = -1  # it is greeted with a ping
@@ -429,6 +432,10 @@ class Witness:
 
     def judge_order(self, worker: int, order: control.SchedulerMessage) -> None:
         check(worker not in self.returning, "an order for a worker that has not returned:", order)
+        if self._strays and type(order) is control.Release:
+            self._strays.get((worker, order.graph), set()).difference_update(order.assignments)
+        elif type(order) is control.DropGraph:
+            self._strays.pop((worker, order.graph), None)
         self._judge_order(worker, order)
 
     def judge_unsent(self, worker: int, order: control.SchedulerMessage) -> None:
@@ -761,6 +768,9 @@ class Witness:
         check(synced or not self.irrevocable, "acted on before it is on disk:", self.irrevocable)
         self.irrevocable = ""
         self._returned.clear()
+        while self._strays:
+            (worker, _), names = self._strays.popitem()
+            check(not names or worker not in self._scheduler.ledgers, "strays are kept:", names)
         for graph, g in self._scheduler.core.graphs.items():
             if g.reported and not (history := self.histories[graph]).called_done:
                 history.called_done = True
