@@ -26,10 +26,10 @@ from benchmarks.support.fleets import census_port, dask_options, fleet_command, 
 from benchmarks.support.monitor import monitor
 from benchmarks.support.processes import SPAWN, Child, process_tree
 from benchmarks.support.references import seconds_in_tasks
-from benchmarks.support.report import Row
+from benchmarks.support.report import Row, percentile
 from benchmarks.support.trials import deadline, require_right
 from benchmarks.workloads.sharing import JOBS, Shape
-from tidegraph import Client, LocalCluster
+from tidegraph import Client, LocalCluster, SchedulerUnavailable
 
 _KINDS = ("anomaly", "reduction", "overlap", "rechunk")  # by rank, so a sixth is rechunked
 _SMALL_EVERY = 3  # of the users, one in this many has the small chunks
@@ -72,14 +72,22 @@ def _by_hand(engine: str, where: str, tls: str | None, start: Event, over: Event
             require_right(client.get({**graph, key: (sum, parts)}, key) == 28 * number)
             return round(time.monotonic() - began, 3)
 
-        waits = map(wait, itertools.count(time.time_ns()))
+        def wait_unless_refused(number: int) -> float | None:
+            with suppress(SchedulerUnavailable):
+                return wait(number)
+            return None
+
+        waits = map(wait_unless_refused, itertools.count(time.time_ns()))
         next(waits)
         yield {}
         start.wait()
         seen = [next(waits)]
         while not over.wait(_PAUSE_SECONDS):
             seen.append(next(waits))
-    yield {"small_waits": {"n": len(seen), "median": statistics.median(seen), "worst": max(seen)}}
+    answered = [seconds for seconds in seen if seconds is not None]
+    figures = {"n": len(answered), "refused": len(seen) - len(answered), "worst": max(answered)}
+    figures |= {"median": statistics.median(answered), "p99": percentile(answered, 99)}
+    yield {"small_waits": figures}
 
 
 @contextmanager
