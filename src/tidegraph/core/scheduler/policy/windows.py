@@ -22,7 +22,7 @@ def size(s: Cluster) -> None:
     prompt = flooded and s.now < s.small_graph_at + tuning.MEMORY_SECONDS
     runs = (tuning.PROMPT_CLUSTER_RUNS if prompt else tuning.CLUSTER_RUNS) // max(1, s.slots)
     pool.runs_per_slot = max(per_slot[0], min(runs, per_slot[-1]))
-    pool.merging = {graph: most for graph, most in pool.merging.items() if graph in s.graphs}
+    pool.merging = {x: n for x, n in pool.merging.items() if x in s.graphs and s.graphs[x].has_work}
     _size_units(s)
 
 
@@ -41,7 +41,8 @@ def _size_units(s: Cluster) -> None:
     runs = min(tuning.UNITS_PER_WINDOW * runs // parts, tuning.UNIT_RUNS_PER_SLOT)
     pool.runs_per_slot = max(pool.runs_per_slot, runs)
     pool.is_busy = s.slots >= tuning.BUSY_SLOTS and runs > 1
-    is_crowded = bool(pool.merging) or sum([g.profile.bulky for g in s.graphs.values()]) > 1
+    at_work = [g for g in s.graphs.values() if g.profile.bulky and g.has_work]
+    is_crowded = bool(pool.merging) or len(at_work) > 1
     is_paced = pool.is_busy or (is_crowded and s.slots >= tuning.BUSY_SLOTS)
     pool.pace = min(tuning.PACE_SECONDS, pool.window_micros / 1e7) if is_paced else 0.0
 
