@@ -61,3 +61,8 @@ a chunk of 33 MB for each task of 5 ms: that was a tail of 7 s in one seed of th
 
 Once the scheduler was behind, slots came free, and a worker with a free slot reported each unit at once. That put it further behind.
 These runs joined a worker's reports by graph. They are now joined only where they are consecutive, which keeps their order.
+
+## The question for 100 machines
+
+The simulator gives 41 s for 2.5 TB, but its scheduler takes almost no time and its links do not share a network. Does the night take
+50 s on 100 machines? And with a fifth destroyed, one on a slow link and the scheduler killed, is every answer right, within 1.4 times that?
