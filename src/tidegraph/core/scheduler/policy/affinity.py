@@ -119,18 +119,33 @@ def queue_fresh(s: Cluster, g: Graph) -> None:
         for task in tasks:
             heappush(queues.shared, task)
         return
+    siblings, their_home = array("i"), NO_WORKER
     for task in tasks:
         if task in needs_memory:
             queues.oversized.append(task)
             continue
-        w = s.accepting.get(home(s, g, task)) if g.state[task] == READY else None
+        is_ready, inputs = g.state[task] == READY, g.inputs_of(task)
+        is_sibling = bool(siblings) and inputs == siblings
+        if is_ready and not is_sibling:
+            their_home = home(s, g, task)
+            siblings = inputs if _is_tied_to(g, inputs, their_home) else array("i")
+        w = s.accepting.get(their_home) if is_ready else None
         if w is None or w.environment not in queues.environments:
             heappush(queues.shared, task)
         else:
             heappush(queues.homes.setdefault(w.id, []), task)
             s.touched[w.id] = w
-            if g.profile.bulky and _is_join(g, task, w.id):
+            if g.profile.bulky and not is_sibling and _is_join(g, task, w.id):
                 heappush(queues.joins.setdefault(w.id, []), task)
+
+
+def _is_tied_to(g: Graph, inputs: "array[int]", worker: int) -> bool:
+    """Whether the few other tasks with these inputs belong there too, beside the largest."""
+    if not 0 < len(inputs) <= tuning.FAMILY or g.barriers or g.lending.imports:
+        return False
+    x = max(inputs, key=g.size.__getitem__)
+    is_large = g.size[x] >= tuning.SPREAD_BYTES
+    return is_large and g.holder[x] == worker and g.needed[x] <= 4 * tuning.HOT_READERS
 
 
 def _is_join(g: Graph, task: int, worker: int) -> bool:
