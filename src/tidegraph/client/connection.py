@@ -210,6 +210,8 @@ class Connection:
         await self._stop.wait()
         for remote in list(self._session.graphs.values()) if self._session else []:
             remote.abandon()
+        if self._session is not None:
+            await self._session.settle(timeout=1.0)
         await self._dialer.close(timeout=1.0 if self._dialer.connected else 0.0)
         self.ended("the client was closed")
 

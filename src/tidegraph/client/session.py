@@ -7,18 +7,19 @@ Everything here runs on the connection's event loop.
 """
 
 import asyncio
+import contextlib
 import itertools
 import weakref
 from collections import deque
 from collections.abc import Callable, Coroutine
-from typing import Any, Protocol
+from typing import Any, Final, Protocol
 
 from tidegraph.client.gather import Gatherer
 from tidegraph.errors import ClusterError, SchedulerUnavailable
 from tidegraph.graph.recipes import cached_copies
 from tidegraph.net.stream.dialer import Dialer
 from tidegraph.protocol import wire
-from tidegraph.protocol.jobs import CallFailed
+from tidegraph.protocol.jobs import CallFailed, Close
 from tidegraph.protocol.wire import Answer, BlobPiece, PullBlob, Query, SchedulerToClient
 
 
@@ -29,6 +30,9 @@ class Listener(Protocol):
     def rejoined(self) -> None: ...
     def session_ended(self, reason: str) -> None: ...
     def abandon(self) -> None: ...
+
+
+_SETTLING_SECONDS: Final = 0.005
 
 
 class Session:
@@ -97,6 +101,13 @@ class Session:
         while self._synced < count:
             self._unsynced.popleft()
             self._synced += 1
+
+    async def settle(self, timeout: float) -> None:
+        """Wait until a restart would know what is closed, or it would keep that for an hour."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                while self.dialer.connected and any(type(x) is Close for x in self._unsynced):
+                    await asyncio.sleep(_SETTLING_SECONDS)
 
     def spawn(self, work: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
         """Run something that is cancelled when the session ends."""

@@ -33,6 +33,7 @@ _SYSTEM: Final = (
     *("/etc/resolv.conf", "/var/lib/sss/mc", "/var/cache/fontconfig"),
     *("/proc/sys", "/proc/sysrq-trigger", "~/.config/dask", "~/.config/fsspec", "~/.config/zarr"),
 )
+_OTHERS: Final = "tidegraph-cache-", "tidegraph-sources-"  # of which there can be thousands
 _SEARCH_PATHS: Final = "PATH", "LD_LIBRARY_PATH", "CONDA_PREFIX", "DASK_CONFIG"
 
 
@@ -63,7 +64,8 @@ def allow(means: Policy, config: WorkerConfig) -> Allowance:
     needed = data - sealed | declared
     for folder in sorted(sealed - declared):
         software |= {folder, os.path.join(folder, sys.platlibdir)}
-        data = data - {folder} | _folders_in(folder) - software - sealed
+        inside = {x for x in _folders_in(folder) if not os.path.basename(x).startswith(_OTHERS)}
+        data = data - {folder} | inside - software - sealed
         if folder in busiest():
             logger.warning(
                 "Tasks can write in the folders in %s, but not to it: see --data", folder

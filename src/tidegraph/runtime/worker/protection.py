@@ -3,9 +3,7 @@
 import contextlib
 import functools
 import os
-import shutil
 import sys
-import tempfile
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Final
@@ -19,6 +17,7 @@ from tidegraph.runtime.confinement import Policy, probe
 from tidegraph.runtime.confinement.paths import is_within, real_path
 from tidegraph.runtime.worker.allowance import allow, busiest, links_among, named
 from tidegraph.runtime.worker.config import WorkerConfig
+from tidegraph.runtime.worker.library_cache import LibraryCache
 
 # Landlock does not govern sockets, and these would start a process for a task, unconfined.
 _LAUNCHERS: Final = (
@@ -37,6 +36,7 @@ class Protection:
         self._allowed, self._gaps = Policy(), [NOT_CONFINED]
         self._lists: list[Path] = []  # of issued files
         self._needed: set[str] = set()
+        self._cache: LibraryCache | None = None
         if config.confine:
             self._allowed, self._gaps = probe()
 
@@ -46,7 +46,8 @@ class Protection:
             return self._allowed, self._gaps
         if not self._allowed.data:
             allowed, self._needed, alterable = allow(self._allowed, self._config)
-            self._allowed = replace(allowed, cache=tempfile.mkdtemp(prefix="tidegraph-cache-"))
+            self._cache = LibraryCache()
+            self._allowed = replace(allowed, cache=self._cache.path)
             self._gaps += self._gap("alter", alterable)
         config, policy, gaps = self._config, self._allowed, list(self._gaps)
         for folder in filter(None, own := (log_folder, config.log.ship_to, config.spill_dir)):
@@ -94,8 +95,9 @@ class Protection:
         return list(filter(self._allowed.shows, issuing.named_in(*self._lists)))
 
     def close(self) -> None:
-        if self._allowed.cache:
-            shutil.rmtree(self._allowed.cache, ignore_errors=True)
+        if self._cache is not None:
+            self._cache.close()
+            self._cache = None
 
     def _can_hide(self, path: str) -> bool:
         if not self._allowed.mounts and is_within(path, self._needed.intersection(busiest())):
