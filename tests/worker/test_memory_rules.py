@@ -61,3 +61,11 @@ def test_splits_stay_in_memory_while_there_is_room_and_then_the_new_ones_are_wri
         instructions = core.step(name / 100, [made, io.FromScheduler([following])])
         spilled += [v for each in instructions if type(each) is io.Spill for v in each.values]
     assert spilled == [9, 10, 11, 12]
+
+
+@pytest.mark.parametrize(("spares", "spills"), [(0, True), (LIMIT // 5, False)])
+def test_spare_segments_push_no_value_out(spares, spills):
+    core = worker_running(0)
+    core.step(1, [io.Executed(0, 0, [1], [LIMIT // 2], [1], [1], [])])
+    instructions = core.step(2, [io.MemorySampled(LIMIT // 5, [0], [0], spares=spares)])
+    assert any(type(each) is io.Spill for each in instructions) == spills

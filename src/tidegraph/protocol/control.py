@@ -108,6 +108,7 @@ class Assign(Record):
     # For a graph with large values. See ``core.worker.units``.
     readers: list[int] = []  # how many each task has, or 0 if its value must be stored regardless
     micros: list[int] = []  # that each is expected to take, or 0 if that is not known
+    due: list[int] = []  # the reader that each value will wait for, or 0: see ``worker.memory``
     unit: int = 0  # microseconds of work that one slot may take on, to spare storing values
     gap: float = 0.0  # the least seconds from one report to the next, even while slots are free
     retried: bool = False  # a task that raises may run again, and will need its inputs

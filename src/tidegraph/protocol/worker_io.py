@@ -142,6 +142,7 @@ class MemorySampled(Record):
     generations: list[int]
     stalled: bool = False  # new executors hang as they start
     disk: int = -1  # bytes that are free for spilling, or -1 if that is not known
+    spares: int = 0  # of the overhead: freed segments, which new values will take
 
 
 class DrainRequested(Record):

@@ -77,6 +77,8 @@ def let_go(w: WorkerState, run: Run, staged: bool) -> None:
                 w.pinned -= value.size
                 if value.size >= SPILLABLE_BYTES and value.state == MEMORY:
                     w.spillable[value.name] = value
+                    if 0 < value.due < run.task:
+                        value.due = run.task
         if value.lane is None and not value.readers:
             discard(w, value)
 

@@ -1,7 +1,8 @@
 """Staying inside the memory limit: spilling, loading, pausing and recycling executors.
 
-As memory fills, the worker drops surplus replicas, then spills the least recently used values
-of the client that has most in memory, so that one client's data does not push out a smaller one's.
+As memory fills, the worker drops surplus replicas, then spills values of the client that has most
+in memory, so that one client's data does not push out a smaller one's. Of that client's graphs, the
+one with the least recently used value goes first, and gives up those that it will read last.
 If that is not fast enough it is *throttled*: it starts and fetches nothing until a spill ends.
 Throttled for a second, it pauses and hands back its queue. It serves its data throughout.
 It also pauses while new executors hang, so that its runs go to other workers.
@@ -49,7 +50,7 @@ from tidegraph.protocol.worker_io import (
 SPILL_ABOVE: Final = 0.6
 THROTTLED_ABOVE: Final = 0.8
 SWOLLEN_ABOVE: Final = 0.5  # all executors together
-SPILL_BATCH: Final = 1 / 16
+SPILL_BATCH: Final = 1 / 32
 SPLITS_WRITTEN_ABOVE: Final = 0.4
 UNWRITTEN_SPLITS: Final = 1 / 32  # of one graph
 
@@ -112,7 +113,8 @@ def graph_of(w: WorkerState, name: int) -> int | None:
 
 
 def room_before_spilling(w: WorkerState) -> int:
-    return int(SPILL_ABOVE * w.settings.memory_limit) - w.memory_in_use() - w.incoming
+    """Spare segments are no reason to spill, since the driver keeps them only in this room."""
+    return int(SPILL_ABOVE * w.settings.memory_limit) - w.memory_in_use() - w.incoming + w.spares
 
 
 def _make_room(w: WorkerState) -> None:
@@ -165,10 +167,23 @@ def _spill_order(w: WorkerState) -> Iterator[Value]:
         yield value
 
 
+def _wait(value: Value) -> float:
+    """How many tasks will run before it is read, or have run since it should have been.
+
+    Where values are read in the order of their making, the least recently used is needed soonest,
+    and spilling by age would write them all.
+    """
+    return abs(value.due - value.lane.position) if value.due and value.lane else NEVER
+
+
 def _spill_some(w: WorkerState, goal: float) -> int:
     chosen, size = [], 0
-    for value in _spill_order(w):
-        chosen.append(value)
+    queues: dict[Lane | None, Iterator[Value]] = {}
+    for oldest in _spill_order(w):
+        if (lane := oldest.lane) not in queues:
+            own = [value for value in w.spillable.values() if value.lane is lane]
+            queues[lane] = iter(sorted(own, key=_wait, reverse=True))
+        chosen.append(value := next(queues[lane]))
         size += value.size
         if size >= goal:
             break
@@ -286,7 +301,7 @@ def _lose_spilled(w: WorkerState, values: list[Value]) -> None:
 
 
 def on_memory_sampled(w: WorkerState, sample: MemorySampled) -> None:
-    w.overhead, w.disk = sample.overhead, sample.disk
+    w.overhead, w.spares, w.disk = sample.overhead, sample.spares, sample.disk
     if sample.stalled != w.stalled:
         w.stalled = sample.stalled
         if w.throttled_since == NEVER or w.status == Status.ACTIVE:

@@ -67,6 +67,7 @@ from tidegraph.protocol.worker_io import (
 )
 
 TRIVIAL_BYTES: Final = 4096  # a run that needs no more than this does not queue for memory
+SPILLING_STAGING_SHARE: Final = 0.1  # in place of ``STAGING_SHARE``, for inputs that have no room
 STARVED_AFTER: Final = 0.5
 BATCH_MICROS: Final = 3000
 BATCH_RUNS: Final = 256
@@ -104,6 +105,7 @@ def on_assign(w: WorkerState, assign: Assign) -> None:
         if assign.readers:
             at = name - assign.first
             run.readers, run.micros = assign.readers[at], assign.micros[at]
+            run.due = assign.due[at] if assign.due and not flags & SPLIT else 0
             if count > 1 and _is_join(w, run, assign.holders[start:end]):
                 run.rank -= _FIRST
         if not active or (count and not _claim_inputs(w, run, assign, start, groups)):
@@ -184,7 +186,13 @@ def _fits(w: WorkerState, run: Run) -> bool:
     # With next to nothing staged, any run may go, or a large one would wait for ever.
     if w.pinned <= budget / 8:
         return True
-    return w.pinned + sum([value.size for value in run.inputs if not value.pins]) <= budget
+    added = [value for value in run.inputs if not value.pins]
+    # What is brought in ahead of the slots would push out values that must then come back.
+    if w.spilled and not (run.gathers or any(slot.free for slot in w.slots)):
+        absent = sum([value.size for value in added if value.state != MEMORY])
+        if absent > max(0, memory.room_before_spilling(w)):
+            budget = SPILLING_STAGING_SHARE * w.settings.memory_limit
+    return w.pinned + sum([value.size for value in added]) <= budget
 
 
 def stage_deferred(w: WorkerState) -> None:
@@ -448,7 +456,7 @@ def _finish(w: WorkerState, slot: Slot, news: Executed) -> None:
                 value.size = size
                 if value.pins:
                     w.pinned += size
-            value.lane, value.task = lane, run.task
+            value.lane, value.task, value.due = lane, run.task, run.due
             lane.owned[name] = value
             arrive(w, value)
             if run.flags & SPLIT:
@@ -477,6 +485,7 @@ def _finish(w: WorkerState, slot: Slot, news: Executed) -> None:
     if uploads:
         w.instructions.append(Upload(lane.graph, uploads))
     if finished.tasks:
+        lane.position = finished.tasks[-1]
         w.report_by = min(w.report_by, w.now + lane.hold)
         w.hurry_at = min(w.hurry_at, w.reported_at + lane.gap)
         w.reports.append(finished)

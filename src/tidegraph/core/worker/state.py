@@ -123,6 +123,7 @@ TO_GONE: Final = VALUE_TABLE.into(GONE)
 
 class Value:
     __slots__ = (
+        "due",
         "holder",
         "lane",
         "name",
@@ -145,6 +146,7 @@ class Value:
         self.pins = 0  # staged readers, for whose sake it stays in memory
         self.lane: Lane | None = None  # set while the scheduler counts on this copy
         self.task = -1
+        self.due = 0  # as in ``Assign``, or its latest reader here if that is later
         self.on_disk = False
         self.spilling = False
         self.slice: Slice | None = None  # of a bundle, whose size is a guess until its holder says
@@ -153,6 +155,7 @@ class Value:
 class Run:
     __slots__ = (
         "arguments",
+        "due",
         "flags",
         "gathering_at",
         "gathers",
@@ -187,7 +190,7 @@ class Run:
         self.state = DEFERRED
         self.missing = 0
         self.timeout = 0.0
-        self.readers = self.micros = 0  # as in ``Assign``
+        self.readers = self.micros = self.due = 0  # as in ``Assign``
         self.gathering_at = -NEVER  # the last ping at which its inputs were arriving
         self.gathers: dict[int, list[int]] | None = None  # of a merge, as in ``Execute``
         self.need: dict[str, float] | None = None  # of its own
@@ -201,6 +204,7 @@ class Lane:
         self.ready: list[tuple[int, int]] = []  # a heap of (rank, run); ended runs linger
         self.owned: dict[int, Value] = {}
         self.batch_limit = 16
+        self.position = 0  # the task that finished last
         self.hold = 0.0  # for how long its results may go unreported
         self.gap = 0.0  # as in ``Assign``
         self.user = ""
@@ -329,7 +333,7 @@ class WorkerState:
         self.pinned = 0
         self.spilled = 0
         self.disk = -1  # as in ``MemorySampled``
-        self.overhead = 0
+        self.overhead = self.spares = 0
         self.spillable: dict[int, Value] = {}  # in memory and unpinned, least recently used first
         self.surplus: dict[int, Value] = {}
         self.to_load: list[Value] = []

@@ -626,6 +626,7 @@ class Incarnation:
             generations,
             any(x.stalled for x in self._slots),
             self._store.free_disk,
+            spares,
         )
         if differs(sample, self._sample, self._limit):
             self._sample = sample

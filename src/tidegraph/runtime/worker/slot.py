@@ -50,6 +50,7 @@ _EXIT_SECONDS: Final = 0.5
 _MOST_LINGERING: Final = 32
 _WATCH_SECONDS: Final = 0.02
 _LONGEST_NONE: Final = 64
+_CRAMPED: Final = 3  # divides the workspace while values are on disk, since it would displace more
 _SPARES: Final = 8  # or twice as many, for a bulky batch
 _RESTART_SECONDS: Final = 0.5
 _MOST_FALSE_STARTS: Final = 10
@@ -178,7 +179,7 @@ class Slot:
             spares,
             execute.gathers,
             execute.inner,
-            self._workspace,
+            self._workspace // (_CRAMPED if self._store.has_spilled else 1),
             execute.bulky,
             late,
             submitted=submitted,

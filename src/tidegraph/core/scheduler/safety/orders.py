@@ -182,7 +182,7 @@ def _complete(s: Cluster, g: Graph, blanks: list[tuple[Worker, Assign]]) -> None
             list(map(column.__getitem__, edges)) for column in (g.assignment, g.holder, g.size)
         )
         states = bytes(map(g.state.__getitem__, edges))
-    readers, micros = _for_units(g, tasks) if has_units(g) else ([], [])
+    readers, micros, due = _for_units(g, tasks) if has_units(g) else ([], [], [])
     if crowded := g.attempts.crowded:
         flags = [old | SENIOR * (task in crowded) for task, old in zip(tasks, flags, strict=True)]
     unmade = states.translate(_IS_UNMADE)
@@ -193,7 +193,7 @@ def _complete(s: Cluster, g: Graph, blanks: list[tuple[Worker, Assign]]) -> None
         rows = slice(next_task, next_task + len(message.tasks))
         message.flags, message.input_counts = flags[rows], counts[rows]
         if readers:
-            message.readers, message.micros = readers[rows], micros[rows]
+            message.readers, message.micros, message.due = readers[rows], micros[rows], due[rows]
         own = slice(next_edge, next_edge + sum(message.input_counts))
         message.inputs, message.holders, message.sizes = names[own], holders[own], sizes[own]
         next_task, next_edge = rows.stop, own.stop
@@ -204,14 +204,21 @@ def _complete(s: Cluster, g: Graph, blanks: list[tuple[Worker, Assign]]) -> None
             _fill_in_imports(s, w, g, message)
 
 
-def _for_units(g: Graph, tasks: list[int]) -> tuple[list[int], list[int]]:
-    """The columns of ``Assign.readers`` and ``Assign.micros``."""
+def _for_units(g: Graph, tasks: list[int]) -> tuple[list[int], list[int], list[int]]:
+    """The columns of ``Assign.readers``, ``Assign.micros`` and ``Assign.due``."""
     chosen, starts = columns.ints(tasks), view(g.reader_start)
-    counts = starts.take(chosen + 1) - starts.take(chosen)
+    firsts, ends = starts.take(chosen), starts.take(chosen + 1)
+    counts = ends - firsts
     # Whatever else wants a value kept, such as a pin, counts as one more need of it.
     is_plain = (view(g.needed).take(chosen) == counts) & (view(g.flags).take(chosen) == 0)
     groups = view(g.group).take(chosen).tolist()
-    return (counts * is_plain).tolist(), list(map(g.profile.estimates.__getitem__, groups))
+    micros = list(map(g.profile.estimates.__getitem__, groups))
+    if not g.readers:
+        return counts.tolist(), micros, counts.tolist()
+    # A value waits for its last reader, unless many others keep it in use until then.
+    first, previous, last = view(g.readers).take([firsts, ends - 2, ends - 1], mode="clip")
+    due = np.where((counts > 4) & (last - previous < (last - chosen) // 4), first, last)
+    return (counts * is_plain).tolist(), micros, (due * (counts > 0)).tolist()
 
 
 _READABLE = bytes((AHEAD, ASSIGNED, DONE))
