@@ -124,6 +124,8 @@ STREAMING_PEAK: Final = 64
 """If a serial run holds no more values than this, each worker can afford to hold as many."""
 ROOT_BYTES_PER_SLOT: Final = 128 << 20
 """Past this much held data, or a dozen roots' worth, roots may not run far ahead."""
+AHEAD_MEMORY_SHARE: Final = 1 / 8
+"""Or past this much of the workers' memory. Twice as much may then be held, and a lead of half."""
 FAMILY: Final = 8
 """The most roots that usually share a reader. It is the shortest stretch, and each slot's lead."""
 BALANCE_SECONDS: Final = 0.01

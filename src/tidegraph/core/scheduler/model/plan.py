@@ -58,6 +58,7 @@ class Queues:
     roots_taken: int = 0
     rooted_at: float = 0.0  # when some were last assigned
     loaded: dict[int, int] = field(default_factory=dict)  # how many of those went to each worker
+    most_held: int = 0  # bytes, whenever roots were wanted
     oldest_active: int = 0
     roots_allowed: int = 0  # however far behind the oldest active task is
     weigh_lead_at: float = 0.0

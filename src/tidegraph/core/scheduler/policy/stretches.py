@@ -34,7 +34,9 @@ def next_roots(s: Cluster, w: Worker, g: Graph, stealing: bool) -> range:
     queues = g.queues
     stretches = queues.stretches
     available = len(g.roots) if g.spooled >= len(g.state) else bisect_left(g.roots, g.spooled)
-    crammed = g.tally.held_bytes > _plenty(s, g)
+    # Stretches that have once filled memory would do so again, as along a running sum.
+    queues.most_held = max(queues.most_held, g.tally.held_bytes)
+    crammed = g.tally.held_bytes > _plenty(s, g) or queues.most_held > _room(s)
     if crammed and len(stretches.get(w.id, ())) > 2 * tuning.FAMILY:
         give_up(g, w.id)
     if w.id not in stretches:
@@ -171,10 +173,14 @@ def _best_edge(g: Graph, start: int, end: int, limit: int, slack: int = 0) -> in
     return int(best[abs(best - end).argmin()])
 
 
+def _room(s: Cluster) -> int:
+    return int(tuning.AHEAD_MEMORY_SHARE * s.memory_limit)
+
+
 def _plenty(s: Cluster, g: Graph) -> int:
     queued = tuning.UNITS_PER_WINDOW * s.pool.unit_micros // max(1000, g.profile.per_seed)
     per_slot = max(tuning.ROOT_BYTES_PER_SLOT, (12 + queued) * g.profile.root_bytes)
-    return min(per_slot * s.slots, s.memory_limit // 4, g.user.memory_cap // 2 or 1 << 62)
+    return min(per_slot * s.slots, _room(s), g.user.memory_cap // 2 or 1 << 62)
 
 
 def _deal_from_the_front(s: Cluster, w: Worker, g: Graph, available: int) -> None:
@@ -197,7 +203,8 @@ def _deal_from_the_front(s: Cluster, w: Worker, g: Graph, available: int) -> Non
     while oldest < stop and state[oldest] >= DONE:
         oldest += 1
     queues.oldest_active = oldest
-    lead = tuning.FAMILY * s.slots
+    fitting = _room(s) // 2 // max(1, g.profile.root_bytes)
+    lead = min(tuning.FAMILY * s.slots, max(2 * s.slots, fitting))
     allowed = max(bisect_left(g.roots, oldest) + lead, queues.roots_allowed)
     if allowed <= front.start and s.now >= queues.weigh_lead_at:
         beyond = slice(oldest, g.roots[front.start])
