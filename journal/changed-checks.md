@@ -1195,7 +1195,7 @@ An independent tester read the old checks beside the new, from "With the rules f
 |---|---|---|
 | `restore_deletes_newer_analysts_jobs.py` let Bob use the file that `user add` wrote, in place | He uses a copy of it. Everything that is asserted is the same | To close K16, that file is now a link into the private folder, which the script then rolls back. The command says to hand it over with `cp` |
 
-These changed with [the queue](test-queue.md), and have yet to be judged by a tester.
+These changed with [the queue](test-queue.md), and are judged at the end of this page.
 
 | Old check | New check | Why |
 |---|---|---|
@@ -1303,7 +1303,6 @@ It now looks at the layer's type. It compares every layer of the array with Dask
 | Only a worker that had failed tries of its links might be isolated, and only a silent one be named in `PeersSilent` | So may one that has fallen silent twice, or is at either end of a trickle | Those are now done without |
 | The long soak reaches every counter but five | And but three more, which other tests assert | Its workers neither measure flows nor lack mounts |
 
-
 ## Verdicts from units to sick machines
 
 An independent tester read the old checks beside the new, in the history. No faults were planted.
@@ -1338,4 +1337,18 @@ Two changes had not been listed:
 | `test_what_is_kept_is_insured_against_a_death` came to allow three repeated loads, where it had allowed none | The policy does leave a sliver uninsured. **Tightened**: only as many as the exposure that was reported can explain, so none if there was none |
 | `test_most_values_of_a_wide_graph_are_never_stored` went from 60% to 50%, and the slow tasks beside it gained side effects | Weaker, and left so. Both tests were new, and measure speed with no faults |
 
-That tester's tightenings have been judged by nobody else.
+## Verdicts on those tightenings, and on the queue
+
+Another independent tester read each diff. No faults were planted.
+
+| Check | Verdict |
+|---|---|
+| A superseded unit excuses a change only in its own graph | Stricter: no graph's allowance can exceed the old one. A persisted or importing graph's still counts for all |
+| `test_room.py` demands both counters | Stricter. It passes |
+| A task of several cores excuses as many slots as it takes | Stricter: it excuses nothing that the old form did not. Its test passes |
+| The headline gives its rows' slowest runs | Stricter. It passes |
+| Repeated loads are bounded by the reported exposure | Stricter, and at most three as before. It trusts the scheduler's own figure below that. It passed 6 runs of 6 on a crowded machine |
+| The queue: five scripts that slept | As strict, with the same limits. Each condition is the one that the script goes on to judge, or its cause |
+| The queue: H12's twelve cores | The script is unchanged |
+| The queue: the merged harnesses | As strict. Of the 126 distinct lines that changed in existing files, imports aside, none changes a limit or a verdict. The waits keep their lengths. A command in `liveness/` has 120 s where it had 60, but that limit only stopped the harness |
+| The queue: the enum's member | As strict: it is the same object, and the same refusal is demanded |
