@@ -11,7 +11,7 @@ so each must have recovered exactly the state that a replay from the beginning g
 import io
 import itertools
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
@@ -218,8 +218,9 @@ class _Worker:
         self._cancelled: set[int] = set()
         self._dropped: set[int] = set()
         self._stored: set[int] = set()
-        self._running: list[set[int]] = [set() for _ in range(settings.slots)]
-        self._graphs = [0] * settings.slots
+        self._slots = settings.slots  # any beyond these are extra, and need not be kept busy
+        self._running: defaultdict[int, set[int]] = defaultdict(set)
+        self._graphs: defaultdict[int, int] = defaultdict(int)
         self._idle_since: dict[int, float] = dict.fromkeys(range(settings.slots), -math.inf)
         self._wide_since: dict[int, tuple[float, int]] = {}  # by slot, with the run's cores
         self._taken: list[tuple[float, float, int]] = []  # so many slots, for such runs
@@ -230,9 +231,10 @@ class _Worker:
                 self._executed(stimulus)
             elif isinstance(stimulus, worker_io.ExecutorDied):
                 self._running[stimulus.slot].clear()
-        for slot, running in enumerate(self._running):
+        for slot, running in self._running.items():
             if not running:
-                self._idle_since.setdefault(slot, replayed.wall)
+                if slot < self._slots:
+                    self._idle_since.setdefault(slot, replayed.wall)
                 if slot in self._wide_since:
                     since, cores = self._wide_since.pop(slot)
                     self._taken.append((since - _COLLECTING, since, cores))
