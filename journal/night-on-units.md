@@ -66,3 +66,21 @@ These runs joined a worker's reports by graph. They are now joined only where th
 
 The simulator gives 41 s for 2.5 TB, but its scheduler takes almost no time and its links do not share a network. Does the night take
 50 s on 100 machines? And with a fifth destroyed, one on a slow link and the scheduler killed, is every answer right, within 1.4 times that?
+
+It took **70 and 55 s**, with every answer right, where e273d4d took 198. With a fifth destroyed at 15 s, one link at 3 MB/s and the scheduler
+killed at 35 s it took **92 s**, and reran 3.3% of the tasks. In the 70 s run:
+
+| Seconds | What held it up |
+|---|---|
+| 0 to 28 | The workers' processors. Each used 220 s in a run, of which 41 to 48 were the network's tunnel and 25 to 31 were stolen by its host. Every worker had 400 runs queued |
+| 28 to 44 | Links. The rechunks' 420 GB were merged, and the largest job's partial means shared each link with up to 64 bundles |
+| 44 to 54 | The scheduler, at 43,000 tasks a second in that job's second pass. It took 33 µs a task in all |
+| 54 to 70 | One worker twice took several seconds over a few tasks. We did not find why. The other run had no such end |
+
+So a worker now fetches at most twelve bundles at once. On 30 simulated machines with links of 250 MB/s, one seed went from 41.9 s to 34.6.
+And tasks with the same inputs share one search for their home, which had been a tenth of the core's time.
+
+## The second question for 30 machines
+
+Do those two changes bring 750 GB under 35 s? And does a night with one slow link, one pausing worker and a kill every 5 s take at most
+1.3 times its calm time? Only real links can show whether a crowded one is mistaken for a slow one.
