@@ -84,3 +84,21 @@ And tasks with the same inputs share one search for their home, which had been a
 
 Do those two changes bring 750 GB under 35 s? And does a night with one slow link, one pausing worker and a kill every 5 s take at most
 1.3 times its calm time? Only real links can show whether a crowded one is mistaken for a slow one.
+
+The calm night took **38, 42 and 35 s**, so the two changes gained nothing that three runs can show. The sick night took **44 s**, with eight kills.
+One slow link was found, and two workers were isolated. The scheduler's core was 56% used, against a target of 25%.
+
+In the calm runs the slots are nearly idle for half of the night. The largest job ends at 35 s, and the largest rechunks end after it, on the links of
+the few workers that hold most of their splits.
+
+## On one machine
+
+`fleet-shared-night --total 80GB` on 24 slots, on a quiet machine, taking turns. e273d4d has 24 workers, and the new code 3.
+
+| | Seconds | Processor seconds | Of the kernel | Small graph, median |
+|---|---|---|---|---|
+| e273d4d | 32.5, 29.9, 32.5 | 809, 736, 805 | 361, 289, 315 | 0.12 to 0.14 s |
+| e9c5a083 | 28.1, 27.8, 27.1 | 527, 505, 519 | 122, 122, 124 | 0.06 to 0.07 s |
+
+That is 0.85 of the time and 0.64 of the processor time, against targets of 0.65 and 0.4 of the time. The old workers' own processes used eight
+spare cores. The new executors used only 18 s a slot, and the simulator ends this night at 1.05 times its work. So a third of each slot's time is lost in the drivers, and we have not found where.

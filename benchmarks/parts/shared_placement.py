@@ -18,7 +18,6 @@ import click
 import numpy as np
 from msgspec import structs
 
-from benchmarks.commands.fleet_shared_night import deal
 from benchmarks.support import options
 from benchmarks.support.references import cache_folder
 from benchmarks.workloads.sharing import JOBS, shares
@@ -29,7 +28,7 @@ from tidegraph.protocol.jobs import Structure, Submit
 from tidegraph.sim.large import Report, Scenario, simulate
 from tidegraph.sim.large.graphs import Graph, content
 
-_MAP, _MAP_BYTES, _TOTAL, _NIGHT = (360, 720), 360 * 720 * 8, 40e9, 150 * 10**9
+_MAP_BYTES, _TOTAL = 360 * 720 * 8, 40e9
 _CLUSTER = Scenario(workers=48, memory=3 * 10**9, link_rate=1.2e8, one_core=True, give_up=60)
 
 
@@ -79,10 +78,7 @@ class _Job(Graph):
 
 
 def _part(job: str, steps: int, scenario: Scenario, user: int) -> Graph:
-    if job == "night":
-        job, chunks, _, steps = deal(scenario.users, _NIGHT, [32 * 10**6, 4 * 10**6], _MAP)[user]
-    else:
-        chunks = shares(round(_TOTAL / _MAP_BYTES / steps), scenario.users)[user]
+    chunks = shares(round(_TOTAL / _MAP_BYTES / steps), scenario.users)[user]
     if job != "rechunk":
         return _Job(job, chunks, steps, scenario, user)
     size = steps * _MAP_BYTES  # a recording has no exchanges, so this is the simulator's own shape
@@ -98,7 +94,7 @@ def _play(case: tuple[str, int, Scenario]) -> Report:
 
 
 @click.command(context_settings={"show_default": True})
-@options.many("--jobs", click.Choice([*JOBS, "night"]), ",".join(JOBS), "What to run.")
+@options.many("--jobs", click.Choice(JOBS), ",".join(JOBS), "What to run.")
 @options.many("--steps", int, "16,2", "Maps of 2 MB in a chunk.")
 @options.many("--users", int, "1,60", "Among whom the data are divided.")
 @options.one("--arrivals", float, "1", "Seconds over which the sixty submit.")
