@@ -77,7 +77,7 @@ killed at 35 s it took **92 s**, and reran 3.3% of the tasks. In the 70 s run:
 | 44 to 54 | The scheduler, at 43,000 tasks a second in that job's second pass. It took 33 µs a task in all |
 | 54 to 70 | One worker twice took several seconds over a few tasks. We did not find why. The other run had no such end |
 
-So a worker now fetches at most twelve bundles at once. On 30 simulated machines with links of 250 MB/s, one seed went from 41.9 s to 34.6.
+So we had a worker fetch at most twelve bundles at once. On 30 simulated machines with links of 250 MB/s, one seed went from 41.9 s to 34.6.
 And tasks with the same inputs share one search for their home, which had been a tenth of the core's time.
 
 ## The second question for 30 machines
@@ -85,7 +85,8 @@ And tasks with the same inputs share one search for their home, which had been a
 Do those two changes bring 750 GB under 35 s? And does a night with one slow link, one pausing worker and a kill every 5 s take at most
 1.3 times its calm time? Only real links can show whether a crowded one is mistaken for a slow one.
 
-The calm night took **38, 42 and 35 s**, so the two changes gained nothing that three runs can show. The sick night took **44 s**, with eight kills.
+The calm night took **38, 42 and 35 s**, so the two changes gained nothing that three runs can show. A second simulated seed took 40.9 s with the limit on
+bundles, and five rechunks under deaths copied twice as much. So that limit was taken out again; it is in 4e6ed304. The sick night took **44 s**, with eight kills.
 One slow link was found, and two workers were isolated. The scheduler's core was 56% used, against a target of 25%.
 
 In the calm runs the slots are nearly idle for half of the night. The largest job ends at 35 s, and the largest rechunks end after it, on the links of

@@ -41,11 +41,6 @@ from tidegraph.protocol.control import (
 from tidegraph.protocol.worker_io import Fetch, Fetched, FetchFailed, Keep, Knock, Knocked
 
 MAX_TRANSFERS: Final = 64
-# More bundles at once come no sooner, and leave every other fetch a smaller part of the link.
-MAX_BUNDLES: Final = 12
-BUNDLE_SECONDS: Final = (
-    0.5  # one that has taken longer is held up at its holder, and is not counted
-)
 FETCH_BYTES: Final = 32 << 20
 FETCH_VALUES: Final = 4096
 RESTORING_SHARE: Final = 0.25  # of the memory limit, for reads of packs that are under way
@@ -62,8 +57,6 @@ def start_fetches(w: WorkerState) -> None:
     """A transfer that has begun cannot be held back, so packs are read only a few at a time."""
     restoring = sum([x.size for x in w.transfers.values() if x.link.peer.worker < 0])
     room = RESTORING_SHARE * w.settings.memory_limit
-    lately = w.now - BUNDLE_SECONDS
-    bundles_coming = sum([x.started > lately for x in w.transfers.values() if x.values[0].slice])
     for link in list(w.backlogged.values()):
         if len(w.transfers) >= MAX_TRANSFERS:
             return
@@ -73,11 +66,8 @@ def start_fetches(w: WorkerState) -> None:
         heads = (queue[0].size for queue in link.queues.values())
         if is_pack and restoring and link.queues and restoring + next(heads) > room:
             continue
-        is_crowded = bundles_coming >= MAX_BUNDLES and link.peer.worker != w.settings.worker
-        values = _take_wanted(link, is_crowded)
-        if link.queues and not values:
-            continue
         del w.backlogged[link.peer.worker]
+        values = _take_wanted(link)
         if not values:
             _close_if_pack(w, link)
             continue
@@ -87,20 +77,19 @@ def start_fetches(w: WorkerState) -> None:
         names = [value.name for value in values]
         size = transfer.size = sum([value.size for value in values])
         restoring += size * is_pack
-        bundles_coming += bool(values[0].slice)
         fetch = Fetch(transfer.name, link.peer, names, relay, link.patience, size, values[0].slice)
         w.instructions.append(fetch)
 
 
-def _take_wanted(link: Link, is_crowded: bool) -> list[Value]:
+def _take_wanted(link: Link) -> list[Value]:
     """Graphs take turns, or one value that a whole graph awaits could queue behind an exchange."""
-    for graph in [x for x, queue in link.queues.items() if not (is_crowded and queue[0].slice)]:
-        values = _take_from(queue := link.queues.pop(graph))
+    values: list[Value] = []
+    while link.queues and not values:
+        queue = link.queues.pop(graph := next(iter(link.queues)))
+        values = _take_from(queue)
         if queue:
             link.queues[graph] = queue
-        if values:
-            return values
-    return []
+    return values
 
 
 def _take_from(queue: list[Value]) -> list[Value]:
