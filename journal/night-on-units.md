@@ -102,4 +102,8 @@ the few workers that hold most of their splits.
 | e9c5a083 | 28.1, 27.8, 27.1 | 527, 505, 519 | 122, 122, 124 | 0.06 to 0.07 s |
 
 That is 0.85 of the time and 0.64 of the processor time, against targets of 0.65 and 0.4 of the time. The old workers' own processes used eight
-spare cores. The new executors used only 18 s a slot, and the simulator ends this night at 1.05 times its work. So a third of each slot's time is lost in the drivers, and we have not found where.
+spare cores. The new executors used only 18 s a slot, and the simulator ends this night at 1.05 times its work. In the workers' logs, tasks took 60% of the slots' time and the work
+around them 26%. The last 8 s were mostly waits for bundles, which a worker cuts from its own splits one at a time.
+
+**Cutting four at once did not help.** Together with a stricter limit on each worker's part of the splits, it took 30.2, 28.9 and 27.0 s, against
+32.8, 26.6 and 26.2, with 5% less processor time. In the simulator that limit gave 36.0 and 36.6 s on 30 machines, against 34.6 and 40.9. The two were not timed apart. Both are in 45d27a3d.

@@ -48,10 +48,8 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
         # Near its end, the part of a machine that a graph is still due is not worth a cut.
         ending = g.profile.bulky and crew + 1 > _due(s, g) and backlog < tuning.CUT_WORTHY_SECONDS
         is_local = crew and g.barriers and stretches.can_stay_local(w, g)
-        is_piled = stretches.has_piled_up(s, w, g)
-        if ((ending or is_local) and not _is_crowded_out(s, g)) or is_piled:
-            if not (g.barriers and is_piled) or me in s.pool.idle:  # its link is busy already
-                last_resorts[g] = -backlog
+        if ((ending or is_local) and not _is_crowded_out(s, g)) or stretches.has_piled_up(s, w, g):
+            last_resorts[g] = -backlog
         else:
             tolls[g] = _toll(s, g, crew)
     doubtful = _on_credit(s, w, list(tolls)) if s.pool.untimed else []
