@@ -62,6 +62,9 @@ a chunk of 33 MB for each task of 5 ms: that was a tail of 7 s in one seed of th
 Once the scheduler was behind, slots came free, and a worker with a free slot reported each unit at once. That put it further behind.
 These runs joined a worker's reports by graph. They are now joined only where they are consecutive, which keeps their order.
 
+On a quiet machine, bc462203 ran all 5.28 million tasks in 146 s, which is 2.76 times the ideal: 36,300 a second at 28 microseconds each. A small graph's p99 was 2.7 s.
+The stencil on 800 workers took 237 microseconds a task, against 176 at e273d4d, and one task's round trip 8% longer.
+
 ## The question for 100 machines
 
 The simulator gives 41 s for 2.5 TB, but its scheduler takes almost no time and its links do not share a network. Does the night take

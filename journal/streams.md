@@ -55,3 +55,9 @@ something" as a sign of health, which was the original mistake. Since df89011 on
 
 The alternative was for the scheduler to speak only while bytes keep coming. That leaves the second case, and
 would have a sender give up on a link that the scheduler has itself paused.
+
+## Handshakes that are cut short
+
+With one read in 25 shortened, a worker once lost its lease of 15 s: 4 s to notice the silence, and then 3 s for each of four handshakes that never ended.
+The first three attempts now wait one tick each, so six begin within the lease. They are skipped once a connection is refused or unanswered, since a
+new scheduler may be meeting a thousand workers, and giving up early would only make it meet them again.

@@ -36,6 +36,8 @@ Spilled over the input, one run each. Those with a star had so little processor 
 | All of those | 0.02 | 0.74 | 4.13 at full size | 12.4 |
 | ... and a third of the executor's workspace while values are on disk | | | 3.04* | 10.2* |
 
+The soak then found slots that idled behind a straggler with little held beyond it (seed 2137). That allowance is again a quarter of memory, and the table is from before.
+
 ## The limits
 
 `overlap` holds 1.35 GB even serially, `doy_anomaly` 2.1 GB at half size, and `percentile_doy` 0.47 GB. The three workers have room for 0.3 to 0.6.

@@ -227,6 +227,24 @@ async def test_a_lost_welcome_does_not_make_a_second_session(tmp_path):
         assert len(rig.server.all) == 2 and rig.heard.failures
 
 
+@pytest.mark.slow
+@on_loop
+async def test_four_welcomes_that_are_lost_in_a_row_do_not_use_up_the_lease(tmp_path):
+    async with connected(tmp_path, make=worker_dialer) as rig:
+        lost = []
+
+        def lose_welcomes(data):
+            if b"Welcome" not in data or len(lost) == 4:
+                return data
+            lost.append(data)
+            return b""
+
+        rig.proxy.tamper = lose_welcomes
+        rig.proxy.cut()
+        await asyncio.wait_for(until(lambda: rig.heard.links == [False, True]), 11)
+        assert len(lost) == 4 and not rig.heard.ends
+
+
 @pytest.mark.parametrize("link", ["up", "down"])
 @on_loop
 async def test_an_ended_session_is_told_why_and_joins_as_new(tmp_path, link):

@@ -62,7 +62,10 @@ OUTAGE_TIMEOUT: Final = 600.0
 
 _TICKS_PER_LEASE = 15
 _QUIET_TICKS = 4
-_HASTY_ATTEMPTS = 4  # attempts with short timeouts, so that several fit within a lease
+_HASTY_ATTEMPTS = 7  # attempts with short timeouts, so that several fit within a lease
+_BRIEF_ATTEMPTS = (
+    3  # the first of those get one tick, unless a crowd may be dialing a new scheduler
+)
 _CONNECT_TIMEOUT = 2.5
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 0.5
 _REFUSED_SECONDS = 3.0
@@ -221,7 +224,8 @@ class Dialer(Generic[_M]):
         while not self._link_answers() and not (self._closing and self.welcome is None):
             timeout = handshake.TIMEOUT
             if self.welcome is not None and attempts < _HASTY_ATTEMPTS:
-                timeout = min(timeout, max(1.0, self.welcome.lease / 5))
+                ticks = 1 if attempts < _BRIEF_ATTEMPTS else 3
+                timeout = min(timeout, max(1.0, ticks * self.welcome.lease / _TICKS_PER_LEASE))
             try:
                 cluster = ClusterFile.read(self._path)
                 async with self._until_moved_from(cluster, timeout):
@@ -237,6 +241,8 @@ class Dialer(Generic[_M]):
                 self._handler.dial_failed(error)
                 await asyncio.sleep(pause * random.uniform(0.5, 1.0))
                 attempts += isinstance(error, HandshakeTimeout)
+                if not isinstance(error, HandshakeError):
+                    attempts = max(attempts, _BRIEF_ATTEMPTS)
                 pause = min(2 * pause, _LONGEST_PAUSE)
 
     def _link_answers(self) -> bool:

@@ -36,7 +36,7 @@ def next_roots(s: Cluster, w: Worker, g: Graph, stealing: bool) -> range:
     available = len(g.roots) if g.spooled >= len(g.state) else bisect_left(g.roots, g.spooled)
     # Stretches that have once filled memory would do so again, as along a running sum.
     queues.most_held = max(queues.most_held, g.tally.held_bytes)
-    crammed = g.tally.held_bytes > _plenty(s, g) or queues.most_held > _room(s)
+    crammed = g.tally.held_bytes > _plenty(s, g, _room(s)) or queues.most_held > _room(s)
     if crammed and len(stretches.get(w.id, ())) > 2 * tuning.FAMILY:
         give_up(g, w.id)
     if w.id not in stretches:
@@ -177,10 +177,10 @@ def _room(s: Cluster) -> int:
     return int(tuning.AHEAD_MEMORY_SHARE * s.memory_limit)
 
 
-def _plenty(s: Cluster, g: Graph) -> int:
+def _plenty(s: Cluster, g: Graph, room: int) -> int:
     queued = tuning.UNITS_PER_WINDOW * s.pool.unit_micros // max(1000, g.profile.per_seed)
     per_slot = max(tuning.ROOT_BYTES_PER_SLOT, (12 + queued) * g.profile.root_bytes)
-    return min(per_slot * s.slots, _room(s), g.user.memory_cap // 2 or 1 << 62)
+    return min(per_slot * s.slots, room, g.user.memory_cap // 2 or 1 << 62)
 
 
 def _deal_from_the_front(s: Cluster, w: Worker, g: Graph, available: int) -> None:
@@ -210,7 +210,7 @@ def _deal_from_the_front(s: Cluster, w: Worker, g: Graph, available: int) -> Non
         beyond = slice(oldest, g.roots[front.start])
         queues.weigh_lead_at = s.now + (beyond.stop - oldest) * 1e-7  # a small share of our time
         held = (view(state)[beyond] == DONE) & (view(g.holder)[beyond] != NO_WORKER)
-        if view(g.size)[beyond][held].sum() <= _plenty(s, g):
+        if view(g.size)[beyond][held].sum() <= _plenty(s, g, 2 * _room(s)):
             allowed = queues.roots_allowed = front.start + lead
     if allowed <= front.start and not g.setback.failures:  # or the oldest may never run
         s.counters["roots held back"] += 1
