@@ -879,6 +879,12 @@ With nothing planted, the file's 180 tests pass, as do 1,500 repeats of `test_fa
 **Ten tries.** The witness counts only a `Dropped` for a copy that was ordered, and neither confirmed nor released. A copy that is lost after it arrived excuses nothing, and the ten is the witness's own constant.
 It counts by value and the core by task, so after a recomputation the witness is the stricter: the core would not try ten more times, and the simulator would say so.
 
+## Snapshots that name an enum's member by `getattr`
+
+e273d4d writes members by value, so only older snapshots have that form, and the loader no longer takes it.
+`test_a_snapshot_loads_however_python_pickles_enums` lost the half that loaded such a snapshot. It still demands that one written on such a Python loads.
+`test_a_snapshot_reaches_no_attribute` now demands that a member's name is refused too.
+
 ## The checks that changed with issues 29 to 33
 
 Judged by an independent reviewer, who wrote none of the changes: every line of the tests, scenarios, chaos and simulator that was modified or removed from b0425c1 to 4353837.

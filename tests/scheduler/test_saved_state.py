@@ -50,13 +50,11 @@ def loaded(data: bytes):
 def test_a_snapshot_loads_however_python_pickles_enums(kind, monkeypatch):
     monkeypatch.setattr(kind, "__reduce_ex__", by_name)
     flat_pickle.dump(list(kind), file := io.BytesIO())
-    older = pickle.dumps(list(kind)) + pickle.dumps([])
-    for data in (file.getvalue(), older):
-        assert all(a is b for a, b in zip(loaded(data), kind, strict=True))
+    assert all(a is b for a, b in zip(loaded(file.getvalue()), kind, strict=True))
 
 
-@pytest.mark.parametrize("name", ["__init__", "_member_map_"])
-def test_a_snapshot_reaches_no_attribute_but_an_enums_members(name):
+@pytest.mark.parametrize("name", ["__init__", "_member_map_", "ACTIVE"])
+def test_a_snapshot_reaches_no_attribute(name):
     class Forged:
         def __reduce__(self):
             return getattr, (Status, name)

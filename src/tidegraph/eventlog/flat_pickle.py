@@ -131,14 +131,6 @@ def _find(module: str, name: str) -> object:
     return found if any(base.__module__.startswith(_PURE_PACKAGES) for base in bases) else None
 
 
-def _member(kind: object, name: str) -> enum.Enum:
-    """All that is left of ``getattr``, for the snapshots that name an enum's members so."""
-    if not isinstance(kind, enum.EnumType) or name not in kind.__members__:
-        raise pickle.UnpicklingError(f"the attribute {name} is no part of a core")
-    member: enum.Enum = kind[name]
-    return member
-
-
 @functools.cache
 def _is_plain(kind: type) -> bool:
     """Whether an instance can be made, and be a key, before it has its attributes."""
@@ -157,4 +149,4 @@ def _same(shell: object) -> object:
 _CONTAINERS: Final = (list, dict, set, range, array.array, Counter, OrderedDict, defaultdict, deque)
 _HARMLESS: Final[dict[tuple[str, str], object]] = {
     (maker.__module__, maker.__name__): maker for maker in (*_CONTAINERS, int, float, _shell, _same)
-} | {("builtins", "getattr"): _member}
+}

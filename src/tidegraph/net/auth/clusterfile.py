@@ -164,10 +164,6 @@ def make_private_folder(cluster_file: Path) -> None:
     folder = private_folder(cluster_file)
     if not folder.exists():
         make_folders(folder, 0o700)
-        for name in ("users", "https"):  # which release 0.1 kept beside the cluster file
-            with contextlib.suppress(FileNotFoundError):
-                cluster_file.with_name(f"{cluster_file.name}.{name}").rename(folder / name)
-                sync_folder(folder)
 
 
 @contextlib.contextmanager

@@ -37,7 +37,6 @@ NOWHERE: Final = "/proc/self/ns"
 SHARED_MEMORY: Final = "/dev/shm"
 
 _KERNELS: Final = "/dev", "/proc"
-_STORAGE_SECONDS: Final = 2.0
 
 
 class Policy(msgspec.Struct, frozen=True):
