@@ -55,7 +55,7 @@ def note_kept(sent: set[Any]) -> Kinds:
         for kind in sent:
             if _digests.get(kind) != b"":
                 is_global = isinstance(kind, scripts.Global)
-                digest = b"=" + kind.stamp if is_global else _digest(_encoded(kind, set()))
+                digest = b"=" + kind.stamp if is_global else digest_of(_encoded(kind, set()))
                 if _digests.setdefault(kind, digest) != digest:
                     _digests[kind] = b""
         held = [_hold(kind) for kind in sent if isinstance(kind, scripts.Global)]
@@ -77,7 +77,7 @@ def changed(among: Kinds | None = None) -> tuple[bytes, ...]:
             if isinstance(kind, scripts.Global):
                 continue
             named: set[type] = set()
-            if _digest(encoded := _encoded(kind, named)) == digest:
+            if digest_of(encoded := _encoded(kind, named)) == digest:
                 continue
             classes.note_sent(named)
             _digests[kind] = b""  # data may be kept of either version from now on
@@ -181,7 +181,7 @@ def _encoded(kind: Any, named: set[type], pickler: type[_Pickler] = _Pickler) ->
         return b""
 
 
-def _digest(encoded: bytes | Parts) -> bytes:
+def digest_of(encoded: bytes | Parts) -> bytes:
     state = xxh3_128()
     for part in encoded.parts if isinstance(encoded, Parts) else [encoded]:
         state.update(part)

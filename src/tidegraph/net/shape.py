@@ -42,18 +42,19 @@ def usable_cores() -> int:
 
 
 def cgroup_quotas(membership: str, root: Path) -> Iterator[int]:
+    for folder, is_unified in cgroup_folders(membership, root, "cpu"):
+        names = ["cpu.max"] if is_unified else ["cpu.cfs_quota_us", "cpu.cfs_period_us"]
+        with contextlib.suppress(OSError, ValueError):  # absent, or "max"
+            text = " ".join((folder / name).read_text() for name in names)
+            quota, period = map(int, text.split())
+            if quota > 0:
+                yield math.ceil(quota / period)
+
+
+def cgroup_folders(membership: str, root: Path, controller: str) -> Iterator[tuple[Path, bool]]:
+    """Each group that may limit us, with whether it is in the unified hierarchy."""
     for line in membership.splitlines():
         _, controllers, group = line.split(":", 2)
-        if not controllers:
-            top, names = root, ["cpu.max"]
-        elif "cpu" in controllers.split(","):
-            top, names = root / "cpu", ["cpu.cfs_quota_us", "cpu.cfs_period_us"]
-        else:
-            continue
-        own = Path(group.lstrip("/"))
-        for folder in (own, *own.parents):
-            with contextlib.suppress(OSError, ValueError):  # absent, or "max"
-                text = " ".join((top / folder / name).read_text() for name in names)
-                quota, period = map(int, text.split())
-                if quota > 0:
-                    yield math.ceil(quota / period)
+        if not controllers or controller in controllers.split(","):
+            top, own = root / controller if controllers else root, Path(group.lstrip("/"))
+            yield from ((top / folder, not controllers) for folder in (own, *own.parents))

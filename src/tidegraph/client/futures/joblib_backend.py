@@ -9,13 +9,12 @@ from typing import Any, Final
 
 from dask.sizeof import sizeof
 from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
-from xxhash import xxh3_128
 
-from tidegraph.client import notices
+from tidegraph.client import kept_classes, notices
 from tidegraph.client.futures import freezing
 from tidegraph.client.futures.relay import Relay
 from tidegraph.graph.recipes import settings
-from tidegraph.values import Parts, encode
+from tidegraph.values import encode
 
 _WORTH_SCATTERING: Final = 1 << 20  # bytes
 
@@ -111,7 +110,4 @@ def _digest(value: Any) -> bytes | None:
         encoded = encode(value)
     except Exception:  # it may hold a future, and otherwise its call will say what is wrong
         return None
-    state = xxh3_128()
-    for part in encoded.parts if isinstance(encoded, Parts) else [encoded]:
-        state.update(part)
-    return state.digest()
+    return kept_classes.digest_of(encoded)

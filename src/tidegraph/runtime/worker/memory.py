@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Final
 
+from tidegraph.net.shape import cgroup_folders
 from tidegraph.protocol.worker_io import MemorySampled
 
 _CGROUPS: Final = Path("/sys/fs/cgroup")
@@ -21,19 +22,10 @@ def machine_memory() -> int:
 
 
 def cgroup_limits(membership: str, root: Path) -> Iterator[int]:
-    for line in membership.splitlines():
-        _, controllers, group = line.split(":", 2)
-        if not controllers:
-            top, names = root, ["memory.max", "memory.high"]
-        elif "memory" in controllers.split(","):
-            top, names = root / "memory", ["memory.limit_in_bytes"]
-        else:
-            continue
-        own = Path(group.lstrip("/"))
-        for folder in (own, *own.parents):
-            for name in names:
-                with contextlib.suppress(OSError, ValueError):  # absent, or "max"
-                    yield int((top / folder / name).read_text())
+    for folder, is_unified in cgroup_folders(membership, root, "memory"):
+        for name in ["memory.max", "memory.high"] if is_unified else ["memory.limit_in_bytes"]:
+            with contextlib.suppress(OSError, ValueError):  # absent, or "max"
+                yield int((folder / name).read_text())
 
 
 def private_bytes(pid: int) -> int:
