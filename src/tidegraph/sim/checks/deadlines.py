@@ -13,8 +13,8 @@ from typing import Final
 
 from tidegraph.protocol.control import Status
 from tidegraph.protocol.names import split_graph_id
+from tidegraph.sim.checks.history import History
 from tidegraph.sim.checks.judged import JudgedScheduler, JudgedWorker
-from tidegraph.sim.checks.witness import History
 from tidegraph.sim.model.timeline import NEVER, check
 
 # The rounds allowed, what is owed, and to what. A last part that changes restarts the count.

@@ -4,8 +4,8 @@ from typing import Final
 
 from tidegraph.protocol.control import Status
 from tidegraph.protocol.jobs import Ending, GraphFailed
+from tidegraph.sim.checks.history import History
 from tidegraph.sim.checks.judged import JudgedScheduler
-from tidegraph.sim.checks.witness import History
 from tidegraph.sim.model.plans import Job, Plan
 from tidegraph.sim.model.timeline import check
 
