@@ -1,6 +1,6 @@
 # Aiming at promise 1
 
-By a reviewer who had written none of the system. The code that was new since 608d013 was read, and programs were written to get a
+By a tester who had written none of the system. The code that was new since 608d013 was read, and programs were written to get a
 wrong answer from it: against Dask's synchronous scheduler, or for futures against the plain calls. The scripts were for the occasion.
 What they found is kept as tests, each of which failed before its fix.
 

@@ -1,8 +1,8 @@
 # The audit of the second round
 
-By a reviewer who had written none of the system. The promises were listed from the design, the README and `docs/`.
+By a tester who had written none of the system. The promises were listed from the design, the README and `docs/`.
 Then what clients sent and got back was recorded while nodes failed under load, and the record was judged by each.
-[The verdicts on changed tests](changed-checks.md#the-tests-that-the-last-two-reviewers-changed) are apart.
+[The verdicts on changed tests](changed-checks.md#the-tests-that-the-last-two-testers-changed) are apart.
 
 No run gave a wrong answer or hung. In three ways a graph could fail **with no fault at all**; those were found by
 reading where two features meet, not by the random runs, and are mended.

@@ -1,6 +1,6 @@
 # The audit of the third round
 
-By a reviewer who had written none of the system. The promises were listed from the design, the README, `docs/`, and the
+By a tester who had written none of the system. The promises were listed from the design, the README, `docs/`, and the
 issues on the rebuilt scheduler, on restarts and on futures. Then what clients sent and got back was recorded while workers and the
 scheduler failed under load, and the record was judged by each. [The last audit](audit-of-the-second-round.md) did not cover restarts, futures or resources.
 

@@ -1,8 +1,8 @@
 # The simulator's blind spots
 
 The simulator caught all 51 bugs that had been [seeded](seeded-bugs.md) while it was being tuned.
-Then a reviewer planted twelve more, and nine survived, six of those in the cores. So 51 of 51
-measured the tuning. The reviewer also found that the check for idle slots ran in 68 of 544 runs.
+Then a tester planted twelve more, and nine survived, six of those in the cores. So 51 of 51
+measured the tuning. The tester also found that the check for idle slots ran in 68 of 544 runs.
 
 ## Why they survived
 
@@ -57,7 +57,7 @@ All are in `tests/sim/test_found_by_simulation.py`. None was seen to give a wron
 
 ## Results, and what is still not checked
 
-The catalogue now has 76 bugs in the cores: the 51, the reviewer's six, and 19 written with the new
+The catalogue now has 76 bugs in the cores: the 51, the tester's six, and 19 written with the new
 checks. Each was caught, though not all in one hunt: the machine was too busy to finish one. The
 rarest were looked for among the seeds of their theme alone, and fell as late as seed 7,839.
 A twentieth, which fails a graph when only one worker's disk is full, has a check but survived the
@@ -176,7 +176,7 @@ Each is now caught. The simulator also checks that a safe cut is never let go fo
 
 ## The fourth trial: 7 of 19
 
-The same reviewer then wrote twenty more, against 7d2bc5f, in other modules. **This one was not blind.** They had by then read the names in the catalogue,
+The same tester then wrote twenty more, against 7d2bc5f, in other modules. **This one was not blind.** They had by then read the names in the catalogue,
 and avoided them, and had read some tests, though few of these modules'. So it shows how much is unchecked away from the beaten track, and does not compare with the others.
 One bug turned out to change nothing, since a holder never cuts a small value, and is left out. The others faced the tests of their area, and in the cores the scenarios and
 up to 4,900 seeds and 1,200 negative ones. They did not face chaos, the fuzzer or the medium models.

@@ -1,7 +1,7 @@
 # Checks that were changed after they failed
 
 A fault test that fails is answered by fixing the system. These were changed instead, so each was
-judged again, against the promises, by a reviewer who had not made the change.
+judged again, against the promises, by a tester who had not made the change.
 
 | Check | The change | Verdict |
 |---|---|---|
@@ -37,7 +37,7 @@ test had assumed that there were no spare copies. It has moved to `tests/faults`
 can be turned off, with the same graph, lease, signals, pause and count of 12, and it gains that rig's
 audit. Under the same load it passed 12 runs of 12.
 
-A second reviewer agrees. No promise says that a lost output has no copy, so the old count was wrong.
+A second tester agrees. No promise says that a lost output has no copy, so the old count was wrong.
 With lost outputs remade at once again, the old test and the new both failed when the workers were
 killed, on 13 and 16 runs, and both passed when they were frozen. The new one passed 6 cases of 6 with
 three copies on one core. It no longer covers that loss with checkpoints on; chaos runs with them.
@@ -77,7 +77,7 @@ waited. On ext4, 1 read in 200 that followed the same eviction still succeeded w
 the test would then have passed without a slow read. Now the non-blocking read is made to answer
 "not cached", and the test asserts that the fetch outlasted the delay.
 
-A second reviewer agrees. The delays and the timeout are the same, and only the kernel's answer is
+A second tester agrees. The delays and the timeout are the same, and only the kernel's answer is
 replaced. The test failed when the holder was made to send no `WAIT`, and its new assertion failed
 when the store was made to read without a thread.
 
@@ -185,7 +185,7 @@ The check still does not ask that the reader started.
 
 ## From b4250a0 to 3a4ac5b
 
-Judged by a reviewer who had made none of the changes. Where the table counts faults, each was planted
+Judged by a tester who had made none of the changes. Where the table counts faults, each was planted
 in a copy of the code, to see the check fail.
 
 | Check | The change | Verdict |
@@ -223,7 +223,7 @@ there are none; between machines, each small fetch from a frozen holder may add 
 ## The second audit's own rule for changed values
 
 That audit's driver allowed an error to name only a random task. After six objections it also allowed
-one that names a persisted output with a random task behind it. A third reviewer judged that.
+one that names a persisted output with a random task behind it. A third tester judged that.
 
 **Widening it was right, but the wider rule is not as strict as the promises.** The design asks for a
 loud failure when a persisted value changes after it was seen, and such an output is the value that
@@ -274,7 +274,7 @@ the most was 120 MB. So the test can fail on a machine that stalls so badly.
 
 ## From c116ade to 44b9604
 
-Judged by a reviewer who had made none of the changes. Each fault was planted in a copy of the code, and
+Judged by a tester who had made none of the changes. Each fault was planted in a copy of the code, and
 both forms of the test were run against it.
 
 | Check | Verdict | Faults caught: old, new |
@@ -309,7 +309,7 @@ outage's end the moment when the command that started it returned, 39.70 s after
 The end was corrected to the logged time and the same record was judged again, and passed. The checker and the run were
 not changed or repeated.
 
-**A reviewer who had not made the correction found it right,** and got both verdicts again. The outage is to be given
+**A tester who had not made the correction found it right,** and got both verdicts again. The outage is to be given
 "for exactly the time that it was down", and that line is logged just after the port opens. The scheduler's clock had been
 moved and put back, but 596 submissions after the restart show it within 3 ms of the clients'. Nothing was accepted
 between the cut and the logged time, and the same 149 refusals are judged. The earlier end also starts promise 4's 60 s sooner.
@@ -321,7 +321,7 @@ scheduler's machine vanished, and that graph was still finishing tasks when it w
 
 ## From 577b56e to 8174ec2
 
-Judged by a reviewer who had made none of the changes, by reading, except where a run is named.
+Judged by a tester who had made none of the changes, by reading, except where a run is named.
 
 | Check | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
@@ -346,7 +346,7 @@ all themes pass. The three seeded bugs of fairness are caught at seeds 57, 64 an
 
 ## The rebuilt scheduler core
 
-The simulator's checks were judged by a reviewer who had written neither them nor the core.
+The simulator's checks were judged by a tester who had written neither them nor the core.
 
 | Check | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
@@ -364,7 +364,7 @@ The simulator now also draws caps, mixed environments and long tasks. That found
 assigned ahead did not count against a user's cap on slots. The soak found two needless losses: a draining worker's
 copy released in the step that its heir died, and a value written off while a backup's link had only just dropped.
 
-The same reviewer changed these tests, which someone else has yet to judge.
+The same tester changed these tests, which someone else has yet to judge.
 
 | Test | The change |
 |---|---|
@@ -379,7 +379,7 @@ The same reviewer changed these tests, which someone else has yet to judge.
 
 ## From 370b4da to 7d9921c
 
-Judged by a reviewer who had made none of the changes, by reading, except where a run is named.
+Judged by a tester who had made none of the changes, by reading, except where a run is named.
 
 | Check | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
@@ -392,7 +392,7 @@ Judged by a reviewer who had made none of the changes, by reading, except where 
 | A subclass of `set` keeps its order, and no longer raises | Outdated | Stricter: order, attributes, fingerprint and a second copy are all compared |
 | Text from another hash seed keeps its order | Yes: in a run, a built-in set made from those members had another order | **Not quite; tightened.** It gave up `type(copy) is set`, rightly, but then nothing said that a set of numbers from such a process stays built in, or that the subclass pickles as `set` |
 
-The same reviewer changed these tests, which someone else has yet to judge.
+The same tester changed these tests, which someone else has yet to judge.
 
 | Test | Why it was wrong | The change |
 |---|---|---|
@@ -400,7 +400,7 @@ The same reviewer changed these tests, which someone else has yet to judge.
 | `test_an_executor_whose_worker_has_already_gone_ends_quietly` | Outdated: a request to the fork server now lists libraries | It sends an empty list |
 | `test_a_spell_of_full_disks_fails_no_graph_and_leaves_no_gap_in_any_log` | Its limit on file sizes, 100 kB, also refused an executor's journal, which is 1 MiB of memory that no full disk would refuse. A worker that can start no executor is right to leave | The limit is 100 kB above a journal's size. Every log must still fill to the byte, a graph must then run, and the error be shown. **Added:** a second client needs a new executor during the spell |
 
-## The tests that the last two reviewers changed
+## The tests that the last two testers changed
 
 Judged by a third, who had written none of the code or the changes. By reading, except where a run is named.
 
@@ -441,7 +441,7 @@ still only once.
 
 ## The checks that changed with exchanges
 
-Judged by a reviewer who had written none of them. By reading, except where a run is named.
+Judged by a tester who had written none of them. By reading, except where a run is named.
 
 | Check | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
@@ -484,7 +484,7 @@ it rewritten, but not if the order came in the same step as the news. Now it doe
 
 ## Inner values, the shared pump and the large simulator
 
-Judged by a reviewer who had made none of the changes. By reading, except where a run is named.
+Judged by a tester who had made none of the changes. By reading, except where a run is named.
 
 | Check | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
@@ -527,7 +527,7 @@ error, as before, or exactly what the serial scheduler gives for each collection
 
 ## The last changes of the second round
 
-Judged by reading, by the reviewer of [the audit](audit-of-the-second-round.md).
+Judged by reading, by the tester of [the audit](audit-of-the-second-round.md).
 
 | Check | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
@@ -580,7 +580,7 @@ An independent review of 714dce4, which touched checks that the ordinary seeds u
 
 The negative seeds themselves were too lax about syncs, as [planted bugs showed](model-checking.md#planted-bugs).
 
-The reviewer added four checks: that one on admissions, that a step which cannot be undone asks for a `Sync`, that no ticket is used twice, and that a graph waits for its client to rejoin.
+The tester added four checks: that one on admissions, that a step which cannot be undone asks for a `Sync`, that no ticket is used twice, and that a graph waits for its client to rejoin.
 The simulated client also ignores an announcement that precedes its latest `Locate`, as the real one now does. Every announcement is still judged when it is sent.
 As first written, the last of the four failed 41 of 1,500 negative seeds, because it also held back graphs whose submissions were sent again after the restart.
 Those had never started, so nothing of theirs can be repeated. It now covers the graphs that the restored state has.
@@ -612,7 +612,7 @@ no other seed's workload changed. The large scenario `bad-links`, which no test 
 
 ## From 608d013 to c6d81b6
 
-Every change to an existing test or check in that range, the six sections above included, judged by a reviewer who had made none.
+Every change to an existing test or check in that range, the six sections above included, judged by a tester who had made none.
 Every test that was restored or added was run, and passes with the system unchanged.
 
 | Check | Was the old one wrong? | Is the new one as strict? |
@@ -630,7 +630,7 @@ Every test that was restored or added was run, and passes with the system unchan
 | `encode`'s second argument; spare segments with huge pages; examples of ignored annotations; `submit(function)` | Outdated | Yes |
 | The fuzzer's templates and muddled results; a bag's equal keys; Arrow shuffles | No | Stricter. A default `groupby` with `max_branch` left the fuzzer, and is in the test of equal keys |
 | The scheduler's audit, for separate calls | Outdated | Yes. Each exception needs `dropped` or `unwanted`, which no other graph has |
-| The four checks that the last reviewer added, and the narrowing of the fourth (1725ea9) | The fourth was | Yes. A graph's start is synced, so one that the restored state lacks has had no run |
+| The four checks that the last tester added, and the narrowing of the fourth (1725ea9) | The fourth was | Yes. A graph's start is synced, so one that the restored state lacks has had no run |
 | The oldest Dask's graph that lacks a chunk (e825fc3) | For that release: its own scheduler never ends | Yes. It demands an error there, and the same as before elsewhere |
 | A detached job's test has its own cluster (09479ab) | It left a second user on a shared one | Yes: the body is the same |
 | The confinement test's list of files; patches of seeded bugs that were carried along | Outdated | Stricter; the same bugs |
@@ -693,7 +693,7 @@ A modelled replacement now repeats its imports after its executor is killed, as 
 
 ## From c6d81b6 to f4055fc
 
-The eight sections above and every other change in that range, judged by reading, by the reviewer of the range before.
+The eight sections above and every other change in that range, judged by reading, by the tester of the range before.
 
 | Check | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
@@ -720,7 +720,7 @@ a `GraphError`, from a graph and from `map`. Its model holds a long list instead
 
 ## From f4055fc to b6402e9
 
-Judged by reading, by the same reviewer.
+Judged by reading, by the same tester.
 
 | Check | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
@@ -730,23 +730,23 @@ Judged by reading, by the same reviewer.
 | Repeating a large object is refused (3e043de) | Yes: it allowed a wrong answer | Stricter |
 | Chaos lists packs with `glob.glob` (416d45e) | It could crash the nemesis | The same packs |
 
-## Untimed roots, and the last reviewer's own changes
+## Untimed roots, and the last tester's own changes
 
 With 3f5faed, the transcript of `second_death_during_sweep` gained one `PeersGone`, to the worker that is about to die. Its script and expectations are the same.
 
-A second reviewer judged that as strict: the death still comes at task 96 of 303, and the scenario fails if the sweep is not restarted. They also judged the first
-reviewer's edits (0b872bc, b19dbe0, 3c92c12, 4b8b301) as strict or stricter, and accepted the seeded cluster's two changes, of which the wait for knocks gives leftovers up to 10 s more.
+A second tester judged that as strict: the death still comes at task 96 of 303, and the scenario fails if the sweep is not restarted. They also judged the first
+tester's edits (0b872bc, b19dbe0, 3c92c12, 4b8b301) as strict or stricter, and accepted the seeded cluster's two changes, of which the wait for knocks gives leftovers up to 10 s more.
 **The stencil with bad links is weaker than its first form:** 25% of fetches may be relayed, where it was 1%. That is [a target given up](isolated-workers.md) for speed.
 
 ## The hunts give no verdict on a timeout
 
-[The drivers' hunt crashed in CI](landing.md#a-planted-bug-crashed-the-hunt). No planted bug or test that catches one was changed. An independent reviewer judged all three hunts
+[The drivers' hunt crashed in CI](landing.md#a-planted-bug-crashed-the-hunt). No planted bug or test that catches one was changed. An independent tester judged all three hunts
 at least as strict: `--assert=plain` drops only the explanations. They found that a crash *after* a failure still counted as a catch, and that the test of a
 spinning bug would have passed on the old code. Both are mended. Left: a timeout leaves the test's children to end by themselves, and CI does not run `hunt_models.py`.
 
 ## An empty array on the oldest Dask
 
-`test_an_empty_array_whose_graph_lacks_a_chunk_is_left_to_dask` wanted the serial answer on every release. On Dask 2025.4 there is none: the same reviewer found its synchronous
+`test_an_empty_array_whose_graph_lacks_a_chunk_is_left_to_dask` wanted the serial answer on every release. On Dask 2025.4 there is none: the same tester found its synchronous
 and threaded schedulers still waiting after 20 s, with nothing that could wake them. There the test now requires our `GraphError`, and elsewhere it is as it was. They judged that no loosening.
 
 ## Losses of inner values
@@ -780,7 +780,7 @@ measures from when the graph had all arrived. The allowance and the slack are un
 
 ## The verdict on those four
 
-A reviewer who had not written them found the system right on all four seeds, and each old check wrong. But three of the new checks passed something
+A tester who had not written them found the system right on all four seeds, and each old check wrong. But three of the new checks passed something
 that the old ones refused, and the other kept an old gap. Each narrowing has a test that fails with the checks of cab71bf.
 
 | Check | Verdict |
@@ -823,7 +823,7 @@ Only a failed detached job has a spool after its end, so nothing else is judged 
 
 ## The verdict on Close, and on the four narrowings
 
-Judged by a reviewer who wrote neither f886312 nor 9c81e25. No check was changed.
+Judged by a tester who wrote neither f886312 nor 9c81e25. No check was changed.
 
 | Check | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
@@ -850,7 +850,7 @@ and a release then takes them under it only between two rounds. A dip with no en
 
 ## Graphs from before a full disk
 
-No check failed first: [the behaviour changed](restart.md#when-the-disk-fails) (499817b). Judged by a reviewer who wrote neither that nor the tests.
+No check failed first: [the behaviour changed](restart.md#when-the-disk-fails) (499817b). Judged by a tester who wrote neither that nor the tests.
 
 | Check | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
@@ -864,7 +864,7 @@ A graph whose saved data is damaged must still fail, which `tests/faults/test_st
 
 ## Things in transit, and copies that never arrive
 
-Judged by a reviewer who wrote neither a0220c9 nor 3168c16.
+Judged by a tester who wrote neither a0220c9 nor 3168c16.
 
 | Check | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
@@ -885,9 +885,9 @@ e273d4d writes members by value, so only older snapshots have that form, and the
 `test_a_snapshot_loads_however_python_pickles_enums` lost the half that loaded such a snapshot. It still demands that one written on such a Python loads.
 `test_a_snapshot_reaches_no_attribute` now demands that a member's name is refused too.
 
-## The checks that changed with issues 29 to 33
+## The checks that changed from b0425c1 to 4353837
 
-Judged by an independent reviewer, who wrote none of the changes: every line of the tests, scenarios, chaos and simulator that was modified or removed from b0425c1 to 4353837.
+Judged by an independent tester, who wrote none of the changes: every line of the tests, scenarios, chaos and simulator that was modified or removed from b0425c1 to 4353837.
 Files that are new since b0425c1 were not reviewed, and the mutants were not run. Verdicts are by reading, unless a run is mentioned.
 
 **Looser than the change needed.** These are as they stood at 4353837. They were then tightened, which [was reviewed too](#the-tightening-and-what-came-after).
@@ -936,7 +936,7 @@ Files that are new since b0425c1 were not reviewed, and the mutants were not run
 | Simulator: announcements, hand-overs, flags, write-offs and tentative graphs | New conditions |
 | Simulator: workloads and faults | Shelves and tentative graphs are added with no new random draw |
 | Maps that read each other | The form with no copies must still lose a value |
-| The fuzzer | Templates and a path are added, so a seed gives other programs, as issue 31 asked. `np.ma.masked` is compared by identity |
+| The fuzzer | Templates and a path are added, so a seed gives other programs, as intended. `np.ma.masked` is compared by identity |
 | Mutants | Each plants the same bug in the new code |
 | Dask's suites leave out `network` tests | Of those in the suites, one was always skipped, and the other was skipped until `s3fs` was installed |
 | `make test-slow` and CI | It leaves out only the new `tests/bugs`, which CI runs as a stage of its own |
@@ -946,7 +946,7 @@ Files that are new since b0425c1 were not reviewed, and the mutants were not run
 
 ## The tightening, and what came after
 
-Judged by an independent reviewer, who wrote none of it: every check that was modified from 4353837 to 133b7ef. Verdicts are by reading.
+Judged by an independent tester, who wrote none of it: every check that was modified from 4353837 to 133b7ef. Verdicts are by reading.
 
 | Check | Verdict |
 |---|---|
@@ -962,7 +962,7 @@ Judged by an independent reviewer, who wrote none of it: every check that was mo
 
 ## The checks that changed with the next fixes
 
-Judged by the same reviewer, by reading, from 133b7ef to 612ca93.
+Judged by the same tester, by reading, from 133b7ef to 612ca93.
 
 | Check | Verdict |
 |---|---|
@@ -977,24 +977,24 @@ Judged by the same reviewer, by reading, from 133b7ef to 612ca93.
 
 ## The checks that changed with the second batch of fixes
 
-Judged, by reading, by an independent reviewer who wrote none of them: every existing check that changed from 133b7ef to 3e8951e.
+Judged, by reading, by an independent tester who wrote none of them: every existing check that changed from 133b7ef to 3e8951e.
 
 | Check | Verdict |
 |---|---|
 | The faulty night: its faults stopped after 24 | **Weaker; undone.** It eased the workload in slow runs |
-| H12's script ran only with `LONG_BUGS` | **Weaker; undone.** It now runs by itself, and must pass. The reviewer has not seen that |
-| Simulator: the slot cap counts `Assign.slots` | **It exempted `at_most_once` runs; tightened.** They are judged as they ask to start. The reviewer has not seen that |
+| H12's script ran only with `LONG_BUGS` | **Weaker; undone.** It now runs by itself, and must pass. The tester has not seen that |
+| Simulator: the slot cap counts `Assign.slots` | **It exempted `at_most_once` runs; tightened.** They are judged as they ask to start. The tester has not seen that |
 | Spells of a full disk: a refusal during a restart | Kept. The old check contradicted promise 5 |
 | The slot cap's mutants and audit, graphs that begin again, holds, three spill stalls | Outdated, and as strict |
 | A lost source, the slow inputs of the dashboard, and waits for a set-up | As strict, or stricter |
 
 ## The checks that a longer soak changed
 
-Judged by an independent reviewer, who ran the old checks and the new on the seeds that are in `tests/sim/test_old_seeds.py`.
+Judged by an independent tester, who ran the old checks and the new on the seeds that are in `tests/sim/test_old_seeds.py`.
 
 | Check | Verdict |
 |---|---|
-| Simulator: an idle worker that a task has outgrown is not blamed | The old check was wrong. The new one was **too wide; narrowed** as the reviewer asked, to while a larger worker exists |
+| Simulator: an idle worker that a task has outgrown is not blamed | The old check was wrong. The new one was **too wide; narrowed** as the tester asked, to while a larger worker exists |
 | Simulator: an importer that this step removes waits for nothing | Right, and as strict |
 | Simulator: a pruned graph will free no room | Right, and as strict |
 | Simulator: `at_most_once` runs are judged against the slot cap as they ask to start | Right, and stricter. It caught two seeded bugs, but few seeds reach it |
@@ -1002,7 +1002,7 @@ Judged by an independent reviewer, who ran the old checks and the new on the see
 
 ## The checks that changed with the third batch of fixes
 
-Judged by another independent reviewer.
+Judged by another independent tester.
 
 | Check | Verdict |
 |---|---|
@@ -1014,13 +1014,13 @@ Judged by another independent reviewer.
 
 ## The checks that five more seeds changed
 
-Judged by an independent reviewer, who ran the old checks on the new core.
+Judged by an independent tester, who ran the old checks on the new core.
 
 | Check | Verdict |
 |---|---|
 | Simulator: complaints about a fragile graph's values are not counted while a link is really late | The old check was wrong, since a last copy must outlast a late link. The new one is slightly wider than the core's rule, but only while the fault lasts |
 | Simulator: a task begins to wait only once some worker suits its graph | The old check was wrong, and the new one hides nothing |
-| Simulator: a job that was called done with no client needs no second copy when one comes | The old check was wrong. The new one was **weaker; tightened** as the reviewer asked, to judge the copies when the job is called done |
+| Simulator: a job that was called done with no client needs no second copy when one comes | The old check was wrong. The new one was **weaker; tightened** as the tester asked, to judge the copies when the job is called done |
 | `test_a_higher_priority_goes_first_among_futures` imports its module on both workers first | The assertion is unchanged, and the wait is stronger |
 | The drivers' stand-in for a slot is never `stalled` | No check changes. Those tests do not cover that path |
 
@@ -1238,7 +1238,7 @@ An independent tester read the old checks beside the new. No faults were planted
 That tester's own changes, which nobody else has judged: V65's test of a private attribute now must pass for a number, and is expected to fail only from `None`. N39's test of `SVC` must pass.
 ## Units
 
-The issue on units orders that a unit is reported and remade as one, and that units work with retries.
+The design of units demands that a unit is reported and remade as one, and that units work with retries.
 
 | Old | New | Why |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The closing audit
 
-Every promise in the design, the README and `docs/`, beside its evidence, by a reviewer who had
+Every promise in the design, the README and `docs/`, beside its evidence, by a tester who had
 written none of the system. All runs were on one shared 32-core machine.
 
 ## What the first full chaos run found
@@ -98,7 +98,7 @@ for crowds of graphs, and seed 3 passed on that code, with 376 faults in 15 minu
 
 ## The second audit
 
-Another reviewer, who had also written none of it, checked what changed between b4250a0 and 3a4ac5b.
+Another tester, who had also written none of it, checked what changed between b4250a0 and 3a4ac5b.
 The machine was shared, at a load of 20 to 85. **Chaos passed at its first try**, on seed 48213: 30
 minutes, 700 faults, 23,667 answers and 992 logs. The change to the core in b08134e came after these
 runs, and was only read.
@@ -164,7 +164,7 @@ refused, and Dask itself raised on 25.
 
 ## The third audit
 
-A third reviewer, who had written none of it, repeated the audit on 4b03d63. The machine was shared, at a
+A third tester, who had written none of it, repeated the audit on 4b03d63. The machine was shared, at a
 load of 30 to 80. **Chaos passed at its first try**, on seed 77413: 30 minutes, 694 faults, 20,417
 answers and 823 logs. Its worst recovery was 33.4 s, against about 22 s in earlier runs, for the same
 17.4 s of compute; the cause was not looked for. Two changes to the core, 6e3db4d and a98c338, came after
@@ -175,7 +175,7 @@ any time since the task was assigned. Against a holder that answers pings but ne
 comes to last 120 s. In the simulator, a stall of 2.2 s every 100 s or less then blocked the reader for
 all 1,500 s of stalls, and for 148 to 465 s more. Before, it had been freed after about 155 s. With a98c338
 it is freed after 155 to 276 s if the stalls are 5 s or more apart. Stalls a second apart still block it.
-The reviewer proposed that change, and so is not independent of it.
+The tester proposed that change, and so is not independent of it.
 
 Reading the changes to assigning and dispatch showed no hang. Nor did 30 million simulated transitions
 with the thresholds lowered, so that most runs count as crowds and put repairs off.
@@ -223,9 +223,9 @@ throughout, so its failures never stop and promise 4 does not apply. But nobody 
 
 ## Chaos on 6e3db4d
 
-A fourth reviewer, who had written none of it, ran chaos once on 6e3db4d. The machine was shared, at a load
+A fourth tester, who had written none of it, ran chaos once on 6e3db4d. The machine was shared, at a load
 of about 90. **It failed**, on seed 33405: 30 minutes, 665 faults, 20,017 answers and 827 logs. One graph broke
-promise 4, by ending 72 s after the last fault, with the right answer. Every other check passed. The reviewer
+promise 4, by ending 72 s after the last fault, with the right answer. Every other check passed. The tester
 did not run it again.
 
 **Fair sharing starved the graph**, as a replay of the scheduler's log shows. It was a `dask.array` graph of
@@ -257,13 +257,13 @@ Both were mended in 4c84617. Seed 33405 was then run once more, on that code, on
 
 ## The fourth audit
 
-Another reviewer, who had written none of it, repeated the audit on 4ff5008. The machine was shared, at a load
+Another tester, who had written none of it, repeated the audit on 4ff5008. The machine was shared, at a load
 of 20 to 80. **Chaos passed twice, each at its first try**: seed 40417 with 701 faults, and seed 40961 with 666
 and `TIDEGRAPH_DIRECT_CONNECTIONS=0`. In the second, the switchboard held 99% of the sockets that were sampled.
 
 **One bug, since mended.** Among 16 users on four slots, four had run one long task each, of 15 to 60 s. Every
 worker was then killed and replaced. The deepest debtor's graph of 2 s ended **168 s after that fault**, in both of
-two runs, since lesser debtors always took the [relief](debts.md) first. On a3b210d it took 18 s. The reviewer
+two runs, since lesser debtors always took the [relief](debts.md) first. On a3b210d it took 18 s. The tester
 proposed that change, and so is not independent of it. Chaos was then run once on a3b210d, and passed: seed 41777,
 with 730 faults.
 
@@ -319,13 +319,13 @@ the switchboard's figures from one machine.
 
 ## The fifth audit
 
-Another reviewer, who had written none of it, checked [late workers](late-workers.md) and the
+Another tester, who had written none of it, checked [late workers](late-workers.md) and the
 [counted `Beat`](streams.md#a-last-frame-that-never-arrives) on 31c8f57. The machine was shared, at a load of 25 to 70.
 **Chaos passed at its first try**, on seed 50519, with 694 faults.
 
 **One bug, since mended.** If a client's last frame from the scheduler was lost, and its next `Beat` was cut short,
 it waited for ever, which breaks promise 4. It was found by reading, and shown on real processes: no answer in 75 s,
-against 2.4 s on df89011. Neither chaos nor the load below hit it. The reviewer proposed that change, and so is not
+against 2.4 s on df89011. Neither chaos nor the load below hit it. The tester proposed that change, and so is not
 independent of it. Chaos was then run once on df89011, through the switchboard, and passed: seed 52361, with 716 faults.
 To make room for it, seed 51287 on 31c8f57 was stopped after 10 minutes. The checker objected only that its history
 stops early. This audit covers no code later than df89011.
@@ -371,7 +371,7 @@ workers were not wholly "safe". The timings of `late-replies` have no file, and 
 
 ## After the last fix: d0ee03c
 
-Checked by a reviewer who had not written it. No bug was found, and no test changed. Chaos was run once, and passed: seed 60613,
+Checked by a tester who had not written it. No bug was found, and no test changed. Chaos was run once, and passed: seed 60613,
 with 673 faults. Its cluster is too small to be sure of reaching the changed code. So graphs of 100,000 instant tasks also ran with TLS, while
 workers were killed, drained and frozen, and the scheduler was frozen and restarted. Each run's last fault killed two workers
 and froze a third for good. The driver is not kept.
@@ -391,4 +391,4 @@ and froze a third for good. The driver is not kept.
 | 5 | No small graph was accepted while the scheduler was down, and they were refused within 4.1 s. Only restarts lost graphs |
 | The fix changes no decision | The core from before it replayed all 112,084 of the schedulers' steps with the same instructions. It looked through every queue 135,249 times, against 77,824 |
 
-The same reviewer checked [the corrected time of an outage](changed-checks.md#the-time-at-which-a-scheduler-came-back).
+The same tester checked [the corrected time of an outage](changed-checks.md#the-time-at-which-a-scheduler-came-back).

@@ -66,7 +66,7 @@ In that run a machine's seconds went, before and after: the worker's process 7.0
 
 ## What a review found
 
-It was reviewed before it was merged, and the reviewer's cases are now in `tests/sim/test_many_users.py`.
+It was reviewed before it was merged, and the tester's cases are now in `tests/sim/test_many_users.py`.
 
 - A lone user's second graph waited for the first, whatever its priority: 57 s instead of 6. The test for a busy worker looked only at the user's clock.
 - A graph near its end waited 170 s for its only member, which was in another user's long task. A worker that has finished nothing for two ticks now leaves its crews.

@@ -13,7 +13,7 @@ import. Debts among one user's graphs were then forgiven after 10 s. This entry 
 | ... from a budget of a tenth of the cluster (b94fb4d) | The rival got 53%. But the lesser debtors used up the budget, and the deepest waited 168 s |
 | ... and debtors take turns (**chosen**) | It waited 16 to 18 s |
 
-I believed each of the last three to be right when I wrote it. Reviewers found both flaws: the first with the
+I believed each of the last three to be right when I wrote it. Testers found both flaws: the first with the
 core under modelled workers, the second on real processes. Each now has a case in `tests/scheduler/test_debts.py`.
 
 The wait is still not bounded. A debtor's long task can spend the budget for minutes, which is why promise 4

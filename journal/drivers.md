@@ -2,7 +2,7 @@
 
 The simulator runs the two cores and only models what lies between them. Yet about half of the bugs
 in this journal were there: in streams, sessions, postponing, hedging and proof of death. Three
-bugs that a reviewer planted in that code passed every test: postponed orders sent out of order, a
+bugs that a tester planted in that code passed every test: postponed orders sent out of order, a
 frame delivered twice after a resume, and a task started after a blob's pull had outlasted the lease.
 
 ## Options

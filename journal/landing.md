@@ -40,7 +40,7 @@ Both refusals have one lesson: only the whole of `.ci/run`, in a fresh clone and
 
 ## What reading the guarantees found
 
-A reviewer who had written none of it read the claims about restarts against the code. There was no path to a wrong answer, but there were
+A tester who had written none of it read the claims about restarts against the code. There was no path to a wrong answer, but there were
 three ways to lose, loudly, what had been confirmed or could not be replaced. Each was reproduced on real processes before it was mended.
 
 | What happened | The rule that was wrong | Now |
@@ -52,7 +52,7 @@ three ways to lose, loudly, what had been confirmed or could not be replaced. Ea
 The client could have waited for its own uploads instead. But a source may be another client's, or a batch of futures that is still being pickled, and only the scheduler sees them all.
 The client also used to stop waiting once the job had its answer. A job can end before its sources have arrived, so it no longer does.
 
-A second reviewer found a hole in each fix, and each now has a test. A job that had its answer and then lost a source was confirmed, because a failed graph
+A second tester found a hole in each fix, and each now has a test. A job that had its answer and then lost a source was confirmed, because a failed graph
 has no lineage to object to. And beginning again had also ended the running tasks, which can see a new folder for checkpoints, so those are now killed.
 A running task can still see a *state or log* folder that a restart has moved, until it ends.
 
@@ -71,7 +71,7 @@ So each is pinned when it is made, and the job is announced once every pinned va
 The first version never waited, because entry 0 of `responsive` is true and stood in for a missing backup. The tests on real processes passed all the same,
 as a copy on one machine is quicker than a kill. So the simulator now checks the rule at each announcement, and both halves are planted bugs.
 
-A reviewer found that *accepting* was not enough. A small worker whose spill disk is full pauses, drops the copies that it was fetching, and so has room and accepts again.
+A tester found that *accepting* was not enough. A small worker whose spill disk is full pauses, drops the copies that it was fetching, and so has room and accepts again.
 The job never ended. It now stops waiting for a value after ten copies of it have failed, though they are still tried. See `test_a_worker_that_takes_no_copies_holds_up_no_job`.
 
 ## The history

@@ -29,6 +29,25 @@ that have one value, and read over half of `src/`. The lines that never ran were
 were not traced (the client's, the writers' and the faults'). Nothing was left of the old scheduler core or of the earlier
 executor pool. The refusals in `graph/dask/shuffles.py` still serve collections built with no client open.
 
+## A third search
+
+The source had grown from 58,300 lines of code to 69,300, and the aim was no growth. **The search removed about 20.**
+The growth is new behaviour, each piece with tests, and what that replaced had gone with it.
+
+| Search | Found |
+|---|---|
+| Vulture, and top-level names that nothing imports | 60 and 21 names. One constant was dead |
+| Members that nothing reads, by mypy's types; fields that are only written; parameters that nobody passes; messages and enum members that nothing makes | Nothing dead. They are callbacks, public interface, or figures for `status --json` and the job pages |
+| Shared runs of four or six lines, and functions with like tokens | About ten true pairs, of 2 to 9 lines. Two were merged: the walk of control groups, and a digest |
+| Code for formats older than e273d4d's | The move of release 0.1's list of users, and `getattr` in snapshots |
+| Reading about a fifth of the source, mostly the client, the compiler and the tools | One more pair |
+
+Three things look like old formats and stayed. A private folder beside a link may hold a state that e273d4d wrote.
+The folder at `users.lock` keeps an old `user revoke` from being [silently undone](bug-i19-revoked-by-an-earlier-release.md).
+And e273d4d still admits a cluster file with no `home`, which costs one line.
+
+Reaching 58,300 would mean giving up features, or moving the simulator's 8,000 lines out of the count, which simplifies nothing.
+
 ## Left apart
 
 | What | Why |

@@ -1,7 +1,7 @@
 # Surviving a restart: the state folder
 
 This entry is about the drivers. What the cores decide after a restart is in [its sibling](restart-cores.md).
-It was written afterwards, from the code and its history, by a reviewer who had built none of it.
+It was written afterwards, from the code and its history, by a tester who had built none of it.
 
 ## The problem
 

@@ -48,5 +48,5 @@ three real flaws, each since mended: [a hang](steady-deaths.md),
 value which its readers never got to see; that is not yet mended.
 
 The simulator catches the 76 bugs that `make mutants` [seeds into the cores](seeded-bugs.md),
-but it was tuned on them, so that says little about the next bug. Of twelve that a reviewer planted
+but it was tuned on them, so that says little about the next bug. Of twelve that a tester planted
 unseen, in the cores and outside them, [nine survived at first](blind-spots.md).

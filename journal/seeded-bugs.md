@@ -6,7 +6,7 @@ files take no part. The bugs and their stories are in `tests/mutants/bugs.toml`;
 them, and CI runs that.
 
 The simulator was tuned on these bugs, so catching them all says little about the next one. Six
-that a reviewer planted later [all survived](blind-spots.md).
+that a tester planted later [all survived](blind-spots.md).
 
 ## How a bug gets in
 

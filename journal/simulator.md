@@ -90,7 +90,7 @@ copy. The answer would still have been right, but a frozen scheduler is meant to
 flaw was old, and an earlier billion had missed it. A complaint about an assignment that has waited
 through a stall now counts for nothing (`scenarios/relay_fails_in_a_stall.txt`).
 
-That went too far, as a reviewer showed. A holder that never answers a fetch takes two minutes to
+That went too far, as a tester showed. A holder that never answers a fetch takes two minutes to
 earn a complaint, and any stall in that time excused it, so regular stalls kept its reader waiting
 for as long as they lasted. A timeout that a stall caused is heard just after the stall, so only
 complaints in the next tick are excused (`tests/sim/test_useless_holder.py`).

@@ -365,7 +365,7 @@ which is mended, and four for flaws in checks. None gave a wrong answer.
 | 935,445,074 | 200,881 | **Failed** | 2027-01-04 17:36 |
 
 **What the checks can miss.** `make mutants` plants bugs in the cores and the drivers, and requires each
-to be caught. The checks were tuned on those, so that says little about the next bug: of twelve that a reviewer planted
+to be caught. The checks were tuned on those, so that says little about the next bug: of twelve that a tester planted
 unseen, [nine survived at first](blind-spots.md), and of twenty planted after the checks
 were widened, four. Of twenty more, six survived, and of a last nineteen, which were aimed away from the known ones, twelve.
 All are caught now. The soak has no futures and no resources, which have smaller random tests of their own. It does not judge where tasks

@@ -3,10 +3,7 @@
 from collections import Counter
 
 from tidegraph.protocol import control
-from tidegraph.protocol.names import (
-    INLINE_BYTES,
-    NONE_SIZE,
-)
+from tidegraph.protocol.names import INLINE_BYTES, NONE_SIZE
 from tidegraph.sim.model.plans import Job, Plan
 from tidegraph.sim.model.timeline import NEVER
 
