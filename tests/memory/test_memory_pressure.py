@@ -19,6 +19,8 @@ from tests.worker.test_worker_process import CHUNK, counter, joined, two_passes
 from tidegraph import Client, ClusterError, LocalCluster, TaskError
 
 PATIENCE = 120
+# A sample that is held up adds together segments that never existed at the same time.
+samples_memory = pytest.mark.own_cores(4)
 
 
 @contextlib.contextmanager
@@ -57,6 +59,7 @@ def spill_files(cluster, pid):
     return [path for path in files if os.stat(path).st_nlink == 0]
 
 
+@samples_memory
 def test_the_limit_covers_the_worker_its_executor_and_its_segments():
     dsk, keys, expected = two_passes(200)  # 800 MB
     with LocalCluster(1, memory_limit="250MB") as cluster, Client(cluster) as client:
@@ -65,6 +68,7 @@ def test_the_limit_covers_the_worker_its_executor_and_its_segments():
         assert 100e6 < max(samples) <= 250e6
 
 
+@samples_memory
 def test_fetches_wait_for_memory():
     dsk, keys, expected = two_passes(120)
     for i in range(120):  # most of these read a chunk from the other worker
@@ -194,6 +198,7 @@ def test_a_surplus_replica_is_dropped_before_anything_is_spilled(tmp_path):
         assert list(job.result(PATIENCE)) == [1] * 10
 
 
+@samples_memory
 @pytest.mark.parametrize("share_memory", [True, False])
 def test_a_reduction_holds_no_more_as_its_input_grows_tenfold(share_memory):
     def peak(chunks):
