@@ -74,6 +74,8 @@ def preload(names: Collection[str]) -> None:
     before = set(sys.modules)
     ours = _ARROW_ALLOCATOR not in os.environ
     os.environ.setdefault(_ARROW_ALLOCATOR, "background_thread:false")
+    thresholds = gc.get_threshold()
+    gc.set_threshold(0)  # not ``disable``, which Dask would note, and repeat after every slice
     for name in PRELOADABLE:
         if name in names:  # if it fails, a task that needs it will get the error
             with contextlib.suppress(Exception), _without_numbas_files():
@@ -83,6 +85,7 @@ def preload(names: Collection[str]) -> None:
     if "numbagg" in sys.modules:
         with contextlib.suppress(Exception):  # what numba does before its first kernel
             sys.modules["numba.core.registry"].cpu_target.target_context.refresh()
+    gc.set_threshold(*thresholds)
     if ours:
         del os.environ[_ARROW_ALLOCATOR]
     preloaded.update(sys.modules.keys() - before)
