@@ -8,6 +8,7 @@ import sys
 import tomllib
 from dataclasses import dataclass
 from importlib.resources import files
+from importlib.util import cache_from_source
 from pathlib import Path
 
 PACKAGE = Path(str(files("tidegraph")))
@@ -60,11 +61,12 @@ class Bug:
         copy = copy_package(package, folder)
         for file, text in self.sources(package).items():
             (copy / file).write_text(text)
+            Path(cache_from_source(copy / file)).unlink(missing_ok=True)
 
 
 def copy_package(package: Path, folder: Path) -> Path:
-    skip = shutil.ignore_patterns("__pycache__")
-    return Path(shutil.copytree(package, folder / "tidegraph", ignore=skip))
+    """With its bytecode, or every process would compile it all again."""
+    return Path(shutil.copytree(package, folder / "tidegraph"))
 
 
 def run_python(copy: Path, *arguments: object) -> subprocess.CompletedProcess[str]:

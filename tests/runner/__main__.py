@@ -25,6 +25,7 @@ from tests.runner.run import PYTEST, Run
 from tests.runner.stages import STAGES, Tests
 from tests.runner.summary import print_summary, tally
 
+CODE = "src", "tests", "benchmarks", "chaos"
 FAILURES = Path("build/failures.json")
 TICK_SECONDS = 0.25
 PROGRESS_SECONDS = 60
@@ -128,7 +129,8 @@ def main() -> int:
         parser.error(f"no such stages: {sorted(unknown)}")
 
     began = time.monotonic()
-    compileall.compile_dir("src", quiet=2)  # once, and not in each of thousands of processes
+    for code in CODE:  # once, and not in each of thousands of processes
+        compileall.compile_dir(code, quiet=2, workers=len(os.sched_getaffinity(0)))
     if not (jobs := plan(stages, options, arguments.failed)):
         sys.exit("There is nothing to run.")
     folder = Path(tempfile.mkdtemp(prefix="tests-"))  # a short name, since sockets go under it
