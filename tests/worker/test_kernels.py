@@ -18,7 +18,7 @@ from tidegraph import Client, LocalCluster
 from tidegraph.runtime.executor import kernels
 
 numbagg = pytest.importorskip("numbagg")
-pytestmark = pytest.mark.slow
+pytestmark = [pytest.mark.slow, pytest.mark.compiles_ahead]
 
 
 def reduce(fastmath=False):
