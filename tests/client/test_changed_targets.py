@@ -16,6 +16,7 @@ import dask.array as da
 import dask.dataframe as dd
 import numpy as np
 import pandas as pd
+import pyarrow.fs as arrow
 import pytest
 import rasterio
 import rioxarray
@@ -276,6 +277,30 @@ def test_a_program_that_a_task_runs_lists_no_fence(client, tmp_path):
     writes = dd.from_pandas(pd.DataFrame({"n": [1]})).to_csv(f"{tmp_path}/*.csv", compute=False)
     listed = dask.delayed(lambda _: subprocess.check_output(["ls", "-A", tmp_path]))(writes)
     expect(listed.compute() == b"0.csv\n", "it is listed")
+
+
+@pytest.mark.parametrize("kind", ["csv", "parquet", "netcdf", "zarr", "layers"])
+def test_compiled_code_that_follows_the_writes_lists_no_fence(client, tmp_path, kind):
+    def count_hidden(_):
+        found = arrow.LocalFileSystem().get_file_info(arrow.FileSelector(str(out), recursive=True))
+        assert found
+        return np.array(sum(".tidegraph-" in x.path for x in found))
+
+    (out := tmp_path / "out").mkdir()
+    rows = dd.from_pandas(pd.DataFrame({"n": range(6)}), 3)
+    if kind == "layers":
+        array, ones = zarr.create_array(out, shape=8, chunks=1, dtype=int), da.ones(8000, chunks=8)
+        stored = da.store(ones.reshape(8, -1).sum(1, dtype=int), array, compute=False)
+        hidden = stored.rechunk(-1).map_blocks(count_hidden, drop_axis=0, dtype=int).compute()
+    else:
+        write = {
+            "csv": lambda: rows.to_csv(f"{out}/*.csv", compute=False),
+            "parquet": lambda: rows.to_parquet(out, compute=False),
+            "netcdf": lambda: days(20, 1).to_netcdf(out / "a.nc", compute=False),
+            "zarr": lambda: days(20, 1).to_zarr(out / "a", consolidated=False, compute=False),
+        }[kind]()
+        hidden = dask.delayed(count_hidden)(write).compute()
+    assert hidden == 0
 
 
 @pytest.mark.parametrize("kind", ["csv", "parquet", "netcdf", "zarr"])

@@ -8,7 +8,6 @@ import pytest
 import xarray as xr
 
 from tests.graph.serial_runner import Run, columns
-from tidegraph.graph import once
 from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.graph.dask.collections import Arguments
 from tidegraph.graph.dask.layers import selection
@@ -17,7 +16,6 @@ from tidegraph.graph.order.delaying import peak_bytes
 
 @pytest.fixture(autouse=True)
 def by_layers(monkeypatch):
-    monkeypatch.setattr(once, "_marked", type(once._marked)())
     monkeypatch.setattr(selection, "_FEWEST_TASKS", 0)
 
 

@@ -16,7 +16,6 @@ from tests.fuzz.observing import first_difference, observe
 from tests.graph.serial_runner import Run
 from tidegraph import Client, GraphError, LocalCluster, at_most_once
 from tidegraph.client import building
-from tidegraph.graph import once
 from tidegraph.graph.compile import layered, recipe_writer
 from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.graph.dask import releases
@@ -26,11 +25,6 @@ from tidegraph.graph.exchange import pieces
 from tidegraph.protocol.names import WRITES
 
 DATA = np.random.default_rng(0).random((12, 12))
-
-
-@pytest.fixture(autouse=True)
-def no_marks_from_other_tests(monkeypatch):
-    monkeypatch.setattr(once, "_marked", type(once._marked)())
 
 
 @pytest.fixture
@@ -281,6 +275,16 @@ def test_annotations_and_marks_still_apply(any_size):
     assert by_layers(graph := compiled(z))
     assert graph.ignored_annotations == {"workers"}
     assert len(compiled(x.map_blocks(at_most_once(np.negative), dtype=float)).at_most_once) == 4
+
+
+@pytest.mark.parametrize("is_tabulated", [False, True])
+def test_a_marked_function_slows_only_the_graphs_that_hold_it(request, any_size, is_tabulated):
+    if is_tabulated:
+        request.getfixturevalue("tabulated")
+    x, total = loaded(), at_most_once(lambda x, axis, keepdims: x.sum(axis, keepdims=keepdims))
+    assert by_layers(graph := compiled((x + 1)[::-1].sum(0))) and not graph.at_most_once
+    for chunk, last in (total, np.sum), (np.sum, total):
+        assert compiled(da.reduction(x, chunk, last, dtype=float)).at_most_once
 
 
 @pytest.mark.parametrize(

@@ -77,6 +77,10 @@ def in_use() -> bool:
     return bool(_marked)
 
 
+def is_in(graph: object) -> bool:
+    return in_use() and bool(find_marked([graph]))
+
+
 def find_marked(tasks: list[Any]) -> list[int]:
     """The indexes of the tasks from which a marked function can be reached."""
     holders: dict[int, list[int]] = {id(task): [] for task in tasks}

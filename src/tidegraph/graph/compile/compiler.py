@@ -85,7 +85,7 @@ def _compile(dsk: Any, keys: Any, finalize_locally: bool) -> "CompiledGraph":
         finalizers = adapter.finalizers(source, keys) if finalize_locally else {}
         wanted, answer = plan_answer(keys, finalizers)
         # Annotations and marked functions speak of single tasks, which fusing would blur.
-        if source.is_dataframe and not source.annotations and not once.in_use():
+        if source.is_dataframe and not source.annotations and not once.is_in(source.graph):
             source = _with_chains_fused(source, wanted)
         scan, roots, (nodes, edges, number) = _ordered(source, wanted)
         if scan.has_collections and (inlined := _transposes_inlined(source, scan)):
@@ -112,7 +112,7 @@ def _compile(dsk: Any, keys: Any, finalize_locally: bool) -> "CompiledGraph":
             nodes = nodes[better]
             edges, number = scan.edges.renumbered(nodes)
         if files is not None:
-            files.find_followers(functools.partial(_task_of, scan, number), edges)
+            files.find_followers(functools.partial(_task_of, scan, number), edges, scan, nodes)
         compiled = CompiledGraph(scan, nodes, edges, number, number[roots], answer, safe, files)
         compiled.priority, compiled.in_order = (
             whole_priority(max(ranks.values(), default=0)),
@@ -123,7 +123,7 @@ def _compile(dsk: Any, keys: Any, finalize_locally: bool) -> "CompiledGraph":
 
 def _compile_layers(dsk: Any, keys: Any, finalize_locally: bool) -> "CompiledGraph | None":
     """The quick way, for a large array graph in which no task has to be rewritten."""
-    if isinstance(dsk, Mapping) or "dask.array" not in sys.modules or once.in_use():
+    if isinstance(dsk, Mapping) or "dask.array" not in sys.modules:
         return None
     from tidegraph.graph.compile.layered import order_layers, read_layers
 
@@ -391,7 +391,7 @@ class CompiledGraph:
         self.task_timeouts = sorted(timeouts.items())
         self._flags[[task for task, _ in tasks_with("writes")]] |= WRITES
         marked = [task for task, value in tasks_with("at_most_once") if value]
-        if once.in_use():
+        if once.in_use() and self._chains is None:
             marked += once.find_marked([scan.tasks[node] for node in self._nodes.tolist()])
         self.at_most_once = frozenset(marked)
         if marked:

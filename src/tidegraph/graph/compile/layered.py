@@ -4,9 +4,10 @@ import itertools
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tidegraph.errors import GraphError
-from tidegraph.graph import writes
+from tidegraph.graph import once, writes
 from tidegraph.graph.answer import Answer, plan_answer
 from tidegraph.graph.compile.exchanges import BARRIER, Parties, is_exchange, plain_merges
 from tidegraph.graph.compile.grid_stores import as_one_store, calls_of, is_constant
@@ -22,6 +23,7 @@ from tidegraph.graph.dask.transposes import inline_transposes
 from tidegraph.graph.edges import Edges, Indexes, reachable
 from tidegraph.graph.order.delaying import delay
 from tidegraph.graph.order.numbering import order_tasks
+from tidegraph.graph.writes import followers
 from tidegraph.graph.writes.file_writes import FileWrites
 from tidegraph.graph.writes.zarr_reads import GETTERS
 
@@ -51,7 +53,7 @@ def order_layers(read: Layered) -> tuple[Indexes, Edges, Indexes]:
 
 def read_layers(dsk: Any, keys: Any, finalize_locally: bool, is_special: Wanted) -> Layered | None:
     """Of the calls that are special, only stores that are safe as they stand are accepted."""
-    if (source := layered_source(dsk)) is None:
+    if (source := layered_source(dsk)) is None or once.is_in(source.graph):
         return None
     graph = source.graph
     assert isinstance(graph, LayeredGraph)
@@ -111,5 +113,17 @@ def read_layers(dsk: Any, keys: Any, finalize_locally: bool, is_special: Wanted)
         planned = np.union1d(np.concatenate(loads), scan.find([call.key for call in calls]))
         if (files := writes.duties_if_safe(calls, scan, planned)) is None:
             return None
+        if not files.claims.keeps_notes and _may_be_listed(scan, needed, written):
+            return None  # the other way finds ``followers``
     sizes, parties = estimate_sizes(scan, dsk), Parties(merges, exchanges)
     return Layered(source, answer, chains, roots, sizes, files, written, parties)
+
+
+def _may_be_listed(scan: LayeredScan, needed: NDArray[np.bool_], nodes: Indexes) -> bool:
+    """Whether any task comes after these stores, apart from the writers' own last ones."""
+    while len(places := np.isin(scan.edges.inputs, nodes, kind="table").nonzero()[0]):
+        nodes = np.unique(scan.edges.bounds.searchsorted(places, "right") - 1)
+        nodes = nodes[needed[nodes]]
+        if (nodes >= scan.graph.firsts[0]).any() or followers.may_list(scan, nodes):
+            return True
+    return False

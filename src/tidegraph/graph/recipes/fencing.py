@@ -1,6 +1,7 @@
 """What a writer needs to know of the executor that it runs in. See ``graph.writes.fences``."""
 
 import os
+from bisect import bisect_right
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -8,12 +9,15 @@ from tidegraph.errors import TargetInDoubt
 from tidegraph.protocol.turns import Caution
 
 
-class Following(NamedTuple):
-    """These tasks come after every write through these fences. Each is a start and a stop."""
+Span = tuple[int, int]  # its first number, and the one after its last
 
-    tasks: tuple[int, int]
-    fences: tuple[int, int]  # in ``Fences.followed``
-    is_fused: bool  # with the last of those writes
+
+class Following(NamedTuple):
+    """These tasks come after every write through these fences, which are in ``Fences.followed``."""
+
+    tasks: Span
+    fences: tuple[Span, ...]
+    fused: tuple[Span, ...]  # those, and the ones whose last write is their own
 
 
 class Fences(NamedTuple):
@@ -23,8 +27,9 @@ class Fences(NamedTuple):
     has_unknown: bool = False  # a Zarr target that a task computes
     keeps_notes: bool = False  # since a store to Zarr gives a value that can be lost
     followed: tuple[str, ...] = ()
-    following: tuple[Following, ...] = ()
+    following: tuple[Following, ...] = ()  # ascending
     caution: Caution = Caution()
+    lifts_early: bool = False  # a follower does not wait until it starts a program
 
 
 _fences: Fences | None = None  # the running graph's
@@ -80,8 +85,10 @@ def take_served() -> list[str]:
 
 def _followed() -> list[str]:
     task, fences = running_task(), current()
-    own = (x for x in fences.following if task in range(*x.tasks))
-    spans = (x.fences for x in own if task == _lifter or not x.is_fused)
+    place = bisect_right(fences.following, task, key=lambda x: x.tasks[0])
+    if not place or task >= (own := fences.following[place - 1]).tasks[1]:
+        return []
+    spans = own.fused if task == _lifter else own.fences
     return [fence for span in spans for fence in fences.followed[slice(*span)]]
 
 

@@ -3,9 +3,10 @@
 A listing by descriptor has everything, since that is how ``shutil.rmtree`` empties a folder.
 One that seems empty can be removed.
 
-Nothing can be hidden from another program. So a task that starts one first takes away the fences
-whose writes all come before it. A write that is repeated after that may change nothing. If
-one must stay, and the program's output names it, the task raises.
+Nothing can be hidden from another program, or from compiled code. So a task first takes away the
+fences whose writes all come before it. A write that is repeated after that may change nothing.
+Those that hold notes for repeats are kept until it starts a program. If a fence must stay, and a
+program's output names it, the task raises.
 """
 
 import contextlib
@@ -55,7 +56,7 @@ def install() -> None:
         "subprocess": ["Popen.__init__"],
         "os": ["system", "posix_spawn", "posix_spawnp", "fwalk"],
     }
-    hooks: dict[str, Any] = {name: dict.fromkeys(own, _start) for name, own in starters.items()}
+    hooks: dict[str, Any] = {name: dict.fromkeys(own, lifting) for name, own in starters.items()}
     hooks["subprocess"]["Popen.communicate"] = _listen
     Hooks(hooks).activate(True)
 
@@ -72,7 +73,7 @@ def _listen(original: Any, *args: Any, **named: Any) -> Any:
     return output, errors
 
 
-def _start(original: Any, *args: Any, **named: Any) -> Any:
+def lifting(original: Any, *args: Any, **named: Any) -> Any:
     for fence in fencing.take_served():
         with contextlib.suppress(OSError):  # another follower may be at it too
             os.rename(fence, f"{fence}-discarded")

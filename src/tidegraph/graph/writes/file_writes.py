@@ -7,7 +7,10 @@ from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterator
 from typing import Any
 
-from tidegraph.graph.edges import Edges
+import numpy as np
+
+from tidegraph.graph.dask.scan import Scan
+from tidegraph.graph.edges import Edges, Indexes
 from tidegraph.graph.recipes import listings
 from tidegraph.graph.writes import (
     addresses,
@@ -53,7 +56,9 @@ class FileWrites:
         is_noted = self.has_notes or self.claims.keeps_notes or self.claims.has_unknown
         return not (is_undone or is_noted)
 
-    def find_followers(self, task_of: Callable[[Hashable], int], edges: Edges) -> None:
+    def find_followers(
+        self, task_of: Callable[[Hashable], int], edges: Edges, scan: Scan, nodes: Indexes
+    ) -> None:
         """A task that has been culled is negative."""
         fences = {os.path.realpath(os.path.dirname(fence)): fence for fence in self.claims.fences}
 
@@ -69,6 +74,9 @@ class FileWrites:
         by_fence = {x: sorted(tasks) for x, tasks in writers.items() if tasks and x not in own}
         if following := followers.find(list(by_fence.values()), edges):
             self.claims.followed = tuple(by_fence), following
+            later = [nodes[slice(*own.tasks)] for own in following if own.fences]
+            if later and not (self.has_notes or self.claims.keeps_notes):
+                self.claims.lifts_early = followers.may_list(scan, np.concatenate(later))
 
     def take_turn(self, scheduler: Scheduler) -> bool:
         """Wait for other graphs that write the same, and say whether the plan still holds."""

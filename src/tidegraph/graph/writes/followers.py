@@ -10,12 +10,28 @@ from collections import defaultdict
 from collections.abc import Iterable
 from typing import Final
 
-from tidegraph.graph.edges import Edges
-from tidegraph.graph.recipes.fencing import Following
+from tidegraph.graph.dask.calls import find_calls
+from tidegraph.graph.dask.scan import Scan
+from tidegraph.graph.edges import Edges, Indexes
+from tidegraph.graph.recipes.fencing import Following, Span
 
-_MOST: Final = 20_000  # they go in the graph's preamble
 
-Span = tuple[int, int]  # its first number, and the one after its last
+# What the writers themselves end with. These list nothing, so the fence may as well stay.
+_ENDINGS: Final = frozenset(
+    {
+        ("tidegraph.graph.dask.editing", "after"),
+        ("tidegraph.graph.writes.zarr_appends", "finish"),
+        ("dask._expr", "ProhibitReuse._identity"),
+        ("dask.array.core", "finalize"),
+        ("dask.dataframe.dask_expr.io.parquet", "ToParquetBarrier._layer.<locals>.<lambda>"),
+        ("dask.dataframe.io.orc.core", "to_orc.<locals>.<lambda>"),
+        ("xarray.backends.api", "_finalize_store"),
+    }
+)
+
+
+def may_list(scan: Scan, nodes: Indexes) -> bool:
+    return bool(find_calls(scan, nodes, lambda name: name not in _ENDINGS))
 
 
 def find(writers: list[list[int]], edges: Edges) -> tuple[Following, ...]:
@@ -31,20 +47,24 @@ def find(writers: list[list[int]], edges: Edges) -> tuple[Following, ...]:
     bounds = [0, *itertools.accumulate(map(len, writers))]
     readers = Edges.from_counts(fan_out, edges.readers()[edges.inputs.argsort()])
     edges.forget_readers()
-    followers, pending = defaultdict[tuple[Span, bool], list[Span]](list), sorted(own)
+    found, pending = list[Following](), sorted(own)
+
+    def fences_in(ranks: list[Span]) -> tuple[Span, ...]:
+        spans = ((bisect_left(bounds, x), bisect_right(bounds, y) - 1) for x, y in ranks)
+        return tuple(span for span in spans if span[0] < span[1])
+
     while pending:
         before = _joined(behind.pop(task := heapq.heappop(pending), ()))
         after = _joined(before + own[task]) if task in own else before
-        for ranks, is_fused in ((before, False), (after * (task in own), True)):
-            for start, stop in ranks:
-                if (first := bisect_left(bounds, start)) < (end := bisect_right(bounds, stop) - 1):
-                    followers[(first, end), is_fused].append((task, task + 1))
+        if fused := fences_in(after):
+            served = fences_in(before), fused
+            is_next = found and found[-1].tasks[1] == task and found[-1][1:] == served
+            found.append(Following((found.pop().tasks[0] if is_next else task, task + 1), *served))
         for reader in readers.of(task):
             if reader not in behind and reader not in own:
                 heapq.heappush(pending, reader)
             behind[reader] += after
-    found = [Following(tasks, *x) for x, spans in followers.items() for tasks in _joined(spans)]
-    return tuple(found) if len(found) <= _MOST else ()
+    return tuple(found)
 
 
 def _joined(spans: Iterable[Span]) -> list[Span]:

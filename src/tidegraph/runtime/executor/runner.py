@@ -1,6 +1,7 @@
 """Run batches of tasks. This is the only place where a cluster runs user code."""
 
 import contextlib
+import functools
 import gc
 import os
 import sys
@@ -219,6 +220,8 @@ class Runner:
             try:
                 if call is None:
                     call = self._enter(self._graphs[batch.graph], any(batch.inputs)).run
+                    if fencing.current().lifts_early:
+                        call = functools.partial(unlisted.lifting, call)
                 if heirs and self._assignment in heirs:
                     files.inherit()
                 stage = _DECODING
