@@ -151,6 +151,16 @@ def test_a_worker_in_the_home_folder_gives_tasks_only_its_ordinary_folders(tmp_p
             call(eve, (tmp_path / ".bash_profile").touch)
 
 
+def test_a_sealed_folder_may_have_thousands_of_others_in_it(tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    for number in range(3000):
+        (folder := tmp_path / f"{number:080}").mkdir()
+    with started(tmp_path) as lab, lab.client("eve") as eve:
+        call(eve, (folder / "output").touch)
+        with refused():
+            call(eve, (tmp_path / ".profile").touch)
+
+
 def test_a_running_task_cannot_make_or_open_a_checkpoint_folder_that_was_removed(shell):
     skip_unless_confinable()
     shell.start("scheduler", f"--checkpoint-dir={shell.folder / 'packs'}")

@@ -4,11 +4,10 @@ import os
 import socket
 import subprocess
 
-import msgspec
-
 from tidegraph.net.spawn import python_command
 from tidegraph.runtime.confinement import Policy
 from tidegraph.runtime.executor.messages import Start
+from tidegraph.runtime.worker.forking import send_order
 
 
 def test_an_executor_whose_worker_has_already_gone_ends_quietly():
@@ -18,7 +17,7 @@ def test_an_executor_whose_worker_has_already_gone_ends_quietly():
     reading, writing = os.pipe()
     with requests, executors_end:
         fds = [executors_end.fileno(), reading, reading, writing, writing]
-        socket.send_fds(requests, [msgspec.msgpack.encode((Start(1, Policy()), []))], fds)
+        send_order(requests, (Start(1, Policy()), []), fds)
     with theirs, open(reading), open(writing, "w"):
         command = python_command("tidegraph.runtime.executor.fork_server", theirs.fileno())
         done = subprocess.run(command, pass_fds=[theirs.fileno()], capture_output=True)

@@ -29,7 +29,6 @@ from tidegraph.runtime.executor.messages import Descriptors, Start
 
 SET_PARENT_DEATH_SIGNAL: Final = 1
 _COLLAPSE: Final = 25  # for ``madvise``, from Linux 6.1
-_MOST_REQUEST_BYTES: Final = 1 << 17
 _SHARE_MEMORY_AND_WAIT: Final = 0x4100  # CLONE_VM | CLONE_VFORK
 _NEAR_TOP_OF_STACK: Final = 25  # AT_RANDOM
 _OWN_STACK_BYTES: Final = 256 << 10  # several times what ``serve`` uses, below the environment
@@ -78,12 +77,11 @@ def serve(requests: socket.socket) -> NoReturn:
     preload(loaded)
     shelter = Shelter()
     while True:
-        request, fds, _, _ = socket.recv_fds(
-            requests, _MOST_REQUEST_BYTES, len(Descriptors._fields)
-        )
+        request, fds, _, _ = socket.recv_fds(requests, 1, len(Descriptors._fields) + 1)
         if not request:
             os._exit(0)
-        start, wanted = msgspec.msgpack.decode(request, type=tuple[Start, frozenset[str]])
+        with open(fds.pop(), "rb") as order:
+            start, wanted = msgspec.msgpack.decode(order.read(), type=tuple[Start, frozenset[str]])
         start = msgspec.structs.replace(start, policy=shelter.prepare(start.policy))
         if wanted != loaded and not shelter.is_hung:
             preload(loaded := wanted, start.policy)

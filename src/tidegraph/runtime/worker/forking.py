@@ -90,6 +90,14 @@ def _start_server() -> _Server:
     return process, near_end
 
 
+def send_order(server: socket.socket, order: object, descriptors: Iterable[int]) -> None:
+    """In a file, since a policy may name more folders than a packet can hold."""
+    with open(os.memfd_create("tidegraph-order"), "wb") as file:
+        file.write(msgspec.msgpack.encode(order))
+        file.seek(0)
+        socket.send_fds(server, [b"!"], [*descriptors, file.fileno()])
+
+
 class ForkServer:
     """Keeps one running, with the libraries that tasks import, once there is more than one client.
 
@@ -130,8 +138,7 @@ class ForkServer:
 
     def _request(self, start: Start, descriptors: Descriptors) -> None:
         start = msgspec.structs.replace(start, folder=os.fsencode(working_folder()))
-        request = msgspec.msgpack.encode((start, self.libraries))
-        socket.send_fds(self._socket, [request], descriptors)
+        send_order(self._socket, (start, self.libraries), descriptors)
 
     def note_imports(self, names: list[str]) -> None:
         self._imported |= self._preloadable.intersection(names)
