@@ -68,6 +68,13 @@ def test_a_call_can_be_detached(client):
     job.cancel()  # or it would stay on the shared cluster
 
 
+@pytest.mark.parametrize("arguments", [([1, 2],), ({}, [])])
+def test_a_detached_job_with_nothing_to_run_is_kept_too(client, arguments):
+    job = client.job(client.submit(*arguments, detach=True, keep=60).id)
+    assert job.result() == client.submit(*arguments).result()
+    job.cancel()
+
+
 @pytest.mark.parametrize("keyword", [{"key": len}, {"modules": []}, {"workers": ["a"]}])
 def test_a_keyword_that_may_be_the_functions_is_refused_and_the_advice_works(client, keyword):
     def function(key=None, modules=None, workers=None):

@@ -1,6 +1,7 @@
 """The client: Dask's scheduler contract, and more, on a Tidegraph cluster."""
 
 import dataclasses
+import functools
 import logging
 import math
 import os
@@ -603,6 +604,10 @@ class Client(Publishing):
         reads.await_earlier_writers(dsk, compiled.files, opaque=(Client, Future, Job))
         if names := ", ".join(sorted(compiled.ignored_annotations)):
             notices.warn_ignored(f"Tidegraph ignores these annotations: {names}")
+        if options.keep_seconds and not (compiled.tasks or compiled.files):
+            value = compiled.answer.assemble([])  # it still has to be stored, which takes a graph
+            giving = functools.partial(_giving, restore(value) if restore else value)
+            return self._start({"nothing": (bool,)}, "nothing", options, giving)
         plan = Plan.of(compiled, restore)
         if (files := compiled.files) is None:
             return Job(self, connection, self._launch(compiled, plan, options), plan, compiled)
@@ -635,6 +640,10 @@ class Client(Publishing):
             connection.post(remote.cancel)
             raise error or ClusterError("a detached job cannot be kept: it ended before it began")
         return remote
+
+
+def _giving(value: Any, _: object) -> Any:
+    return value
 
 
 def _compile(dsk: Any, keys: Any, persist: bool) -> CompiledGraph:
