@@ -8,11 +8,7 @@
 
 **Fix.** The client follows such a rename, and removes the fence where it is now. And in an executor, `os.listdir` and `os.scandir` leave out the running graph's fence, and so do `pathlib`, `glob`, `shutil` and fsspec (`recipes/unlisted.py`). `os.rmdir` removes a folder that has nothing else, since an independent tester showed that it then failed (`emptied_folder_cannot_be_removed.py`).
 
-**Other programs.** The client finds the tasks that depend on every write through a fence (`writes/followers.py`). Such a task removes the fence before it starts a program. A write that is repeated after that, for a lost value, passes if its file is unchanged and fails otherwise. Removing it for every follower would have replaced `unlisted.py`, but the fence's notes are what lets a graph outlive a death after a task has moved its files. We also tried putting each fence one folder up. A task that listed a Zarr store then saw it there, and any place on the same disk is in some folder.
-
-**A limit.** A program that runs beside the folder's writes sees the fence, which they need. What it lists has no one serial answer either.
-
-Nor can a listing by compiled code be seen coming.
+**Other programs.** The client finds the tasks that depend on every write through a fence (`writes/followers.py`). At first such a task removed the fence only before it started a program. A write that is repeated after that, for a lost value, passes if its file is unchanged and fails otherwise. We also tried putting each fence one folder up. A task that listed a Zarr store then saw it there, and any place on the same disk is in some folder.
 
 **In the client.** The graph's files are put in order after the client's last write, and no longer after its last task. So a later task that raises leaves the new file, as it does serially.
 
@@ -22,12 +18,36 @@ Nor can a listing by compiled code be seen coming.
 
 **Cost.** A `stat` for each listing in a graph that writes. A walk over the tasks that come after writes, when a graph is compiled.
 
-What is left is ours, and is T88 in the known issues. Refusing every program in a graph that has more to write would refuse ordinary right ones.
+## T88: programs and compiled code
 
-## T88 is narrowed, and is not closed
+A program that counted or copied what it found, and compiled code, saw the fence in silence. That has two parts, which end differently.
 
-A task now raises if the output that it captures from a program has the fence's name, which nothing else has. That refuses a right program that lists everything and filters it in Python.
-A program that only counts or copies what it finds, and compiled code, are still silent. These were weighed, and none was built:
+### After the folder's last write: fixed
+
+Compiled code cannot be seen coming, so a follower now removes the fence before it starts, whatever it is going to do. That is skipped if a graph's only followers are the writers' own last tasks, such as xarray's `_finalize_store`.
+Large array graphs had found no followers at all, so even programs saw their fences. They now take the ordinary compiler if they have any. A cap of 20,000 stretches of followers, beyond which none was told, has gone too.
+
+The first try did this in every graph, and failed two fault tests. With `return_stored`, or a write that is fused with its reader, a lost value repeats the write, and only the fence's notes keep that from undoing a later task's change.
+Such a folder may be written again until its graph ends, so it belongs to the second part. Its fence still goes when a follower starts a program, except in a large array graph.
+
+**An unusual right program that now fails.** It writes data that differs from run to run, has a follower, and uses the same data again afterwards. If a death loses that data once the follower has begun, the rollback cannot rewrite the file, and the graph fails and names it.
+So does a write whose report was lost in a power cut of the scheduler, if the follower has changed its file. Followers that start programs had this already.
+
+**Tests.** `test_compiled_code_that_follows_the_writes_lists_no_fence` in `tests/client/test_changed_targets.py`, and `test_a_death_after_a_follower_has_begun_fails_only_a_write_that_changes` in `tests/faults/test_lasting_writes.py`.
+
+### T88: a folder that is still to be written
+
+This is a limit in the guarantees, and **is not fixed**. The task lists a folder before, between or beside its own graph's writes there. Promise 1 has always asked that what a graph reads stay as it is, and this is why.
+
+- **Beside a write,** a system that replaces files whole has temporary ones in sight. With no fault, `find -name '*.partial'` in a task beside `da.store` found 21 in 100 looks on Dask distributed 2026.11. Serially it finds none. To avoid that, no unknown code could run beside a write.
+- **Before or between writes,** a system that recomputes lost values lists the folder again after the later write. On Dask distributed, with one worker killed, `ls -A | wc -l` before a write gave 1 for the serial 0, with no error.
+  To avoid that, it could recompute no unknown code that precedes a write, or must fail whenever such code gives another value, as random code rightly does.
+- **Nor can the listing be refused.** `ls *.nc` and `ls -A` make the same system calls, and the first is ordinary and right in a folder that is being written. So is GDAL, which lists the folder of each file that it opens.
+
+**Where the argument is weak.** It shows that no such system can promise the serial answer, and not that each is as often wrong. With no fault, Dask is right strictly before and between writes, where we show one hidden name more.
+That is the price of stopping frozen writers and other clusters with nothing but names. A task raises if the output that it captures from a program has the fence's name, which refuses a right program that lists everything and filters it in Python.
+
+These were weighed, and none was built:
 
 | Rule | Why not |
 |---|---|
@@ -36,6 +56,7 @@ A program that only counts or copies what it finds, and compiled code, are still
 | Move it up while the program runs | It is then in another folder. A frozen task could put it back after its graph had ended |
 | Remove it before any follower, and let the next writer make it again | It holds the claim that keeps another cluster's writer out between two writes, and the notes that let a write be repeated |
 | Filter `getdents64` with seccomp | Complete where it works, but it needs a supervisor that may write into every executor, and Docker's default forbids the calls for that |
-
-It is not a limit of every parallel system: Dask keeps no fence, and lists as a serial run does. It is the price of stopping frozen writers and other clusters with nothing but names.
-The way to close it is a fence that lasts for one write, with claims and notes kept by the scheduler, which gives up turns between clusters.
+| A fence for each write, and the scheduler's word in place of the graph's | A round trip for each chunk, no writes while the scheduler is away, and no turns between clusters |
+| Keep it at the top of the disk | A rename cannot leave a confined task's data folder, or a project's quota. New files would take that folder's group and access list |
+| Keep it in an extended attribute | NFS 3 has none, and nothing can be renamed out of one |
+| Preload a library that filters `readdir` | It needs a compiler or a binary, and Go's programs, such as `rclone`, do not call it |

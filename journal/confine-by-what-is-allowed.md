@@ -26,4 +26,6 @@
 | Opening and closing a file in a task, µs | 2.6, 3.4, 2.7 | 2.9, 3.5, 3.5 |
 | An idle worker's share of a core | 0.3%, 0.7%, 0.7% | 0.8%, 1.0%, 0.8% |
 
-A machine with hundreds of mounts, or a sealed folder with thousands of subfolders, was not timed.
+A machine with hundreds of mounts was not timed.
+
+**A sealed folder with thousands of subfolders** made the policy longer than the fork server's packet of 128 kB. No executor started, and graphs waited for ever. The order now goes in a memory file.

@@ -345,10 +345,12 @@ def test_a_module_that_seeds_numpy_may_fit_a_model_that_is_not_random(rig, tmp_p
         raise
 
 
-@pytest.mark.parametrize(
-    "counts_itself", [False, pytest.param(True, marks=open_bug("T88: its output has no name"))]
-)
-def test_a_program_between_two_writes_to_one_folder_sees_no_fence(client, tmp_path, counts_itself):
+@pytest.mark.parametrize("counts_itself", [False, True])
+def test_a_program_between_two_writes_is_refused_if_it_names_the_fence(
+    client, tmp_path, counts_itself
+):
+    """That one which only counts finds it, and nothing else, is a limit in the guarantees."""
+
     def count_hidden(_):
         if counts_itself:
             program = "ls -A | grep .tidegraph- | wc -l"
@@ -358,9 +360,9 @@ def test_a_program_between_two_writes_to_one_folder_sees_no_fence(client, tmp_pa
     array = zarr.create_array(tmp_path, shape=2, chunks=1, dtype=int)
     first = da.store(da.ones(1, dtype=int), array, regions=(slice(0, 1),), compute=False)
     hidden = da.from_delayed(dask.delayed(count_hidden)(first), (1,), int)
-    with contextlib.suppress(*LOUD):
+    with contextlib.nullcontext() if counts_itself else pytest.raises(TaskError, match="listed"):
         da.store(hidden, array, regions=(slice(1, 2),))
-        expect(array[1] == 0, "it is listed")
+    assert array[1] == counts_itself
 
 
 def test_partitions_end_where_they_would_serially_after_a_large_exchange(client):

@@ -197,6 +197,26 @@ def test_a_write_is_not_repeated_over_a_later_tasks_change(rig, out, is_fused):
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("is_random", [False, True])
+def test_a_death_after_a_follower_has_begun_fails_only_a_write_that_changes(rig, out, is_random):
+    rig.start(1, AMPLE, NO_SPARES)
+    drawn = dask.delayed(lambda: np.random.default_rng(None if is_random else 0).random(SIZE))()
+    target = zarr.create_array(out, shape=(SIZE,), chunks=(SIZE,), dtype=float)
+    stored = da.store(da.from_delayed(drawn, (SIZE,), float), target, compute=False, lock=False)
+    wait = waits_for(gate := rig.folder / "gate", started := rig.folder / "started")
+    follower = dask.delayed(wait)(stored.to_delayed(optimize_graph=False).tolist())
+    job = rig.client.submit(dask.delayed(lambda values, _: values)(drawn, follower))
+    eventually(started.exists, PATIENCE)
+    rig.workers[0].kill()
+    gate.touch()
+    rig.add_worker()
+    try:
+        assert (job.result(PATIENCE) == target[:]).all()
+    except TaskError as error:
+        assert is_random and "a fault has changed its data" in str(error)
+
+
+@pytest.mark.slow
 def test_a_store_is_not_repeated_over_a_later_tasks_change(rig, out):
     rig.start(1, AMPLE, NO_SPARES)
     target = zarr.create_array(out, shape=(SIZE,), chunks=(SIZE,), dtype=int)

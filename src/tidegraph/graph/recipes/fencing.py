@@ -8,7 +8,6 @@ from typing import NamedTuple
 from tidegraph.errors import TargetInDoubt
 from tidegraph.protocol.turns import Caution
 
-
 Span = tuple[int, int]  # its first number, and the one after its last
 
 

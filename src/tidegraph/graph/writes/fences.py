@@ -15,13 +15,14 @@ from typing import Final
 
 import xxhash
 
-from tidegraph.graph.recipes.fencing import await_lease, fence_over, is_late, running_task
+from tidegraph.graph.recipes.fencing import await_lease, current, fence_over, is_late, running_task
 from tidegraph.graph.writes import cleanup, durability, staging
 
 _ENDED: Final = (
     "was not written, because its graph has ended, or something else has since taken over or "
     "emptied its folder"
 )
+_FOLLOWED: Final = ", or a fault has changed its data after a task that follows it began"
 _UNSEEN: Final = ", or this worker lacks the mount on which the client sees that folder"
 
 
@@ -33,6 +34,8 @@ def has_ended(target: str) -> bool:
 
 def refusal(target: str) -> OSError:
     may_be_unseen = not is_late() and fence_over(target) is not None
+    if may_be_unseen and fence_over(target) in current().followed:
+        return OSError(f"{target} {_ENDED}{_FOLLOWED}{_UNSEEN}")
     return OSError(f"{target} {_ENDED}{_UNSEEN * may_be_unseen}")
 
 

@@ -15,7 +15,6 @@ from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.edges import Edges, Indexes
 from tidegraph.graph.recipes.fencing import Following, Span
 
-
 # What the writers themselves end with. These list nothing, so the fence may as well stay.
 _ENDINGS: Final = frozenset(
     {
