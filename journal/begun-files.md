@@ -34,6 +34,9 @@ Each takes a lost run too. A task that skips a bare Zarr array which its lost ru
 
 Hooking `numpy.memmap.__new__` did nothing, since it is a static method, so `open` knows that caller instead. Replacing `_io.open` puts imports through the hook too, so a check must import nothing.
 
+Zarr makes a store's folder as it opens the store, so an array at the root seemed to have been there before. An independent tester found nine of 27 ways of writing to be silently skipped for that.
+The folder now has a record too. It does not stand for its arrays' records, or writing one array would excuse another. The price is that a task which made an empty group, and was lost, must write to it when it runs again.
+
 ## Cost
 
 A local cluster of two workers with a state folder, on four cores of a machine whose load was about 65. Three alternating runs each.

@@ -135,6 +135,53 @@ def test_skipping_a_file_whose_end_cannot_be_told_is_an_error(client, tmp_path, 
         client.submit(unless_there, write, tmp_path / "day", crash).result(PATIENCE)
 
 
+def zarr_at_the_root(path, midway):
+    import zarr
+
+    fill(zarr.open(path, shape=2, chunks=(1,), dtype="f8"), midway)
+
+
+def zarr_group_first(path, midway):
+    import zarr
+
+    group = zarr.open_group(path)
+    midway()
+    group["v"] = np.ones(2)
+
+
+def xarray_group(path, midway):
+    lazy_ones(midway).to_zarr(path, group="g", consolidated=False)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("write", [zarr_at_the_root, zarr_group_first, xarray_group])
+@pytest.mark.parametrize("skips", [False, True])
+def test_a_store_is_begun_when_its_folder_is_made(client, tmp_path, crash, write, skips):
+    task = (unless_there, write) if skips else (write,)
+    error = client.submit(*task, tmp_path / "day", crash).exception(PATIENCE)
+    assert "day may be half written" in str(error) if skips else error is None
+
+
+@pytest.mark.slow
+def test_a_store_whose_group_was_finished_may_be_skipped(client, tmp_path, crash):
+    future = client.submit(lambda: (unless_there(xarray_group, tmp_path / "day", bool), crash()))
+    assert future.exception(PATIENCE) is None
+
+
+@pytest.mark.slow
+def test_writing_one_array_does_not_excuse_another_in_a_new_store(client, tmp_path, crash):
+    def both():
+        import zarr
+
+        group = zarr.open_group(tmp_path / "day")
+        if "v" not in group:
+            fill(group.create_array("v", shape=2, chunks=(1,), dtype="f8"), crash)
+        group["w"] = np.ones(2)
+
+    with pytest.raises(TaskError, match="day/v may be half written"):
+        client.submit(both).result(PATIENCE)
+
+
 @pytest.mark.parametrize("write", [text, mapped, *slow(by_zarr, xarray_netcdf)])
 def test_a_task_that_writes_its_file_again_succeeds(client, tmp_path, crash, write):
     write(path := tmp_path / "day", bool)

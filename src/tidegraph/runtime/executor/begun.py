@@ -65,8 +65,11 @@ class BegunFiles:
             if use in (Use.READ, Use.SCRATCH) or _within(path, self._open):
                 return None
             self.run = self.run or self._running()
+            if use is Use.ROOT:  # by a name that nothing is within
+                is_new = not (f"{path}/" in self._open or os.path.exists(path))
+                return self._begin(path, Start.PARTIAL, f"{path}/") if is_new else None
             start = self._start_of(path, use)
-            return None if start is None else self._begin(path, start)
+            return None if start is None else self._begin(path, start, path)
 
     def end_run(self) -> None:
         """It has returned. Raises if its result cannot be trusted."""
@@ -86,14 +89,14 @@ class BegunFiles:
                 self._end(Event.RAISED if has_raised else Event.RETURNED)
 
     def _check_inherited(self, path: str, use: Use) -> None:
-        if (left := _within(path, self.inherited)) is None:
-            return
-        start, inode = self.inherited[left]
-        is_spoilt = start is Start.EMPTIED and inode is not None and _inode(left) == inode
-        if is_spoilt and (use, path) != (Use.REPLACE, left):
-            self._misread = left
-            raise UnfinishedFile(left)
-        if use is not Use.READ:
+        while use is not Use.ROOT and (left := _within(path, self.inherited)) is not None:
+            start, inode = self.inherited[left]
+            is_spoilt = start is Start.EMPTIED and inode is not None and _inode(left) == inode
+            if is_spoilt and (use, path) != (Use.REPLACE, left):
+                self._misread = left
+                raise UnfinishedFile(left)
+            if use is Use.READ:
+                return
             del self.inherited[left]
 
     def _start_of(self, path: str, use: Use) -> Start | None:
@@ -114,11 +117,11 @@ class BegunFiles:
             self._channel.send(FileNews(self._running(), Event.ADDS, _file(path, Start.PARTIAL)))
         return None
 
-    def _begin(self, path: str, start: Start) -> Finish:
+    def _begin(self, path: str, start: Start, name: str) -> Finish:
         self._tell(Event.BEGINS, file := _file(path, start))
         if time.time() > file.time + 1:  # the answer was held up, and an heir may have run since
             self._tell(Event.BEGINS, file := _file(path, start))
-        self._open[path] = file
+        self._open[name] = file
         if start is not Start.EMPTIED:
             self._created.add(path)
             half_files.discard_aside(path)
@@ -127,8 +130,8 @@ class BegunFiles:
         def finish() -> None:
             if os.getpid() == process and not self._channel.is_asking():
                 with self._lock:
-                    if self._open.get(path) is file:
-                        del self._open[path]
+                    if self._open.get(name) is file:
+                        del self._open[name]
                         self._tell(Event.FINISHED, file)
 
         return finish

@@ -28,6 +28,7 @@ class Use(enum.Enum):
     CREATE = enum.auto()  # or else fail
     UPDATE = enum.auto()  # create it or add to it
     FILL = enum.auto()  # likewise, with nothing to say when it is whole
+    ROOT = enum.auto()  # create a store's folder, whose parts have records of their own
     SCRATCH = enum.auto()  # write what no later run will take for a result
 
 
@@ -87,7 +88,7 @@ def _is_scratch(path: str, use: Use) -> bool:
         return True
     runs = [run for name in path.split("/") if (run := _temporary.get(name))]
     if runs and makers.running:
-        return makers.running() in runs or use is Use.FILL or os.path.exists(path)
+        return makers.running() in runs or use in (Use.FILL, Use.ROOT) or os.path.exists(path)
     return False
 
 
@@ -212,14 +213,14 @@ def _saver(parameter: str, use_of: Callable[[dict[str, Any]], Use], inner: str =
             given = inspect.signature(original).bind(*args, **named).arguments | named
         except TypeError:
             return original(*args, **named)
-        path = _local(given.get(parameter))
+        path, finish_root = _local(given.get(parameter)), None
         if path and given.get(inner):
-            path = f"{path}/{given[inner]}"
+            path, finish_root = f"{path}/{given[inner]}", _use(path, Use.ROOT)
         use, is_lazy = use_of(given), not given.get("compute", True)
         finish = _use(path, Use.FILL if is_lazy and path and not os.path.exists(path) else use)
         result = original(*args, **named)
-        if finish is not None and not is_lazy:
-            finish()
+        for own in filter(None, () if is_lazy else (finish, finish_root)):
+            own()
         return result
 
     return hook
@@ -239,6 +240,13 @@ def _use_of_netcdf(given: dict[str, Any]) -> Use:
 
 def _use_of_zarr(given: dict[str, Any]) -> Use:
     return Use.REPLACE if given.get("mode") == "w" or given.get("overwrite") else Use.UPDATE
+
+
+async def _open_store(original: Any, store: Any, *args: Any, **named: Any) -> None:
+    """That makes its folder, before Zarr knows what is to be in it."""
+    if not store.read_only and not os.path.exists(store.root):
+        _use(store.root, Use.ROOT)
+    await original(store, *args, **named)
 
 
 async def _save_metadata(original: Any, array: Any, *args: Any, **named: Any) -> None:
@@ -278,6 +286,7 @@ _HOOKS: Final[dict[str, dict[str, Hook]]] = {
     "rioxarray.raster_array": {
         "RasterArray.to_raster": _saver("raster_path", lambda _: Use.REPLACE)
     },
+    "zarr.storage": {"LocalStore._open": _open_store},
     "zarr": {
         "AsyncArray._save_metadata": _save_metadata,
         "save": _saver("store", _use_of_zarr, "path"),
