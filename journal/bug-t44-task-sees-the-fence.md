@@ -20,7 +20,7 @@
 
 ## T88: programs and compiled code
 
-A program that counted or copied what it found, and compiled code, saw the fence in silence. That has two parts, which end differently.
+A program that counted or copied what it found, and compiled code, saw the fence in silence. That has three parts, which end differently.
 
 ### After the folder's last write: fixed
 
@@ -28,24 +28,28 @@ Compiled code cannot be seen coming, so a follower now removes the fence before 
 Large array graphs had found no followers at all, so even programs saw their fences. They now take the ordinary compiler if they have any. A cap of 20,000 stretches of followers, beyond which none was told, has gone too.
 
 The first try did this in every graph, and failed two fault tests. With `return_stored`, or a write that is fused with its reader, a lost value repeats the write, and only the fence's notes keep that from undoing a later task's change.
-Such a folder may be written again until its graph ends, so it belongs to the second part. Its fence still goes when a follower starts a program, except in a large array graph.
+Such a folder may be written again until its graph ends, so that case is still open. Its fence still goes when a follower starts a program, except in a large array graph.
 
 **An unusual right program that now fails.** It writes data that differs from run to run, has a follower, and uses the same data again afterwards. If a death loses that data once the follower has begun, the rollback cannot rewrite the file, and the graph fails and names it.
 So does a write whose report was lost in a power cut of the scheduler, if the follower has changed its file. Followers that start programs had this already.
 
 **Tests.** `test_compiled_code_that_follows_the_writes_lists_no_fence` in `tests/client/test_changed_targets.py`, and `test_a_death_after_a_follower_has_begun_fails_only_a_write_that_changes` in `tests/faults/test_lasting_writes.py`.
 
-### T88: a folder that is still to be written
+### Beside a write: a limit
 
-This is a limit in the guarantees, and **is not fixed**. The task lists a folder before, between or beside its own graph's writes there. Promise 1 has always asked that what a graph reads stay as it is, and this is why.
+This is in the guarantees, and is not fixed. An independent tester accepted the argument.
 
-- **Beside a write,** a system that replaces files whole has temporary ones in sight. With no fault, `find -name '*.partial'` in a task beside `da.store` found 21 in 100 looks on Dask distributed 2026.11. Serially it finds none. To avoid that, no unknown code could run beside a write.
-- **Before or between writes,** a system that recomputes lost values lists the folder again after the later write. On Dask distributed, with one worker killed, `ls -A | wc -l` before a write gave 1 for the serial 0, with no error.
-  To avoid that, it could recompute no unknown code that precedes a write, or must fail whenever such code gives another value, as random code rightly does.
-- **Nor can the listing be refused.** `ls *.nc` and `ls -A` make the same system calls, and the first is ordinary and right in a folder that is being written. So is GDAL, which lists the folder of each file that it opens.
+- A system that replaces files whole has temporary ones in sight. With no fault, `find -name '*.partial'` in a task beside `da.store` found 21 in 100 looks on Dask distributed 2026.11. Serially it finds none. To avoid that, no unknown code could run beside a write.
+- Nor can the listing be refused. `ls *.nc` and `ls -A` make the same system calls, and the first is ordinary and right in a folder that is being written.
 
-**Where the argument is weak.** It shows that no such system can promise the serial answer, and not that each is as often wrong. With no fault, Dask is right strictly before and between writes, where we show one hidden name more.
-That is the price of stopping frozen writers and other clusters with nothing but names. A task raises if the output that it captures from a program has the fence's name, which refuses a right program that lists everything and filters it in Python.
+### Before or between writes, and where there are notes: open
+
+This is what T88 now means. We argued that it is a limit too. Promise 1 asks that what a graph reads stay as it is, and a system that recomputes lost values lists the folder again after the later write: on Dask distributed, with one worker killed, `ls -A | wc -l` before a write gave 1 for the serial 0.
+
+**The tester rejected that, rightly.** With no fault Dask gives the serial answer. With faults, a system could seal the listing's value, as we do a persisted one. And a fence that stays for its notes is ours alone.
+It is the price of stopping frozen writers and other clusters with nothing but names. To close it, the scheduler must keep the notes and say whether a writer may make its fence again, which gives up turns between clusters meanwhile.
+
+A task raises if the output that it captures from a program has the fence's name. That refuses a right program that lists everything and filters it in Python.
 
 These were weighed, and none was built:
 

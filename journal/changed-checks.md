@@ -1359,10 +1359,9 @@ Another independent tester read each diff. No faults were planted.
 | The queue: the merged harnesses | As strict. Of the 126 distinct lines that changed in existing files, imports aside, none changes a limit or a verdict. The waits keep their lengths. A command in `liveness/` has 120 s where it had 60, but that limit only stopped the harness |
 | The queue: the enum's member | As strict: it is the same object, and the same refusal is demanded |
 
-## T88, and the fork server's orders
+## Marked functions, and the fork server's orders
 
 | Old check | New check | Why |
 |---|---|---|
-| A program that counts hidden names between two writes to its folder was expected to fail | It must count exactly one. Its twin, whose output names the fence, must raise, where it could also pass | It is now [a limit](bug-t44-task-sees-the-fence.md#t88-a-folder-that-is-still-to-be-written), and is not fixed |
 | The layer compiler's tests forgot other tests' `at_most_once` functions | They do not | Those no longer turn it off |
 | An executor whose worker has gone was ordered by a packet | It is ordered as a worker now does it | The same assertion |

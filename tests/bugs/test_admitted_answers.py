@@ -345,12 +345,24 @@ def test_a_module_that_seeds_numpy_may_fit_a_model_that_is_not_random(rig, tmp_p
         raise
 
 
-@pytest.mark.parametrize("counts_itself", [False, True])
-def test_a_program_between_two_writes_is_refused_if_it_names_the_fence(
-    client, tmp_path, counts_itself
-):
-    """That one which only counts finds it, and nothing else, is a limit in the guarantees."""
+@open_bug("T88: its fence has notes, and so stays")
+def test_compiled_code_after_a_store_that_is_read_back_sees_no_fence(client, tmp_path):
+    def count_hidden(_):
+        from pyarrow import fs
 
+        found = fs.LocalFileSystem().get_file_info(fs.FileSelector(str(tmp_path)))
+        return sum(".tidegraph-" in entry.path for entry in found)
+
+    array = zarr.create_array(tmp_path, shape=2, chunks=1, dtype=int)
+    stored = da.store(da.ones(2, dtype=int, chunks=1), array, compute=False, return_stored=True)
+    with contextlib.suppress(*LOUD):
+        expect(dask.delayed(count_hidden)(stored).compute() == 0, "it is listed")
+
+
+@pytest.mark.parametrize(
+    "counts_itself", [False, pytest.param(True, marks=open_bug("T88: its output has no name"))]
+)
+def test_a_program_between_two_writes_to_one_folder_sees_no_fence(client, tmp_path, counts_itself):
     def count_hidden(_):
         if counts_itself:
             program = "ls -A | grep .tidegraph- | wc -l"
@@ -360,9 +372,9 @@ def test_a_program_between_two_writes_is_refused_if_it_names_the_fence(
     array = zarr.create_array(tmp_path, shape=2, chunks=1, dtype=int)
     first = da.store(da.ones(1, dtype=int), array, regions=(slice(0, 1),), compute=False)
     hidden = da.from_delayed(dask.delayed(count_hidden)(first), (1,), int)
-    with contextlib.nullcontext() if counts_itself else pytest.raises(TaskError, match="listed"):
+    with contextlib.suppress(*LOUD):
         da.store(hidden, array, regions=(slice(1, 2),))
-    assert array[1] == counts_itself
+        expect(array[1] == 0, "it is listed")
 
 
 def test_partitions_end_where_they_would_serially_after_a_large_exchange(client):
