@@ -1365,3 +1365,11 @@ Another independent tester read each diff. No faults were planted.
 |---|---|---|
 | The layer compiler's tests forgot other tests' `at_most_once` functions | They do not | Those no longer turn it off |
 | An executor whose worker has gone was ordered by a packet | It is ordered as a worker now does it | The same assertion |
+
+## Steadier and cheaper set-up
+
+| Old check | New check | Why |
+|---|---|---|
+| `test_storage_that_hangs_stops_no_work…` copied the living mirror, and failed if a file went meanwhile | It leaves that file out. The job must still be resumed from the copy alone | The scheduler removes the logs before its snapshot just then. A needed file that went would still fail the test |
+| Three tests of `test_memory_pressure.py` shared their cores | They have four of their own, and are otherwise the same | [A held-up sample counts too much](test-queue.md#a-margin) |
+| Each test's `LocalCluster` compiled the median's kernel in the background | Only in `test_kernels.py`, `test_fault_spell.py` and the analyses' test of medians. Elsewhere a kernel is compiled when a task asks | It was no part of the others' workloads, though it did compete with them for cores. Clusters that scripts and commands start still do it |

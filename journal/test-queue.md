@@ -51,3 +51,33 @@ Both were from a fresh clone, while other work took about 14 of the 32 cores. Ne
 
 The tests have 232 sleeps of 2 to 100 s. Most of the long ones outlast a lease or a timer, or watch that nothing happens, and they use no processor.
 Five, of 4 to 25 s, became waits for their condition, with the old length as the limit.
+
+## A margin
+
+Complete runs took 15 minutes, give or take. One was sampled from `/proc` every second, by job and by kind of process.
+Under 10% of the cores' time was idle, so the gain had to come from using less of it. That run was on a crowded machine, as were the trials below.
+
+| Where 22,500 processor seconds went | Seconds | What was done | Its own gain |
+|---|---|---|---|
+| Compilers of kernels on local clusters | 2,050 | Each cluster has a new folder, and so compiled the median's kernel ahead. Tests that are not about that now mark it as done | Two tests of writers: 19.6 and 19.7 s, from 29.8 and 22.7 |
+| pytest's own processes | 4,470 | The collector waits until the tests are collected, and those objects are frozen | A job's start and end: 0.7 s from 1.0, or 1.6 from 2.5 with xarray |
+| Fork servers and executors | 4,150 | The collector waits while libraries are preloaded | 2.2 s from 2.8 (means of four), for 2 MB |
+| Mutants | 920 | Their copies keep the package's bytecode | Four of the cores' bugs: 5.6 s from 8.2 |
+| The two soaks | 3,700 | Nothing. The profile is flat, and the collector is 3% | |
+
+The tests' helpers are now compiled once, as `src` was. That was not measured by itself.
+
+- **`gc.disable()` was the wrong way to wait.** Dask notes whether the collector is on as it is imported, and puts that back after every slice. So it stayed off for good, which twenty tests noticed. A threshold of zero does no such harm.
+- **Leaving out pytest's unused plugins** gained nothing measurable.
+- **The longer soak's 20 million transitions are the first two thirds of the soak stage's,** seed for seed. One run for both would save 1,300 s. Both were kept, since every test keeps its workload.
+- **Commands could run while the tests are collected,** for about 13 s. The cores to set aside are not known by then, so it was left.
+- **`nice` does not hold the soak back where the kernel groups by session.** It gets one job's share, which was 2.5 cores, and ends about half a minute before the rest.
+
+| Test that failed | Cause |
+|---|---|
+| `test_the_limit_covers…`, when starved | The measurement. A sample visits one process after another, and adds up segments that never existed together. Starved, it read up to 255 MB. With the worker frozen for each sample, eight runs never showed over 173. It has cores of its own now |
+| `test_storage_that_hangs…` | Once because a client's leaving had come to be synced for detached jobs too, which outdated the test's copy. Once because that copy raced with the removal of old logs |
+| `test_detached_sources.py` and `test_state_mirror.py`, in the audit | A scheduler that was killed just after a client closed kept its graphs (09de5900) |
+| I4's scripts and `test_admitted_gaps.py` | Killed workers' caches piled up in `/tmp`, until the policy was too long for a command line (09de5900) |
+| A seeded driver test, with a task destroyed while pending | The collector unwound a dead virtual process's tasks (d0b24453) |
+| `test_damaged_control_streams…[writing-shortened]` | A cut handshake was tried again too late (855c8d2f) |

@@ -279,6 +279,10 @@ def test_storage_that_hangs_stops_no_work_and_its_mirror_is_made_whole_again(tmp
             answers.wait()
         real(file)
 
+    def copy(source, target):
+        with contextlib.suppress(FileNotFoundError):  # older logs are being removed
+            shutil.copy2(source, target)
+
     def use(client):
         answers.clear()
         try:
@@ -287,7 +291,7 @@ def test_storage_that_hangs_stops_no_work_and_its_mirror_is_made_whole_again(tmp
         finally:
             answers.set()
         eventually(lambda: not client.status().driver.state_error)
-        shutil.copytree(storage, tmp_path / "as it ran")
+        shutil.copytree(storage, tmp_path / "as it ran", copy_function=copy)
         return job.id
 
     saved, storage, answers = Saved(tmp_path, 1000), tmp_path / "storage", threading.Event()
