@@ -16,6 +16,11 @@ A client says what it is in the first bytes of TLS, as the server's name, and ha
 
 **Still open.** Healthy workers were sometimes isolated on hundreds of machines, probably for being too busy to answer a knock in 3 s. To reproduce that, 24 workers rechunked on two cores beside 16 busy processes, for over a minute. Workers turned late and silent, but none was isolated. One cause was found later, and shown on six simulated machines and four real workers: a worker stalls for 3 to 4 s just as its links are tried. Its peers' tries time out, and it is answering again by the time that they are reported, so they all count. It was isolated for some seconds. Failed tries of a worker that has just been silent no longer count (`policy/links.py`), so a really bad link to one that keeps stalling is found later. Whether that is all that happened on the large clusters is not known. A longer patience would also slow the finding of links that are really bad, and was not tried blind.
 
+The second cause came from the scheduler's log of a calm night on 100 machines, in which three workers were isolated and 537 values given up. They were the most wanted holders. Each answered every ping
+at once, and was sending 100 to 200 MB/s to between 35 and 90 peers. On so full a link a new connection often took over 3 s, so tries of it failed, and the failed fetches brought more tries. Now a failed try
+does not count if its target has lately sent 2 MB/s directly. Feeding that night's 42,634 joins, pongs and flows to a fresh core isolates the same number, three, before this change, and none after it.
+So a worker that only some peers can reach, or that cannot dial out, is found only while those links are quiet. Tries at joining usually are.
+
 **Test.** `test_graphs_survive_a_failover_by_name[4.0]` and `test_a_client_overtakes_workers_that_dialed_first`. `test_a_worker_that_stalls_once_is_not_isolated`, in `tests/sim/test_busy_clusters.py`, shows the stall. No test shows anything beyond that.
 
 **Cost.** A handshake every fifth of a lease, only while an attempt hangs. Somebody on the network can tell clients' connections from workers'.

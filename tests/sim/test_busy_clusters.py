@@ -4,6 +4,8 @@ import pytest
 
 from tests.bugs.marks import expect, open_bug
 from tests.sim.test_sharing_slots import flat
+from tidegraph.protocol.control import Flow
+from tidegraph.protocol.worker_io import Knocked
 from tidegraph.sim.cluster.liveness import GRACE
 from tidegraph.sim.cluster.world import World
 from tidegraph.sim.model.environment import Conditions
@@ -28,6 +30,18 @@ def test_a_worker_that_stalls_once_is_not_isolated(stall):
     for _ in range(20):
         world.run_for(0.5)
         expect(not world.scheduler.core.workers[worker.id].isolated, "it is isolated")
+
+
+@pytest.mark.parametrize(("sent", "isolated"), [(60_000_000, False), (1000, True)])
+def test_a_holder_whose_link_is_too_full_for_new_callers_is_not_isolated(sent, isolated):
+    world, (holder, *others) = cluster(6)
+    world.run_for(3.0)
+    for _ in range(5):
+        holder.up.send([Flow(0.4, sent, 0, {})])
+        for worker in others:
+            worker.post(Knocked(holder.id, False))
+        world.run_for(0.4)
+    assert world.scheduler.core.workers[holder.id].isolated == isolated
 
 
 @pytest.mark.parametrize("users", [1, pytest.param(60, marks=CROWDED)])

@@ -9,6 +9,8 @@ from typing import Final
 
 from tidegraph.protocol.names import Record
 
+LIVELY_RATE: Final = 2e6
+"""Bytes a second. A worker that carries so many reports its ``Flow``, though nothing trickles."""
 SLOW_LINK_RATE: Final = 15e6
 """Bytes a second. A link that has fallen back to 100 Mbit/s is below this."""
 
@@ -217,7 +219,7 @@ class Flow(Record):
     """The bytes that a worker has lately exchanged with others. Its driver measures them."""
 
     seconds: float
-    sent: int
+    sent: int  # directly, and not through the relay
     received: int
     trickles: dict[int, int]  # by holder: those of fetches that were under way all that time
 

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Hashable
 from typing import Final
 
-from tidegraph.protocol.control import SLOW_LINK_RATE, Flow
+from tidegraph.protocol.control import LIVELY_RATE, Flow
 
 _SECONDS: Final = 0.38  # between readings: two of the driver's ticks
 _PEERS: Final = 200  # with more they are fewer, so that the scheduler gets 500 a second at most
@@ -31,5 +31,5 @@ class Meter:
                 trickles[peer] += gain * (gain >= _LEAST_BYTES)
         flow = Flow(seconds, sent - self._sent, received - self._received, dict(trickles))
         self._at, self._sent, self._received = now, sent, received
-        is_lively = max(flow.sent, flow.received) >= SLOW_LINK_RATE * seconds / 8
+        is_lively = max(flow.sent, flow.received) >= LIVELY_RATE * seconds
         return flow if trickles or is_lively else None

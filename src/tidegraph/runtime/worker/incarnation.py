@@ -79,7 +79,7 @@ class Incarnation:
     ) -> None:
         assert dialer.cluster is not None
         self.epoch, self.worker = welcome.origin, welcome.id  # which outlast a restart
-        self.bytes_sent = 0
+        self.bytes_sent = self._bytes_relayed = 0
         self.draining = False
         self._limit = limit = config.memory_limit
         self._dialer = dialer
@@ -509,7 +509,7 @@ class Incarnation:
             # Or on a slow link our pongs would wait behind them all.
             await self._dialer.writable(wire.PIECE_BYTES)
         data = b"".join([data for _, data in parts])
-        self.bytes_sent += len(data)
+        self._bytes_relayed += len(data)
         self._send(wire.RelayPiece(pull.ticket, [size for size, _ in parts], data))
 
     async def _is_theirs(self, bundle: control.Slice, reader: str) -> bool:
@@ -635,7 +635,7 @@ class Incarnation:
 
     def _report_counters(self, now: float) -> None:
         counters = {
-            "bytes_sent": self.bytes_sent,
+            "bytes_sent": self.bytes_sent + self._bytes_relayed,
             "bytes_received": self._direct.bytes_received,
             "bytes_shared": self._direct.bytes_shared,
             "bytes_relayed": self._relay.bytes_received,

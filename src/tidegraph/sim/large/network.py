@@ -67,7 +67,8 @@ class Machine:
             self.trickles[then] = Trickle(holder.id, size, arrive)
             pipes[pipes is holder.slow].carry(self.trickles[then])
             return
-        holder.sent, self.received = holder.sent + size, self.received + size
+        if not relay:
+            holder.sent, self.received = holder.sent + size, self.received + size
         end = max(ready, holder.outward.carry(now, size), self.inward.carry(now, size))
         end = max(end, now + size / scenario.connection_rate)
         if relay:

@@ -146,7 +146,7 @@ class Reach:
     bad: bool = False
     doubted: bool = False  # a fetch to or from it has failed since its last round
     tried_at: float = -NEVER
-    excused_until: float = -NEVER  # it has stalled, and tries that this failed are still reported
+    excused_until: float = -NEVER  # tries that its stall or full link failed are still reported
 
     @property
     def failing(self) -> float:

@@ -12,7 +12,7 @@ from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.plan import Reach
 from tidegraph.core.scheduler.safety import commands
-from tidegraph.protocol.control import Pong, Status
+from tidegraph.protocol.control import LIVELY_RATE, Flow, Pong, Status
 
 
 def observe(s: Cluster, w: Worker, pong: Pong) -> None:
@@ -33,6 +33,16 @@ def observe(s: Cluster, w: Worker, pong: Pong) -> None:
             own.doubted = other.doubted = True
 
 
+def observe_flow(s: Cluster, w: Worker, flow: Flow) -> None:
+    """Peers do reach a worker that sends them much. If some fail to, its link is merely full."""
+    if flow.sent >= LIVELY_RATE * flow.seconds > 0 and w.id in s.pool.reach:
+        _excuse(s, w)
+
+
+def _excuse(s: Cluster, w: Worker) -> None:
+    s.pool.reach[w.id].excused_until = s.now + (tuning.SILENT_TICKS + 2) * s.tick_seconds
+
+
 def tick(s: Cluster) -> None:
     pool = s.pool
     able = [w for w in s.workers.values() if s.responsive[w.id] and w.status == Status.ACTIVE]
@@ -41,7 +51,7 @@ def tick(s: Cluster) -> None:
     pool.reach = {name: pool.reach.get(name) or Reach() for name in s.workers}
     for w in s.workers.values():
         if w.silent_ticks >= tuning.SILENT_TICKS:
-            pool.reach[w.id].excused_until = s.now + (tuning.SILENT_TICKS + 2) * s.tick_seconds
+            _excuse(s, w)
     for w in able:
         reach = pool.reach[w.id]
         reach.bad = reach.failing >= (tuning.SOUND_LINKS if reach.bad else tuning.BAD_LINKS)

@@ -19,6 +19,7 @@ _End = tuple[str, bool]  # a machine, and whether it is the one that sends
 
 
 def observe(s: Cluster, w: Worker, flow: Flow) -> None:
+    links.observe_flow(s, w, flow)
     if flow.seconds > 0:
         s.pool.flows[w.id] = s.now + tuning.FLOW_LIFE * min(flow.seconds, s.settings.lease), flow
 
