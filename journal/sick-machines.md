@@ -23,6 +23,9 @@ three partners, for 0.6 s. With fewer, the machine is sent ballast. So is a slow
 At first a fetch counted only if it had advanced in that very interval. At 200 kB/s bytes come in lumps, three partners were seldom seen at once, and the test's job
 took 43 s. Now a fetch that has begun counts, and the machine must merely have sent something.
 
+A flow once counted for longer than a verdict took, as soon as it covered half a second. That is so on a busy worker, and always with over 250 peers, so one stall could condemn a machine.
+Now the flows that first accused it must have gone stale, and a worker whose own reading is a second late reports no trickles. On 1,000 machines a verdict so takes about 2 s longer.
+
 ## What is done about it
 
 The worker is [isolated](isolated-workers.md), unless its link could carry all that its slots would make for any running graph. Its large values are sorted by

@@ -8,6 +8,7 @@ import pytest
 from tests.sim.test_busy_clusters import cluster
 from tests.sim.test_sharing_slots import flat
 from tidegraph.core.scheduler import views
+from tidegraph.net.transfer.metering import Meter
 from tidegraph.protocol.control import Flow
 from tidegraph.protocol.scheduler_io import SchedulerSettings
 from tidegraph.sim.cluster.world import World
@@ -84,6 +85,25 @@ WAITING = {n: Flow(0.4, 0, 0, {1: 200_000}) for n in range(2, 7)}
 )
 def test_only_a_link_that_holds_up_several_and_carries_little_is_slow(flows, seconds, state):
     assert states_after(flows, seconds) == [state, *["active"] * 5]
+
+
+@pytest.mark.parametrize(("readings", "state"), [(1, "active"), (2, "slow")])
+def test_one_reading_condemns_nobody_though_it_is_as_long_as_on_a_thousand(readings, state):
+    world, (_, *others) = cluster(6)
+    world.run_for(1.5)
+    for _ in range(readings):
+        for worker in others:
+            worker.up.send([Flow(1.9, 0, 0, {1: MB})])
+        world.run_for(1.9)
+    assert views.status(world.scheduler.core).workers[0].state == state
+
+
+@pytest.mark.parametrize(("seconds", "trickles"), [(0.4, {7: MB}), (3.0, None)])
+def test_a_worker_that_has_stalled_blames_no_link(seconds, trickles):
+    meter = Meter(0.0, iter([{"fetch": (7, MB)}, {"fetch": (7, 2 * MB)}]).__next__)
+    meter.read(0.4, 0, 0, peers=8)
+    flow = meter.read(0.4 + seconds, 0, 0, peers=8)
+    assert (flow and flow.trickles) == trickles
 
 
 def test_a_worker_that_pauses_twice_is_set_aside_until_it_has_lasted_a_lease():

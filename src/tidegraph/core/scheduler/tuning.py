@@ -169,7 +169,7 @@ FLOW_SECONDS: Final = 0.1
 FLOW_LIFE: Final = 1.3
 """A worker's flow counts for this many times its own length. By then the next has come."""
 ACCUSED_SECONDS: Final = 0.6
-"""For so long a link must seem slow. One stall can show in one flow, but not in the next too."""
+"""For so long a link must seem slow, and in new flows too. One stall can show in one flow."""
 TRIAL_SECONDS: Final = 3.0
 """Ballast that has not been seen to trickle by then has passed."""
 BALLAST_SECONDS: Final = 30.0

@@ -8,6 +8,7 @@ from tidegraph.protocol.control import LIVELY_RATE, Flow
 
 _SECONDS: Final = 0.38  # between readings: two of the driver's ticks
 _PEERS: Final = 200  # with more they are fewer, so that the scheduler gets 500 a second at most
+_STALL_SECONDS: Final = 1.0  # a reading this late shows that we held the fetches up ourselves
 _LEAST_BYTES: Final = 2048  # a holder that has stalled, or only says so, sends less
 
 Fetches = dict[Hashable, tuple[int, int]]  # those under way: the holder, and the bytes so far
@@ -21,9 +22,12 @@ class Meter:
 
     def read(self, now: float, sent: int, received: int, peers: int) -> Flow | None:
         """Takes running totals of bytes. Gives nothing too soon, or if there is nothing to tell."""
-        if (seconds := now - self._at) < _SECONDS * max(1, peers / _PEERS):
+        seconds, usual = now - self._at, _SECONDS * max(1, peers / _PEERS)
+        if seconds < usual:
             return None
         before, self._fetches = self._fetches, self._under_way()
+        if seconds > usual + _STALL_SECONDS:
+            before = {}
         trickles: Counter[int] = Counter()
         for fetch, (peer, size) in self._fetches.items():
             if fetch in before and size >= _LEAST_BYTES:

@@ -204,7 +204,7 @@ class Pool:
     rounds: int = 0  # of trying links
     flows: dict[int, tuple[float, Flow]] = field(default_factory=dict)  # by worker, until stale
     flows_at: float = 0.0  # when to weigh those again; see ``policy.speeds``
-    # By machine: when it first and last seemed slow.
+    # By machine: when to judge it, and when it last seemed slow.
     accused: dict[str, tuple[float, float]] = field(default_factory=dict)
     slow: dict[str, Slowness] = field(default_factory=dict)
     ballast_at: dict[str, float] = field(default_factory=dict)

@@ -33,13 +33,13 @@ def look(s: Cluster) -> bool:
     pool.accused = {
         x: at for x, at in pool.accused.items() if s.now < at[1] + tuning.ACCUSED_SECONDS
     }
-    for host, partners, rate in _laggards(s) if trickles else ():
-        since, _ = pool.accused.get(host, (s.now, s.now))
+    for host, partners, rate, stale_at in _laggards(s) if trickles else ():
+        due, _ = pool.accused.get(host, (max(s.now + tuning.ACCUSED_SECONDS, stale_at), s.now))
         if known := pool.slow.get(host):
             known.seen_at, known.rate = s.now, known.rate + (rate - known.rate) / 8
         elif partners >= max(2, min(tuning.LINKS_PER_ROUND, max(pool.hosts) - 1)):
-            pool.accused[host] = since, s.now
-            if s.now >= since + tuning.ACCUSED_SECONDS:
+            pool.accused[host] = due, s.now
+            if s.now >= due:
                 s.counters["slow links found"] += 1
                 pool.slow[host] = Slowness(rate, s.now, s.now)
         elif s.now >= pool.ballast_at.get(host, -NEVER) + tuning.BALLAST_SECONDS:
@@ -47,12 +47,13 @@ def look(s: Cluster) -> bool:
     return len(pool.slow) > count
 
 
-def _laggards(s: Cluster) -> list[tuple[str, int, float]]:
-    """Machines that carry little, with how many partners they hold up, and their bytes a second."""
+def _laggards(s: Cluster) -> list[tuple[str, int, float, float]]:
+    """Machines that carry little: partners held up, bytes a second, and when all that is stale."""
     carried: defaultdict[_End, float] = defaultdict(float)
     trickled: defaultdict[_End, float] = defaultdict(float)
+    stale_at: defaultdict[_End, float] = defaultdict(float)
     pairs: dict[tuple[_End, _End], None] = {}
-    for worker, (_, flow) in s.pool.flows.items():
+    for worker, (until, flow) in s.pool.flows.items():
         host = s.workers[worker].peer.host
         carried[host, True] += flow.sent / flow.seconds
         carried[host, False] += flow.received / flow.seconds
@@ -61,6 +62,7 @@ def _laggards(s: Cluster) -> list[tuple[str, int, float]]:
                 pairs[ends := ((holder.peer.host, True), (host, False))] = None
                 for end in ends:
                     trickled[end] += size / flow.seconds
+                    stale_at[end] = max(stale_at[end], until)
     partners = Counter(end for ends in pairs for end in ends)
     blamed: Counter[_End] = Counter()
     for ends in pairs:
@@ -70,7 +72,9 @@ def _laggards(s: Cluster) -> list[tuple[str, int, float]]:
     limit = min(SLOW_LINK_RATE, 1e6 * moving.rate(s) / tuning.SLOW_LINK_RATIO)
     # One from which nothing comes at all has stalled, which is another matter.
     rates = {end: max(carried[end], trickled[end]) for end in blamed if trickled[end] > 0}
-    return [(end[0], blamed[end], rate) for end, rate in rates.items() if rate < limit]
+    return [
+        (end[0], blamed[end], rate, stale_at[end]) for end, rate in rates.items() if rate < limit
+    ]
 
 
 def tick(s: Cluster) -> None:
