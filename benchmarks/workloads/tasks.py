@@ -2,8 +2,9 @@
 
 import struct
 import time
+from functools import lru_cache
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, BinaryIO, NamedTuple
 
 import xxhash
 
@@ -31,9 +32,14 @@ def sleep_and_mix(label: int, size: int, seconds: float, trace: str | None, *inp
     time.sleep(seconds)
     value = mix(label, size, *inputs)
     if trace is not None:
-        with open(trace, "ab", buffering=0) as file:
-            file.write(_RUN.pack(label, start, time.time()))
+        _opened(trace).write(_RUN.pack(label, start, time.time()))
     return value
+
+
+@lru_cache(1)
+def _opened(trace: str) -> BinaryIO:
+    """Each opening would be a message to the scheduler, whose cost is being measured."""
+    return open(trace, "ab", buffering=0)
 
 
 def weigh_by_day(series: Any) -> Any:

@@ -97,6 +97,8 @@ BUSY_SLOTS: Final = 100
 """In a cluster this large that has a backlog, even large values are reported late."""
 PACE_SECONDS: Final = 0.025
 """There, reports gather for so long between steps. Each step costs as much as a hundred tasks."""
+PACED_RATE: Final = 2000
+"""Finishes a second, from which steps are paced for small values too, if tasks are far longer."""
 REPORT_SECONDS: Final = 4e-4
 """And each worker waits so long for every worker between its reports, so 2,500 come a second."""
 PROMPT_TASKS: Final = 64

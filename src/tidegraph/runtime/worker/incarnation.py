@@ -53,6 +53,7 @@ from tidegraph.values.segments import UNKNOWN_CLIENT, Stored
 
 _TICK_SECONDS: Final = 0.2
 _COUNTERS_SECONDS: Final = 1.0
+_COUNTERS_A_SECOND: Final = 300  # from all the workers together
 _IDLE_SECONDS: Final = 1.0
 _IDLE_EXECUTORS_SHARE: Final = 0.25  # of the memory that everything else leaves free
 _RESERVED_SHARE: Final = 0.25  # of the limit, which executors that wait for a turn must leave free
@@ -587,7 +588,8 @@ class Incarnation:
         carried = self.bytes_sent, self._direct.bytes_received, len(self._core.core.peers)
         if (flow := self._meter.read(now, *carried)) and self._dialer.connected:
             self.post(flow)
-        if now - self._counted_at >= _COUNTERS_SECONDS and self._dialer.connected:
+        period = max(_COUNTERS_SECONDS, len(self._core.core.peers) / _COUNTERS_A_SECOND)
+        if now - self._counted_at >= period and self._dialer.connected:
             self._report_counters(now)
 
     async def _profile(self, graph: int) -> None:

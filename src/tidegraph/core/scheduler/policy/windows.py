@@ -17,13 +17,16 @@ def size(s: Cluster) -> None:
     pool, per_slot = s.pool, tuning.RUNS_PER_SLOT
     refilled = max(len(s.accepting), min(s.slots, tuning.WINDOW_SLOTS))
     pool.window_micros = max(tuning.WINDOW_MICROS, tuning.WINDOW_MICROS_PER_SLOT * refilled)
-    flooded = s.finished - pool.finished > tuning.FLOOD_RATE * (s.now - pool.sized_at)
+    rate = (s.finished - pool.finished) / max(s.now - pool.sized_at, 1e-9)
     pool.finished, pool.sized_at = s.finished, s.now
-    prompt = flooded and s.now < s.small_graph_at + tuning.MEMORY_SECONDS
+    prompt = rate > tuning.FLOOD_RATE and s.now < s.small_graph_at + tuning.MEMORY_SECONDS
     runs = (tuning.PROMPT_CLUSTER_RUNS if prompt else tuning.CLUSTER_RUNS) // max(1, s.slots)
     pool.runs_per_slot = max(per_slot[0], min(runs, per_slot[-1]))
     pool.merging = {x: n for x, n in pool.merging.items() if x in s.graphs and s.graphs[x].has_work}
     _size_units(s)
+    if not pool.pace and s.slots >= tuning.BUSY_SLOTS and rate > tuning.PACED_RATE:
+        briefest = min([g.profile.typical for g in s.graphs.values() if g.has_work], default=0)
+        pool.pace = tuning.PACE_SECONDS * (briefest >= 3e6 * tuning.PACE_SECONDS)
 
 
 def _size_units(s: Cluster) -> None:
