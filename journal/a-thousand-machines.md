@@ -7,3 +7,5 @@ for lost ones. With a tenth destroyed and a tenth cut off, is a stencil of 2 mil
 And what does the death of a holder of 40,000 values cost, while 300 peers fetch them?
 
 The scripts are first tried on 20 machines, since only there do they meet confinement, separate clients and real partitions together.
+
+**Clusters of more than 500 machines were refused.** So the runs are on 500, with two workers on each for the stencil, which gives the scheduler the same load.
