@@ -55,6 +55,20 @@ def test_others_have_all_the_slots_that_a_capped_user_may_not():
     assert job.outcome == "answered"
 
 
+@pytest.mark.parametrize("long_writers", [0, 1, 6])
+def test_writers_are_served_beside_long_ones_and_leave_room_for_others(long_writers):
+    world = cluster(4)
+    world.add_client("ada").submit(flat("long", 3, 500.0, at_most_once={0, 1, 2}))
+    world.run_for(1.0)
+    for n in range(long_writers):
+        world.add_client(f"user{n}").submit(flat(f"long{n}", 1, 500.0, writes={0}))
+    world.run_for(20.0)
+    effects = set(range(20) if long_writers < 6 else ())
+    job = world.add_client("bob").submit(flat("brief", 20, 0.05, at_most_once=effects))
+    world.run_for(15.0)
+    assert job.outcome == "answered" and not world.scheduler.core.counters["preemptions"]
+
+
 @pytest.mark.parametrize(
     ("short", "long", "tasks"),
     [(0.5, 8, 4), (0.5, 5, 10), pytest.param(2, 8, 1, marks=open_bug("H41: shares swing"))],

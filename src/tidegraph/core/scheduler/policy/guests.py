@@ -15,6 +15,10 @@ def slots(s: Cluster, w: Worker, user: User) -> int:
     return len(s.pool.guests.get((w.id, user.name), ()))
 
 
+def all_slots(s: Cluster, user: User) -> int:
+    return sum([len(runs) for (_, name), runs in s.pool.guests.items() if name == user.name])
+
+
 def crowding(s: Cluster, w: Worker) -> float:
     """The part that it has of the extra slots that it could bear. At 1 it takes no more."""
     if w.memory > tuning.GUEST_MEMORY_SHARE * w.memory_limit:

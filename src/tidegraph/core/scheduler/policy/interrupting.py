@@ -103,7 +103,9 @@ def _find_waiting(s: Cluster, slots: Counter[User], running: list[_Run]) -> list
         owed = user.share.clock <= front or s.pool.relief > 0
         particular = user in wanting and all(map(suiting.has_only_particular, wanting[user]))
         crowded = particular or not s.pool.idle
-        user.share.waiting = owed and s.now - since > STARVED_SECONDS and crowded
+        user.share.waiting = owed and s.now - since > STARVED_SECONDS
+        if user.share.waiting and not crowded:
+            user.share.waiting = any(_is_held_by_limit(s, g) for g in wanting[user])
     return [g for user, graphs in wanting.items() if user.share.waiting for g in graphs]
 
 
@@ -165,6 +167,11 @@ def _free_slots(s: Cluster, waiting: list[Graph], slots: Counter[User], runs: li
         idle = needy.user.runs and not (needy.queues.count or stretches.roots_left(needy))
         if idle or _is_held_by_limit(s, needy):
             tried.discard(kind)
+            # A loan lifts the limit. Half of the extra slots are kept from such tasks in turn.
+            roomy = [] if idle else [run for run in lasting if guests.crowding(s, run[0]) < 0.5]
+            if host := _choose_host(s, needy, roomy):
+                helped.add(needy.user)
+                _take(s, needy.user, slots, host)
             continue
         over = {x for x in slots if slots[x] > max(1.0, s.slots * x.weight / weights)}
         useful = (run for run in runs if run[1].user in over and _would_help(s, needy, run))
@@ -257,8 +264,7 @@ def _even_shares(s: Cluster, slots: Counter[User], runs: list[_Run]) -> None:
 
 
 def _not_anothers(s: Cluster, slots: Counter[User], user: User) -> int:
-    lent = [len(runs) for (_, name), runs in s.pool.guests.items() if name == user.name]
-    return s.slots + sum(lent) - (slots.total() - slots[user])
+    return s.slots + guests.all_slots(s, user) - (slots.total() - slots[user])
 
 
 def _vacate(s: Cluster, w: Worker, g: Graph, run: Running) -> None:

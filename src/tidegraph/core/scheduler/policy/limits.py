@@ -126,7 +126,8 @@ def unstoppable_allowed(s: Cluster, user: User) -> int:
         return 1 << 30
     allowed = s.slots - max(1, int(RESERVED_SHARE * s.slots)) - count
     # The others' leave a user room for a first one, but not the last slot.
-    return allowed if own else max(allowed, min(1, s.slots - 1 - count))
+    allowed = allowed if own else max(allowed, min(1, s.slots - 1 - count))
+    return max(allowed, guests.all_slots(s, user) - own)
 
 
 def enforce(s: Cluster) -> None:
