@@ -6,8 +6,24 @@
 
 **Cause.** A graph that has not been timed is billed next to nothing until its tasks end, and each new graph starts so. See [debts](debts.md). And a worker topped up its queue from its own users' graphs however deep their debt, which moved the front of the queue and so erased everybody else's credit.
 
-**Fix.** A user's untimed graphs are served last once their untimed runs, if those are of several graphs, fill that user's share, for 10 s at most. No queue is topped up for a debtor while somebody else ranks higher (`policy/crews.py`). Either change alone made it worse: the first left that user with seven slots for good, and the second gave swings of 30 s. At first a graph's own runs did not count, so that one more job could go on top of a full share, and a run of the script had under 2.5 slots of 4. In the simulator that case now has 3.3, where it had 2.4 to 3.4.
+**Fix.** While some run has lasted over 2 s, or a graph has not been timed, the slots that a user holds on other workers count before their clock (`_handicaps` in `policy/crews.py`).
+One who is a machine short goes first, and one who has their share goes last. So the users divide the machines among themselves, and stay there. Also, no queue is topped up for a debtor while somebody else ranks higher.
 
-**Test.** `tests/sim/test_sharing_slots.py` has that case, and `tests/bugs/core/many_jobs_swing_the_shares.py` shows it on real processes, where it varies. **Still open:** with jobs of one task beside tasks of 2 s, or on sixteen machines, a share is still out by up to 1.5 machines. The first of those is expected to fail. Before this last change, an independent tester saw a user with twenty large jobs go 23 s without a slot, and the simulator still shows 15 s. Holding back slow graphs that have been timed as well, at a machine over the share, brought all six cases that were tried within 1.2. It was not kept, since it would give a user with one graph all the slots that a capped user leaves.
+The worst 30 s for one of two equal users, in machines from their share, in the simulator:
 
-**Cost.** On a shared cluster, a new graph can wait up to 10 s behind other users' work, if its user's share is full of other new graphs.
+| Their tasks; the other's, and how many to a job; machines | 0.5; 8 x 4; 8 | 2; 8 x 1; 8 | 2; 8 x 1; 16 | 1; 20 x 2; 8 | 5; 3 x 2; 8 | 2; 8 x 150; 16 |
+|---|---|---|---|---|---|---|
+| Untimed graphs last, once a user's untimed runs fill their share (the first fix) | 0.7 | 1.3 | 3.1 | 2.3 | 2.0 | |
+| ... and billed by that user's last first task | 0.2 | 1.1 | 1.7 | 1.9 | 1.9 | 3.5 |
+| The first fix, and slots before clocks beside long runs | 0.1 | 0.9 | 1.6 | 0.3 | 1.8 | 4.0 |
+| Slots before clocks alone | 0.9 | 0.8 | 1.4 | 0.2 | 1.1 | 4.0 |
+| **... and of two users who have their shares, one with an untimed graph last; from any new graph on** | 0.1 | 0.4 | 0.5 | 0.2 | 1.1 | 0.9 |
+
+The first fix counted a queued run as a slot, so it gave that user too little. The fourth row failed because a worker that is changing hands counts for both users, so both seemed full, and the unbilled one won.
+The 1.1 is a newcomer's first 10 s, behind two tasks of 5 s that each slot already had. No run is stopped for that.
+At first a user's trivial call was then queued behind their own task of an hour, which H52's scripts showed. So meanwhile nothing is queued on a worker that has finished nothing for 2 s.
+
+**Test.** `tests/sim/test_sharing_slots.py`, and `tests/bugs/core/many_jobs_swing_the_shares.py` on real processes, where a user had 3.9 slots of 4 at worst.
+
+**Cost.** A pass over the runnable graphs for each worker that is served meanwhile. `sixty-anomalies` with 20,000 tasks took 12.1 s before, as a mean of nine seeds that range over 1.2 s.
+It took 12.6 s when every new graph set the rule off. So among over eight users, only one with several graphs does, and it takes 12.3 s.

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from tests.bugs.marks import expect, open_bug
+from tests.bugs.marks import expect
 from tidegraph.protocol import scheduler_io as io
 from tidegraph.sim.cluster.world import World
 from tidegraph.sim.model.environment import Conditions
@@ -70,8 +70,7 @@ def test_writers_are_served_beside_long_ones_and_leave_room_for_others(long_writ
 
 
 @pytest.mark.parametrize(
-    ("short", "long", "tasks"),
-    [(0.5, 8, 4), (0.5, 5, 10), pytest.param(2, 8, 1, marks=open_bug("H41: shares swing"))],
+    ("short", "long", "tasks"), [(0.5, 8, 4), (0.5, 5, 10), (2, 8, 1), (1, 20, 2), (2, 8, 120)]
 )
 def test_a_user_with_many_small_jobs_has_a_share_to_within_a_machine(short, long, tasks):
     world = World(Conditions(latency=0.001, jitter=1.0, audit_stride=1000))

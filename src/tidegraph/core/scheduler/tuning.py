@@ -247,6 +247,8 @@ SPLITS_OVER_MEAN: Final = 1.1
 """Evenly, to within this factor."""
 STARVED_SECONDS: Final = 10.0
 """After so long without a slot, a user is given one. The promise is 30 s."""
+LUMPY_SECONDS: Final = 2.0
+"""Beside runs this long, a debt would take too much of the 30 s over which shares must hold."""
 OVERDRAFT_SECONDS: Final = 25.0
 """The longest that a task which went out of turn delays the next. With less, length would pay."""
 LOAN_SECONDS: Final = 30.0

@@ -219,12 +219,12 @@ class Pool:
     longest_booking: dict[int, float] = field(default_factory=dict)  # of one theft, on each
     shared_at: float = -NEVER  # when graphs' shares were worked out; see ``policy.crews``
     lineup: dict[int, None] = field(default_factory=dict)  # graphs, as they were ranked then
+    lumpy_until: float = 0.0  # for so long, the slots that users hold count before their clocks
     balance_at: float = NEVER
     room_at: float = 0.0  # when to look at that again; see ``policy.room``
     speculate_at: float = 0.0
     # By worker, a number for its machine. 0 if it is not accepting, as in the last place.
     hosts: "array[int]" = field(default_factory=lambda: array("i", [0]))
-    untimed: dict[int, None] = field(default_factory=dict)  # graphs that may have such runs
     merging: dict[int, int] = field(default_factory=dict)  # see ``policy.merges``
     queued: dict[int, None] = field(default_factory=dict)  # graphs; see ``policy.load_control``
     # By the graph that began it: those of a round, and those that it replaces. See ``generations``.

@@ -290,8 +290,6 @@ class Block:
         if g.profile.typical and count > self._ahead:
             g.profile.per_seed = self._micros // (count - self._ahead)
         g.queues.served.add(self.w.id)
-        if not g.profile.typical and len(s.runnable) > 1:
-            s.pool.untimed[g.id] = None
         g.crew.members.add(self.w.id)
         g.queues.unstoppable.update((x, g.assignment[x]) for x in self._unstoppable)
         edges = count * len(g.inputs) // len(g.state)

@@ -13,7 +13,9 @@ offered only the first few. So serving a worker costs about the same however man
 """
 
 from collections import Counter
+from collections.abc import Iterator
 from itertools import islice
+from typing import Final
 
 from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
@@ -21,12 +23,17 @@ from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.policy import fairness, load_control, stretches, suiting, windows
 
+_TIER: Final = 1e14  # more than any two clocks differ by
+
 
 def tick(s: Cluster) -> None:
     """A worker in a long task is no use to its crews for now, and long tasks are cheap to move."""
     moving = {w.id for w in s.accepting.values() if s.now < w.progress_at + 2 * s.tick_seconds}
     for g in s.graphs.values():
         g.crew.members &= moving
+    runs = (run for _, _, run in s.running()) if len(s.runnable) > 1 else ()
+    if any(run.seconds > tuning.LUMPY_SECONDS for run in runs):
+        s.pool.lumpy_until = s.now + tuning.STARVED_SECONDS
 
 
 def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
@@ -34,6 +41,9 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
     _find_shares(s)
     if len(s.runnable) < 2:
         return [(g, True) for g in s.runnable.values()]
+    is_stalled = s.now > w.progress_at + tuning.LUMPY_SECONDS
+    if is_stalled and s.now < s.pool.lumpy_until and not windows.has_idle_slot(s, w):
+        return []  # a place behind a long run is no share
     me = w.id
     known = [
         g
@@ -42,7 +52,8 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
     ]
     own = [g for g in known if _has_part(w, g)]
     tolls, last_resorts = dict.fromkeys(own, 0.0), {}
-    for g in _others(s, own):
+    handicaps = _handicaps(s, w)
+    for g in _others(s, own, handicaps):
         crew = len(g.crew.members) - (me in g.crew.members)
         backlog = g.crew.seconds_left / (crew + 1) / w.slots
         # Near its end, the part of a machine that a graph is still due is not worth a cut.
@@ -52,10 +63,7 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
             last_resorts[g] = -backlog
         else:
             tolls[g] = _toll(s, g, crew)
-    doubtful = _on_credit(s, w, list(tolls)) if s.pool.untimed else []
-    for g in doubtful:
-        del tolls[g]
-    ranks = _ranks(tolls)
+    ranks = _ranks(tolls, handicaps)
     graphs = sorted(ranks, key=ranks.__getitem__)
     if idle := windows.has_idle_slot(s, w):
         graphs += sorted(last_resorts, key=last_resorts.__getitem__)
@@ -67,7 +75,7 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
         graphs = [g for g in graphs if g.user in users or ranks[g][:2] <= front]
     if s.pool.queued:
         graphs = load_control.reorder(s, graphs)
-    second = [g for g in own if g in tolls] + doubtful
+    second = [g for g in own if g in tolls]
     return [(g, g not in own) for g in graphs] + [(g, True) for g in second if idle]
 
 
@@ -92,12 +100,14 @@ def has_lineup(s: Cluster) -> bool:
     return len(s.runnable) > tuning.OFFERS and len(s.runnable) * s.slots > tuning.LINEUP_FROM
 
 
-def _others(s: Cluster, own: list[Graph]) -> list[Graph]:
+def _others(s: Cluster, own: list[Graph], handicaps: dict[User, float]) -> list[Graph]:
     """The graphs that a worker might join."""
     if not has_lineup(s):
         return [g for g in s.runnable.values() if g not in own]
     s.pool.held_back = True  # one that is not offered now may have work for it
-    lineup = filter(None, map(s.runnable.get, s.pool.lineup))
+    lineup: Iterator[Graph] = filter(None, map(s.runnable.get, s.pool.lineup))
+    if handicaps:
+        lineup = iter(sorted(lineup, key=lambda g: handicaps[g.user]))
     return list(islice((g for g in lineup if g not in own), tuning.OFFERS))
 
 
@@ -110,31 +120,25 @@ def note_offer(s: Cluster, g: Graph, has_more: bool) -> None:
             lineup[g.id] = None
 
 
-def _on_credit(s: Cluster, w: Worker, graphs: list[Graph]) -> list[Graph]:
-    """Untimed ones, whose users' untimed runs, not all of one graph, fill their shares unbilled.
+def _handicaps(s: Cluster, w: Worker) -> dict[User, float]:
+    """Clocks swing under long or untimed runs. Then the slots held elsewhere count for more.
 
-    A run that has lasted long does not count, since its slot can be taken back.
+    A user goes first if all this worker would be within their share, and last if none of it would.
+    Last of all is one with an untimed graph, whose runs have been billed next to nothing.
     """
-    since, untimed = s.now - tuning.STARVED_SECONDS, s.pool.untimed
-    slots: Counter[User | Graph] = Counter()
-    for name in list(untimed):
-        g = s.graphs.get(name)
-        if g is None or g.profile.typical or g.share.served_at < since:
-            del untimed[name]
-        else:
-            slots[g] = sum([min(x.runs, s.workers[n].slots) for n, x in g.loads.items()])
-            slots[g.user] += slots[g]
+    if s.now >= s.pool.lumpy_until:
+        return {}
     users = dict.fromkeys(g.user for g in s.runnable.values())
-    per_weight = s.slots / sum([user.weight for user in users])
-    return [
-        g
-        for g in (graphs if len(users) > 1 else ())
-        if not g.profile.typical and slots[g.user] > slots[g]
-        if slots[g.user] >= max(w.slots, per_weight * g.user.weight)
-    ]
+    untimed = {g.user for g in s.runnable.values() if not g.profile.typical}
+    per_weight, handicaps = s.slots / sum([user.weight for user in users]), {}
+    for user in users:
+        due, held = per_weight * user.weight, user.slots - user.slots_on(w)
+        is_full = held >= max(due, 2 * w.slots)  # a smaller share has to move between machines
+        handicaps[user] = _TIER * (1 + (user in untimed) if is_full else -(held + w.slots <= due))
+    return handicaps
 
 
-def _ranks(tolls: dict[Graph, float]) -> dict[Graph, fairness.Rank]:
+def _ranks(tolls: dict[Graph, float], handicaps: dict[User, float]) -> dict[Graph, fairness.Rank]:
     """A user pays the least of their graphs' tolls, so that those keep their order of priority.
 
     Among their own graphs, one of small values pays none: it has nothing to move, and may need many
@@ -143,6 +147,7 @@ def _ranks(tolls: dict[Graph, float]) -> dict[Graph, fairness.Rank]:
     least: dict[User, float] = {}
     for g, toll in tolls.items():
         least[g.user] = min(toll, least.get(g.user, toll))
+    least = {user: toll + handicaps.get(user, 0.0) for user, toll in least.items()}
     return {g: fairness.rank(g, least[g.user], x * g.profile.bulky) for g, x in tolls.items()}
 
 
@@ -156,12 +161,15 @@ def _find_shares(s: Cluster) -> None:
     top = {g.user: g.submit.priority for g in sorted(graphs, key=lambda g: g.submit.priority)}
     counts = Counter(g.user for g in graphs if g.submit.priority == top[g.user])
     weights = sum([user.weight for user in counts])
+    few = len(counts) <= 2 * tuning.OFFERS  # among more, one graph takes little before it is timed
+    if any(not g.profile.typical and (few or counts[g.user] > 1) for g in graphs):
+        pool.lumpy_until = max(pool.lumpy_until, s.now + pause)
     for g in graphs:
         first, done = g.submit.priority == top[g.user], max(1, g.tally.done)
         g.crew.share = first * g.user.weight / weights / counts[g.user]
         g.crew.seconds_left = (len(g.state) - done) * g.tally.work / done / 1e6
     if len(graphs) > tuning.OFFERS:
-        ranks = _ranks({g: _toll(s, g, len(g.crew.members)) for g in graphs})
+        ranks = _ranks({g: _toll(s, g, len(g.crew.members)) for g in graphs}, {})
         pool.lineup = dict.fromkeys(g.id for g in sorted(ranks, key=ranks.__getitem__))
 
 
