@@ -110,7 +110,8 @@ def test_no_library_can_be_planted_above_python(shell):
     (prefix := shell.folder / "site/python").joinpath("bin").mkdir(parents=True)
     (prefix / "lib").symlink_to(Path(sys.base_prefix, "lib"))
     python = shutil.copy(os.path.realpath(sys.executable), prefix / "bin/python3")
-    packages = sysconfig.get_path("purelib"), str(Path(attacks.__file__).parents[1] / "src")
+    root = Path(__file__).parents[2]  # tasks import this module, and it may be in no data folder
+    packages = sysconfig.get_path("purelib"), str(root / "src"), str(root)
     shell.start("scheduler")
     eventually(shell.cluster_file.exists)
     command = [python, "-P", "-m", "tidegraph", "worker", f"--cluster-file={shell.cluster_file}"]
