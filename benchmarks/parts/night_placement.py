@@ -38,6 +38,7 @@ _MAP, _MAP_BYTES = (360, 720), 360 * 720 * 8
 # seconds; and its seconds for each GB of a chunk.
 _KINDS = {
     "data": (0, 3e-4, 0.0),
+    "mean_chunk-mean_": (2, 0.03, 0.0),  # five steps
     "mean_": (2, 6e-3, 0.0),
     "nanmean-chunk": (2, 7e-3, 2.9),
     "transpose": (1, 0.025, 0.0),

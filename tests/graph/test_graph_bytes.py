@@ -8,9 +8,10 @@ import pytest
 import xarray as xr
 
 from tests.graph.serial_runner import Run, columns
+from tidegraph.graph.compile import chain_writer, recipe_writer
 from tidegraph.graph.compile.compiler import compile_graph
 from tidegraph.graph.dask.collections import Arguments
-from tidegraph.graph.dask.layers import selection
+from tidegraph.graph.dask.layers import pieces, selection
 from tidegraph.graph.order.delaying import peak_bytes
 
 
@@ -63,8 +64,71 @@ def test_a_reader_that_changes_its_piece_leaves_the_others_alone():
     assert not tasks_named(graph, "rechunk-split")
 
 
+@pytest.fixture
+def branching(monkeypatch):
+    monkeypatch.setattr(pieces, "_FEWEST_BRANCHED", 1)
+
+
+def with_means(function, size=10):
+    """Chunks of this many days, each day with one of three means, as xarray would give it."""
+    x, means = field((12, 1), (size, 40)), field((3, 1), (1, 40))
+    of_days = means[np.arange(len(x)) // 30 % 3]
+    return da.blockwise(function, "tx", x, "tx", of_days, "tx", meta=x._meta)
+
+
+@pytest.mark.usefixtures("branching")
+@pytest.mark.parametrize("size", [3, 8, 10, 11])
+@pytest.mark.parametrize("blob_bytes", [-1, chain_writer.MAX_BLOB_BYTES])
+def test_a_reduction_makes_the_days_that_share_a_chunk_and_a_mean(size, blob_bytes, monkeypatch):
+    def spoil(day, mean):
+        mean *= day
+        day -= mean
+        return day
+
+    for module in chain_writer, recipe_writer:
+        monkeypatch.setattr(module, "MAX_BLOB_BYTES", blob_bytes)
+    graph, _ = checked(with_means(spoil, size).mean(0, split_every=4))
+    firsts = np.arange(0, 12 * size, 4)
+    alike = (firsts // size == (firsts + 3) // size) & (firsts // 30 == (firsts + 3) // 30)
+    assert tasks_named(graph, "mean_chunk-mean_combine-partial") == alike.sum()
+    assert tasks_named(graph, "mean_chunk") == 4 * (~alike).sum()
+
+
+def test_days_stay_tasks_if_few_would_be_left():
+    assert tasks_named(checked(with_means(np.add).mean(0, split_every=4))[0], "mean_chunk") == 120
+
+
+@pytest.mark.usefixtures("branching")
+def test_days_stay_tasks_if_each_is_given_the_whole_of_an_input():
+    def count(day, whole):
+        whole += 1
+        return 0 * day + whole
+
+    x = field((12, 1), (8, 40)).rechunk((1, 40), method="tasks")
+    ones = da.map_blocks(count, x, da.zeros((1, 40)).cumsum(1), meta=x._meta).mean(0, split_every=4)
+    graph = compile_graph(*Arguments([ones], True).graph())
+    assert not tasks_named(graph, "rechunk-split")
+    assert Run(graph).answer[0].tolist() == [1] * 40
+
+
+@pytest.mark.usefixtures("branching")
+def test_the_day_that_raises_is_named():
+    marked = noise((10, 40), (3, 0))[3, 0]
+
+    def fails(day, mean):
+        return day - mean * (1 // int(day[0, 0] != marked))
+
+    anomalies = with_means(fails)
+    graph = compile_graph(*Arguments([anomalies.mean(0, split_every=4)], True).graph())
+    with pytest.raises(ZeroDivisionError):
+        (run := Run.__new__(Run)).__init__(graph)
+    key = graph.key(len(run.values))
+    assert key[0].startswith("mean_combine")
+    assert graph.fusion.blame(key, run.interpreter.take_trail()) == (anomalies.name, 33, 0)
+
+
 @pytest.mark.parametrize(
-    ("program", "pieces"),
+    ("program", "count"),
     [
         (lambda: (field((12, 1), (12, 40)) - days(144))[::3].sum(0), 48),
         (lambda: (field((2, 1), (36, 40)) - days(72)).sum(0), 72),
@@ -72,9 +136,9 @@ def test_a_reader_that_changes_its_piece_leaves_the_others_alone():
     ],
     ids=["most are dropped", "few chunks are spread out", "all to all"],
 )
-def test_pieces_stay_tasks_where_whole_chunks_would_cost_more(program, pieces):
+def test_pieces_stay_tasks_where_whole_chunks_would_cost_more(program, count):
     with dask.config.set({"array.rechunk.method": "tasks"}):
-        assert tasks_named(checked(program())[0], "rechunk-split") == pieces
+        assert tasks_named(checked(program())[0], "rechunk-split") == count
 
 
 @pytest.mark.parametrize(("side", "corners"), [(40, 0), (4, 16)])

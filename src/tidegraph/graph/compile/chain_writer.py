@@ -5,9 +5,10 @@ All the cells of a grid have the same recipe, apart from any entries of its tabl
 
 import marshal
 import os
+import zlib
 from bisect import bisect_right
 from collections.abc import Hashable, Iterable
-from itertools import repeat
+from itertools import pairwise, repeat
 from typing import Any, Final
 
 import numpy as np
@@ -49,6 +50,27 @@ class ChainWriter(RecipeWriter):
         self._forms: dict[int, Objects] = {}  # a table's recipe for each form, or b"" once met
 
     def write(self, nodes: Indexes) -> list[bytes]:
+        branches = self._chains.branches(nodes)
+        if not len(branches.inputs):
+            return self._write_chains(nodes)
+        # Each task's branches, and then its own chain.
+        ends = np.insert(branches.inputs, branches.bounds[1:], nodes)
+        bounds = branches.bounds + np.arange(len(branches.bounds))
+        texts = self._write_chains(ends)
+        bounds = bounds[: bounds.searchsorted(len(texts)) + 1]
+        while len(texts) < bounds[-1]:  # large literals ended it within a task
+            texts += self._write_chains(ends[len(texts) : bounds[-1]])
+        keys, recipes = taken(self._scan.keys, branches.inputs[: len(texts)]), list[bytes]()
+        for task, (start, end) in enumerate(pairwise(bounds.tolist())):
+            recipe = texts[start]
+            if end - start > 1:
+                body = encode_names(keys[start - task : end - task - 1]), texts[start:end]
+                packed = zlib.compress(marshal.dumps(body, MARSHAL), 1)  # they are nearly alike
+                recipe = self.fitted(marshal.dumps((op.BRANCHES, packed), MARSHAL))
+            recipes.append(recipe)
+        return recipes
+
+    def _write_chains(self, nodes: Indexes) -> list[bytes]:
         steps = self._with_slices_merged(self._chains.steps(nodes))
         sides, places = self._chains.sides(nodes)
         # Each task's sides, and then its steps.

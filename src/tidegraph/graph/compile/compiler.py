@@ -259,7 +259,7 @@ class CompiledGraph:
         if chains is None:
             self._groups, self.group_names = group_tasks(scan, nodes)
         else:
-            self._groups, self.group_names = group_chains(scan, chains.heads[nodes], nodes)
+            self._groups, self.group_names = group_chains(scan, chains.firsts(nodes), nodes)
         self._plan = make_plan(edges)
         self._find_imports(scan, number)
         self._annotate(scan, number, source.annotations)

@@ -40,15 +40,15 @@ class Layered(NamedTuple):
 
 
 def order_layers(read: Layered) -> tuple[Indexes, Edges, Indexes]:
-    """As ``order_tasks``. The order decides which further sides, and which gates, there are."""
+    """As ``order_tasks``. The order decides on further sides, on gates and on branches."""
     chains = read.chains
     ordered = order_tasks(chains.contracted(), read.roots, read.sizes)
     nodes, edges, number = chains.absorb_pieces(*ordered)
-    if (delayed := delay(edges, read.sizes[nodes])) is None:
-        return nodes, edges, number
-    chains.is_gated[nodes[delayed.gated]] = True
-    edges, number[nodes] = delayed.edges.renumbered(delayed.order)
-    return nodes[delayed.order], edges, number
+    if (delayed := delay(edges, read.sizes[nodes])) is not None:
+        chains.is_gated[nodes[delayed.gated]] = True
+        edges, number[nodes] = delayed.edges.renumbered(delayed.order)
+        nodes = nodes[delayed.order]
+    return chains.absorb_branches(nodes, edges, number)
 
 
 def read_layers(dsk: Any, keys: Any, finalize_locally: bool, is_special: Wanted) -> Layered | None:

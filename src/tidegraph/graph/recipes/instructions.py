@@ -27,6 +27,7 @@ STORED: Final = 2  # the body is a reference to a recipe that was too long to se
 PROTECTED: Final = 3  # the body is the recipe of a task that the scheduler will start at most once
 CHAIN: Final = 4  # (names, recipes): each reads the one before; all but the last have their keys
 SIDES: Final = 5  # (names, [(place, recipe)], recipe): those inputs first go through those recipes
+BRANCHES: Final = 6  # (names, recipes), compressed: the others get the inputs, and feed the last
 
 # Operations.
 VARIABLE: Final = 0  # index: an input, or in a routine a parameter or the result of a step

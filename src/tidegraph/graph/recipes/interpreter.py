@@ -13,6 +13,7 @@ import re
 import sys
 import threading
 import types
+import zlib
 from collections import OrderedDict
 from collections.abc import Callable, Hashable
 from typing import Any, Final, NamedTuple
@@ -180,6 +181,10 @@ class Interpreter:
             for step, (place, side) in enumerate(body[1]):
                 inputs[place] = self._run_step(body[0], step, side, [inputs[place]])
             return self.run(body[2], inputs)
+        if form == op.BRANCHES:
+            names, (*branches, last) = marshal.loads(zlib.decompress(body))
+            inputs[:] = [self._run_step(names, *step, inputs[:]) for step in enumerate(branches)]
+            return self.run(last, inputs)
         return self.run(self.copy(body), inputs)
 
     def _run_chain(self, names: bytes, recipes: list[bytes], inputs: list[Any]) -> Any:

@@ -2,7 +2,8 @@
 
 A node that has one reader, and is all that this reader reads, becomes a *step* of its task. A task
 goes by the key of its last step. A task's first step may also make some of its own inputs, which
-are then its *sides*.
+are then its *sides*. Or it may make them all, as *branches*: chains that have the same inputs, and
+see only the parts of them that their sides cut.
 """
 
 import copy
@@ -16,7 +17,7 @@ from dask.array.optimization import GETTERS, _optimize_slices
 from numpy.typing import NDArray
 
 from tidegraph.graph.dask.layers.layered_scan import LayeredScan
-from tidegraph.graph.dask.layers.pieces import best_cut_late
+from tidegraph.graph.dask.layers.pieces import best_branched, best_cut_late
 from tidegraph.graph.dask.scan import Scan
 from tidegraph.graph.edges import Edges, Indexes
 from tidegraph.graph.probing import peek
@@ -35,7 +36,7 @@ class Chains:
         sole = uses == 1
         sole[ends] = False
         sole[len(scan.graph) :] = False  # outside the graph
-        examples = _examples(scan)
+        examples = _examples(scan, scan.tasks)
         free = np.array([not peek(task, "block_fusion", False) for task in examples])[scan.kinds]
         free[apart] = False
         is_getter = np.array(list(map(_is_getter, examples)))[scan.kinds]
@@ -64,7 +65,8 @@ class Chains:
         self._is_task[sources] = False
         self.heads, self._lengths = _heads(self._before)
         self.is_gated = np.zeros(len(edges), bool)  # its task has a last input that it ignores
-        self._free = free
+        self._free, self._sole = free, sole
+        self._is_branch = np.zeros(len(edges), bool)
         self._pieces = np.array(list(map(_is_piece, examples)))[scan.kinds].nonzero()[0]
         self._pieces = self._pieces[edges.counts[self._pieces] == 1]
         self._lone_pieces = self._pieces[
@@ -103,6 +105,39 @@ class Chains:
         kept = (~self._is_side[nodes]).nonzero()[0]
         edges, number[nodes] = Edges(edges.bounds, stands_for[edges.inputs]).renumbered(kept)
         return nodes[kept], edges, number
+
+    def absorb_branches(
+        self, nodes: Indexes, edges: Edges, number: Indexes
+    ) -> tuple[Indexes, Edges, Indexes]:
+        """The ordered tasks again, less those that become branches of a reduction's steps."""
+        cuts = self._lone_pieces[self._is_side[self._lone_pieces]]
+        if not len(cuts):
+            return nodes, edges, number
+        heads, sides = self.heads[nodes], self.sides(nodes)[0]
+        cutters = sides.keeping(np.isin(sides.inputs, cuts, kind="table")).counts > 0
+        cutters &= (sides.counts == edges.counts) & self._sole[nodes] & (edges.fan_out() == 1)
+        combines = np.array(list(map(_is_combine, _examples(self.scan, self.scan.keys))))
+        may_host = combines[self.scan.kinds[heads]] & self._free[heads] & ~self.is_gated[nodes]
+        hosts = best_branched(edges, may_host, cutters)
+        self._is_branch[nodes[edges.of_each(hosts).inputs]] = True
+        reads_as = np.arange(len(edges))
+        reads_as[hosts] = edges.inputs[edges.bounds[hosts]]
+        kept = (~self._is_branch[nodes]).nonzero()[0]
+        edges, number[nodes] = edges.of_each(reads_as).renumbered(kept)
+        return nodes[kept], edges, number
+
+    def branches(self, nodes: Indexes) -> Edges:
+        """The last steps of each of these tasks' branches."""
+        read = self.scan.edges.of_each(self.heads[nodes])
+        return read.keeping(self._is_branch[read.inputs])
+
+    def firsts(self, nodes: Indexes) -> Indexes:
+        """The first step of each of these tasks, or else of one of its branches."""
+        firsts = self.heads[nodes]
+        if self._is_branch.any():
+            branches = self.branches(nodes)
+            firsts[branches.readers()] = self.heads[branches.inputs]
+        return firsts
 
     def steps(self, nodes: Indexes) -> Edges:
         """The steps of each of these tasks, first to last."""
@@ -203,6 +238,10 @@ def _is_piece(task: Any) -> bool:
     return is_slice and str(task.key[0]).startswith("rechunk-split")
 
 
+def _is_combine(key: Any) -> bool:
+    return type(key) is tuple and "-partial-" in str(key[:1])
+
+
 def _heads(before: Indexes) -> tuple[Indexes, Indexes]:
     """Each node's first step, and how many steps it has."""
     heads = np.where(before < 0, np.arange(len(before), dtype=np.int32), before)
@@ -214,12 +253,12 @@ def _heads(before: Indexes) -> tuple[Indexes, Indexes]:
     return heads, distances + 1
 
 
-def _examples(scan: Scan) -> list[Any]:
-    """A task of each kind, or ``None``."""
+def _examples(scan: Scan, column: Any) -> list[Any]:
+    """A task or a key of each kind, or ``None``."""
     nodes = np.full(scan.kind_count, -1)
     nodes[scan.kinds] = np.arange(len(scan.kinds))
     nodes[0] = -1
-    return [None if node < 0 else scan.tasks[node] for node in nodes.tolist()]
+    return [None if node < 0 else column[node] for node in nodes.tolist()]
 
 
 def _is_getter(task: Any) -> bool:
