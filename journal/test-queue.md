@@ -81,3 +81,23 @@ The tests' helpers are now compiled once, as `src` was. That was not measured by
 | I4's scripts and `test_admitted_gaps.py` | Killed workers' caches piled up in `/tmp`, until the policy was too long for a command line (09de5900) |
 | A seeded driver test, with a task destroyed while pending | The collector unwound a dead virtual process's tasks (d0b24453) |
 | `test_damaged_control_streams…[writing-shortened]` | A cut handshake was tried again too late (855c8d2f) |
+
+## Two failures after a run that had passed
+
+**`test_no_library_can_be_planted_above_python` depended on where the clone was.** Its worker could read only the usual folders for data, and a task had to import the test's module.
+Every earlier clone had been in one of those. Three guesses came first, and the kept output of the run refuted them all:
+
+| Guess | Trial |
+|---|---|
+| The policy was too long for a packet | With 6,000 folders in `/tmp` it did hang before 4442230f, and not after. There were only 500 |
+| Folders vanished while an executor mounted them | That does end a starting executor, but another is started, and the test passes |
+| Too few descriptors | With 1,200 folders in a sealed one and a hard limit of 1,024, no executor starts. The limit was 20,000 |
+
+**`test_shares_and_caps_hold_while_workers_fail` had found a bug.** Five instant tasks took 33 s. They were queued behind long runs, and taken back after 10 s.
+The first to be assigned ended their user's wait, so the others were queued there again, and one moved every 11 s.
+
+| Rule | Simulated runs over 30 s | Real runs that failed |
+|---|---|---|
+| As it was | 22 of 100, up to 48 s | 2 of 12 |
+| No queueing on a stalled worker for 30 s after a wait (not kept) | 0 of 100, up to 17 s | 0 of 12 |
+| None while runs are long, which [H41](bug-h41-many-jobs-swing-the-shares.md) brought meanwhile | 0 of 60, up to 20 s | 0 of 12 |

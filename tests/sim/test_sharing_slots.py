@@ -1,5 +1,6 @@
 """A cap keeps slots for others, and does not leave its own idle for nothing."""
 
+import random
 from dataclasses import replace
 
 import pytest
@@ -40,6 +41,36 @@ def test_a_capped_users_queue_keeps_nobody_else_waiting():
     job = world.add_client("bob").submit(flat("other", 3, 0.1))
     world.run_for(3.0)
     assert job.outcome == "answered"
+
+
+@pytest.mark.parametrize("seed", range(40, 56))  # of which six once failed
+def test_a_starved_users_tasks_do_not_go_back_behind_long_ones(seed):
+    """Two others keep one slot moving, so that there is room for a task at a time."""
+    rng = random.Random(seed)
+    world = World(Conditions(latency=0.002, jitter=1.0, audit_stride=1000))
+    for n in range(3):
+        world.add_worker(Machine(f"w{n}", f"host{n}", slots=2))
+    habits = {"small": (5, 0.001, 3), "capped": (12, 0.3, 0), "once": (3, 1.0, 3)}
+    clients = {name: world.add_client(name) for name in ("hog", *habits)}
+    world.run_for(rng.uniform(0.1, 1.1))
+    world.conditions = replace(world.conditions, slot_cap=60)
+    world.scheduler.post(io.UserChanged("capped", 1.0, 1, 0))
+    clients["hog"].submit(flat("long", 12, 600.0))
+    world.run_for(2.0)
+    jobs, began, due = {}, {}, {name: world.now + rng.uniform(0, 0.1) for name in habits}
+    for step in range(1500):
+        if step == 280:  # its successor starts with an empty queue
+            rng.choice(world.living_workers()).kill()
+            world.add_worker(Machine("new", "host", slots=2))
+        for name, (count, seconds, pause) in habits.items():
+            if name in jobs and not jobs[name].outcome:
+                due[name] = world.now + pause
+                assert name != "small" or world.now < began[name] + 30
+            elif world.now >= due[name]:
+                once = set(range(count * (name == "once")))
+                plan = flat(f"{name}{step}", count, seconds, at_most_once=once)
+                jobs[name], began[name] = clients[name].submit(plan), world.now
+        world.run_for(rng.uniform(0.02, 0.08))
 
 
 def test_others_have_all_the_slots_that_a_capped_user_may_not():
