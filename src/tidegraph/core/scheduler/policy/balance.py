@@ -209,6 +209,7 @@ def even_out(s: Cluster) -> None:
     are served first.
     """
     pool = s.pool
+    pool.idle_since = min(pool.idle_since, s.now) if pool.idle and s.budget > 0 else NEVER
     if s.budget <= 0:
         # Workers are idle only until we get to them, and the next step is due at once.
         pool.balance_at = NEVER

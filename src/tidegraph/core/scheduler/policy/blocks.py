@@ -28,6 +28,7 @@ from tidegraph.core.scheduler.policy import (
     moving,
     reserving,
     resources,
+    splits,
     stretches,
     windows,
 )
@@ -117,7 +118,7 @@ class Block:
         if load := g.loads.get(w.id):  # earlier blocks' roots, if no readers came with them
             most = min(most, 2 * most - load.runs + load.ahead * tuning.FAMILY // 2)
             self.s.pool.held_back |= most <= 0
-        self.seeds = min(self.seeds, most, stretches.room_for_splits(self.s, w, g) or w.slots)
+        self.seeds = min(self.seeds, most, splits.allowed(self.s, w, g))
         if tuning.FAMILY * len(g.profile.estimates) <= len(g.state):
             # Its kinds are few, and will soon be measured. Until then a root may be a load, though
             # the others were constants, and what is loaded stays where it is.
@@ -131,7 +132,9 @@ class Block:
             stretches.took(g, self.w.id, count)
             g.queues.rooted_at = self.s.now
             if count < len(offered):
-                return
+                break
+        if g.barriers and stretches.has_piled_up(self.s, w, g):
+            stretches.give_up(g, w.id)
 
     def _pop_ready(self, heap: list[int]) -> Iterator[int]:
         s, g, tasks, careful = self.s, self.g, self.tasks, self._careful

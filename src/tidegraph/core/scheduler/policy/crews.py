@@ -14,6 +14,7 @@ offered only the first few. So serving a worker costs about the same however man
 
 from collections import Counter
 from collections.abc import Iterator
+from heapq import nlargest
 from itertools import islice
 from typing import Final
 
@@ -21,7 +22,7 @@ from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
-from tidegraph.core.scheduler.policy import fairness, load_control, stretches, suiting, windows
+from tidegraph.core.scheduler.policy import fairness, load_control, splits, stretches, suiting, windows
 
 _TIER: Final = 1e14  # more than any two clocks differ by
 
@@ -38,7 +39,7 @@ def tick(s: Cluster) -> None:
 
 def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
     """The graphs to try for this worker, and whether it may take from others' parts of each."""
-    _find_shares(s)
+    _find_shares(s, w)
     if len(s.runnable) < 2:
         return [(g, True) for g in s.runnable.values()]
     is_stalled = s.now > w.progress_at + tuning.LUMPY_SECONDS
@@ -58,7 +59,7 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
         backlog = g.crew.seconds_left / (crew + 1) / w.slots
         # Near its end, the part of a machine that a graph is still due is not worth a cut.
         ending = g.profile.bulky and crew + 1 > _due(s, g) and backlog < tuning.CUT_WORTHY_SECONDS
-        is_local = crew and g.barriers and stretches.can_stay_local(w, g)
+        is_local = crew and g.barriers and splits.can_stay_local(w, g)
         if ((ending or is_local) and not _is_crowded_out(s, g)) or stretches.has_piled_up(s, w, g):
             last_resorts[g] = -backlog
         else:
@@ -76,7 +77,14 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
     if s.pool.queued:
         graphs = load_control.reorder(s, graphs)
     second = [g for g in own if g in tolls]
-    return [(g, g not in own) for g in graphs] + [(g, True) for g in second if idle]
+    last = [*second, *filter(None, map(s.runnable.get, s.pool.largest))] if idle else []
+    in_turn = [(g, g not in own) for g in graphs]
+    return [(g, True) for g in _early(s, w)] + in_turn + [(g, True) for g in last]
+
+
+def _early(s: Cluster, w: Worker) -> list[Graph]:
+    graphs = filter(None, map(s.runnable.get, s.pool.splitting))
+    return [g for g in graphs if fairness.has_advance(s, g) and splits.room(s, w, g)]
 
 
 def _is_crowded_out(s: Cluster, g: Graph) -> bool:
@@ -151,13 +159,14 @@ def _ranks(tolls: dict[Graph, float], handicaps: dict[User, float]) -> dict[Grap
     return {g: fairness.rank(g, least[g.user], x * g.profile.bulky) for g, x in tolls.items()}
 
 
-def _find_shares(s: Cluster) -> None:
+def _find_shares(s: Cluster, w: Worker) -> None:
     """Among the graphs that have work now. Once in a while is enough, but for a newcomer."""
     graphs, pool = s.runnable.values(), s.pool
     pause = tuning.BALANCE_SECONDS * max(1, len(graphs) // (2 * tuning.OFFERS))
     if s.now < pool.shared_at + pause and min([g.crew.share for g in graphs], default=0) >= 0:
         return
     pool.shared_at = s.now
+    splits.find(s, w)
     top = {g.user: g.submit.priority for g in sorted(graphs, key=lambda g: g.submit.priority)}
     counts = Counter(g.user for g in graphs if g.submit.priority == top[g.user])
     weights = sum([user.weight for user in counts])
@@ -168,6 +177,8 @@ def _find_shares(s: Cluster) -> None:
         first, done = g.submit.priority == top[g.user], max(1, g.tally.done)
         g.crew.share = first * g.user.weight / weights / counts[g.user]
         g.crew.seconds_left = (len(g.state) - done) * g.tally.work / done / 1e6
+    loading = [g for g in graphs if stretches.roots_left(g)] if pool.merging else []
+    pool.largest = [g.id for g in nlargest(tuning.STOPGAPS, loading, lambda g: g.crew.seconds_left)]
     if len(graphs) > tuning.OFFERS:
         ranks = _ranks({g: _toll(s, g, len(g.crew.members)) for g in graphs}, {})
         pool.lineup = dict.fromkeys(g.id for g in sorted(ranks, key=ranks.__getitem__))

@@ -12,6 +12,7 @@ that would shut its owner out for minutes. So a user who is *starved* goes first
 
 from collections import Counter
 
+from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
@@ -45,7 +46,13 @@ def charge(s: Cluster, g: Graph, micros: int) -> None:
     part = micros / max(1, len(s.runnable))
     user_part = 0 if 0 < user.clock < users.front - head_start else part
     graph_part = 0 if 0 < g.share.clock < user.front - head_start else part
-    user.clock = max(user.clock, users.front - head_start)
+    if (forgone := users.front - head_start - user.clock) > 0:
+        user.clock = users.front - head_start
+        user.advanced = max(0.0, user.advanced - forgone * weight)
+    if has_advance(s, g):
+        user.advanced += micros
+        user.clock -= micros / weight
+        user_part = 0
     if user.starved or user.waiting:  # out of turn, so its clock says nothing of where the front is
         user.allowance -= micros
         user.starved, user.waiting = user.starved and user.allowance > 0, False
@@ -64,6 +71,12 @@ def charge(s: Cluster, g: Graph, micros: int) -> None:
     user.front = max(user.front + graph_part, g.share.clock)
     g.share.clock += micros
     g.share.served_at = s.now
+
+
+def has_advance(s: Cluster, g: Graph) -> bool:
+    """Whether it may be split ahead of its turn, since it will then leave its share unused."""
+    owed = g.user.share.advanced * len(s.accepting)
+    return g.id in s.pool.splitting and owed < tuning.ADVANCE_MICROS * s.slots
 
 
 def settle(s: Cluster, g: Graph) -> None:

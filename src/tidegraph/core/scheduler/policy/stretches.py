@@ -8,7 +8,6 @@ That suits a graph that streams. If a serial run would hold much, so would every
 workers divide only as much of the graph as a serial run holds, and move through it together.
 """
 
-import math
 from bisect import bisect_left
 
 from tidegraph.core.scheduler import tuning
@@ -17,7 +16,7 @@ from tidegraph.core.scheduler.model.columns import view
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import Worker
 from tidegraph.core.scheduler.model.tasks import DONE
-from tidegraph.core.scheduler.policy import affinity, moving, windows
+from tidegraph.core.scheduler.policy import affinity, moving, splits, windows
 from tidegraph.core.scheduler.policy.profile import estimate
 from tidegraph.protocol.names import NO_WORKER
 
@@ -63,41 +62,12 @@ def has_piled_up(s: Cluster, w: Worker, g: Graph) -> bool:
     the graph's bytes to be spread as its roots were.
     """
     if g.barriers:
-        return bool(roots_left(g)) and not room_for_splits(s, w, g)
+        return bool(roots_left(g)) and not splits.room(s, w, g)
     held, queues, most = g.tally.held_bytes, g.queues, tuning.PILE_SHARE * w.memory_limit
     if held <= most or len(s.runnable) < 2 or not roots_left(g):
         return False
     own = held * queues.loaded.get(w.id, 0) / max(1, queues.roots_taken)
     return own > max(most, tuning.PILE_OVER_MEAN * held * w.slots / max(1, s.slots))
-
-
-def room_for_splits(s: Cluster, w: Worker, g: Graph) -> int:
-    """The roots that it may still load, if an exchange is too large to stay on one worker.
-
-    Nearly all that it loads must then leave by its one link. So it gets only about an even part of
-    that exchange, and of all such exchanges together.
-    """
-    if len(s.runnable) < 2 or not _is_spread(w, g):
-        return len(g.roots)
-    even, each = tuning.SPLITS_OVER_MEAN * w.slots / s.slots, g.profile.root_bytes
-    own = max(tuning.SPLIT_BYTES / each, 2 * even * len(g.roots)) - g.queues.loaded.get(w.id, 0)
-    room = sum(
-        x.profile.root_bytes * (even * len(x.roots) - x.queues.loaded.get(w.id, 0))
-        for x in s.graphs.values()
-        if x.barriers and _is_spread(w, x) and x.has_work
-    )
-    return max(0, math.ceil(min(own, room / each)))
-
-
-def can_stay_local(w: Worker, g: Graph) -> bool:
-    """Whether a graph with an exchange is quick enough to be left to the one worker that has it."""
-    is_brief = g.crew.seconds_left < tuning.CUT_WORTHY_SECONDS * w.slots
-    return g.profile.bulky and is_brief and not _is_spread(w, g)
-
-
-def _is_spread(w: Worker, g: Graph) -> bool:
-    size = len(g.roots) * g.profile.root_bytes
-    return bool(g.barriers) and size > tuning.LOCAL_SHARE * w.memory_limit
 
 
 def give_up(g: Graph, worker: int) -> None:
