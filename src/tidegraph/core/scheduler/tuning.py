@@ -233,8 +233,6 @@ LINEUP_FROM: Final = 2000
 """Graphs times slots. With fewer, ranking every graph for every worker costs little."""
 OFFERS: Final = 4
 """Graphs from the lineup that a worker is offered at a time."""
-STOPGAPS: Final = 2
-"""The largest graphs that it is offered after those, while exchanges are merged."""
 CUT_WORTHY_SECONDS: Final = 10.0
 """With less work than this for each, a crew is left up to a machine short. Shares are over 30 s."""
 PILE_SHARE: Final = 0.1
@@ -245,14 +243,16 @@ LOCAL_SHARE: Final = 0.2
 """Of a worker's memory. An exchange that is no larger may stay on one worker, and move nothing."""
 SPLIT_BYTES: Final = 512 << 20
 """A larger one is spread evenly, but no thinner than this. A link sends that in a second or two."""
-SPLITS_OVER_MEAN: Final = 1.1
-"""Evenly, to within this factor."""
+SPLITS_OVER_MEAN: Final = 1.25
+"""Evenly, to within this factor. With more, the largest would end on only some of the links."""
+ALL_SPLITS_OVER_MEAN: Final = 1.05
+"""The same for all such exchanges together."""
 SPLIT_PATIENCE_SECONDS: Final = 0.5
 """Unless that leaves workers idle for so long."""
+SPLIT_STALL_SECONDS: Final = 2.0
+"""Or keeps a graph from its share for so long."""
 ADVANCE_MICROS: Final = 15_000_000
 """Of one machine: how far a user may go ahead to split it. Shares allow twice that in 30 s."""
-OWN = 2
-LOC=1
 STARVED_SECONDS: Final = 10.0
 """After so long without a slot, a user is given one. The promise is 30 s."""
 LUMPY_SECONDS: Final = 2.0

@@ -71,7 +71,9 @@ class Crew:
     members: set[int] = field(default_factory=set)
     share: float = -1.0  # of the cluster; negative until that has been worked out
     seconds_left: float = 0.0  # of slot time
-    is_uneven: bool = False  # workers may exceed their parts of its splits; see ``policy.splits``
+    # See ``policy.splits``.
+    slack: int = 1  # a worker's part of its splits is this many times as large as usual
+    is_uneven: bool = False  # and an idle one may take more than its part
 
 
 @dataclass(eq=False)
@@ -220,7 +222,6 @@ class Pool:
     longest_booking: dict[int, float] = field(default_factory=dict)  # of one theft, on each
     shared_at: float = -NEVER  # when graphs' shares were worked out; see ``policy.crews``
     lineup: dict[int, None] = field(default_factory=dict)  # graphs, as they were ranked then
-    largest: list[int] = field(default_factory=list)  # a few of them, by the work that is left
     lumpy_until: float = 0.0  # for so long, the slots that users hold count before their clocks
     splitting: dict[int, None] = field(default_factory=dict)  # graphs; see ``policy.splits``
     idle_since: float = 0.0  # every step since then has left some worker idle

@@ -14,7 +14,6 @@ offered only the first few. So serving a worker costs about the same however man
 
 from collections import Counter
 from collections.abc import Iterator
-from heapq import nlargest
 from itertools import islice
 from typing import Final
 
@@ -22,7 +21,14 @@ from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
-from tidegraph.core.scheduler.policy import fairness, load_control, splits, stretches, suiting, windows
+from tidegraph.core.scheduler.policy import (
+    fairness,
+    load_control,
+    splits,
+    stretches,
+    suiting,
+    windows,
+)
 
 _TIER: Final = 1e14  # more than any two clocks differ by
 
@@ -67,7 +73,8 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
     ranks = _ranks(tolls, handicaps)
     graphs = sorted(ranks, key=ranks.__getitem__)
     if idle := windows.has_idle_slot(s, w):
-        graphs += sorted(last_resorts, key=last_resorts.__getitem__)
+        open_to_it = (g for g in last_resorts if not splits.is_left_to_its_worker(s, w, g))
+        graphs += sorted(open_to_it, key=last_resorts.__getitem__)
     else:  # it is only adding to its queue, which can wait for work of its own
         users, front = {g.user for g in own}, (True, s.pool.share.front)
         if graphs:  # but not for a debtor's, since serving one brings everybody else up to them
@@ -77,9 +84,8 @@ def in_order(s: Cluster, w: Worker) -> list[tuple[Graph, bool]]:
     if s.pool.queued:
         graphs = load_control.reorder(s, graphs)
     second = [g for g in own if g in tolls]
-    last = [*second, *filter(None, map(s.runnable.get, s.pool.largest))] if idle else []
     in_turn = [(g, g not in own) for g in graphs]
-    return [(g, True) for g in _early(s, w)] + in_turn + [(g, True) for g in last]
+    return [(g, True) for g in _early(s, w)] + in_turn + [(g, True) for g in second if idle]
 
 
 def _early(s: Cluster, w: Worker) -> list[Graph]:
@@ -177,8 +183,6 @@ def _find_shares(s: Cluster, w: Worker) -> None:
         first, done = g.submit.priority == top[g.user], max(1, g.tally.done)
         g.crew.share = first * g.user.weight / weights / counts[g.user]
         g.crew.seconds_left = (len(g.state) - done) * g.tally.work / done / 1e6
-    loading = [g for g in graphs if stretches.roots_left(g)] if pool.merging else []
-    pool.largest = [g.id for g in nlargest(tuning.STOPGAPS, loading, lambda g: g.crew.seconds_left)]
     if len(graphs) > tuning.OFFERS:
         ranks = _ranks({g: _toll(s, g, len(g.crew.members)) for g in graphs}, {})
         pool.lineup = dict.fromkeys(g.id for g in sorted(ranks, key=ranks.__getitem__))

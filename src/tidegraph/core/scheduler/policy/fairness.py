@@ -12,13 +12,13 @@ that would shut its owner out for minutes. So a user who is *starved* goes first
 
 from collections import Counter
 
-from tidegraph.core.scheduler import tuning
 from tidegraph.core.scheduler.model.cluster import Cluster
 from tidegraph.core.scheduler.model.graph import Graph
 from tidegraph.core.scheduler.model.parties import User, Worker
 from tidegraph.core.scheduler.policy import suiting
 from tidegraph.core.scheduler.safety import commands
 from tidegraph.core.scheduler.tuning import (
+    ADVANCE_MICROS,
     HEAD_START_MICROS,
     OVERDRAFT_SECONDS,
     RESERVED_SHARE,
@@ -76,7 +76,7 @@ def charge(s: Cluster, g: Graph, micros: int) -> None:
 def has_advance(s: Cluster, g: Graph) -> bool:
     """Whether it may be split ahead of its turn, since it will then leave its share unused."""
     owed = g.user.share.advanced * len(s.accepting)
-    return g.id in s.pool.splitting and owed < tuning.ADVANCE_MICROS * s.slots
+    return g.id in s.pool.splitting and owed < ADVANCE_MICROS * s.slots
 
 
 def settle(s: Cluster, g: Graph) -> None:

@@ -15,37 +15,48 @@ from tidegraph.core.scheduler.model.parties import Worker
 
 
 def find(s: Cluster, w: Worker) -> None:
-    """By the size of this worker."""
+    """By the size of this worker. Parts grow if those who have room do not come for theirs."""
     loading = (g for g in s.runnable.values() if g.queues.roots_taken < len(g.roots))
     spread = sorted([g for g in loading if _is_spread(w, g)], key=_size)
     s.pool.splitting = dict.fromkeys(g.id for g in spread)
+    floor = s.pool.share.front - tuning.HEAD_START_MICROS * s.slots
+    for g in spread:
+        if s.now > g.queues.rooted_at + tuning.SPLIT_STALL_SECONDS and g.user.share.clock < floor:
+            g.crew.slack, g.queues.rooted_at = min(2 * g.crew.slack, s.slots), s.now
 
 
 def room(s: Cluster, w: Worker, g: Graph) -> int:
     """The roots that are left of its part of this exchange, and of all of them together."""
     if len(s.runnable) < 2 or not _is_spread(w, g):
         return len(g.roots)
-    even, each = tuning.SPLITS_OVER_MEAN * w.slots / s.slots, g.profile.root_bytes
-    own = max(tuning.SPLIT_BYTES / each, tuning.OWN * even * len(g.roots)) - g.queues.loaded.get(w.id, 0)
+    even, each = g.crew.slack * w.slots / s.slots, g.profile.root_bytes
+    own = max(tuning.SPLIT_BYTES, tuning.SPLITS_OVER_MEAN * even * _size(g)) - _loaded(w, g)
     if own <= 0:
         return 0
     left = sum(
-        x.profile.root_bytes * (even * len(x.roots) - x.queues.loaded.get(w.id, 0))
+        tuning.ALL_SPLITS_OVER_MEAN * even * _size(x) - _loaded(w, x)
         for x in s.graphs.values()
         if x.barriers and _is_spread(w, x) and x.has_work
     )
-    return max(0, math.ceil(min(own, left / each)))
+    return max(0, math.ceil(min(own, left) / each))
 
 
-def allowed(s: Cluster, w: Worker, g: Graph) -> int:
-    """The roots for its next block. The others may never come for their parts."""
-    is_anothers = tuning.LOC and g.barriers and g.queues.loaded and w.id not in g.queues.loaded
-    if not (is_anothers and len(s.runnable) > 1 and can_stay_local(w, g)) and (roots := room(s, w, g)):
-        return roots
+def allowed(s: Cluster, w: Worker, g: Graph, is_guest: bool) -> int:
+    """The roots for its next block."""
+    is_needy = is_guest or g.user.share.starved or g.user.share.waiting
+    return room(s, w, g) or w.slots * (is_needy or _may_be_uneven(s, w, g))
+
+
+def is_left_to_its_worker(s: Cluster, w: Worker, g: Graph) -> bool:
+    """If a second one joined, half of the exchange would pass through just their two links."""
+    return bool(g.barriers) and can_stay_local(w, g) and not _may_be_uneven(s, w, g)
+
+
+def _may_be_uneven(s: Cluster, w: Worker, g: Graph) -> bool:
     is_overdue = s.now >= s.pool.idle_since + tuning.SPLIT_PATIENCE_SECONDS
     g.crew.is_uneven |= is_overdue and w.id in s.pool.idle
     s.pool.held_back |= not g.crew.is_uneven
-    return (room(s, w, g) or w.slots) * g.crew.is_uneven
+    return g.crew.is_uneven
 
 
 def can_stay_local(w: Worker, g: Graph) -> bool:
@@ -60,3 +71,7 @@ def _is_spread(w: Worker, g: Graph) -> bool:
 
 def _size(g: Graph) -> int:
     return len(g.roots) * g.profile.root_bytes
+
+
+def _loaded(w: Worker, g: Graph) -> int:
+    return g.queues.loaded.get(w.id, 0) * g.profile.root_bytes
