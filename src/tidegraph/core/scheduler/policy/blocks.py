@@ -118,7 +118,7 @@ class Block:
         if load := g.loads.get(w.id):  # earlier blocks' roots, if no readers came with them
             most = min(most, 2 * most - load.runs + load.ahead * tuning.FAMILY // 2)
             self.s.pool.held_back |= most <= 0
-        self.seeds = min(self.seeds, most, splits.allowed(self.s, w, g))
+        self.seeds = min(self.seeds, most, splits.allowed(self.s, w, g, bool(self._extra)))
         if tuning.FAMILY * len(g.profile.estimates) <= len(g.state):
             # Its kinds are few, and will soon be measured. Until then a root may be a load, though
             # the others were constants, and what is loaded stays where it is.

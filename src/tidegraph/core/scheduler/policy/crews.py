@@ -176,7 +176,9 @@ def _find_shares(s: Cluster, w: Worker) -> None:
     top = {g.user: g.submit.priority for g in sorted(graphs, key=lambda g: g.submit.priority)}
     counts = Counter(g.user for g in graphs if g.submit.priority == top[g.user])
     weights = sum([user.weight for user in counts])
-    few = len(counts) <= 2 * tuning.OFFERS  # among more, one graph takes little before it is timed
+    # One graph takes little before it is timed, among many users or others that are as new.
+    oldest = min([g.submitted_at for g in graphs], default=s.now)
+    few = len(counts) <= 2 * tuning.OFFERS and s.now > oldest + tuning.SIZING_SECONDS
     if any(not g.profile.typical and (few or counts[g.user] > 1) for g in graphs):
         pool.lumpy_until = max(pool.lumpy_until, s.now + pause)
     for g in graphs:
