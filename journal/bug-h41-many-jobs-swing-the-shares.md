@@ -27,3 +27,4 @@ At first a user's trivial call was then queued behind their own task of an hour,
 
 **Cost.** A pass over the runnable graphs for each worker that is served meanwhile. `sixty-anomalies` with 20,000 tasks took 12.1 s before, as a mean of nine seeds that range over 1.2 s.
 It took 12.6 s when every new graph set the rule off. So among over eight users, only one with several graphs does, and it takes 12.3 s.
+Nor do graphs that begin together. There the rule acted for 0.1 s, and changed the mean of six seeds by 1%, but it moved `test_many_users`' own seed over its limit. One seed in six is over that limit, with the rule or without.
