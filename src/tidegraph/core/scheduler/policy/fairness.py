@@ -47,8 +47,8 @@ def charge(s: Cluster, g: Graph, micros: int) -> None:
     user_part = 0 if 0 < user.clock < users.front - head_start else part
     graph_part = 0 if 0 < g.share.clock < user.front - head_start else part
     if (forgone := users.front - head_start - user.clock) > 0:
-        user.clock = users.front - head_start
         user.advanced = max(0.0, user.advanced - forgone * weight)
+    user.clock = max(user.clock, users.front - head_start)
     if has_advance(s, g):
         user.advanced += micros
         user.clock -= micros / weight
