@@ -175,17 +175,18 @@ def test_a_new_client_is_served_while_checkpoint_storage_hangs(rig, store):
 
 
 @contextlib.contextmanager
-def join_while_it_hangs(rig, store, *options):
+def join_while_it_hangs(rig, store, *options, below="", within=()):
     def is_apart():
         return os.readlink(f"/proc/{worker.pid}/ns/mnt") != os.readlink("/proc/self/ns/mnt")
 
-    rig.start(1, AMPLE, f"--checkpoint-dir={store}")
+    (store / below).mkdir(exist_ok=True)
+    rig.start(1, AMPLE, f"--checkpoint-dir={store / below}")
     job = rig.client.submit({"x": (bytes, 100_000)}, "x", detach=True)
     job.result(PATIENCE)
     rig.workers[0].kill()
     rig.restart(*options)
     rig.scheduler.freeze()
-    worker = rig.launch_worker(within=["unshare", "--mount", "--propagation=private"])
+    worker = rig.launch_worker(within=["unshare", "--mount", "--propagation=private", *within])
     eventually(lambda: is_apart() and "tidegraph" in psutil.Process(worker.pid).cmdline()[:3])
     with hung(worker, store):
         rig.scheduler.thaw()
@@ -201,7 +202,7 @@ def test_storage_that_is_no_longer_used_holds_up_no_worker(rig, store):
 
 
 def test_a_worker_that_hung_storage_holds_up_leaves_its_tasks_to_others(rig, store):
-    with join_while_it_hangs(rig, store) as job:
+    with join_while_it_hangs(rig, store, below="checkpoints") as job:
         held_up = rig.workers[-1]
         eventually(lambda: (x := rig.view(held_up)) and (x.assigned or x.state == "paused"))
         other = rig.add_worker()
@@ -211,13 +212,53 @@ def test_a_worker_that_hung_storage_holds_up_leaves_its_tasks_to_others(rig, sto
     assert rig.connect().submit({"x": (abs, -2)}, "x").result(PATIENCE) == 2
 
 
-@open_bug("K15: a worker that joins while checkpoint storage hangs runs nothing")
-def test_a_worker_may_join_while_checkpoint_storage_hangs(rig, store):
-    with join_while_it_hangs(rig, store) as job:
+@pytest.mark.parametrize(
+    "below",
+    ["", pytest.param("checkpoints", marks=open_bug("K15: the folder cannot be looked up"))],
+)
+def test_a_worker_may_join_while_checkpoint_storage_hangs(rig, store, below):
+    with join_while_it_hangs(rig, store, below=below) as job:
         try:
             assert job.result(30) == 1
         except TimeoutError:
             expect(False, "a trivial task has waited for 30 s")
+
+
+def after(command):
+    return ["sh", "-c", f'{command} && exec "$@"', "-"]
+
+
+@pytest.mark.parametrize("namespaces", [True, False])
+def test_its_tasks_reach_no_checkpoint_when_the_storage_returns(rig, store, namespaces):
+    diary, folder = rig.diary, rig.folder
+
+    def reach(secret):
+        diary.note()
+        while True:
+            is_last = (folder / "returned").exists()
+            with contextlib.suppress(OSError):
+                return secret.read_text()
+            if is_last:
+                with pytest.raises(PermissionError):  # and so is not taken for missing
+                    secret.read_text()
+                return "refused"
+
+    within = after("mount --make-rshared /")  # so that executors see it unmounted
+    if not namespaces:  # Landlock alone hides nothing in the working and temporary folders
+        (work := folder / "work").mkdir()
+        within += ["env", f"--chdir={work}", f"TMPDIR={work}", f"TIDEGRAPH_DATA={folder}"]
+        within += ["unshare", "-r", *after("echo 0 > /proc/sys/user/max_mnt_namespaces")]
+    with join_while_it_hangs(rig, store, within=within) as job:
+        assert job.result(PATIENCE) == 1
+        (secret := next(store.iterdir()) / "secret").write_text("reached")
+        job = rig.connect().submit({"x": (reach, secret)}, "x")
+        run = rig.started("x")
+        spaces = {os.readlink(f"/proc/{pid}/ns/mnt") for pid in (run.worker, run.executor)}
+        assert len(spaces) == 1 + namespaces
+        unmount = ["nsenter", f"--target={run.worker}", "--mount", "umount", "-cil", store]
+        subprocess.run(unmount, check=True)
+    diary.open("returned")  # and a read that had reached the hung mount has now ended
+    assert job.result(PATIENCE) == "refused"
 
 
 @pytest.mark.parametrize("seconds", [230, 2300])

@@ -85,15 +85,19 @@ class Policy(msgspec.Struct, frozen=True):
         harmless = (name for name in names if not any(is_within(x, [name]) for x in self.data))
         return outermost(filter(is_real, harmless))
 
+    def around_checkpoints(self) -> str:
+        """The folder above them, if that can be hidden in their place. It is not touched."""
+        above = os.path.dirname(self.checkpoints)
+        is_needed = any(is_within(x, [above]) for x in (*self.data, *self.read_only))
+        return above if self.may_show(above) and not is_needed else ""
+
     def with_storage(self, folders: Iterable[str]) -> "Policy":
         """Makes them hidden like the rest, which may hang.
 
         A mount goes when its folder is removed, so checkpoints are hidden by the folder above.
         """
         hidden, withheld = [*self.hidden, *folders], self.withheld
-        above = os.path.dirname(self.checkpoints)
-        is_needed = any(is_within(x, [above]) for x in (*self.data, *self.read_only))
-        if self.mounts and self.checkpoints in hidden and self.may_show(above) and not is_needed:
+        if self.mounts and self.checkpoints in hidden and (above := self.around_checkpoints()):
             hidden.append(above)
             with contextlib.suppress(OSError):
                 if not all(x.startswith(("tidegraph-", "lost+found")) for x in os.listdir(above)):

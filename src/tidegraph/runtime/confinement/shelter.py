@@ -2,7 +2,8 @@
 
 To hide a folder one must look it up, which waits for its storage. So before each fork a helper
 tries that first, and leaves a mount namespace in which the folder is hidden. While helpers get no
-answer, executors start from the last such namespace, and never touch the storage.
+answer, executors start from the last such namespace, and never touch the storage. If there is
+none, they withhold all of ``--checkpoint-dir``, which needs no answer if it is a mount point.
 
 Former storage, and the state's mirror, are not waited for at all. One that does not answer is left
 out, and the worker hides it once it does.
@@ -21,6 +22,7 @@ from msgspec.structs import replace
 
 from tidegraph.runtime.confinement import Policy, mounts
 from tidegraph.runtime.confinement.kernel import call
+from tidegraph.runtime.confinement.paths import seeming_names
 
 FORMER_SECONDS: Final = 5.0
 
@@ -52,6 +54,11 @@ class Shelter:
                 self._kept = folder, namespace
             elif self._kept[0] == folder and self._kept[1]:
                 self._is_sheltered = True
+                silent.add(folder)
+            elif (above := policy.around_checkpoints()) and not any(seeming_names([above])):
+                # Under another name it might hold a folder for data, and so be left open.
+                hidden, withheld = (*policy.hidden, above), (*policy.withheld, above)
+                policy = replace(policy, hidden=hidden, withheld=withheld)
                 silent.add(folder)
         return replace(policy, storage=tuple(shown - silent))
 
