@@ -38,6 +38,11 @@ def test_a_sick_machine_costs_little_more_than_its_absence(shape):
     assert run(scenario, pausing=1).seconds < 1.2 * without
 
 
+def test_ballast_leaves_a_slow_link_to_the_values_that_must_cross_it():
+    short = replace(EIGHT, shape="overlap", tasks=300)
+    assert run(short, slow_links=1).seconds < 1.15 * run(short, workers=7).seconds
+
+
 def test_a_machine_is_used_again_once_its_link_has_recovered():
     report = run(EIGHT, tasks=1200, slow_links=1, slow_for=10.0)
     assert (

@@ -398,12 +398,18 @@ class Incarnation:
 
     def _knock(self, knock: io.Knock) -> None:
         async def ask() -> None:
+            fetch = self._direct.fetch(knock.peer, [BALLAST] * knock.ballast, knock.patience)
+            if knock.ballast:
+                self._meter.ballast_began(fetch.cancel, knock.peer.worker)
+                self._note_work()  # or the readings would be a second apart
             try:
-                await self._direct.fetch(knock.peer, [BALLAST] * knock.ballast, knock.patience)
+                await fetch
             except TransferError:
                 self.post(io.Knocked(knock.peer.worker, False))
             else:
                 self.post(io.Knocked(knock.peer.worker, True))
+            finally:
+                self._meter.ballast_ended(fetch.cancel)
 
         self._start(ask())
 
@@ -563,6 +569,7 @@ class Incarnation:
     def _tick(self) -> None:
         now, pool = clock(), self._store.pool
         quiet = now - self._busy_at > _IDLE_SECONDS and not self._fetches
+        quiet = quiet and not self._direct.under_way()
         self._dozing = (
             quiet and self._executors.resting and all(slot.resting for slot in self._slots)
         )

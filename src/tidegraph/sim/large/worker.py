@@ -66,17 +66,18 @@ class Worker(Machine):
         peer = control.Peer(number, f"worker-{number}", f"host-{number}")
         self._scheduler.send(WorkerJoined(peer, scenario.slots, scenario.memory, now))
         fleet.changes.append((now, scenario.slots))
+        self._meter = Meter(now, self._under_way)
         if scenario.slow_links:
-            self.world.at(now + number % 20 / 100, self._measure, Meter(now, self._under_way))
+            self.world.at(now + number % 20 / 100, self._measure)
 
     def _under_way(self) -> Fetches:
         return {x: (x.holder, int(x.arrived)) for x in self.trickles.values()}
 
-    def _measure(self, meter: Meter) -> None:
+    def _measure(self) -> None:
         now = self.world.now
         if self.alive:
-            self.world.at(max(now, self.frozen_until) + _TICK_SECONDS, self._measure, meter)
-            if flow := meter.read(now, self.sent, self.received, len(self._core.peers)):
+            self.world.at(max(now, self.frozen_until) + _TICK_SECONDS, self._measure)
+            if flow := self._meter.read(now, self.sent, self.received, len(self._core.peers)):
                 self.step(flow)
 
     def freeze(self, seconds: float) -> None:
@@ -219,7 +220,8 @@ class Worker(Machine):
         peer, world = self._fleet.workers[order.peer.worker], self.world
         if order.ballast:
             ballast = {BALLAST: (0, BALLAST_BYTES)}, world.now
-            self.fetch(peer, [], False, order.patience, lambda *_: None, ballast)
+            self.fetch(peer, [], False, order.patience, then := lambda *_: None, ballast)
+            self._meter.ballast_began(partial(self._abandon, then), peer.id)
             return
         answered = peer.alive and not (self.badly_linked or peer.badly_linked)
         seconds = world.scenario.handshake if answered else order.patience
@@ -250,9 +252,12 @@ class Worker(Machine):
 
     def _keep(self, order: io.Keep) -> None:
         landed = self._landed.pop(order.fetch)
-        if trickle := self.trickles.pop(self._outcomes.pop(order.fetch), None):
-            trickle.is_wanted = False
+        self._abandon(self._outcomes.pop(order.fetch))
         self._hold({name: landed[name] for name in order.values})
+
+    def _abandon(self, fetch: Outcome) -> None:
+        if trickle := self.trickles.pop(fetch, None):
+            trickle.is_wanted = False
 
     def _through_storage(self, link: Callable[[float, int], float], values: Values) -> float:
         now, size = self.world.now, size_of(values)
