@@ -29,6 +29,12 @@ def from_parquet(data):
     return dd.read_parquet(data).v.sum()
 
 
+def from_csv(data):
+    for number in range(20):
+        (data / f"{number}.csv").write_text("v\n1\n1\n")
+    return dd.read_csv(data / "*.csv").v.sum()
+
+
 def by_a_function(data):
     (data / "text").write_text("2")
     return dask.delayed(sum)(
@@ -39,7 +45,10 @@ def by_a_function(data):
 @pytest.mark.parametrize(
     "read",
     [by_a_function]
-    + [pytest.param(x, marks=pytest.mark.slow) for x in (from_zarr, from_netcdf, from_parquet)],
+    + [
+        pytest.param(x, marks=pytest.mark.slow)
+        for x in (from_zarr, from_netcdf, from_parquet, from_csv)
+    ],
 )
 def test_reads_go_elsewhere_and_the_worker_is_named(rig, read):
     require_namespaces()

@@ -14,6 +14,7 @@ _UNMOUNTED: Final = (errno.ESTALE, errno.ENOTCONN)
 _PROMPT_SECONDS: Final = 30.0  # a longer run is too costly to repeat on a suspicion
 _READERS: Final = re.compile(
     r"dask\.array\.\w+\.get(ter|item).*|dask\.dataframe\.(.*\.)?io\..*\._?(read|load)\w*"
+    r"|dask\.bytes\.core\.read_block_from_file|dask\.bag\.text\.file_to_blocks"
 )
 _LIBRARIES: Final = sys.stdlib_module_names.union(
     ["tidegraph", "dask", "numpy", "pandas", "pyarrow", "xarray", "zarr", "fsspec", "netCDF4"],
