@@ -363,6 +363,21 @@ def test_a_loop_over_large_results_asks_the_scheduler_about_once_for_each(client
     assert client.status().driver.received["Find"] - before < 300
 
 
+def test_results_that_are_read_singly_are_fetched_together(client):
+    def finds():
+        return client.status().driver.received.get("Find", 0)
+
+    wait(futures := client.map(lambda n: np.full(2000, n), range(200)))
+    batches, before = {future.key.call.outcome.graph for future in futures}, finds()
+    for n, future in enumerate(futures):
+        assert ((value := future.result()) == n).all()
+        value += 1  # which a second reading must not see
+        eventually(lambda: not any(batch._fetches for batch in batches))
+    assert finds() - before < 50
+    assert [future.result()[0] for future in futures] == list(range(200))
+    assert not any(batch._ahead or batch._unread for batch in batches)
+
+
 HOLDERS = {
     "frame": lambda futures: __import__("dask.dataframe").dataframe.from_delayed(
         futures, meta={"n": "int64"}

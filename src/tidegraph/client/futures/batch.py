@@ -5,7 +5,7 @@ import functools
 import itertools
 import weakref
 from collections import deque
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Coroutine, Hashable
 from typing import Any, Final
 
 from tidegraph.client.call_state import Call, Graph, Held, error_behind
@@ -37,6 +37,8 @@ from tidegraph.values import encode
 _NONE: Final = bytes(encode(None))
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 1.0
 _ASK_AGAIN_SECONDS: Final = 5.0
+_AHEAD_BYTES: Final = 4 << 20
+_SMALL_BYTES: Final = 256 << 10  # to ask for a value of this size costs more than to move it
 
 
 class Batch(RemoteGraph):
@@ -69,6 +71,10 @@ class Batch(RemoteGraph):
         self._requests = itertools.count(1)
         self._asked: dict[int, asyncio.Future[Found]] = {}
         self._fetches: set[asyncio.Task[Any]] = set()
+        self._unread: dict[int, int] = {}  # sizes of small sealed values, in the order of sealing
+        self._ahead: dict[int, Blob] = {}  # some that were fetched before they were asked for
+        self._fetching_ahead: asyncio.Task[Any] | None = None
+        self._read_singly = 0  # bytes
 
     @property
     def cluster(self) -> tuple[str, int]:
@@ -128,9 +134,7 @@ class Batch(RemoteGraph):
         started: list[asyncio.Task[Any]] = []
 
         def start() -> None:
-            started.append(work := self.session.spawn(self._secure(tasks, fetch)))
-            self._fetches.add(work)
-            work.add_done_callback(self._fetches.discard)
+            started.append(work := self._spawn(self._secure(tasks, fetch)))
             work.add_done_callback(
                 lambda _: deliver({} if work.cancelled() else work.exception() or work.result())
             )
@@ -177,6 +181,8 @@ class Batch(RemoteGraph):
         return explain(failed, self.id, key, (), exception, Fusion(), once)
 
     def _take(self, task: int) -> Call | None:
+        self._unread.pop(task, None)
+        self._ahead.pop(task, None)
         call = self._held.pop(task)() if task in self._held else self.pending.pop(task, None)
         if call is not None:
             call.place = None
@@ -202,10 +208,37 @@ class Batch(RemoteGraph):
                 self.session.spent[self.graph] = self
             self.cancel()
 
+    def _spawn(self, work: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
+        self._fetches.add(task := self.session.spawn(work))
+        task.add_done_callback(self._fetches.discard)
+        return task
+
+    def _read_ahead(self) -> None:
+        """One who reads values singly will want the next: at most as much again as so far.
+
+        Nobody waits for this, so a value that is lost or out of reach holds up no other.
+        """
+
+        async def fetch() -> None:
+            values: dict[int, Blob] = {}
+            await self._secure_some(tasks, True, values)
+            self._ahead = {x: blob for x, blob in values.items() if self._unread.pop(x, None)}
+
+        room = min(self._read_singly, _AHEAD_BYTES)
+        fitting = itertools.takewhile(room.__ge__, itertools.accumulate(self._unread.values()))
+        tasks = [task for task, _ in zip(self._unread, fitting, strict=False)][:MOST_CALLS]
+        if len(tasks) > 1 and self._fetching_ahead not in self._fetches:
+            self._fetching_ahead = self._spawn(fetch())
+
     async def _secure(self, tasks: list[int], fetch: bool) -> dict[int, Blob]:
-        values: dict[int, Blob] = {}
+        values = {x: self._ahead.pop(x) for x in tasks if fetch and x in self._ahead}
+        for task in tasks if fetch else ():
+            self._unread.pop(task, None)
+        if (is_single := fetch and len(tasks) == 1) and not values:
+            self._read_ahead()
         for start in range(0, len(tasks), MOST_CALLS):
             await self._secure_some(tasks[start : start + MOST_CALLS], fetch, values)
+        self._read_singly += sum(map(len, values.values())) if is_single else 0
         return values
 
     async def _secure_some(self, tasks: list[int], fetch: bool, values: dict[int, Blob]) -> None:
@@ -227,8 +260,10 @@ class Batch(RemoteGraph):
                 names[task] = name
                 if fetched.get(task) == name:
                     values[task] = blobs[name]
-                    if (held := self._value_of(task)) is not None:
+                    if (held := self._value_of(task)) is not None and not held.is_sealed:
                         held.is_sealed = True
+                        if not fetch and 0 < size <= _SMALL_BYTES:
+                            self._unread[task] = size
                 elif size == NONE_SIZE or not fetch:
                     blobs[name] = _NONE
                 elif holder is not None:

@@ -148,7 +148,7 @@ def wait(
         ):
             break
     done = {future for future in waited if future.key.call.status != "pending"}
-    seal([future.key for future in done], deadline)
+    seal([future.key for future in waited if future in done], deadline)
     if cancelled := [str(future.key) for future in done if future.cancelled()]:
         raise FutureCancelled(f"{len(cancelled)} futures were cancelled, such as {cancelled[0]}")
     return DoneAndNotDone({*done, *others}, set(waited) - done)
