@@ -17,3 +17,6 @@ So a worker that only users' own readers meet, with no retries, goes on failing 
 
 The costs: a path whose folder exists nowhere is tried on up to four machines, or just over half of the workers, before it fails. A file on some workers' own disks
 can idle up to half of the cluster for a minute. If most workers lack the mount, graphs fail as before.
+
+Tried later on other jobs, netCDF and Parquet were read elsewhere, but `read_csv` failed three times of three. It reads through `dask.bytes`, which was not among the known readers, and now is.
+A user's own `np.load` failed as often without retries, and never with one.

@@ -10,6 +10,15 @@
 
 Being on another machine still counts for more than being prompt. At first it did not, and an independent tester lost both copies with one machine (`late_machine_leaves_both_copies_on_one.py`).
 
+**Why it stays open.** These were thought through, and none was built.
+
+| Option | Verdict |
+|---|---|
+| Do not wait for a late worker's copy | It brings K12 back exactly when the cluster is unwell. An overloaded scheduler calls every worker late |
+| Let readers run at once, and hold back only the report | The client sends a call only once its inputs are reported, and an import is sealed. A loss would need a rollback across graphs, which does not exist |
+| Upload the value to the scheduler instead | It only moves the limit on size, and loads the scheduler when it may be the cause |
+| Have the holder order the copy and pass on its confirmation | It helps only if the link to the scheduler is late and those to peers are not, as in the test's script |
+
 **Test.** `tests/sim/test_insurance.py` for three workers. `tests/bugs/liveness/one_late_worker_slows_every_future.py` has two, and is expected to fail.
 
 **Cost.** None that we know of.

@@ -1373,3 +1373,10 @@ Another independent tester read each diff. No faults were planted.
 | `test_storage_that_hangs_stops_no_work…` copied the living mirror, and failed if a file went meanwhile | It leaves that file out. The job must still be resumed from the copy alone | The scheduler removes the logs before its snapshot just then. A needed file that went would still fail the test |
 | Three tests of `test_memory_pressure.py` shared their cores | They have four of their own, and are otherwise the same | [A held-up sample counts too much](test-queue.md#a-margin) |
 | Each test's `LocalCluster` compiled the median's kernel in the background | Only in `test_kernels.py`, `test_fault_spell.py` and the analyses' test of medians. Elsewhere a kernel is compiled when a task asks | It was no part of the others' workloads, though it did compete with them for cores. Clusters that scripts and commands start still do it |
+
+## Hung checkpoint storage
+
+| Old check | New check | Why |
+|---|---|---|
+| `test_a_worker_that_hung_storage_holds_up_leaves_its_tasks_to_others` had `--checkpoint-dir` at the hung mount point | It is a folder inside that mount. The assertions and limits are the same | At the mount point the worker is no longer held up |
+| `test_a_worker_may_join_while_checkpoint_storage_hangs` was expected to fail | It must pass. A second case, with the deeper folder, is expected to fail | [K15](bug-k15-turns-and-hung-checkpoint-storage.md) is mended in part |

@@ -58,6 +58,14 @@ closed, so that nobody hears of its failure. And the news of two graphs can arri
 In the first run, `dask` without those flags took 129, 150 and 143 s for the map. Of our 2.2 s, about 0.8 pass before the graph is
 sent, and the scheduler uses 0.9. Before, Python's collector took about half of the client's time, searching the new futures for cycles.
 
+## Results that are read singly
+
+`for future in as_completed(futures): future.result()` asked the scheduler and then a worker for each value in turn. On a crowded cluster those round trips made it the slowest job of a chaos run.
+Now a read that finds nothing at hand also starts a fetch of the next sealed values of its batch: those of up to 256 kB, as many bytes as have been read singly so far, and 4 MiB at most.
+Nobody waits for that fetch, so a lost value holds up no other. To fetch in `as_completed` itself would move values that a loop never reads.
+
+3,000 values of about 10 kB on two workers took 1.6, 2.3 and 2.3 s before, and 1.0, 0.9 and 0.9 s after, on the idle cycles of a busy machine and not in turns.
+
 ## What we got wrong
 
 - Each argument was first encoded by itself, so that a large one could be shared. That parted `a` from `a.T`. Now a call's are encoded together.

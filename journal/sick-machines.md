@@ -61,6 +61,34 @@ The cost is nearly fixed: 2 to 4 s to find a slow link, and two waits of 4 s for
 Sixty users on 48 sound machines of eight slots took 36.7 s. With two more, one of them slow, they took 36.9 s. With the other pausing too and a kill every 5 s, they took 40.8 s,
 of which the kills alone account for 39.9 (`machines` and `machines-sick`, with 50,000 tasks).
 
+## Ballast held up the values
+
+Jobs that move little until their last reduction missed the ratio badly. The logs of one, which takes 6.1 s without the slow worker, showed where the time went.
+
+| Seconds | |
+|---|---|
+| 5.4 | The first large value is asked for. Until then nothing could show that the link is slow |
+| 6.1 to 7.9 | Ballast, and the verdict |
+| 8.6 | The cheap values have been made again. Two partial sums of 4 MB are too dear for that, and start to cross |
+| 13.8 | The 12 MB of ballast end, having shared the link with them throughout |
+| 14.1 | The second sum arrives |
+
+Now a worker stops ballast once four of its flows have shown it trickling. A limit in seconds would not do, since flows are fewer in a large cluster. An idle worker also took its readings a second apart, and no longer does while it fetches ballast.
+
+Each figure is one run, on four cores of a busy machine: the time with one link of eight at 3 MB/s, over that without its worker. The link turns slow as the job starts.
+
+| Job of 2 GB, and 6 to 8 s | Before | After | The next job, with the link known | 10 GB, and 29 s |
+|---|---|---|---|---|
+| Rechunk | 1.32 | 1.25, 1.30 | 1.07 | |
+| Largest difference between days | 1.71 | 1.42, 1.40 | 0.98 | 1.08 |
+| Mean difference from its own reverse | 2.50, 2.10, 2.33 | 1.58, 1.64, 1.83 | 0.98 | 1.01 |
+
+**So the first short job to meet a slow link still misses 1.3,** by a fixed 2 to 5 s: about 2.3 s for the verdict, and then the dear values' crossing or remaking.
+A quicker verdict is what condemned sound machines (K14). The dear values are weighed as if one slot would make them again, though idle slots could often share that. But the scheduler does not know how much of a value's work is one chain, and a wrong guess could cost minutes to save seconds, so that was not built.
+
+With one of eight pausing, the three jobs above took 1.35, 0.95 and 0.96 times as long, or 1.09 in all, and two others 1.13 and 0.97. The first pays for both waits.
+With one whose loads take ten times as long, a rechunk took 1.11 times as long as without it, and two passes 1.01: it asks for less work, and its queue is taken back.
+
 ## Left
 
 - A link above 15 MB/s is never called slow, however quick the others are. Nothing is learnt of processors or disks.
