@@ -370,7 +370,8 @@ def test_results_that_are_read_singly_are_fetched_together(client):
     wait(futures := client.map(lambda n: np.full(2000, n), range(200)))
     batches, before = {future.key.call.outcome.graph for future in futures}, finds()
     for n, future in enumerate(futures):
-        assert ((value := future.result()) == n).all()
+        value = future.result()
+        assert (value == n).all()
         value += 1  # which a second reading must not see
         eventually(lambda: not any(batch._fetches for batch in batches))
     assert finds() - before < 50
